@@ -1,0 +1,165 @@
+//! Functions, their immutable versions, and the aliases that point at them.
+
+use crate::{CodeHash, FunctionId, Secret, TenantId, VersionId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Function {
+    pub id: FunctionId,
+    pub name: String,
+    pub reserved_concurrency: Option<u32>,
+    pub latest: Arc<Version>,
+    pub published: BTreeMap<u32, Arc<Version>>,
+    /// Numbers are never used twice, even after a version is deleted.
+    pub last_published: u32,
+    pub aliases: BTreeMap<String, Alias>,
+}
+
+impl Function {
+    /// The version that an invoke should run. `dice` picks a side of a weighted alias.
+    pub fn resolve(&self, qualifier: &Qualifier, dice: u32) -> Option<&Arc<Version>> {
+        match qualifier {
+            Qualifier::Version(number) => self.version(*number),
+            Qualifier::Alias(name) => self.version(self.aliases.get(name)?.pick(dice)),
+        }
+    }
+
+    pub fn version(&self, number: VersionNumber) -> Option<&Arc<Version>> {
+        match number {
+            VersionNumber::Latest => Some(&self.latest),
+            VersionNumber::Published(number) => self.published.get(&number),
+        }
+    }
+
+    /// `$LATEST` first, then the published ones, oldest to newest.
+    pub fn versions(&self) -> impl Iterator<Item = &Arc<Version>> {
+        std::iter::once(&self.latest).chain(self.published.values())
+    }
+}
+
+/// All that a worker needs to start a sandbox, and all that Lambda's API tells of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Version {
+    pub id: VersionId,
+    pub tenant: TenantId,
+    pub function_name: String,
+    pub number: VersionNumber,
+    pub runtime: Runtime,
+    pub handler: String,
+    pub code: Code,
+    pub timeout_s: u32,
+    pub memory_mb: u32,
+    pub tmp_mb: u32,
+    pub environment: BTreeMap<String, Secret>,
+    pub role: String,
+    pub description: String,
+    pub revision_id: String,
+    pub modified_unix_ms: u64,
+}
+
+impl Version {
+    pub fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout_s.into())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Code {
+    pub hash: CodeHash,
+    pub zip_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Runtime {
+    #[default]
+    #[serde(rename = "python3.11")]
+    Python,
+    #[serde(rename = "nodejs20.x")]
+    Node,
+    #[serde(rename = "provided.al2023")]
+    Provided,
+}
+
+impl Runtime {
+    pub const ALL: [Self; 3] = [Self::Python, Self::Node, Self::Provided];
+
+    /// Its name in Lambda's API.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Python => "python3.11",
+            Self::Node => "nodejs20.x",
+            Self::Provided => "provided.al2023",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Alias {
+    pub version: VersionNumber,
+    pub canary: Option<Canary>,
+    pub description: String,
+    pub revision_id: String,
+}
+
+/// A second version, which gets a share of an alias's invokes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Canary {
+    pub version: VersionNumber,
+    pub parts_per_million: u32,
+}
+
+impl Alias {
+    fn pick(&self, dice: u32) -> VersionNumber {
+        match self.canary {
+            Some(canary) if dice % 1_000_000 < canary.parts_per_million => canary.version,
+            _ => self.version,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum VersionNumber {
+    #[default]
+    Latest,
+    Published(u32),
+}
+
+impl fmt::Display for VersionNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Latest => f.write_str("$LATEST"),
+            Self::Published(number) => number.fmt(f),
+        }
+    }
+}
+
+/// What may follow a function's name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Qualifier {
+    Version(VersionNumber),
+    Alias(String),
+}
+
+impl Qualifier {
+    pub const LATEST: Self = Self::Version(VersionNumber::Latest);
+}
+
+impl From<&str> for Qualifier {
+    fn from(text: &str) -> Self {
+        match text.parse() {
+            Ok(number) => Self::Version(VersionNumber::Published(number)),
+            Err(_) if text == "$LATEST" => Self::LATEST,
+            Err(_) => Self::Alias(text.to_owned()),
+        }
+    }
+}
+
+impl fmt::Display for Qualifier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Version(number) => number.fmt(f),
+            Self::Alias(name) => name.fmt(f),
+        }
+    }
+}

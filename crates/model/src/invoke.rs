@@ -1,0 +1,103 @@
+//! One invoke: what goes in, and the ways in which it can end.
+
+use crate::{Qualifier, RequestId, TenantId, VersionNumber};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// What the client asked to run. The partition's owner turns it into a version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Target {
+    pub tenant: TenantId,
+    pub function: String,
+    /// `None` runs `$LATEST`, but differs from naming it in the ARN that the handler sees.
+    pub qualifier: Option<Qualifier>,
+}
+
+/// What the handler is given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Invocation {
+    pub request_id: RequestId,
+    /// As the client named it. The rest of the invoked ARN is the same for all of a sandbox's invokes.
+    pub qualifier: Option<Qualifier>,
+    /// JSON, already decoded from base64.
+    pub client_context: Option<String>,
+    pub trace: Option<String>,
+    pub wants_log_tail: bool,
+    pub payload: Bytes,
+}
+
+/// How a run ended, once it had started or may have. The client gets 200 either way.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outcome {
+    pub ending: Ending,
+    /// The handler's result, or Lambda's `{errorType, errorMessage}`.
+    pub payload: Bytes,
+    pub log_tail: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ending {
+    Success,
+    /// The function's own doing: it threw, exited, timed out or failed its init.
+    FunctionError,
+    /// Our doing: the run was cut short, or we lost sight of it. It may have had effects, so it must not
+    /// look like an error that SDKs retry.
+    PlatformError,
+}
+
+impl Outcome {
+    pub fn success(payload: Bytes) -> Self {
+        Self { ending: Ending::Success, payload, log_tail: None }
+    }
+
+    pub fn function_error(error_type: &str, message: &str) -> Self {
+        Self::error(Ending::FunctionError, error_type, message)
+    }
+
+    pub fn timed_out(request_id: RequestId, timeout_s: u32) -> Self {
+        let message = format!("RequestId: {request_id} Error: Task timed out after {timeout_s}.00 seconds");
+        Self::function_error("Sandbox.Timedout", &message)
+    }
+
+    /// The run may or may not have started or finished.
+    pub fn unknown(reason: &str) -> Self {
+        let message = format!("{reason}. The function may have run; check its effects before you retry.");
+        Self::error(Ending::PlatformError, "Lanternfish.OutcomeUnknown", &message)
+    }
+
+    fn error(ending: Ending, error_type: &str, message: &str) -> Self {
+        let body = serde_json::json!({ "errorType": error_type, "errorMessage": message });
+        Self { ending, payload: body.to_string().into(), log_tail: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Answer {
+    pub version: VersionNumber,
+    pub outcome: Outcome,
+}
+
+/// The handler provably never saw this invoke, so it is safe to send again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum InvokeError {
+    #[error("the function, version or alias does not exist")]
+    NotFound,
+    /// 429.
+    #[error("all of the function's reserved concurrency is in use; retry later or reserve more")]
+    FunctionAtLimit,
+    /// 429.
+    #[error("all of the account's unreserved concurrency is in use; retry later or ask for more")]
+    TenantAtLimit,
+    /// 503.
+    #[error("no host has room for another sandbox; retry later, or ask the operator to add workers")]
+    OutOfCapacity,
+    /// 503.
+    #[error("hosts that have fallen silent may be using the rest of the concurrency limit; retry later")]
+    HostsSilent,
+    /// 503.
+    #[error("the function's code can't be fetched just now; retry later")]
+    CodeUnavailable,
+    /// 503.
+    #[error("no sandbox could be reached in time; retry later")]
+    Unavailable,
+}

@@ -1,0 +1,18 @@
+//! The nouns that every other crate shares. This crate does no I/O and knows no other.
+
+mod catalog;
+mod cell;
+mod function;
+mod ids;
+mod invoke;
+pub mod limits;
+mod tenant;
+mod topology;
+
+pub use catalog::*;
+pub use cell::*;
+pub use function::*;
+pub use ids::*;
+pub use invoke::*;
+pub use tenant::*;
+pub use topology::*;

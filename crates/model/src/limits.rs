@@ -1,0 +1,14 @@
+//! Lambda's quotas, which tenants' tools already expect.
+
+use std::time::Duration;
+
+pub const SYNC_REQUEST_BYTES: usize = 6_291_456;
+pub const ASYNC_REQUEST_BYTES: usize = 1_048_576;
+pub const RESPONSE_BYTES: usize = 6_291_556;
+pub const ZIP_BYTES: u64 = 52_428_800;
+pub const UNZIPPED_BYTES: u64 = 262_144_000;
+pub const ENVIRONMENT_BYTES: usize = 4096;
+pub const LOG_TAIL_BYTES: usize = 4096;
+pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(900);
+/// How long an init may go on, for the next invoke's sake, whatever the function's timeout.
+pub const INIT_TIMEOUT: Duration = Duration::from_secs(10);

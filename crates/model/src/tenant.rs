@@ -1,0 +1,65 @@
+//! Tenants, and the keys that prove who is calling.
+
+use crate::{PartitionId, TenantId};
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tenant {
+    pub id: TenantId,
+    pub name: String,
+    /// A tenant lives in one cell, so that one owner counts all its limits.
+    pub partition: PartitionId,
+    /// The most runs at once, over all its functions.
+    pub concurrency: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AccessKey {
+    pub tenant: TenantId,
+    pub secret: Secret,
+    pub created_unix_ms: u64,
+}
+
+/// Both halves of a key, as a client holds them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPair {
+    pub access_key_id: String,
+    pub secret_access_key: Secret,
+}
+
+/// Text that must never reach a log.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Secret(pub String);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("(secret)")
+    }
+}
+
+/// How a front-end tells control whose signature it checked.
+pub const PRINCIPAL_HEADER: &str = "x-lanternfish-principal";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Principal {
+    Tenant(TenantId),
+    Operator,
+}
+
+impl fmt::Display for Principal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Tenant(tenant) => tenant.fmt(f),
+            Self::Operator => f.write_str("operator"),
+        }
+    }
+}
+
+impl FromStr for Principal {
+    type Err = <TenantId as FromStr>::Err;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "operator" { Ok(Self::Operator) } else { text.parse().map(Self::Tenant) }
+    }
+}

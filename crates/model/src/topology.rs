@@ -1,0 +1,117 @@
+//! Which nodes a cluster has and where they listen. A local cluster is the case of one machine.
+
+use crate::{HostId, PartitionId};
+use serde::{Deserialize, Serialize};
+use std::{fmt, net::SocketAddr, path::PathBuf};
+
+/// A node sets this gauge to 1 once it serves.
+pub const READY_GAUGE: &str = "lanternfish_ready";
+
+/// All that one node is told when it starts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeConfig {
+    pub node: Node,
+    pub data_dir: PathBuf,
+    /// Holds only the secrets that this node's role needs.
+    pub credentials_dir: PathBuf,
+    pub topology: Topology,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Topology {
+    pub region: String,
+    pub partitions: u16,
+    pub nodes: Vec<Node>,
+}
+
+impl Topology {
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn addresses(&self, role: Role) -> Vec<SocketAddr> {
+        self.with_role(role).map(|node| node.address).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub machine: String,
+    /// Where it serves: tenants for a front-end, clients for an engine, other nodes for the rest.
+    pub address: SocketAddr,
+    /// Where an engine meets its peers.
+    pub peer_address: Option<SocketAddr>,
+    pub metrics: SocketAddr,
+    /// A worker's logical hosts.
+    #[serde(default)]
+    pub hosts: Vec<HostSpec>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostSpec {
+    pub id: HostId,
+    pub partition: PartitionId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Etcd,
+    Nats,
+    Control,
+    Placement,
+    Worker,
+    Frontend,
+    Dispatcher,
+}
+
+impl Role {
+    pub const ALL: [Self; 7] = [
+        Self::Etcd,
+        Self::Nats,
+        Self::Control,
+        Self::Placement,
+        Self::Worker,
+        Self::Frontend,
+        Self::Dispatcher,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Etcd => "etcd",
+            Self::Nats => "nats",
+            Self::Control => "control",
+            Self::Placement => "placement",
+            Self::Worker => "worker",
+            Self::Frontend => "frontend",
+            Self::Dispatcher => "dispatcher",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// What an operator may tune.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub sandboxes_per_host: u16,
+    /// Timers stand in for processes, for tests of scale.
+    pub simulated_sandboxes: bool,
+    /// How long a sandbox may sit idle before it is stopped.
+    pub keep_alive_s: u32,
+    pub frontend_threads: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { sandboxes_per_host: 400, simulated_sandboxes: false, keep_alive_s: 600, frontend_threads: 2 }
+    }
+}
