@@ -6,6 +6,7 @@ mod function;
 mod ids;
 mod invoke;
 pub mod limits;
+pub mod probe;
 mod tenant;
 mod topology;
 

@@ -1,0 +1,85 @@
+//! What the lab asks of a handler, and the evidence that the handler gives back.
+//!
+//! The lab's Python, Node and native handlers (`crates/lab/handlers`) and the worker's simulated
+//! sandboxes all answer alike, so one checker judges them all. Numbers stay below 2^53 for Node's sake.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+/// The environment variable that holds a function version's [`Evidence::stamp`].
+pub const STAMP_VARIABLE: &str = "PROBE_STAMP";
+
+/// The payload of an invoke.
+#[derive(Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct Request<'a> {
+    /// Different for every invoke, and never 0.
+    pub token: u64,
+    /// How long the handler is meant to take.
+    pub sleep_us: u64,
+    /// Whether to send `pad` back.
+    pub echo: bool,
+    /// Letters and digits that give the payload its size.
+    #[serde(borrow)]
+    pub pad: Cow<'a, str>,
+}
+
+/// The answer to an invoke.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Evidence<'a> {
+    pub token: u64,
+    /// The [`digest`] of the pad that arrived.
+    pub digest: u32,
+    /// Names the function version whose code and environment ran.
+    pub stamp: u32,
+    /// Drawn at random when the sandbox was initialized.
+    pub sandbox: u64,
+    /// 1 for the sandbox's first run.
+    pub run: u32,
+    /// The token of the run that began here before this one, or 0. It reveals runs whose answer was lost.
+    pub previous: u64,
+    /// On any monotonic clock that stays the same for the life of the sandbox.
+    pub start_us: u64,
+    /// At least `sleep_us` after `start_us`.
+    pub end_us: u64,
+    /// The request's pad if it asked for an echo, or else empty.
+    #[serde(borrow)]
+    pub pad: Cow<'a, str>,
+}
+
+/// What one simulated sandbox remembers between runs.
+#[derive(Debug)]
+pub struct Witness {
+    sandbox: u64,
+    previous: u64,
+    stamp: u32,
+    runs: u32,
+}
+
+impl Witness {
+    pub fn new(stamp: u32, random: u64) -> Self {
+        Self { sandbox: random >> 11, previous: 0, stamp, runs: 0 }
+    }
+
+    /// Call when a run starts, and set `end_us` when it ends.
+    pub fn begin(&mut self, request: &Request, now_us: u64) -> Evidence<'static> {
+        self.runs = self.runs.wrapping_add(1);
+        Evidence {
+            token: request.token,
+            digest: digest(&request.pad),
+            stamp: self.stamp,
+            sandbox: self.sandbox,
+            run: self.runs,
+            previous: std::mem::replace(&mut self.previous, request.token),
+            start_us: now_us,
+            end_us: now_us,
+            pad: if request.echo { request.pad.to_string().into() } else { "".into() },
+        }
+    }
+}
+
+/// Adler-32, which takes a few lines in any language.
+pub fn digest(pad: &str) -> u32 {
+    adler2::adler32_slice(pad.as_bytes())
+}
