@@ -1,0 +1,128 @@
+//! Who this node is, who its peers are, and which of them may call it.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use model::{NodeConfig, Role};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, NODE_SUFFIX, role_hostname};
+
+/// The protocol's version, agreed in the handshake. Raise it when the encoding of any message changes.
+const PROTOCOL: &[u8] = b"lanternfish/1";
+/// The same, with encryption dropped after the handshake. Offered only within one machine.
+pub(crate) const LOCAL_PROTOCOL: &[u8] = b"lanternfish/1+local";
+
+/// Every link that the cluster has. A listener turns away any other.
+pub(crate) fn may_call(caller: Role, callee: Role) -> bool {
+    use Role::*;
+    matches!(
+        (caller, callee),
+        (Frontend, Control)
+            | (Frontend | Dispatcher | Control | Worker, Placement)
+            | (Frontend | Dispatcher | Placement | Worker, Worker)
+    )
+}
+
+/// The cryptography behind all of the program's TLS.
+pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is small and quick to build")]
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// A node's credentials. Cheap to clone, and usable from any thread.
+#[derive(Clone)]
+pub struct Identity(Arc<Inner>);
+
+struct Inner {
+    role: Role,
+    names: HashMap<SocketAddr, String>,
+    remote: (TlsConnector, TlsAcceptor),
+    local: (TlsConnector, TlsAcceptor),
+}
+
+impl Identity {
+    /// Reads what [`Authority::issue`](crate::Authority::issue) left in the node's credentials folder.
+    pub fn load(config: &NodeConfig) -> anyhow::Result<Self> {
+        let dir = &config.credentials_dir;
+        let reading = |name| move || format!("reading {}", dir.join(name).display());
+        let certificate = |name| CertificateDer::from_pem_file(dir.join(name)).with_context(reading(name));
+        let key = PrivateKeyDer::from_pem_file(dir.join(KEY_FILE)).with_context(reading(KEY_FILE))?;
+        let chain = vec![certificate(CERTIFICATE_FILE)?];
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate(AUTHORITY_FILE)?)?;
+        let roots = Arc::new(roots);
+
+        let provider = crypto_provider();
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        client.resumption = rustls::client::Resumption::disabled();
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, key)?;
+        // A ticket would follow the handshake, where a local peer expects plain bytes.
+        server.send_tls13_tickets = 0;
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+
+        let speaking = |protocols: &[&[u8]]| {
+            let (mut client, mut server) = (client.clone(), server.clone());
+            client.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
+            server.alpn_protocols = client.alpn_protocols.clone();
+            (Arc::new(client).into(), Arc::new(server).into())
+        };
+        Ok(Self(Arc::new(Inner {
+            role: config.node.role,
+            names: config.topology.nodes.iter().map(|node| (node.address, node.name.clone())).collect(),
+            remote: speaking(&[PROTOCOL]),
+            local: speaking(&[LOCAL_PROTOCOL, PROTOCOL]),
+        })))
+    }
+
+    pub(crate) fn role(&self) -> Role {
+        self.0.role
+    }
+
+    pub(crate) fn tls(&self, same_machine: bool) -> &(TlsConnector, TlsAcceptor) {
+        if same_machine { &self.0.local } else { &self.0.remote }
+    }
+
+    /// The name that whoever answers at `address` must prove, so that no node can pose as another.
+    pub(crate) fn expected_at(&self, address: SocketAddr) -> io::Result<ServerName<'static>> {
+        let name = self.0.names.get(&address).ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidInput, format!("the topology has no node at {address}"))
+        })?;
+        ServerName::try_from(format!("{name}{NODE_SUFFIX}")).map_err(io::Error::other)
+    }
+}
+
+/// The other end of a stream, as its certificate names it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Peer {
+    pub role: Role,
+    /// Its name in the topology.
+    pub name: String,
+}
+
+impl Peer {
+    /// Reads a certificate that the handshake has verified.
+    pub(crate) fn named_in(certificate: &CertificateDer) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let names: Vec<&str> = certificate.valid_dns_names().collect();
+        Some(Self {
+            role: Role::ALL.into_iter().find(|role| names.contains(&role_hostname(*role).as_str()))?,
+            name: names.iter().find_map(|name| name.strip_suffix(NODE_SUFFIX))?.to_owned(),
+        })
+    }
+}

@@ -1,0 +1,22 @@
+//! How nodes talk to one another.
+//!
+//! An [`Authority`] gives each node a certificate that names it and its role. With its [`Identity`] a node
+//! [`connect`]s or runs a [`Listener`], and gets a [`Stream`] to a peer that has proved who it is.
+//! [`link`] carries typed messages over a stream, and [`keep_linked`] keeps a link up.
+//!
+//! This crate knows nothing of what the messages mean.
+
+mod credentials;
+pub mod frame;
+mod identity;
+mod link;
+mod listener;
+mod redial;
+mod stream;
+
+pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, role_hostname};
+pub use identity::{Identity, Peer, crypto_provider};
+pub use link::{Limits, Receiver, Sender, link};
+pub use listener::{Listener, listen};
+pub use redial::keep_linked;
+pub use stream::{Stream, connect};

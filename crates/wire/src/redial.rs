@@ -1,0 +1,43 @@
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use crate::{Identity, Limits, Receiver, Sender, connect, link};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
+/// Runs `session` on a link to `address`, and on a new one whenever it returns. Drop the future to stop.
+pub async fn keep_linked<Out: Serialize, In: DeserializeOwned>(
+    identity: &Identity,
+    address: SocketAddr,
+    limits: Limits,
+    mut session: impl AsyncFnMut(Sender<Out>, Receiver<In>),
+) -> Infallible {
+    let mut pause = FIRST_PAUSE;
+    let mut last_failure = None;
+    loop {
+        match connect(identity, address).await {
+            Ok(stream) => {
+                last_failure = None;
+                let linked = Instant::now();
+                let (sender, receiver) = link(stream, limits);
+                session(sender, receiver).await;
+                if linked.elapsed() > LONGEST_PAUSE {
+                    pause = FIRST_PAUSE;
+                }
+            }
+            Err(error) if last_failure.replace(error.kind()) != Some(error.kind()) => {
+                tracing::info!(%address, %error, "can't reach a peer; will keep trying");
+            }
+            Err(_) => {}
+        }
+        // Jitter, so that the callers of a restarted node don't all return together.
+        sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+}

@@ -1,0 +1,141 @@
+//! A connection whose two ends have proved who they are.
+
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsStream;
+
+use crate::identity::{Identity, LOCAL_PROTOCOL, Peer, may_call};
+
+/// Short, because a fresh attempt gets through a healed network sooner than the kernel's backed-off one.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bytes that the kernel holds unsent can't be overtaken, so it gets few.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// The listener's first byte. It tells the caller that it was let in, and that the listener has read the
+/// last of the handshake, so that plain bytes may follow.
+const ADMITTED: u8 = b'+';
+
+/// Calls the node that the topology places at `address`. Gives up by itself within seconds.
+pub async fn connect(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
+    let name = identity.expected_at(address)?;
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let (connector, _) = identity.tls(prepare(&socket)?);
+    let handshake = async {
+        let mut stream = Stream::after_handshake(connector.connect(name, socket).await?.into())?;
+        match stream.read_u8().await {
+            Ok(ADMITTED) => Ok(stream),
+            _ => Err(denied(format!("{} did not admit this node", stream.peer.name))),
+        }
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// The listener's side of [`connect`].
+pub(crate) async fn admit(identity: Identity, socket: TcpStream) -> io::Result<Stream> {
+    let (_, acceptor) = identity.tls(prepare(&socket)?);
+    let handshake = async {
+        let mut stream = Stream::after_handshake(acceptor.accept(socket).await?.into())?;
+        if !may_call(stream.peer.role, identity.role()) {
+            return Err(denied(format!("{} may not call a {}", stream.peer.name, identity.role())));
+        }
+        stream.write_u8(ADMITTED).await?;
+        stream.flush().await?;
+        Ok(stream)
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Sets the socket's options, and says whether its bytes stay within this machine.
+fn prepare(socket: &TcpStream) -> io::Result<bool> {
+    socket.set_nodelay(true)?;
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    let (ours, theirs) = (socket.local_addr()?.ip(), socket.peer_addr()?.ip());
+    Ok(ours == theirs || theirs.is_loopback())
+}
+
+fn denied(why: String) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why)
+}
+
+/// Bytes to and from an authenticated [`Peer`], encrypted unless both ends are on one machine.
+pub struct Stream {
+    peer: Peer,
+    transport: Transport,
+}
+
+enum Transport {
+    Plain(TcpStream),
+    Encrypted(Box<TlsStream<TcpStream>>),
+}
+
+impl Stream {
+    pub fn peer(&self) -> &Peer {
+        &self.peer
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.transport, Transport::Encrypted(_))
+    }
+
+    fn after_handshake(tls: TlsStream<TcpStream>) -> io::Result<Self> {
+        let (_, session) = tls.get_ref();
+        let peer = session.peer_certificates().and_then(|chain| Peer::named_in(chain.first()?));
+        let peer = peer.ok_or_else(|| denied("the peer's certificate names no node".into()))?;
+        let protocol = session.alpn_protocol().ok_or_else(|| denied("the peer names no protocol".into()))?;
+        let transport = match (protocol == LOCAL_PROTOCOL, tls) {
+            (true, TlsStream::Client(tls)) => Transport::Plain(tls.into_inner().0),
+            (true, TlsStream::Server(tls)) => Transport::Plain(tls.into_inner().0),
+            (false, tls) => Transport::Encrypted(Box::new(tls)),
+        };
+        Ok(Self { peer, transport })
+    }
+
+    fn writer(self: Pin<&mut Self>) -> Pin<&mut (dyn AsyncWrite + Unpin)> {
+        match &mut self.get_mut().transport {
+            Transport::Plain(socket) => Pin::new(socket),
+            Transport::Encrypted(tls) => Pin::new(tls),
+        }
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        match &mut self.get_mut().transport {
+            Transport::Plain(socket) => Pin::new(socket).poll_read(cx, buffer),
+            Transport::Encrypted(tls) => Pin::new(tls).poll_read(cx, buffer),
+        }
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.writer().poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.writer().poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.writer().poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.writer().poll_shutdown(cx)
+    }
+}
