@@ -1,0 +1,83 @@
+use std::fs;
+use std::io::{Cursor, Write};
+use std::os::unix::fs::PermissionsExt;
+
+use package::{Package, PackageError};
+use zip::write::SimpleFileOptions;
+
+/// A name like `a -> b` makes a link.
+fn zip_of(files: &[(&str, &[u8])]) -> Vec<u8> {
+    let mut zip = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    let options = SimpleFileOptions::default().unix_permissions(0o600);
+    for (name, content) in files {
+        if let Some((link, target)) = name.split_once(" -> ") {
+            zip.add_symlink(link, target, options).unwrap();
+        } else {
+            zip.start_file(name, options).unwrap();
+            zip.write_all(content).unwrap();
+        }
+    }
+    zip.finish().unwrap().into_inner()
+}
+
+fn check(zip: Vec<u8>) -> Result<(), PackageError> {
+    Package::open(zip.into())?.verify()
+}
+
+/// Rewrites the size that the table of contents gives for the first file.
+fn claim_size(mut zip: Vec<u8>, size: u32) -> Vec<u8> {
+    let header = zip.windows(4).position(|bytes| bytes == b"PK\x01\x02").unwrap();
+    zip[header + 24..header + 28].copy_from_slice(&size.to_le_bytes());
+    zip
+}
+
+#[test]
+fn files_folders_and_links_are_unpacked_for_anyone_to_read() {
+    let zip = zip_of(&[("./app.py", b"one"), ("lib\\deep/util.py", b"two"), ("bin/run -> ../app.py", b"")]);
+    let disk = tempfile::tempdir().unwrap();
+    let root = disk.path().join("code");
+
+    Package::open(zip.into()).unwrap().unpack(&root).unwrap();
+
+    assert_eq!(fs::read(root.join("lib/deep/util.py")).unwrap(), b"two");
+    assert_eq!(fs::read(root.join("bin/run")).unwrap(), b"one");
+    assert_eq!(fs::metadata(root.join("app.py")).unwrap().permissions().mode() & 0o7777, 0o755);
+}
+
+#[test]
+fn paths_that_escape_are_refused() {
+    for name in ["../up", "a/../../up", "/etc/passwd", "..\\up", "a\0b", ".", &"n".repeat(256)] {
+        assert!(matches!(check(zip_of(&[(name, b"x")])), Err(PackageError::BadPath(_))), "{name:?}");
+    }
+}
+
+#[test]
+fn nothing_is_written_through_a_link() {
+    let zip = zip_of(&[("out -> /etc", b""), ("out/cron.d/job", b"x")]);
+    assert!(matches!(check(zip), Err(PackageError::BadPath(_))));
+}
+
+#[test]
+fn a_bomb_is_refused_whether_or_not_it_admits_its_size() {
+    let zip = zip_of(&[("zeros", &[0; 1 << 20])]);
+    assert!(matches!(check(claim_size(zip.clone(), 300_000_000)), Err(PackageError::TooLarge)));
+    assert!(matches!(check(claim_size(zip, 10)), Err(PackageError::Corrupt(_))));
+}
+
+#[test]
+fn damage_anywhere_is_an_error_or_harmless_but_never_a_panic() {
+    let zip = zip_of(&[("app.py", b"def handler(event, context): return event"), ("l -> app.py", b"")]);
+    let mut refused = 0;
+    for at in 0..zip.len() {
+        assert!(check(zip[..at].to_vec()).is_err());
+        let mut damaged = zip.clone();
+        damaged[at] ^= 0xff;
+        refused += usize::from(check(damaged).is_err());
+    }
+    assert!(refused > 50);
+}
+
+#[test]
+fn an_empty_zip_is_refused() {
+    assert!(matches!(check(zip_of(&[])), Err(PackageError::Empty)));
+}
