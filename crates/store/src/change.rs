@@ -1,0 +1,168 @@
+//! Writing to etcd. Every write is a compare-and-swap, which makes it safe to send to several members.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::Result;
+use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, Txn, TxnOp};
+use model::*;
+use serde::Serialize;
+
+use crate::etcd::{Etcd, revision_of};
+use crate::layout::{self, Key};
+
+/// One transaction. It commits only if what it guards is still as its author saw it.
+pub struct Change {
+    /// The key that competing changes also write, with our value for it.
+    guard: (String, Vec<u8>),
+    /// The guard must not have been written after this.
+    seen: Revision,
+    also_if: Vec<Compare>,
+    writes: Vec<Write>,
+}
+
+enum Write {
+    Put(String, Vec<u8>),
+    Delete(String),
+    DeleteBeneath(String),
+}
+
+impl Change {
+    /// Fails to commit if the tenant's name or ID is taken.
+    pub fn new_tenant(tenant: &Tenant) -> Self {
+        let mut change = Self::guarded_by(Key::TenantName(&tenant.name), &tenant.id, Revision(0));
+        change.also_if.push(Compare::version(Key::Tenant(tenant.id).to_string(), CompareOp::Equal, 0));
+        change.put(Key::Tenant(tenant.id), tenant);
+        change
+    }
+
+    /// Turns `old`, as it was at `seen`, into `new`. Fails to commit if the account has changed since.
+    pub fn account(seen: Revision, old: &Account, new: &Account) -> Self {
+        let tenant = new.tenant.id;
+        let mut change = Self::guarded_by(Key::Tenant(tenant), &new.tenant, seen);
+        for (name, function) in differences(&old.functions, &new.functions) {
+            let key = Key::Function(tenant, name);
+            let Some(function) = function else {
+                change
+                    .writes
+                    .extend([Write::Delete(key.to_string()), Write::DeleteBeneath(format!("{key}/"))]);
+                continue;
+            };
+            change.put(key, &Function { published: BTreeMap::new(), ..function.clone() });
+            let before = old.functions.get(name).cloned().unwrap_or_default();
+            for (number, version) in differences(&before.published, &function.published) {
+                change.set(Key::Version(tenant, name, *number), version);
+            }
+        }
+        change
+    }
+
+    /// Starts a change that belongs to no tenant. Fails to commit if there was another since `seen`.
+    pub fn operator(seen: Revision) -> Self {
+        Self::guarded_by(Key::Operator, &(), seen)
+    }
+
+    /// `None` revokes.
+    pub fn set_access_key(&mut self, id: &str, key: Option<&AccessKey>) {
+        self.set(Key::Access(id), key);
+    }
+
+    pub fn set_host_order(&mut self, host: HostId, order: Option<HostOrder>) {
+        self.set(Key::HostOrder(host), order.as_ref());
+    }
+
+    fn guarded_by(key: Key, value: &impl Serialize, seen: Revision) -> Self {
+        Self { guard: (key.to_string(), encode(value)), seen, also_if: Vec::new(), writes: Vec::new() }
+    }
+
+    fn put(&mut self, key: Key, value: &impl Serialize) {
+        self.writes.push(Write::Put(key.to_string(), encode(value)));
+    }
+
+    fn set(&mut self, key: Key, value: Option<&impl Serialize>) {
+        match value {
+            Some(value) => self.put(key, value),
+            None => self.writes.push(Write::Delete(key.to_string())),
+        }
+    }
+}
+
+impl Etcd {
+    /// The revision at which the change committed, or `None` if it lost a race and never will.
+    /// After an error it may have committed, or may yet.
+    pub async fn commit(&self, change: Change) -> Result<Option<Revision>> {
+        let Change { guard: (guard, value), seen, mut also_if, writes } = change;
+        let value = self.seal.seal(&guard, value);
+        also_if.push(Compare::mod_revision(&*guard, CompareOp::Less, seen.0 + 1));
+        let mut operations = vec![TxnOp::put(&*guard, &*value, None)];
+        operations.extend(writes.into_iter().map(|write| match write {
+            Write::Put(key, value) => TxnOp::put(&*key, self.seal.seal(&key, value), None),
+            Write::Delete(key) => TxnOp::delete(key, None),
+            Write::DeleteBeneath(prefix) => TxnOp::delete(prefix, Some(DeleteOptions::new().with_prefix())),
+        }));
+        let transaction = Txn::new().when(also_if).and_then(operations);
+
+        let copies = AtomicUsize::new(0);
+        let send = |mut member: etcd_client::KvClient| {
+            copies.fetch_add(1, Ordering::Relaxed);
+            let transaction = transaction.clone();
+            async move { member.txn(transaction).await }
+        };
+        let answer = self.ask(send).await?;
+        match (answer.succeeded(), copies.into_inner()) {
+            (true, _) => Ok(Some(revision_of(answer.header()))),
+            (false, 1) => Ok(None),
+            (false, _) => self.find_write(&guard, &value, seen).await,
+        }
+    }
+
+    /// A transaction sent twice may have lost the race to itself. Sealing makes each value unique,
+    /// so the guard's history tells.
+    async fn find_write(&self, key: &str, value: &[u8], after: Revision) -> Result<Option<Revision>> {
+        let mut options = GetOptions::new();
+        loop {
+            match self.get(key, options).await?.kvs().first() {
+                Some(write) if write.value() == value => return Ok(Some(Revision(write.mod_revision()))),
+                Some(write) if write.mod_revision() > after.0 && write.version() > 1 => {
+                    options = GetOptions::new().with_revision(write.mod_revision() - 1);
+                }
+                _ => return Ok(None),
+            }
+        }
+    }
+
+    /// Whether the write committed. After an error it may have, or may yet.
+    pub async fn swap_cell(&self, partition: PartitionId, write: &CellWrite) -> Result<bool> {
+        let key = Key::Cell(partition);
+        let mut change = Change::guarded_by(key, &write.cell, write.replaces);
+        change.also_if.push(Compare::mod_revision(key.to_string(), CompareOp::Equal, write.replaces.0));
+        for (tenant, allowances) in &write.allowances {
+            change.set(Key::Allowances(*tenant), allowances.as_ref());
+        }
+        Ok(self.commit(change).await?.is_some())
+    }
+
+    /// The partition's epoch at some moment during this call.
+    pub async fn read_epoch(&self, partition: PartitionId) -> Result<Epoch> {
+        let key = Key::Cell(partition).to_string();
+        match self.get(&key, GetOptions::new()).await?.kvs().first() {
+            Some(record) => Ok(layout::decode::<Cell>(&self.seal.open(&key, record.value())?)?.epoch),
+            None => Ok(Epoch(0)),
+        }
+    }
+}
+
+/// The entries to put (`Some`) and to delete (`None`).
+fn differences<'a, K: Ord, V: Eq>(
+    old: &'a BTreeMap<K, Arc<V>>,
+    new: &'a BTreeMap<K, Arc<V>>,
+) -> impl Iterator<Item = (&'a K, Option<&'a V>)> {
+    let changed = new.iter().filter(|(key, value)| old.get(key) != Some(value));
+    let removed = old.keys().filter(|key| !new.contains_key(key));
+    changed.map(|(key, value)| (key, Some(&**value))).chain(removed.map(|key| (key, None)))
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("the model's maps have keys that JSON allows")
+}

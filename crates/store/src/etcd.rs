@@ -1,0 +1,120 @@
+//! A client for an etcd cluster that never waits for one slow member.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use etcd_client::{Client, ConnectOptions, GetOptions, GetResponse, KvClient, ResponseHeader, WatchClient};
+use futures::stream::{FuturesUnordered, StreamExt};
+use model::{NodeConfig, Revision, Role};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::seal::Seal;
+
+/// How long a member has to answer before the next one is asked as well.
+const HEDGE: Duration = Duration::from_millis(150);
+/// How long all members together have. It outlasts an election.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// The configuration store. Cheap to clone; its connections live on the runtime that made it.
+#[derive(Clone)]
+pub struct Etcd {
+    members: Arc<[Client]>,
+    /// The member that last answered first.
+    pub(crate) preferred: watch::Sender<usize>,
+    pub(crate) seal: Arc<Seal>,
+}
+
+impl Etcd {
+    /// Connects lazily, so this succeeds while etcd is down.
+    pub async fn connect(config: &NodeConfig) -> Result<Self> {
+        let seal = Arc::new(Seal::load(&config.credentials_dir)?);
+        let options = ConnectOptions::new().with_connect_timeout(PATIENCE).with_require_leader(true);
+        let mut members = Vec::new();
+        for address in config.topology.addresses(Role::Etcd) {
+            members.push(Client::connect([address.to_string()], Some(options.clone())).await?);
+        }
+        anyhow::ensure!(!members.is_empty(), "the topology has no etcd node");
+        let preferred = watch::Sender::new(rand::random_range(0..members.len()));
+        Ok(Self { members: members.into(), preferred, seal })
+    }
+
+    /// The newest revision, linearizably.
+    pub async fn revision(&self) -> Result<Revision> {
+        self.ask(revision_at).await
+    }
+
+    pub(crate) async fn get(&self, key: &str, options: GetOptions) -> Result<GetResponse> {
+        let options = &options;
+        self.ask(|mut member| async move { member.get(key, Some(options.clone())).await }).await
+    }
+
+    /// Asks one member after another, without giving up on the earlier ones, and takes the first answer.
+    /// So `request` must be harmless to repeat, even long after this has returned.
+    pub(crate) async fn ask<T, F>(&self, request: impl Fn(KvClient) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, etcd_client::Error>>,
+    {
+        let (first, size) = (*self.preferred.borrow(), self.members.len());
+        let (mut asked, mut next_try) = (0, Instant::now());
+        let deadline = next_try + PATIENCE;
+        let mut failure = anyhow!("timed out");
+        let mut pending = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some((member, outcome)) = pending.next() => match outcome {
+                    Ok(answer) => {
+                        if member != first {
+                            self.preferred.send_replace(member);
+                        }
+                        return Ok(answer);
+                    }
+                    Err(error) => {
+                        failure = anyhow::Error::new(error);
+                        if asked < size {
+                            next_try = Instant::now();
+                        }
+                    }
+                },
+                () = sleep_until(deadline) => return Err(failure).context("no etcd member answered"),
+                () = sleep_until(next_try) => {
+                    let member = (first + asked) % size;
+                    let answer = request(self.kv(member));
+                    pending.push(async move { (member, answer.await) });
+                    asked += 1;
+                    // Later rounds are slower: if all members are late, more requests won't help.
+                    next_try = Instant::now() + HEDGE * (1 + asked / size) as u32;
+                }
+            }
+        }
+    }
+
+    pub(crate) fn kv(&self, member: usize) -> KvClient {
+        self.members[member].kv_client().max_decoding_message_size(usize::MAX)
+    }
+
+    pub(crate) fn watcher(&self, member: usize) -> WatchClient {
+        self.members[member].watch_client().max_decoding_message_size(usize::MAX)
+    }
+
+    /// Stops preferring a member that answers reads but failed at something else.
+    pub(crate) fn pass_over(&self, member: usize) {
+        self.preferred.send_modify(|preferred| {
+            if *preferred == member {
+                *preferred = (member + 1) % self.members.len();
+            }
+        });
+    }
+}
+
+/// A linearizable read of nothing, which only a member in touch with a majority answers.
+pub(crate) async fn revision_at(mut member: KvClient) -> Result<Revision, etcd_client::Error> {
+    let answer = member.get("revision", Some(GetOptions::new().with_count_only())).await?;
+    Ok(revision_of(answer.header()))
+}
+
+pub(crate) fn revision_of(header: Option<&ResponseHeader>) -> Revision {
+    Revision(header.map_or(0, ResponseHeader::revision))
+}

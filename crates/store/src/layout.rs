@@ -1,0 +1,126 @@
+//! How a [`Catalog`] is spread over etcd's keys. Every value is JSON, sealed.
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use model::*;
+
+use crate::seal::Seal;
+
+/// In etcd's order a record comes after the one that contains it, and so it does in a transaction.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Key<'a> {
+    /// Rewritten by every change to the account, which puts those changes in one order.
+    Tenant(TenantId),
+    /// A function without its published versions, which would outgrow one value.
+    Function(TenantId, &'a str),
+    Version(TenantId, &'a str, u32),
+    Access(&'a str),
+    Cell(PartitionId),
+    Allowances(TenantId),
+    HostOrder(HostId),
+    /// Keeps tenants' names unique. Not mirrored.
+    TenantName(&'a str),
+    /// Puts the changes that belong to no tenant in one order. Not mirrored.
+    Operator,
+}
+
+impl fmt::Display for Key<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Tenant(tenant) => write!(f, "tenant/{tenant}"),
+            Self::Function(tenant, name) => write!(f, "tenant/{tenant}/function/{name}"),
+            Self::Version(tenant, name, number) => write!(f, "tenant/{tenant}/function/{name}/{number}"),
+            Self::Access(id) => write!(f, "key/{id}"),
+            Self::Cell(partition) => write!(f, "cell/{partition}"),
+            Self::Allowances(tenant) => write!(f, "allowances/{tenant}"),
+            Self::HostOrder(host) => write!(f, "host/{host}"),
+            Self::TenantName(name) => write!(f, "name/{name}"),
+            Self::Operator => f.write_str("operator"),
+        }
+    }
+}
+
+impl<'a> Key<'a> {
+    /// `None` for what a catalog doesn't hold, the start gate's keys among them.
+    fn mirrored(text: &'a str) -> Option<Self> {
+        Some(match text.split('/').collect::<Vec<_>>()[..] {
+            ["tenant", tenant] => Self::Tenant(tenant.parse().ok()?),
+            ["tenant", tenant, "function", name] => Self::Function(tenant.parse().ok()?, name),
+            ["tenant", tenant, "function", name, number] => {
+                Self::Version(tenant.parse().ok()?, name, number.parse().ok()?)
+            }
+            ["key", id] => Self::Access(id),
+            ["cell", partition] => Self::Cell(partition.parse().ok()?),
+            ["allowances", tenant] => Self::Allowances(tenant.parse().ok()?),
+            ["host", host] => Self::HostOrder(host.parse().ok()?),
+            _ => return None,
+        })
+    }
+}
+
+/// Applies one of etcd's records to a catalog.
+pub(crate) fn put(catalog: &mut Catalog, seal: &Seal, record: &etcd_client::KeyValue) -> Result<()> {
+    let Ok(text) = record.key_str() else { return Ok(()) };
+    let Some(key) = Key::mirrored(text) else { return Ok(()) };
+    seal.open(text, record.value())
+        .and_then(|json| insert(catalog, key, &json, Revision(record.mod_revision())))
+        .with_context(|| format!("reading {text}"))
+}
+
+fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Revision) -> Result<()> {
+    match key {
+        Key::Tenant(tenant) => {
+            Arc::make_mut(catalog.accounts.entry(tenant).or_default()).tenant = decode(json)?;
+        }
+        Key::Function(tenant, name) => {
+            let functions = &mut account(catalog, tenant).context("it has no tenant")?.functions;
+            let published = functions.get(name).map(|old| old.published.clone()).unwrap_or_default();
+            functions.insert(name.to_owned(), Arc::new(Function { published, ..decode(json)? }));
+        }
+        Key::Version(tenant, name, number) => {
+            let function = function(catalog, tenant, name).context("it has no function")?;
+            function.published.insert(number, decode(json)?);
+        }
+        Key::Access(id) => _ = catalog.keys.insert(id.to_owned(), decode(json)?),
+        Key::Cell(partition) => {
+            catalog.cells.insert(partition, Arc::new(StoredCell { cell: decode(json)?, revision }));
+        }
+        Key::Allowances(tenant) => _ = catalog.allowances.insert(tenant, decode(json)?),
+        Key::HostOrder(host) => _ = catalog.host_orders.insert(host, decode(json)?),
+        Key::TenantName(_) | Key::Operator => {}
+    }
+    Ok(())
+}
+
+/// Applies the deletion of one of etcd's records to a catalog.
+pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) {
+    match record.key_str().ok().and_then(Key::mirrored) {
+        Some(Key::Tenant(tenant)) => _ = catalog.accounts.remove(&tenant),
+        Some(Key::Function(tenant, name)) => {
+            account(catalog, tenant).map(|account| account.functions.remove(name));
+        }
+        Some(Key::Version(tenant, name, number)) => {
+            function(catalog, tenant, name).map(|function| function.published.remove(&number));
+        }
+        Some(Key::Access(id)) => _ = catalog.keys.remove(id),
+        Some(Key::Cell(partition)) => _ = catalog.cells.remove(&partition),
+        Some(Key::Allowances(tenant)) => _ = catalog.allowances.remove(&tenant),
+        Some(Key::HostOrder(host)) => _ = catalog.host_orders.remove(&host),
+        Some(Key::TenantName(_) | Key::Operator) | None => {}
+    }
+}
+
+fn account(catalog: &mut Catalog, tenant: TenantId) -> Option<&mut Account> {
+    catalog.accounts.get_mut(&tenant).map(Arc::make_mut)
+}
+
+fn function<'a>(catalog: &'a mut Catalog, tenant: TenantId, name: &str) -> Option<&'a mut Function> {
+    account(catalog, tenant)?.functions.get_mut(name).map(Arc::make_mut)
+}
+
+/// serde's message can quote the value, which may be a secret, so only the position is kept.
+pub(crate) fn decode<T: serde::de::DeserializeOwned>(json: &[u8]) -> Result<T> {
+    serde_json::from_slice(json).map_err(|error| anyhow::anyhow!("unknown format at byte {}", error.column()))
+}

@@ -1,0 +1,14 @@
+//! The two stock engines that hold all durable state.
+//!
+//! etcd holds the configuration: read it through a [`Mirror`], and write it with [`Etcd`].
+
+mod change;
+mod etcd;
+mod layout;
+mod mirror;
+mod seal;
+
+pub use change::Change;
+pub use etcd::Etcd;
+pub use mirror::Mirror;
+pub use seal::{SEAL_KEY_FILE, create_seal_key};
