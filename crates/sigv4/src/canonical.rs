@@ -1,0 +1,131 @@
+//! What exactly is signed.
+
+use http::{HeaderMap, Method, Uri};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use ring::{digest, hmac};
+
+use crate::ALGORITHM;
+
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+const ESCAPED_IN_PATHS: &AsciiSet = &ESCAPED.remove(b'/');
+
+/// A secret key narrowed to one scope: `DAY/REGION/SERVICE/aws4_request`.
+pub struct SigningKey {
+    scope: String,
+    pub(crate) hmac: hmac::Key,
+}
+
+impl SigningKey {
+    pub fn derive(secret: &str, scope: &str) -> Self {
+        let root = hmac::Key::new(hmac::HMAC_SHA256, format!("AWS4{secret}").as_bytes());
+        let hmac = scope.split('/').fold(root, |key, part| {
+            hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, part.as_bytes()).as_ref())
+        });
+        Self { scope: scope.to_owned(), hmac }
+    }
+
+    pub fn scope(&self) -> &str {
+        &self.scope
+    }
+}
+
+/// The SHA-256 of a body, taken as it arrives.
+pub struct BodyHash(digest::Context);
+
+impl Default for BodyHash {
+    fn default() -> Self {
+        Self(digest::Context::new(&digest::SHA256))
+    }
+}
+
+impl BodyHash {
+    pub fn of(body: &[u8]) -> Self {
+        let mut hash = Self::default();
+        hash.update(body);
+        hash
+    }
+
+    pub fn update(&mut self, chunk: &[u8]) {
+        self.0.update(chunk);
+    }
+}
+
+pub(crate) struct Signable<'a> {
+    pub method: &'a Method,
+    pub uri: &'a Uri,
+    pub headers: &'a HeaderMap,
+    /// Lower-case names, sorted, between semicolons.
+    pub signed_headers: &'a str,
+    pub time: &'a str,
+    pub body: BodyHash,
+}
+
+impl Signable<'_> {
+    pub fn string_to_sign(self, scope: &str) -> Vec<u8> {
+        let mut text = Vec::with_capacity(512);
+        push_line(&mut text, self.method.as_str());
+        // The path is escaped already, and is escaped again: every service but S3 signs it so.
+        for piece in percent_encode(self.uri.path().as_bytes(), ESCAPED_IN_PATHS) {
+            text.extend_from_slice(piece.as_bytes());
+        }
+        text.push(b'\n');
+        push_line(&mut text, &self.uri.query().map(canonical_query).unwrap_or_default());
+        for name in self.signed_headers.split(';') {
+            self.push_header(&mut text, name);
+        }
+        text.push(b'\n');
+        push_line(&mut text, self.signed_headers);
+        text.extend_from_slice(&to_hex(self.body.0.finish().as_ref()));
+
+        let request_hash = digest::digest(&digest::SHA256, &text);
+        text.clear();
+        for line in [ALGORITHM, self.time, scope] {
+            push_line(&mut text, line);
+        }
+        text.extend_from_slice(&to_hex(request_hash.as_ref()));
+        text
+    }
+
+    fn push_header(&self, text: &mut Vec<u8>, name: &str) {
+        text.extend_from_slice(name.as_bytes());
+        text.push(b':');
+        let mut values = 0;
+        for value in self.headers.get_all(name) {
+            text.extend((values > 0).then_some(b','));
+            values += 1;
+            let words = value.as_bytes().split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+            for (index, word) in words.enumerate() {
+                text.extend((index > 0).then_some(b' '));
+                text.extend_from_slice(word);
+            }
+        }
+        // HTTP/2 carries the host in the URI.
+        if let (0, "host" | ":authority", Some(authority)) = (values, name, self.uri.authority()) {
+            text.extend_from_slice(authority.as_str().as_bytes());
+        }
+        text.push(b'\n');
+    }
+}
+
+fn canonical_query(query: &str) -> String {
+    let escape = |text: &str| {
+        let bytes: Vec<u8> = percent_decode_str(&text.replace('+', " ")).collect();
+        percent_encode(&bytes, ESCAPED).to_string()
+    };
+    let pairs = query.split('&').filter(|pair| !pair.is_empty());
+    let pairs = pairs.map(|pair| pair.split_once('=').unwrap_or((pair, "")));
+    let mut pairs: Vec<_> = pairs.map(|(name, value)| [escape(name), escape(value)]).collect();
+    pairs.sort();
+    pairs.iter().map(|pair| pair.join("=")).collect::<Vec<_>>().join("&")
+}
+
+fn push_line(text: &mut Vec<u8>, line: &str) {
+    text.extend_from_slice(line.as_bytes());
+    text.push(b'\n');
+}
+
+pub(crate) fn to_hex(sha256: &[u8]) -> [u8; 64] {
+    let mut text = [0; 64];
+    hex::encode_to_slice(sha256, &mut text).expect("a SHA-256 has 32 bytes");
+    text
+}

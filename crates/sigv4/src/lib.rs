@@ -1,0 +1,16 @@
+//! AWS Signature Version 4: a [`Signer`] for clients, and a [`Claim`] for the front-end to check.
+//!
+//! AWS's own crate only signs, and derives the key anew for each request. Here both sides keep a
+//! [`SigningKey`] for a day, and share one canonical form.
+
+mod canonical;
+mod claim;
+mod signer;
+
+pub use canonical::{BodyHash, SigningKey};
+pub use claim::{Claim, Rejection};
+pub use signer::Signer;
+
+const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+const TERMINATOR: &str = "aws4_request";
+const X_AMZ_DATE: http::HeaderName = http::HeaderName::from_static("x-amz-date");
