@@ -108,10 +108,20 @@ pub struct Settings {
     /// How long a sandbox may sit idle before it is stopped.
     pub keep_alive_s: u32,
     pub frontend_threads: usize,
+    pub log_retention_hours: u32,
+    /// The disk that logs may take on each store. Beyond it the oldest go.
+    pub log_store_mb: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { sandboxes_per_host: 400, simulated_sandboxes: false, keep_alive_s: 600, frontend_threads: 2 }
+        Self {
+            sandboxes_per_host: 400,
+            simulated_sandboxes: false,
+            keep_alive_s: 600,
+            frontend_threads: 2,
+            log_retention_hours: 7 * 24,
+            log_store_mb: 4096,
+        }
     }
 }

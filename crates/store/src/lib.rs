@@ -1,11 +1,13 @@
 //! The two stock engines that hold all durable state.
 //!
 //! etcd holds the configuration: read it through a [`Mirror`], and write it with [`Etcd`].
+//! [`nats`] holds code, events and logs.
 
 mod change;
 mod etcd;
 mod layout;
 mod mirror;
+pub mod nats;
 mod seal;
 
 pub use change::Change;

@@ -1,0 +1,110 @@
+//! Tenants' zips, by tenant and hash, in chunks.
+
+use super::{
+    servers::{Server, Servers, spawn, within},
+    session::Session,
+};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use model::{Code, CodeHash, NodeConfig, TenantId};
+use std::time::Duration;
+
+const CHUNK_BYTES: usize = 1 << 20;
+const CHUNKS_IN_FLIGHT: usize = 4;
+
+#[derive(Clone)]
+pub struct CodeStore {
+    pub(super) servers: Servers,
+}
+
+impl CodeStore {
+    /// Returns at once, whether or not the servers are up.
+    pub fn connect(config: &NodeConfig) -> Result<Self> {
+        metrics::counter!("lanternfish_code_origin_fetches_total").increment(0);
+        Ok(Self { servers: Servers::connect(config)? })
+    }
+
+    /// Returns once a majority of the servers has synced the zip to disk.
+    pub async fn put(&self, tenant: TenantId, zip: Bytes) -> Result<Code> {
+        let code = Code { hash: hash(zip.clone()).await?, zip_bytes: zip.len() as u64 };
+        let blob = Blob { tenant, code };
+        let write = |server: Server| {
+            let zip = zip.clone();
+            async move { blob.write(&server.session().await, &zip).await }
+        };
+        self.servers.write(blob.patience(), write).await.context("storing code")?;
+        Ok(code)
+    }
+
+    /// The first copy that matches the hash.
+    pub async fn get(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
+        metrics::counter!("lanternfish_code_origin_fetches_total").increment(1);
+        let servers = self.servers.clone();
+        spawn(async move { Blob { tenant, code }.read_any(&servers).await }).await?
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Blob {
+    pub tenant: TenantId,
+    pub code: Code,
+}
+
+impl Blob {
+    /// Asks one server, and the next as well whenever one fails or is slow.
+    pub async fn read_any(self, servers: &Servers) -> Result<Bytes> {
+        let mut untried: Vec<_> = servers.iter().collect();
+        untried.sort_by_cached_key(|server| (server.current().is_some(), rand::random::<u8>()));
+        let slow = Duration::from_millis(50 + 20 * self.chunks() as u64);
+        let (mut reads, mut failures) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            reads.extend(untried.pop().map(|server| async move {
+                let read = async { self.read(&server.session().await).await };
+                within(self.patience(), read).await.context(server.name.clone())
+            }));
+            match tokio::time::timeout(slow, reads.next()).await {
+                Ok(Some(Ok(zip))) => return Ok(zip),
+                Ok(Some(Err(error))) => failures.push(format!("{error:#}")),
+                Ok(None) => bail!("no store has code {} ({})", self.code.hash, failures.join("; ")),
+                Err(_slow) => {}
+            }
+        }
+    }
+
+    pub async fn read(self, session: &Session) -> Result<Bytes> {
+        let read = |index| async move { session.last("CODE", &self.subject(index)).await };
+        let mut chunks = stream::iter(0..self.chunks()).map(read).buffered(CHUNKS_IN_FLIGHT);
+        let mut zip = Vec::with_capacity(self.code.zip_bytes as usize);
+        while let Some(chunk) = chunks.try_next().await? {
+            zip.extend_from_slice(&chunk.context("a chunk is missing")?);
+        }
+        let zip = Bytes::from(zip);
+        ensure!(hash(zip.clone()).await? == self.code.hash, "the copy does not match its hash");
+        Ok(zip)
+    }
+
+    pub async fn write(self, session: &Session, zip: &Bytes) -> Result<()> {
+        let write = |index: usize| {
+            let chunk = zip.slice(index * CHUNK_BYTES..zip.len().min((index + 1) * CHUNK_BYTES));
+            session.append(self.subject(index), chunk)
+        };
+        stream::iter(0..self.chunks()).map(write).buffered(CHUNKS_IN_FLIGHT).try_collect().await
+    }
+
+    pub fn chunks(self) -> usize {
+        (self.code.zip_bytes as usize).div_ceil(CHUNK_BYTES)
+    }
+
+    pub fn subject(self, chunk: usize) -> String {
+        format!("code.{}.{}.{chunk}", self.tenant, self.code.hash)
+    }
+
+    pub fn patience(self) -> Duration {
+        Duration::from_millis(5000 + 500 * self.chunks() as u64)
+    }
+}
+
+async fn hash(zip: Bytes) -> Result<CodeHash> {
+    Ok(tokio::task::spawn_blocking(move || package::hash(&zip)).await?)
+}

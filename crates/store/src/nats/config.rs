@@ -1,0 +1,72 @@
+//! How a server is set up: its file, who may do what on it, and its streams.
+
+use model::{NodeConfig, Role};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+const CLIENTS: [Role; 4] = [Role::Control, Role::Worker, Role::Frontend, Role::Dispatcher];
+
+/// The text of `nats-server`'s configuration file. Clients are known by the role in their certificate.
+pub fn server_config(config: &NodeConfig) -> String {
+    let user = |role: Role| {
+        let (publish, subscribe) = permissions(role);
+        let permissions = json!({ "publish": publish, "subscribe": subscribe });
+        json!({ "user": wire::role_hostname(role), "permissions": permissions })
+    };
+    let file = json!({
+        "server_name": config.node.name,
+        "listen": config.node.address,
+        "http": config.node.metrics,
+        "max_payload": 8 << 20,
+        "tls": {
+            "ca_file": config.credentials_dir.join(wire::AUTHORITY_FILE),
+            "cert_file": config.credentials_dir.join(wire::CERTIFICATE_FILE),
+            "key_file": config.credentials_dir.join(wire::KEY_FILE),
+            "verify_and_map": true,
+        },
+        "authorization": { "users": CLIENTS.map(user) },
+        "jetstream": { "store_dir": config.data_dir, "sync_interval": "always" },
+    });
+    // NATS's own format is a superset of JSON.
+    format!("{file:#}\n")
+}
+
+/// The subjects that a role may publish and subscribe to. Workers run tenants' code, so they get the
+/// least: they fetch code whose hash they were told, and add to the logs.
+fn permissions(role: Role) -> (Vec<String>, Vec<String>) {
+    let publish: &[&str] = match role {
+        Role::Worker => &["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>"],
+        Role::Control => &["$JS.API.>", "code.>", "log.>"],
+        _ => &["$JS.API.STREAM.CREATE.*"],
+    };
+    let publish = publish.iter().map(|&subject| subject.to_owned()).collect();
+    (publish, vec![format!("{}.>", inbox_prefix(role))])
+}
+
+pub(super) fn inbox_prefix(role: Role) -> String {
+    format!("inbox.{role}")
+}
+
+/// The streams that a role makes sure of whenever it connects, which is how an empty disk gets them.
+pub(super) fn streams(config: &NodeConfig) -> Vec<Value> {
+    let settings = &config.settings;
+    let code = json!({
+        "name": "CODE",
+        "subjects": ["code.>"],
+        "max_msgs_per_subject": 1,
+        "allow_direct": true,
+    });
+    let logs = json!({
+        "name": "LOGS",
+        "subjects": ["log.>"],
+        "allow_direct": true,
+        "max_age": Duration::from_secs(u64::from(settings.log_retention_hours) * 3600).as_nanos() as u64,
+        "max_bytes": settings.log_store_mb << 20,
+        // Two copies outlive any one failure without a sync, and syncs would hold up events.
+        "persist_mode": "async",
+    });
+    match config.node.role {
+        Role::Control => vec![code, logs],
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,23 @@
+//! Code, events and logs, kept on NATS JetStream servers that know nothing of one another.
+//!
+//! All that is stored here is immutable, so it needs copies but no consensus. A write goes to every
+//! server and counts once a majority has it. A read takes the union, so no server is ever believed
+//! when it says that something does not exist. That leaves no election to wait for, and no vote that
+//! an old or empty disk could cast. `journal/replication.md` has the measurements behind this.
+
+mod code;
+mod config;
+mod log_reader;
+mod log_sink;
+mod servers;
+mod session;
+
+pub use code::CodeStore;
+pub use config::server_config;
+pub use log_reader::{LogCursor, LogPage, LogQuery, LogReader, StoredLine};
+pub use log_sink::LogSink;
+
+/// The time of day. Nothing's safety depends on it.
+pub fn unix_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}

@@ -1,0 +1,148 @@
+//! The set of servers: staying connected to each, and waiting for most of them.
+
+use super::{config, session::Session};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
+use model::{NodeConfig, Role};
+use std::{
+    net::SocketAddr,
+    ops::Deref,
+    path::PathBuf,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+use tokio::{runtime::Runtime, sync::watch, task::JoinHandle};
+
+const REDIAL: Duration = Duration::from_millis(100);
+
+/// One connection to each server, in the topology's order.
+#[derive(Clone)]
+pub(super) struct Servers(Arc<[Server]>);
+
+impl Servers {
+    /// Returns at once. The connections are made, and made again, in the background.
+    pub fn connect(config: &NodeConfig) -> Result<Self> {
+        let login = Arc::new(Login {
+            role: config.node.role,
+            credentials_dir: config.credentials_dir.clone(),
+            streams: config::streams(config),
+        });
+        let servers = config.topology.with_role(Role::Nats).map(|node| {
+            let (publish, session) = watch::channel(None);
+            spawn(keep_connected(node.address, login.clone(), publish));
+            Server { name: node.name.as_str().into(), session }
+        });
+        let servers: Arc<[Server]> = servers.collect();
+        ensure!(!servers.is_empty(), "the cluster has no NATS server");
+        Ok(Self(servers))
+    }
+
+    pub fn majority(&self) -> usize {
+        self.len() / 2 + 1
+    }
+
+    /// Writes to every server, and returns once a majority is done. The others go on meanwhile.
+    pub async fn write<F>(&self, patience: Duration, write: impl Fn(Server) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let start = |server: &Server| {
+            let (name, write) = (server.name.clone(), write(server.clone()));
+            spawn(async move { within(patience, write).await.context(name) })
+        };
+        let mut writes: FuturesUnordered<_> = self.iter().map(start).collect();
+        let (mut copies, mut failures) = (0, Vec::new());
+        while copies < self.majority() {
+            match writes.next().await.context("no write is left")?? {
+                Ok(()) => copies += 1,
+                Err(error) => failures.push(format!("{error:#}")),
+            }
+            if failures.len() > self.len() - self.majority() {
+                bail!("too few stores took the write ({})", failures.join("; "));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Deref for Servers {
+    type Target = [Server];
+
+    fn deref(&self) -> &[Server] {
+        &self.0
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Server {
+    pub name: Arc<str>,
+    session: watch::Receiver<Option<Session>>,
+}
+
+impl Server {
+    /// The present session, if the server is up.
+    pub fn current(&self) -> Option<Session> {
+        self.session.borrow().clone().filter(Session::is_open)
+    }
+
+    /// Waits for as long as the server is down.
+    pub async fn session(&self) -> Session {
+        let mut changes = self.session.clone();
+        loop {
+            if let Some(session) = self.current() {
+                return session;
+            }
+            changes.changed().await.expect("the dialler lives as long as any receiver");
+        }
+    }
+}
+
+pub(super) struct Login {
+    pub role: Role,
+    pub credentials_dir: PathBuf,
+    streams: Vec<serde_json::Value>,
+}
+
+async fn keep_connected(address: SocketAddr, login: Arc<Login>, publish: watch::Sender<Option<Session>>) {
+    let mut complained = false;
+    while !publish.is_closed() {
+        match prepare(address, &login).await {
+            Ok(session) => {
+                complained = false;
+                publish.send_replace(Some(session.clone()));
+                tokio::select! {
+                    () = session.closed() => tracing::warn!(%address, "lost a NATS server"),
+                    () = publish.closed() => {}
+                }
+                publish.send_replace(None);
+            }
+            Err(error) if !std::mem::replace(&mut complained, true) => {
+                tracing::warn!(%address, "can't use a NATS server yet: {error:#}");
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(REDIAL).await;
+    }
+}
+
+async fn prepare(address: SocketAddr, login: &Login) -> Result<Session> {
+    let session = Session::open(address, login).await?;
+    for stream in &login.streams {
+        within(Duration::from_secs(5), session.ensure_stream(stream)).await?;
+    }
+    Ok(session)
+}
+
+/// Runs a task on the process's NATS thread, so that megabytes of code or logs never hold up the
+/// event loop that serves invokes.
+pub(super) fn spawn<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("nats").enable_all().build().expect("a thread can be started")
+    });
+    RUNTIME.spawn(task)
+}
+
+pub(super) async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(patience, work).await.unwrap_or_else(|_| Err(anyhow!("no answer in {patience:?}")))
+}

@@ -1,0 +1,163 @@
+//! One connection to one server, and the few JetStream calls that we make on it.
+
+use super::{config, servers::Login};
+use anyhow::{Context, Result, bail};
+use async_nats::{Auth, AuthError, Client, ConnectOptions, Event, Message, StatusCode};
+use bytes::Bytes;
+use futures::StreamExt;
+use model::Role;
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use std::{
+    net::SocketAddr,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+use tokio::sync::watch;
+
+/// A connection that is never made again behind our back. A server may come back with another disk,
+/// on which sequence numbers mean other messages, so what one session learned is void in the next.
+///
+/// Calls wait for as long as the session lasts: their callers set the deadlines.
+#[derive(Clone)]
+pub(super) struct Session {
+    client: Client,
+    open: watch::Receiver<bool>,
+}
+
+/// A message as a stream holds it.
+pub(super) struct Stored {
+    pub sequence: u64,
+    /// By the server's clock.
+    pub unix_ms: u64,
+    pub payload: Bytes,
+}
+
+#[derive(Debug, Deserialize, thiserror::Error)]
+#[error("{description}")]
+struct Refusal {
+    err_code: u32,
+    description: String,
+}
+
+const STREAM_DIFFERS: u32 = 10058;
+
+impl Session {
+    pub async fn open(address: SocketAddr, login: &Login) -> Result<Self> {
+        // The library has no switch for reconnecting, so we let it log in only once.
+        let used = AtomicBool::new(false);
+        let log_in_once = move |_nonce| {
+            let again = used.swap(true, Ordering::Relaxed);
+            std::future::ready(if again {
+                Err(AuthError::new("the session is over"))
+            } else {
+                Ok(Auth::new())
+            })
+        };
+        let (is_open, open) = watch::channel(true);
+        let credential = |name| login.credentials_dir.join(name);
+        let client = ConnectOptions::with_auth_callback(log_in_once)
+            .max_reconnects(1)
+            .require_tls(true)
+            .tls_server_name(wire::role_hostname(Role::Nats))
+            .add_root_certificates(credential(wire::AUTHORITY_FILE))
+            .add_client_certificate(credential(wire::CERTIFICATE_FILE), credential(wire::KEY_FILE))
+            .custom_inbox_prefix(config::inbox_prefix(login.role))
+            .connection_timeout(Duration::from_secs(1))
+            .ping_interval(Duration::from_secs(1))
+            .request_timeout(None)
+            .event_callback(move |event| {
+                if matches!(event, Event::Disconnected | Event::Closed) {
+                    is_open.send_replace(false);
+                }
+                std::future::ready(())
+            })
+            .connect(address.to_string())
+            .await?;
+        Ok(Self { client, open })
+    }
+
+    pub fn is_open(&self) -> bool {
+        *self.open.borrow()
+    }
+
+    pub async fn closed(&self) {
+        let _ = self.open.clone().wait_for(|open| !open).await;
+    }
+
+    /// Returns once the stream that listens on `subject` has stored the message.
+    pub async fn append(&self, subject: String, payload: Bytes) -> Result<()> {
+        parse::<serde::de::IgnoredAny>(&self.client.request(subject, payload).await?.payload).map(drop)
+    }
+
+    pub async fn api<T: DeserializeOwned>(&self, call: &str, request: &Value) -> Result<T> {
+        let reply = self.client.request(format!("$JS.API.{call}"), request.to_string().into()).await;
+        reply.map_err(Into::into).and_then(|reply| parse(&reply.payload)).with_context(|| call.to_owned())
+    }
+
+    pub async fn ensure_stream(&self, stream: &Value) -> Result<()> {
+        let name = stream["name"].as_str().context("a stream needs a name")?;
+        match self.api::<Value>(&format!("STREAM.CREATE.{name}"), stream).await {
+            Err(error) if error.downcast_ref().is_some_and(|r: &Refusal| r.err_code == STREAM_DIFFERS) => {
+                self.api::<Value>(&format!("STREAM.UPDATE.{name}"), stream).await.map(drop)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// The newest message on a subject.
+    pub async fn last(&self, stream: &str, subject: &str) -> Result<Option<Bytes>> {
+        let reply = self.client.request(format!("$JS.API.DIRECT.GET.{stream}.{subject}"), Bytes::new());
+        Ok(stored(reply.await?)?.map(|stored| stored.payload))
+    }
+
+    /// The next megabyte or so of the messages that match `filter`. None means that there are no more.
+    pub async fn read(&self, stream: &str, filter: &str, from: Start) -> Result<Vec<Stored>> {
+        let mut request = json!({ "next_by_subj": filter, "batch": 1024, "max_bytes": 1 << 20 });
+        match from {
+            Start::Sequence(sequence) => request["seq"] = sequence.into(),
+            Start::UnixMs(time) => {
+                request["start_time"] = jiff::Timestamp::from_millisecond(time as i64)?.to_string().into();
+            }
+        }
+        let inbox = self.client.new_inbox();
+        let mut replies = self.client.subscribe(inbox.clone()).await?;
+        let call = format!("$JS.API.DIRECT.GET.{stream}");
+        self.client.publish_with_reply(call, inbox, request.to_string().into()).await?;
+        let mut messages = Vec::new();
+        while let Some(message) = stored(replies.next().await.context("the connection was lost")?)? {
+            messages.push(message);
+        }
+        Ok(messages)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Start {
+    Sequence(u64),
+    UnixMs(u64),
+}
+
+/// `None` stands for "no such message" and for the end of a batch.
+fn stored(message: Message) -> Result<Option<Stored>> {
+    match message.status {
+        None => {}
+        Some(status) if status == StatusCode::NOT_FOUND || status.as_u16() == 204 => return Ok(None),
+        Some(status) => bail!("{status} {}", message.description.unwrap_or_default()),
+    }
+    let header = |name| Some(message.headers.as_ref()?.get(name)?.as_str());
+    let sequence = header("Nats-Sequence").context("a message has no sequence number")?.parse()?;
+    let time: jiff::Timestamp = header("Nats-Time-Stamp").context("a message has no time")?.parse()?;
+    Ok(Some(Stored { sequence, unix_ms: time.as_millisecond() as u64, payload: message.payload }))
+}
+
+fn parse<T: DeserializeOwned>(reply: &[u8]) -> Result<T> {
+    #[derive(Deserialize)]
+    struct Reply {
+        error: Option<Refusal>,
+    }
+    match serde_json::from_slice::<Reply>(reply)?.error {
+        Some(refusal) => Err(refusal.into()),
+        None => Ok(serde_json::from_slice(reply)?),
+    }
+}

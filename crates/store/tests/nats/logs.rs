@@ -1,0 +1,71 @@
+use crate::harness::{Stores, eventually};
+use model::{LogLine, RequestId, Role, TenantId};
+use store::nats::{LogQuery, LogReader, LogSink, unix_ms};
+
+const TOLLGATE: TenantId = TenantId(1);
+
+fn checkout() -> LogQuery {
+    LogQuery { tenant: TOLLGATE, function: "checkout".into(), ..LogQuery::default() }
+}
+
+fn print(sink: &LogSink, message: &str) -> LogLine {
+    let line = LogLine { unix_ms: unix_ms(), request_id: Some(RequestId::random()), message: message.into() };
+    sink.push(TOLLGATE, "checkout", line.clone());
+    line
+}
+
+async fn read_all(reader: &LogReader, mut query: LogQuery) -> Option<Vec<LogLine>> {
+    let mut lines = Vec::new();
+    loop {
+        let page = reader.read(&query).await.ok()?;
+        lines.extend(page.lines.into_iter().map(|stored| stored.line));
+        if page.next.is_none() {
+            return Some(lines);
+        }
+        query.after = page.next;
+    }
+}
+
+async fn wait_for(reader: &LogReader, lines: &[LogLine]) {
+    eventually("the lines are stored", async || (read_all(reader, checkout()).await? == lines).then_some(()))
+        .await;
+}
+
+#[tokio::test]
+async fn lines_come_back_once_and_in_order_though_each_server_missed_some() {
+    let mut stores = Stores::start();
+    let reader = LogReader::connect(&stores.client(Role::Control)).unwrap();
+    let sink = LogSink::connect(&stores.client(Role::Worker)).unwrap();
+    let mut printed = Vec::new();
+    for down in 0..3 {
+        stores.kill(down);
+        printed.extend((0..1500).map(|n| print(&sink, &format!("{down} {n} {}", "x".repeat(500)))));
+        wait_for(&reader, &printed).await;
+        stores.restart(down);
+    }
+
+    let in_small_pages = read_all(&reader, LogQuery { limit: Some(999), ..checkout() }).await;
+    assert!(in_small_pages.unwrap() == printed);
+}
+
+#[tokio::test]
+async fn lines_are_found_by_time_request_and_text_and_only_by_their_tenant() {
+    let stores = Stores::start();
+    let reader = LogReader::connect(&stores.client(Role::Control)).unwrap();
+    let sink = LogSink::connect(&stores.client(Role::Worker)).unwrap();
+    let early = print(&sink, "doors open");
+    wait_for(&reader, std::slice::from_ref(&early)).await;
+    let late = print(&sink, "sold out");
+    wait_for(&reader, &[early.clone(), late.clone()]).await;
+
+    for (query, expected) in [
+        (LogQuery { from_ms: Some(late.unix_ms), ..checkout() }, vec![late.clone()]),
+        (LogQuery { until_ms: Some(early.unix_ms), ..checkout() }, vec![early.clone()]),
+        (LogQuery { request_id: late.request_id, ..checkout() }, vec![late.clone()]),
+        (LogQuery { terms: vec!["doors".into()], ..checkout() }, vec![early.clone()]),
+        (LogQuery { tenant: TenantId(2), ..checkout() }, vec![]),
+    ] {
+        assert_eq!(read_all(&reader, query).await.unwrap(), expected);
+    }
+    assert!(reader.read(&LogQuery { function: "*".into(), ..checkout() }).await.is_err());
+}
