@@ -14,6 +14,7 @@ pub struct Function {
     /// Numbers are never used twice, even after a version is deleted.
     pub last_published: u32,
     pub aliases: BTreeMap<String, Alias>,
+    pub tags: BTreeMap<String, String>,
 }
 
 impl Function {

@@ -1,5 +1,7 @@
 //! The nouns that every other crate shares. This crate does no I/O and knows no other.
 
+pub mod api;
+mod arn;
 mod catalog;
 mod cell;
 mod function;
@@ -11,6 +13,7 @@ pub mod probe;
 mod tenant;
 mod topology;
 
+pub use arn::*;
 pub use catalog::*;
 pub use cell::*;
 pub use function::*;

@@ -16,7 +16,7 @@ pub struct Tenant {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccessKey {
-    pub tenant: TenantId,
+    pub holder: Principal,
     pub secret: Secret,
     pub created_unix_ms: u64,
 }
@@ -41,7 +41,7 @@ impl fmt::Debug for Secret {
 /// How a front-end tells control whose signature it checked.
 pub const PRINCIPAL_HEADER: &str = "x-lanternfish-principal";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Principal {
     Tenant(TenantId),
     Operator,

@@ -63,6 +63,13 @@ impl Change {
         Self::guarded_by(Key::Operator, &(), seen)
     }
 
+    /// Adds an access key unless it has ever been added in this way.
+    pub fn enter_key_once(id: &str, key: &AccessKey) -> Self {
+        let mut change = Self::guarded_by(Key::Entered(id), &(), Revision(0));
+        change.set_access_key(id, Some(key));
+        change
+    }
+
     /// `None` revokes.
     pub fn set_access_key(&mut self, id: &str, key: Option<&AccessKey>) {
         self.set(Key::Access(id), key);

@@ -22,6 +22,9 @@ pub(crate) enum Key<'a> {
     HostOrder(HostId),
     /// Keeps tenants' names unique. Not mirrored.
     TenantName(&'a str),
+    /// Says that a key from a file has been entered, so that it is not entered again once revoked.
+    /// Not mirrored.
+    Entered(&'a str),
     /// Puts the changes that belong to no tenant in one order. Not mirrored.
     Operator,
 }
@@ -37,6 +40,7 @@ impl fmt::Display for Key<'_> {
             Self::Allowances(tenant) => write!(f, "allowances/{tenant}"),
             Self::HostOrder(host) => write!(f, "host/{host}"),
             Self::TenantName(name) => write!(f, "name/{name}"),
+            Self::Entered(id) => write!(f, "entered/{id}"),
             Self::Operator => f.write_str("operator"),
         }
     }
@@ -89,7 +93,7 @@ fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Revision) -> R
         }
         Key::Allowances(tenant) => _ = catalog.allowances.insert(tenant, decode(json)?),
         Key::HostOrder(host) => _ = catalog.host_orders.insert(host, decode(json)?),
-        Key::TenantName(_) | Key::Operator => {}
+        Key::TenantName(_) | Key::Entered(_) | Key::Operator => {}
     }
     Ok(())
 }
@@ -108,7 +112,7 @@ pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) {
         Some(Key::Cell(partition)) => _ = catalog.cells.remove(&partition),
         Some(Key::Allowances(tenant)) => _ = catalog.allowances.remove(&tenant),
         Some(Key::HostOrder(host)) => _ = catalog.host_orders.remove(&host),
-        Some(Key::TenantName(_) | Key::Operator) | None => {}
+        Some(Key::TenantName(_) | Key::Entered(_) | Key::Operator) | None => {}
     }
 }
 

@@ -1,0 +1,32 @@
+//! The bodies of our own calls, under `/lanternfish/v1/`.
+
+use crate::{KeyPair, PartitionId};
+use serde::{Deserialize, Serialize};
+
+/// `POST tenants`
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewTenant {
+    pub name: String,
+    pub concurrency: u32,
+    /// By default tenants are dealt to the partitions in turn.
+    pub partition: Option<PartitionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreatedTenant {
+    #[serde(flatten)]
+    pub tenant: TenantSummary,
+    #[serde(flatten)]
+    pub key: KeyPair,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TenantSummary {
+    pub name: String,
+    /// Twelve digits, as in ARNs.
+    pub id: String,
+    pub partition: PartitionId,
+    pub concurrency: u32,
+    pub functions: usize,
+}
