@@ -50,7 +50,7 @@ pub struct Node {
     pub hosts: Vec<HostSpec>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HostSpec {
     pub id: HostId,
     pub partition: PartitionId,

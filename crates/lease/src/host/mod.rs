@@ -1,0 +1,213 @@
+//! A host has the last word on every lease (rule 1).
+
+mod contact;
+
+use crate::{Time, message::*, table::Table};
+use contact::Contact;
+use model::{Epoch, HostId, PlacementId};
+use std::net::SocketAddr;
+
+/// One logical host of a worker.
+///
+/// The worker promises:
+/// - to make a `Host` only once every sandbox of its previous life is dead, with a new incarnation;
+/// - to call [`tick`](Self::tick) every [`HEARTBEAT`](crate::time::HEARTBEAT);
+/// - to call [`finish`](Self::finish) once for each admitted lease, when the code has answered, is dead or
+///   will never be given the payload, and to carry out its effects before it replies to the caller;
+/// - to start no run after its lease's end, to kill a run by then, and to have the kernel do so by
+///   [`GUARD_GRACE`](crate::time::GUARD_GRACE) later if the worker itself can't.
+#[derive(Clone, Debug, Hash)]
+pub struct Host {
+    id: HostId,
+    incarnation: Incarnation,
+    worker: SocketAddr,
+    /// The highest epoch heard of and its owner; `None` until admitted.
+    owner: Option<(Epoch, PlacementId)>,
+    contact: Contact,
+    seats: Vec<SeatReport>,
+    running: Table<Pool, u32>,
+    has_room: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum HostEffect {
+    /// Drop the message if there is no link to that node.
+    Send(PlacementId, FromHost),
+    /// Send to every placement node.
+    Broadcast(FromHost),
+    /// Destroy the idle sandbox in this seat. The seat may be used again at once.
+    Stop(SeatNumber),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Seating {
+    /// Run in the sandbox that the seat holds.
+    Warm,
+    /// Destroy whatever the seat holds, and start a sandbox.
+    Cold,
+}
+
+impl Host {
+    pub fn new(id: HostId, incarnation: Incarnation, worker: SocketAddr, seats: u16, now: Time) -> Self {
+        Self {
+            id,
+            incarnation,
+            worker,
+            owner: None,
+            contact: Contact::new(now),
+            seats: vec![SeatReport::default(); seats.into()],
+            running: Table::default(),
+            has_room: true,
+        }
+    }
+
+    /// Decides whether a lease runs. `can_start` says that it came with a version to start.
+    pub fn admit(
+        &mut self,
+        lease: &Lease,
+        can_start: bool,
+        now: Time,
+        out: &mut Vec<HostEffect>,
+    ) -> Result<Seating, Refusal> {
+        let current = self.epoch() == Some(lease.epoch) && lease.incarnation == self.incarnation;
+        let seat = self.seats.get_mut(usize::from(lease.seat)).filter(|_| current).ok_or(Refusal::Stale)?;
+        if lease.serial <= seat.serial {
+            return Err(Refusal::Stale);
+        }
+        let warm = match seat.state {
+            SeatState::Running { .. } => return Err(Refusal::Overbooked),
+            SeatState::Idle { version, .. } => version == lease.version,
+            SeatState::Empty => false,
+        };
+        seat.serial = lease.serial;
+
+        let refusal = if now >= lease.end {
+            Refusal::Expired
+        } else if self.running.count(&lease.claim.pool()) >= lease.allowance {
+            Refusal::Overbooked
+        } else if !warm && !can_start {
+            Refusal::Gone
+        } else {
+            seat.state = SeatState::Running { version: lease.version, claim: lease.claim, end: lease.end };
+            self.running.increment(lease.claim.pool());
+            return Ok(if warm { Seating::Warm } else { Seating::Cold });
+        };
+        self.tell_free(lease.seat, out);
+        Err(refusal)
+    }
+
+    /// Ends the run in a seat. `kept` says that its sandbox can take another, now or when its init ends.
+    pub fn finish(&mut self, seat: SeatNumber, kept: bool, now: Time, out: &mut Vec<HostEffect>) {
+        let state = &mut self.seats[usize::from(seat)].state;
+        let SeatState::Running { version, claim, .. } = *state else {
+            panic!("seat {seat} of host {} finished a run that it never began", self.id);
+        };
+        *state = if kept { SeatState::Idle { version, since: now } } else { SeatState::Empty };
+        self.running.decrement(&claim.pool());
+        self.tell_free(seat, out);
+    }
+
+    /// Notes that an idle sandbox has died or been evicted. Does nothing if the seat is not idle.
+    pub fn vacate(&mut self, seat: SeatNumber, out: &mut Vec<HostEffect>) {
+        let state = &mut self.seats[usize::from(seat)].state;
+        if matches!(state, SeatState::Idle { .. }) {
+            *state = SeatState::Empty;
+            self.tell_free(seat, out);
+        }
+    }
+
+    pub fn handle(&mut self, from: PlacementId, message: ToHost, now: Time, out: &mut Vec<HostEffect>) {
+        // A host that restarted may have forgotten a higher epoch, so it listens only to an owner that
+        // names its incarnation. An owner does that only after asking etcd (rule 5).
+        let meant_for_us =
+            message.incarnation.map_or(self.owner.is_some(), |named| named == self.incarnation);
+        if !meant_for_us {
+            return;
+        }
+        if matches!(message.order, Order::Fence { .. }) && self.epoch() < Some(message.epoch) {
+            self.contact.owner_changed(self.owner.is_some());
+            self.owner = Some((message.epoch, from));
+        }
+        if self.epoch() != Some(message.epoch) {
+            return;
+        }
+        match message.order {
+            Order::Fence { call, stamp } => {
+                self.contact.heard(stamp);
+                let heartbeat = self.heartbeat(now);
+                let report = Report { call, heartbeat, worker: self.worker, seats: self.seats.clone() };
+                self.tell_owner(News::Report(report), out);
+            }
+            Order::Ack { stamp } => self.contact.heard(stamp),
+            Order::Revoke { seat, serial } => self.revoke(seat, serial, out),
+            Order::Clear { seat, serial } => self.clear(seat, serial, out),
+            Order::Recount { pool, round } => self.tell_owner(News::Recounted { pool, round }, out),
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, out: &mut Vec<HostEffect>) {
+        self.contact.tick(now);
+        let heartbeat = self.heartbeat(now);
+        if heartbeat.complaining || self.owner.is_none() {
+            out.push(HostEffect::Broadcast(self.envelope(News::Heartbeat(heartbeat))));
+        } else {
+            self.tell_owner(News::Heartbeat(heartbeat), out);
+        }
+    }
+
+    pub fn link_lost(&mut self, placement: PlacementId) {
+        if self.owner.is_some_and(|(_, owner)| owner == placement) {
+            self.contact.link_lost();
+        }
+    }
+
+    /// Says whether the machine could start another sandbox, if need be by evicting idle ones.
+    pub fn set_room(&mut self, has_room: bool) {
+        self.has_room = has_room;
+    }
+
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.owner.map(|(epoch, _)| epoch)
+    }
+
+    pub fn seats(&self) -> &[SeatReport] {
+        &self.seats
+    }
+
+    fn revoke(&mut self, number: SeatNumber, serial: Serial, out: &mut Vec<HostEffect>) {
+        let Some(seat) = self.seats.get_mut(usize::from(number)) else { return };
+        if seat.serial < serial && !matches!(seat.state, SeatState::Running { .. }) {
+            seat.serial = serial;
+            self.tell_free(number, out);
+        }
+    }
+
+    fn clear(&mut self, number: SeatNumber, serial: Serial, out: &mut Vec<HostEffect>) {
+        let Some(seat) = self.seats.get(usize::from(number)) else { return };
+        if seat.serial == serial && matches!(seat.state, SeatState::Idle { .. }) {
+            out.push(HostEffect::Stop(number));
+            self.vacate(number, out);
+        }
+    }
+
+    fn heartbeat(&self, now: Time) -> Heartbeat {
+        let complaining = self.contact.is_lost();
+        Heartbeat { stamp: now, echo: self.contact.echo, complaining, has_room: self.has_room }
+    }
+
+    fn tell_free(&self, seat: SeatNumber, out: &mut Vec<HostEffect>) {
+        let SeatReport { serial, state } = self.seats[usize::from(seat)];
+        let holds = if let SeatState::Idle { version, .. } = state { Some(version) } else { None };
+        self.tell_owner(News::Free { seat, serial, holds }, out);
+    }
+
+    fn tell_owner(&self, news: News, out: &mut Vec<HostEffect>) {
+        if let Some((_, owner)) = self.owner {
+            out.push(HostEffect::Send(owner, self.envelope(news)));
+        }
+    }
+
+    fn envelope(&self, news: News) -> FromHost {
+        FromHost { host: self.id, incarnation: self.incarnation, epoch: self.epoch(), news }
+    }
+}

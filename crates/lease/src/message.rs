@@ -1,0 +1,312 @@
+//! What nodes say to one another. Each link delivers in order, and both ends learn when it breaks.
+//!
+//! | Link | One way | The other |
+//! |---|---|---|
+//! | caller to placement | [`Request`] | [`Response`] |
+//! | caller to worker | [`Errand`] | [`Reply`] |
+//! | worker to placement | [`FromWorker`] | [`ToHost`] |
+//! | control to placement | [`Query`] | [`Answer`] |
+
+use crate::Time;
+use model::*;
+use serde::{Deserialize, Serialize};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+/// The right to one run, in one seat of one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lease {
+    pub epoch: Epoch,
+    pub host: HostId,
+    pub incarnation: Incarnation,
+    pub seat: SeatNumber,
+    pub serial: Serial,
+    pub version: VersionId,
+    pub claim: Claim,
+    /// The most runs that the claim's pool may have on this host.
+    pub allowance: u32,
+    /// On the host's clock.
+    pub end: Time,
+}
+
+/// Drawn at random whenever a worker starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// A host is a row of seats, each of which holds at most one sandbox.
+pub type SeatNumber = u16;
+
+/// Counts a seat's leases. A host accepts only a higher one than the last, which makes a lease single-use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Serial(pub u64);
+
+/// Whose limits a run counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    pub tenant: TenantId,
+    pub function: FunctionId,
+    pub reserved: bool,
+}
+
+impl Claim {
+    pub fn pool(self) -> Pool {
+        if self.reserved { Pool::Reserved(self.function) } else { Pool::Shared(self.tenant) }
+    }
+}
+
+/// What a limit applies to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Pool {
+    Reserved(FunctionId),
+    /// All of a tenant's functions that have no reserved concurrency.
+    Shared(TenantId),
+}
+
+/// Chosen by a caller, to match an answer to its question.
+pub type Ticket = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Request {
+    Acquire(PartitionId, Acquire),
+    /// The caller has no answer from the worker and wants none: revoke this lease, unless it is running.
+    Unused(PartitionId, Lease),
+    /// The caller's view of a worker has changed. A new link starts with all of them reachable.
+    Reach {
+        worker: SocketAddr,
+        reachable: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Acquire {
+    pub ticket: Ticket,
+    pub target: Target,
+    pub dice: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Response {
+    /// Callers follow the highest epoch that they hear of, so they find an owner without etcd.
+    Owns(PartitionId, Epoch),
+    Granted(PartitionId, Ticket, Grant),
+    Denied(Ticket, Denial),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    pub lease: Lease,
+    pub worker: SocketAddr,
+    pub number: VersionNumber,
+    pub timeout_s: u32,
+    /// What to start, if the seat does not hold a sandbox of this version.
+    pub start: Option<Arc<Version>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Denial {
+    /// This node can't decide just now. Ask again, perhaps elsewhere.
+    NotNow,
+    Because(InvokeError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Errand {
+    /// "Are you there?", asked before a lease is sent to a worker that has been quiet. Answer at once.
+    Offer,
+    Run(Box<Run>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Run {
+    pub ticket: Ticket,
+    pub lease: Lease,
+    pub start: Option<Arc<Version>>,
+    /// The run times out this long after it arrives, or at the end of its lease if that is sooner.
+    pub budget: Duration,
+    pub invocation: Invocation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    Ready,
+    Done(Ticket, Outcome),
+    /// Proof that the handler never saw the payload and never will (rule 8).
+    Refused(Ticket, Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Refusal {
+    /// From another epoch or incarnation, used already, or revoked.
+    Stale,
+    Expired,
+    /// The seat is busy, or the pool has used its allowance here.
+    Overbooked,
+    /// The sandbox that the owner had in mind is gone.
+    Gone,
+    /// The machine lacks the memory for another sandbox, or has too many waiting to start.
+    NoRoom,
+    CodeUnavailable,
+    /// The sandbox could not be made, through no fault of the function.
+    StartFailed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FromWorker {
+    /// The first message on every link.
+    Hello(Vec<HostSpec>),
+    Host(FromHost),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FromHost {
+    pub host: HostId,
+    pub incarnation: Incarnation,
+    /// `None` until the host has been admitted.
+    pub epoch: Option<Epoch>,
+    pub news: News,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum News {
+    Heartbeat(Heartbeat),
+    Report(Report),
+    /// The lease with this serial is over, and this is what the seat now holds.
+    Free {
+        seat: SeatNumber,
+        serial: Serial,
+        holds: Option<VersionId>,
+    },
+    Recounted {
+        pool: Pool,
+        round: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// On the host's clock.
+    pub stamp: Time,
+    /// The latest stamp that the host has had from the owner of its epoch.
+    pub echo: Time,
+    /// The host hears no owner, and wants another.
+    pub complaining: bool,
+    pub has_room: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// That of the [`Order::Fence`] which asked for it.
+    pub call: u64,
+    pub heartbeat: Heartbeat,
+    pub worker: SocketAddr,
+    pub seats: Vec<SeatReport>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SeatReport {
+    pub serial: Serial,
+    pub state: SeatState,
+}
+
+/// Times are on the host's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SeatState {
+    #[default]
+    Empty,
+    Idle {
+        version: VersionId,
+        since: Time,
+    },
+    Running {
+        version: VersionId,
+        claim: Claim,
+        end: Time,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ToHost {
+    pub host: HostId,
+    /// `None` only in a fence that is meant for whichever incarnation has been admitted already.
+    pub incarnation: Option<Incarnation>,
+    pub epoch: Epoch,
+    pub order: Order,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Order {
+    /// Adopt this epoch, and report.
+    Fence {
+        call: u64,
+        stamp: Time,
+    },
+    Ack {
+        stamp: Time,
+    },
+    /// Use up this serial, unless it is running.
+    Revoke {
+        seat: SeatNumber,
+        serial: Serial,
+    },
+    /// Stop the seat's sandbox, if it has been idle since the lease with this serial.
+    Clear {
+        seat: SeatNumber,
+        serial: Serial,
+    },
+    /// Answer at once. The link is ordered, so every run that has ended is then known to have.
+    Recount {
+        pool: Pool,
+        round: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Query {
+    /// Answered when every lease from now on will reflect this revision, and never by a node that does not
+    /// own the partition (rule 9). It is forgotten when the link closes, and after a few seconds.
+    Applied {
+        partition: PartitionId,
+        revision: Revision,
+    },
+    Status,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Holds for every earlier revision too.
+    Applied { partition: PartitionId, revision: Revision },
+    /// One for each partition that this node believes it owns.
+    Status(Vec<PartitionStatus>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub serving: bool,
+    pub tenants: u32,
+    pub leases_granted: u64,
+    pub hosts: Vec<HostStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub host: HostId,
+    pub worker: Option<SocketAddr>,
+    pub condition: Condition,
+    pub seats: u32,
+    pub resident: u32,
+    pub running: u32,
+    pub since_last_lease: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Condition {
+    Serving,
+    /// It is heard, but callers can't reach it or find it slow.
+    Shunned,
+    Silent,
+    Draining,
+    /// Not on the roster.
+    Outside,
+}
