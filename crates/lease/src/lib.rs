@@ -1,12 +1,22 @@
 //! The lease protocol, as state machines with no I/O, no clock and no randomness of their own.
 //!
-//! Time comes in as an argument and effects go out in a `Vec`. Comments cite the rules of
-//! `docs/protocol.md` by number.
+//! Three parties take part in an invoke: a [`Call`] asks, a [`Placement`] node grants, and a [`Host`] has
+//! the last word. Time comes in as an argument and effects go out as values, so production, the simulator
+//! and the model checker run the same code. Comments cite the rules of `docs/protocol.md` by number.
 
+mod call;
+mod candidate;
 mod host;
 pub mod message;
+mod owner;
+mod placement;
+mod reach;
+mod spread;
 mod table;
 pub mod time;
 
+pub use call::{Call, CallEvent, Step};
 pub use host::{Host, HostEffect, Seating};
+pub use placement::{CallerId, Effect, Placement, PlacementConfig};
+pub use reach::Reach;
 pub use time::Time;

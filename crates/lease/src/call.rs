@@ -1,0 +1,189 @@
+//! One invoke, from the caller's side: ask for a lease, make sure the worker is there, send, and go round
+//! again only on proof that nothing ran (rules 8 and 10).
+
+use crate::{Time, message::*};
+use model::{Answer, Ending, InvokeError, Outcome, RequestId};
+use std::time::Duration;
+
+/// The worker times a run out this long before the deadline, so that its word arrives first.
+const RETURN_TRIP: Duration = Duration::from_millis(50);
+/// The time that the answer needs to leave the front-end.
+const LAST_MOMENT: Duration = Duration::from_millis(5);
+/// With less time than this left, an error that is safe to retry is better than a run that is cut short.
+const SHORTEST_BUDGET: Duration = Duration::from_millis(150);
+/// How long a worker has to accept an offer. It doubles for each that lapses, in case all are slow.
+const OFFER_PATIENCE: Duration = Duration::from_millis(80);
+/// Most silences are over sooner than this, so a pool that they fill is asked again for as long.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(1);
+/// How many workers may lack the room or the code before the client is told.
+const MOST_SHORTFALLS: u32 = 3;
+
+#[derive(Clone, Debug, Hash)]
+pub struct Call {
+    request_id: RequestId,
+    arrived: Time,
+    timeout: Duration,
+    grant: Option<Grant>,
+    sent: bool,
+    unused: Option<Lease>,
+    setbacks: u32,
+    lapsed_offers: u32,
+    shortfalls: u32,
+}
+
+/// What the caller does next. It ends in one [`CallEvent`], which is `TimeUp` if `until` comes first.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Step {
+    /// After a pause, ask the partition's owner. Asking several owners is safe.
+    Acquire {
+        pause: Duration,
+        until: Time,
+    },
+    /// Make sure that the [`grant`](Call::grant)'s worker is there.
+    Offer {
+        until: Time,
+    },
+    /// Send the lease and the payload, once.
+    Send {
+        budget: Duration,
+        until: Time,
+    },
+    Finish(Result<Answer, InvokeError>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum CallEvent {
+    Granted(Grant),
+    Denied(Denial),
+    Ready,
+    Refused(Refusal),
+    Done(Outcome),
+    /// The link to the worker broke.
+    LinkLost,
+    TimeUp,
+}
+
+impl Call {
+    /// `timeout` is the caller's idea of the function's timeout. A grant brings the true one.
+    pub fn begin(request_id: RequestId, arrived: Time, timeout: Duration, now: Time) -> (Self, Step) {
+        let call = Self {
+            request_id,
+            arrived,
+            timeout,
+            grant: None,
+            sent: false,
+            unused: None,
+            setbacks: 0,
+            lapsed_offers: 0,
+            shortfalls: 0,
+        };
+        let step = call.acquire(Duration::ZERO, now);
+        (call, step)
+    }
+
+    /// Afterwards, give [`take_unused`](Self::take_unused) back to the owner.
+    pub fn handle(&mut self, event: CallEvent, now: Time) -> Step {
+        match event {
+            CallEvent::Granted(grant) => {
+                self.timeout = Duration::from_secs(grant.timeout_s.into());
+                self.grant = Some(grant);
+                let patience = OFFER_PATIENCE * (1 << self.lapsed_offers.min(4));
+                Step::Offer { until: self.last_start().min(now + patience) }
+            }
+            CallEvent::Ready if now < self.last_start() => {
+                self.sent = true;
+                Step::Send {
+                    budget: self.before_deadline(RETURN_TRIP) - now,
+                    until: self.before_deadline(LAST_MOMENT),
+                }
+            }
+            CallEvent::Done(outcome) => self.answer(outcome),
+            CallEvent::LinkLost if self.sent => {
+                self.give_back();
+                self.answer(Outcome::unknown("The connection to its worker was lost"))
+            }
+            CallEvent::TimeUp if self.sent => {
+                self.give_back();
+                let timed_out = Outcome::timed_out(self.request_id, self.timeout.as_secs() as u32);
+                self.answer(Outcome { ending: Ending::PlatformError, ..timed_out })
+            }
+            CallEvent::Ready | CallEvent::LinkLost | CallEvent::TimeUp => {
+                self.lapsed_offers += u32::from(event == CallEvent::TimeUp);
+                self.retry(now)
+            }
+            CallEvent::Denied(Denial::NotNow) => self.retry(now),
+            CallEvent::Denied(Denial::Because(InvokeError::HostsSilent))
+                if now < self.before_deadline(2 * SHORTEST_BUDGET).min(self.arrived + SILENCE_PATIENCE) =>
+            {
+                self.retry(now)
+            }
+            CallEvent::Denied(Denial::Because(error)) => Step::Finish(Err(error)),
+            CallEvent::Refused(refusal) => self.refused(refusal, now),
+        }
+    }
+
+    /// The lease in hand, while the step is `Offer` or `Send`.
+    pub fn grant(&self) -> Option<&Grant> {
+        self.grant.as_ref()
+    }
+
+    /// Gives up the lease in hand. The caller does this too when its client goes away.
+    pub fn give_back(&mut self) {
+        if let Some(grant) = &self.grant {
+            self.unused = Some(grant.lease);
+        }
+    }
+
+    pub fn take_unused(&mut self) -> Option<Lease> {
+        self.unused.take()
+    }
+
+    fn refused(&mut self, refusal: Refusal, now: Time) -> Step {
+        self.sent = false;
+        let shortfall = match refusal {
+            Refusal::Stale | Refusal::Expired | Refusal::Overbooked | Refusal::Gone => {
+                return self.retry(now);
+            }
+            Refusal::NoRoom => InvokeError::OutOfCapacity,
+            Refusal::CodeUnavailable => InvokeError::CodeUnavailable,
+            Refusal::StartFailed => InvokeError::Unavailable,
+        };
+        self.shortfalls += 1;
+        if self.shortfalls < MOST_SHORTFALLS {
+            return self.retry(now);
+        }
+        self.grant = None;
+        Step::Finish(Err(shortfall))
+    }
+
+    fn retry(&mut self, now: Time) -> Step {
+        self.give_back();
+        self.grant = None;
+        // At once the first time, and then from 2 ms up to 64.
+        let pause = Duration::from_millis((1 << self.setbacks.min(6)) & !1);
+        self.setbacks += 1;
+        self.acquire(pause, now)
+    }
+
+    fn acquire(&self, pause: Duration, now: Time) -> Step {
+        let until = self.last_start();
+        if now + pause < until {
+            Step::Acquire { pause, until }
+        } else {
+            Step::Finish(Err(InvokeError::Unavailable))
+        }
+    }
+
+    fn answer(&mut self, outcome: Outcome) -> Step {
+        let grant = self.grant.take().expect("an outcome follows a grant");
+        Step::Finish(Ok(Answer { version: grant.number, outcome }))
+    }
+
+    fn last_start(&self) -> Time {
+        self.before_deadline(SHORTEST_BUDGET)
+    }
+
+    fn before_deadline(&self, margin: Duration) -> Time {
+        self.arrived + self.timeout.saturating_sub(margin)
+    }
+}

@@ -1,0 +1,90 @@
+//! When a node that does not own a partition bids for it (rule 3). A needless bid costs only time.
+
+use crate::{
+    Effect, PlacementConfig, Time,
+    message::{FromHost, News},
+    placement::Turn,
+};
+use model::{Catalog, Cell, CellWrite, Epoch, HostId, HostOrder, PartitionId, PlacementId};
+use std::{collections::BTreeMap, time::Duration};
+
+/// Hosts complain with every heartbeat, so a complaint this old has been withdrawn.
+const COMPLAINT_LIFE: Duration = Duration::from_millis(100);
+/// The time that a new owner gets to call its roster.
+const GRACE: Duration = Duration::from_millis(500);
+/// How long each candidate leaves to the one before it, when hosts have lost their owner.
+const TURN: Duration = Duration::from_millis(60);
+/// The same when the whole cell is starting, and the better candidate may not be up yet.
+const TURN_AT_START: Duration = Duration::from_millis(400);
+const BID_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// All times are on the node's awake clock.
+#[derive(Clone, Debug, Hash)]
+pub struct Candidate {
+    partition: PartitionId,
+    not_before: Time,
+    complaints: BTreeMap<HostId, Complaint>,
+    wanted_since: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Complaint {
+    at: Time,
+    had_owner: bool,
+}
+
+impl Candidate {
+    pub fn new(partition: PartitionId, catalog: &Catalog, awake: Time) -> Self {
+        let never_owned = catalog.cell(partition).cell.epoch == Epoch(0);
+        let not_before = if never_owned { awake } else { awake + GRACE };
+        Self { partition, not_before, complaints: BTreeMap::new(), wanted_since: None }
+    }
+
+    pub fn hear(&mut self, message: &FromHost, awake: Time) {
+        if matches!(message.news, News::Heartbeat(heartbeat) if heartbeat.complaining) {
+            self.complaints.insert(message.host, Complaint { at: awake, had_owner: message.epoch.is_some() });
+        }
+    }
+
+    pub fn tick(&mut self, config: &PlacementConfig, catalog: &Catalog, turn: &mut Turn) {
+        self.complaints.retain(|_, complaint| turn.awake - complaint.at < COMPLAINT_LIFE);
+        if turn.awake < self.not_before || !self.is_wanted(catalog) {
+            self.wanted_since = self.wanted_since.filter(|_| !self.complaints.is_empty());
+            return;
+        }
+        let urgent = self.complaints.values().any(|complaint| complaint.had_owner);
+        let wait = if urgent { TURN } else { TURN_AT_START } * self.rank(config, catalog);
+        if turn.awake - *self.wanted_since.get_or_insert(turn.awake) >= wait {
+            self.not_before = turn.awake + BID_AGAIN_AFTER;
+            let stored = catalog.cell(self.partition);
+            let epoch = Epoch(stored.cell.epoch.0 + 1);
+            let cell = Cell { epoch, owner: config.id, bid: config.bid, ..stored.cell.clone() };
+            let write = CellWrite { replaces: stored.revision, cell, allowances: Vec::new() };
+            turn.out.push(Effect::Write(self.partition, write));
+        }
+    }
+
+    fn is_wanted(&self, catalog: &Catalog) -> bool {
+        if self.complaints.is_empty() {
+            return false;
+        }
+        let roster = &catalog.cell(self.partition).cell.roster;
+        let is_retired = |host| catalog.host_orders.get(host) == Some(&HostOrder::Retire);
+        let against = roster.iter().filter(|host| self.complaints.contains_key(host) || is_retired(*host));
+        2 * against.count() >= roster.len()
+    }
+
+    /// How many nodes should try first. Every node works out the same order, which spreads the partitions.
+    fn rank(&self, config: &PlacementConfig, catalog: &Catalog) -> u32 {
+        let merit = |node: PlacementId| {
+            let owns =
+                |partition| catalog.cells.get(&partition).is_some_and(|stored| stored.cell.owner == node);
+            let load = (0..config.partitions).map(PartitionId).filter(|&partition| owns(partition)).count();
+            let distance =
+                (node.0 + config.placements - self.partition.0 % config.placements) % config.placements;
+            (owns(self.partition), load, distance)
+        };
+        let ours = merit(config.id);
+        (0..config.placements).filter(|&node| merit(PlacementId(node)) < ours).count() as u32
+    }
+}

@@ -1,0 +1,169 @@
+//! The configuration that an owner grants by.
+//!
+//! A change takes effect only once the tenant's [`Allowances`] in etcd cover it (rule 4). Until then the
+//! previous configuration stays in force, so an etcd outage at the wrong moment stops nobody.
+
+use crate::{Time, table::Table};
+use imbl::ordmap::DiffItem;
+use model::*;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Clone, Debug, Hash)]
+pub struct Accounts {
+    partition: PartitionId,
+    in_force: Table<TenantId, Terms>,
+    versions: Table<VersionId, ()>,
+    /// Tenants whose record must grow, with the last revision at which we were up to date with them.
+    pub unrecorded: BTreeMap<TenantId, Revision>,
+    /// Tenants whose record can shrink, once the runs granted up to this time have ended.
+    pub unsettled: BTreeMap<TenantId, Time>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Terms {
+    pub account: Arc<Account>,
+    pub shared_limit: u32,
+    /// Functions that have given up their reserved concurrency, and may still have runs from before.
+    pub lapsed: Vec<FunctionId>,
+}
+
+impl Accounts {
+    pub fn new(partition: PartitionId, catalog: &Catalog, now: Time) -> Self {
+        let mut accounts = Self {
+            partition,
+            in_force: Table::default(),
+            versions: Table::default(),
+            unrecorded: BTreeMap::new(),
+            unsettled: BTreeMap::new(),
+        };
+        for account in catalog.accounts.values().filter(|account| account.tenant.partition == partition) {
+            accounts.review(account.tenant.id, catalog, None, Revision(0), now);
+        }
+        accounts
+    }
+
+    pub fn observe(
+        &mut self,
+        previous: &Catalog,
+        catalog: &Catalog,
+        in_flight: Option<&CellWrite>,
+        now: Time,
+    ) {
+        let changed = previous.accounts.diff(&catalog.accounts).map(tenant_of);
+        let recorded = previous.allowances.diff(&catalog.allowances).map(tenant_of);
+        for tenant in changed.chain(recorded).collect::<BTreeSet<_>>() {
+            self.review(tenant, catalog, in_flight, previous.revision, now);
+        }
+    }
+
+    pub fn terms(&self, tenant: TenantId) -> Option<&Terms> {
+        self.in_force.get(&tenant)
+    }
+
+    pub fn len(&self) -> usize {
+        self.in_force.len()
+    }
+
+    pub fn oldest_unapplied(&self) -> Option<Revision> {
+        self.unrecorded.values().min().copied()
+    }
+
+    /// True if no invoke can ever ask for this version again.
+    pub fn is_obsolete(&self, version: VersionId) -> bool {
+        self.unrecorded.is_empty() && !self.versions.contains_key(&version)
+    }
+
+    fn review(
+        &mut self,
+        tenant: TenantId,
+        catalog: &Catalog,
+        in_flight: Option<&CellWrite>,
+        seen: Revision,
+        now: Time,
+    ) {
+        let Some(account) = catalog.accounts.get(&tenant).filter(|it| it.tenant.partition == self.partition)
+        else {
+            self.unrecorded.remove(&tenant);
+            self.unsettled.remove(&tenant);
+            return self.put_in_force(tenant, None);
+        };
+        // A write that shrinks the record may be about to commit, so it must cover the change as well.
+        let recorded = catalog.allowances.get(&tenant).cloned().unwrap_or_default();
+        let proposed = in_flight.and_then(|write| write.allowances.iter().find(|(id, _)| *id == tenant));
+        let covers = |record: &Allowances| widened(record, account) == *record;
+        if !covers(&recorded)
+            || proposed.is_some_and(|(_, record)| !covers(&record.clone().unwrap_or_default()))
+        {
+            self.unrecorded.entry(tenant).or_insert(seen);
+            self.unsettled.remove(&tenant);
+            return;
+        }
+        self.unrecorded.remove(&tenant);
+        if *recorded == needed(account) {
+            self.unsettled.remove(&tenant);
+        } else {
+            self.unsettled.insert(tenant, now);
+        }
+        let unreserved =
+            account.functions.values().filter(|function| function.reserved_concurrency.is_none());
+        let lapsed = unreserved.map(|function| function.id).filter(|id| recorded.reserved.contains_key(id));
+        let shared_limit = account.unreserved_concurrency();
+        self.put_in_force(
+            tenant,
+            Some(Terms { account: account.clone(), shared_limit, lapsed: lapsed.collect() }),
+        );
+    }
+
+    fn put_in_force(&mut self, tenant: TenantId, terms: Option<Terms>) {
+        fn versions(terms: &Terms) -> impl Iterator<Item = VersionId> {
+            terms
+                .account
+                .functions
+                .values()
+                .flat_map(|function| function.versions())
+                .map(|version| version.id)
+        }
+        for version in self.in_force.remove(&tenant).iter().flat_map(versions) {
+            self.versions.remove(&version);
+        }
+        if let Some(terms) = terms {
+            self.versions.extend(versions(&terms).map(|version| (version, ())));
+            self.in_force.insert(tenant, terms);
+        }
+    }
+}
+
+/// The smallest record that covers an account, when no older run is left.
+pub fn needed(account: &Account) -> Allowances {
+    Allowances { moving: BTreeSet::new(), ..widened(&Allowances::default(), account) }
+}
+
+/// The smallest record that covers an account and all that `record` did.
+pub fn widened(record: &Allowances, account: &Account) -> Allowances {
+    let mut wider = record.clone();
+    let shared_limit = account.unreserved_concurrency();
+    for function in account.functions.values() {
+        if function.reserved_concurrency.is_some() != record.reserved.contains_key(&function.id) {
+            wider.moving.insert(function.id);
+        }
+        let (bound, limit) = match function.reserved_concurrency {
+            Some(limit) => (wider.reserved.entry(function.id).or_default(), limit),
+            None => (&mut wider.shared, shared_limit),
+        };
+        bound.limit = bound.limit.max(limit);
+        bound.timeout_s =
+            function.versions().map(|version| version.timeout_s).fold(bound.timeout_s, u32::max);
+    }
+    wider
+}
+
+fn tenant_of<V>(item: DiffItem<TenantId, V>) -> TenantId {
+    match item {
+        DiffItem::Add(tenant, _)
+        | DiffItem::Remove(tenant, _)
+        | DiffItem::Update { new: (tenant, _), .. } => *tenant,
+    }
+}

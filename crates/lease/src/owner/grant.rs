@@ -1,0 +1,237 @@
+//! Resolving a name, admitting against the limit and choosing a seat, in one step.
+
+use super::{
+    Owner,
+    accounts::Terms,
+    member::MemberIndex,
+    seats::{Run, SeatId, State},
+};
+use crate::{
+    CallerId, Effect,
+    message::*,
+    placement::Turn,
+    spread::Spread,
+    time::{LEASE_SLACK, surely_over},
+};
+use model::{Function, InvokeError, Qualifier, Version};
+use std::sync::Arc;
+
+/// How many idle seats are looked at before a cold start is preferred.
+const WARM_CHOICES: usize = 256;
+/// How many hosts with an empty seat are compared for a cold start.
+const COLD_CHOICES: usize = 4;
+
+/// Where an acquire stands in the queue of those that found their pool full.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Place {
+    Newcomer,
+    First,
+    /// First, and the pool has been recounted since it arrived.
+    Recounted,
+}
+
+/// An acquire with its names looked up.
+pub struct Wish<'a> {
+    terms: &'a Terms,
+    function: &'a Function,
+    version: &'a Arc<Version>,
+    claim: Claim,
+    limit: u32,
+}
+
+enum Setback {
+    Denied(Denial),
+    Full(Pool),
+}
+
+impl Owner {
+    pub fn acquire(&mut self, caller: CallerId, acquire: Acquire, turn: &mut Turn) {
+        if let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn) {
+            self.await_recount(pool, caller, acquire, turn);
+        }
+    }
+
+    /// Answers the caller, or names the pool that must be recounted first.
+    pub(super) fn answer(
+        &mut self,
+        caller: CallerId,
+        acquire: &Acquire,
+        place: Place,
+        turn: &mut Turn,
+    ) -> Result<(), Pool> {
+        let response = match self.grant(caller, acquire, place, turn) {
+            Ok(grant) => Response::Granted(self.partition, acquire.ticket, grant),
+            Err(Setback::Denied(denial)) => Response::Denied(acquire.ticket, denial),
+            Err(Setback::Full(pool)) => return Err(pool),
+        };
+        turn.out.push(Effect::Respond(caller, response));
+        Ok(())
+    }
+
+    fn grant(
+        &mut self,
+        caller: CallerId,
+        acquire: &Acquire,
+        place: Place,
+        turn: &Turn,
+    ) -> Result<Grant, Setback> {
+        if !self.is_serving(turn.now) {
+            return Err(Setback::Denied(Denial::NotNow));
+        }
+        let wish = self.resolve(acquire).map_err(Setback::Denied)?;
+        self.admit(&wish, place, turn)?;
+        let spread = Spread::new(wish.claim.pool(), wish.limit, self.ring.len());
+        let (id, cold) = self.choose(&wish, spread, caller, acquire.dice, turn).map_err(Setback::Denied)?;
+
+        let Wish { version, claim, .. } = wish;
+        let life = version.timeout() + LEASE_SLACK;
+        let member = &self.members[id.member()];
+        let (Some(incarnation), Some(worker)) = (member.reported, member.worker) else {
+            unreachable!("a host with seats has reported");
+        };
+        let lease = Lease {
+            epoch: self.epoch,
+            host: member.host,
+            incarnation,
+            seat: id.number,
+            serial: Serial(self.seats[id].serial.0 + 1),
+            version: version.id,
+            claim,
+            allowance: spread.allowance,
+            end: member.host_time(turn.now) + life,
+        };
+        let start = cold.then(|| version.clone());
+        let grant = Grant { lease, worker, number: version.number, timeout_s: version.timeout_s, start };
+
+        let over_by = turn.now + surely_over(life);
+        let run =
+            Run { version: version.id, claim, granted_at: turn.now, over_by, holder: Some(caller), cold };
+        if !cold {
+            self.seats.skip_to(id);
+        }
+        let previous = self.seats.set(id, lease.serial, State::Leased(run));
+        assert!(!matches!(previous, State::Leased(_)), "seat {id:?} was leased twice");
+        self.members[id.member()].last_lease = Some(turn.now);
+        self.leases_granted += 1;
+        Ok(grant)
+    }
+
+    pub(super) fn resolve(&self, Acquire { target, dice, .. }: &Acquire) -> Result<Wish<'_>, Denial> {
+        const NOT_FOUND: Denial = Denial::Because(InvokeError::NotFound);
+        let Some(terms) = self.accounts.terms(target.tenant) else {
+            return Err(if self.catalog.accounts.contains_key(&target.tenant) {
+                Denial::NotNow
+            } else {
+                NOT_FOUND
+            });
+        };
+        let function = terms.account.functions.get(&target.function).ok_or(NOT_FOUND)?;
+        let version = function
+            .resolve(target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST), *dice)
+            .ok_or(NOT_FOUND)?;
+        let reserved = function.reserved_concurrency;
+        let claim = Claim { tenant: target.tenant, function: function.id, reserved: reserved.is_some() };
+        Ok(Wish { terms, function, version, claim, limit: reserved.unwrap_or(terms.shared_limit) })
+    }
+
+    fn admit(&self, wish: &Wish, place: Place, turn: &Turn) -> Result<(), Setback> {
+        let pool = wish.claim.pool();
+        let known = self.known_runs(wish);
+        let unknown = self.inheritance.charge(wish.terms, wish.function, self.authority.alone_for(turn.now));
+        let others_wait = place == Place::Newcomer && self.recounts.has_waiters(pool);
+        if !others_wait && known.saturating_add(unknown) < wish.limit {
+            return Ok(());
+        }
+        if place != Place::Recounted {
+            return Err(Setback::Full(pool));
+        }
+        // A 429 tells the client that it asked for too much, so it rests only on runs we know to be alive.
+        let unheard = self.hosts_of(wish).filter(|&(index, _)| !self.members[index].is_heard());
+        let alive = known.saturating_sub(unheard.map(|(_, runs)| runs).sum());
+        Err(Setback::Denied(Denial::Because(match pool {
+            _ if alive < wish.limit => InvokeError::HostsSilent,
+            Pool::Reserved(_) => InvokeError::FunctionAtLimit,
+            Pool::Shared(_) => InvokeError::TenantAtLimit,
+        })))
+    }
+
+    /// A function that has changed pool brings along the runs that it had, and they count in both.
+    fn known_runs(&self, wish: &Wish) -> u32 {
+        if wish.claim.reserved {
+            return self.seats.runs_of(wish.claim.function);
+        }
+        self.pools_of(wish).filter_map(|pool| self.seats.usage(pool)).map(|usage| usage.total).sum()
+    }
+
+    /// The hosts that hold those runs, and how many each has at most.
+    pub(super) fn hosts_of(&self, wish: &Wish) -> impl Iterator<Item = (MemberIndex, u32)> {
+        let usages = self.pools_of(wish).filter_map(|pool| self.seats.usage(pool));
+        usages.flat_map(|usage| usage.by_host.iter().map(|(&index, &runs)| (index, runs)))
+    }
+
+    fn pools_of(&self, Wish { claim, terms, .. }: &Wish) -> impl Iterator<Item = Pool> {
+        let in_own_pool = || self.seats.usage(claim.pool()).map_or(0, |usage| usage.total);
+        let left_shared = claim.reserved && self.seats.runs_of(claim.function) > in_own_pool();
+        let lapsed =
+            terms.lapsed.iter().filter(|_| !claim.reserved).map(|&function| Pool::Reserved(function));
+        [claim.pool()].into_iter().chain(left_shared.then_some(Pool::Shared(claim.tenant))).chain(lapsed)
+    }
+
+    /// Picks a seat, and says whether it needs a cold start.
+    fn choose(
+        &self,
+        wish: &Wish,
+        spread: Spread,
+        caller: CallerId,
+        dice: u32,
+        turn: &Turn,
+    ) -> Result<(SeatId, bool), Denial> {
+        let usage = self.seats.usage(wish.claim.pool());
+        let is_allowed = |index: MemberIndex| {
+            let member = &self.members[index];
+            let allowance = member.position.map_or(0, |position| spread.allowance_at(position));
+            member.takes_leases() && usage.map_or(0, |usage| usage.by_host.count(&index)) < allowance
+        };
+        let unreachable = turn.unreachable.get(&caller);
+        let is_trusted = |index: MemberIndex| {
+            let member = &self.members[index];
+            !member.shunned
+                && !unreachable.zip(member.worker).is_some_and(|(all, worker)| all.contains(&worker))
+        };
+        let hosts = || spread.positions(dice).map(|position| self.ring[position]);
+        let among = |fit: &dyn Fn(MemberIndex) -> bool| {
+            let warm = self.seats.idle(wish.version.id).take(WARM_CHOICES).find(|id| fit(id.member()));
+            warm.map(|id| (id, false))
+                .or_else(|| Some((self.cold_seat(hosts().filter(|&index| fit(index)))?, true)))
+        };
+        // A host that callers complain of is chosen last, but chosen (rule 7).
+        among(&|index| is_allowed(index) && is_trusted(index)).or_else(|| among(&is_allowed)).ok_or_else(
+            || {
+                if hosts().any(is_allowed) {
+                    Denial::Because(InvokeError::OutOfCapacity)
+                } else {
+                    Denial::NotNow
+                }
+            },
+        )
+    }
+
+    /// The best of a few hosts: one that need not evict, and then one with the least starting and running.
+    fn cold_seat(&self, hosts: impl Iterator<Item = MemberIndex>) -> Option<SeatId> {
+        let mut best = None;
+        let mut with_empty_seats = 0;
+        for index in hosts.filter(|&index| self.members[index].has_room) {
+            let (load, seats) = (self.seats.load(index), self.seats.of(index).len() as u32);
+            let must_evict = load.resident == seats;
+            let cost = (must_evict, load.cold, load.leased, load.resident);
+            if load.leased < seats && best.is_none_or(|(lowest, _)| cost < lowest) {
+                best = Some((cost, index));
+            }
+            with_empty_seats += usize::from(!must_evict);
+            if with_empty_seats == COLD_CHOICES {
+                break;
+            }
+        }
+        self.seats.cheapest(best?.1)
+    }
+}

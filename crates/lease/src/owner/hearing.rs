@@ -1,0 +1,127 @@
+//! What an owner makes of hosts' heartbeats and reports.
+
+use super::{
+    Owner,
+    member::MemberIndex,
+    seats::{Run, SeatId, State},
+};
+use crate::{Time, message::*, placement::Turn, time::surely_over};
+use model::{HostId, HostOrder};
+use std::time::Duration;
+
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+impl Owner {
+    pub fn hear(&mut self, message: FromHost, turn: &mut Turn) {
+        let index = self.member(message.host, turn);
+        let member = &self.members[index];
+        if message.epoch > Some(self.epoch) || member.order == Some(HostOrder::Retire) {
+            return;
+        }
+        let follows_us = message.epoch == Some(self.epoch);
+        match message.news {
+            News::Heartbeat(heartbeat) => self.heartbeat(index, &message, heartbeat, turn),
+            _ if !follows_us => {}
+            News::Report(report) => self.report(index, message.incarnation, report, turn),
+            _ if member.reported != Some(message.incarnation) => {}
+            News::Free { seat, serial, holds } => {
+                let id = SeatId::new(index, seat);
+                if self.seats.get(id).is_some_and(|seat| seat.serial == serial) {
+                    let state =
+                        holds.map_or(State::Empty, |version| State::Idle { version, since: turn.now });
+                    if let State::Leased(run) = self.seats.set(id, serial, state) {
+                        self.serve_waiters(run.claim.pool(), turn);
+                    }
+                }
+            }
+            News::Recounted { pool, round } => self.recounted(index, pool, round, turn),
+        }
+    }
+
+    pub fn host_lost(&mut self, host: HostId) {
+        if let Some(&index) = self.member_index.get(&host) {
+            self.members[index].lose_track();
+        }
+    }
+
+    pub(super) fn fence(&mut self, index: MemberIndex, turn: &mut Turn) {
+        self.members[index].called_at = Some(turn.now);
+        self.order(index, Order::Fence { call: self.members[index].call, stamp: turn.now }, turn);
+    }
+
+    fn heartbeat(&mut self, index: MemberIndex, from: &FromHost, heartbeat: Heartbeat, turn: &mut Turn) {
+        let member = &mut self.members[index];
+        let known = member.incarnation.replace(from.incarnation);
+        if known != Some(from.incarnation) {
+            member.incarnation_since = turn.now;
+            if known.is_some() || from.epoch.is_none() {
+                member.lose_track();
+            }
+        }
+        let follows_us = from.epoch == Some(self.epoch);
+        if follows_us && member.in_step {
+            member.hear(&heartbeat, turn.now, turn.awake);
+        }
+        if !member.in_step && member.called_at.is_none_or(|at| turn.now - at >= CALL_AGAIN_AFTER) {
+            // A restarted host may have followed a successor of ours before it forgot.
+            if from.epoch.is_some() || self.authority.confirmed_after(member.incarnation_since) {
+                self.fence(index, turn);
+            } else {
+                self.authority.must_ask = true;
+            }
+        }
+        if follows_us {
+            self.order(index, Order::Ack { stamp: turn.now }, turn);
+        }
+    }
+
+    fn report(&mut self, index: MemberIndex, incarnation: Incarnation, report: Report, turn: &mut Turn) {
+        let member = &mut self.members[index];
+        let expected = member.incarnation.is_none_or(|known| known == incarnation);
+        if member.in_step || report.call != member.call || !expected {
+            return;
+        }
+        member.hear(&report.heartbeat, turn.now, turn.awake);
+        (member.in_step, member.incarnation, member.worker) = (true, Some(incarnation), Some(report.worker));
+        // A new incarnation vouches that the sandboxes of the last one are dead.
+        if member.reported.replace(incarnation) != Some(incarnation) || self.seats.of(index).is_empty() {
+            self.seats.reset(index, report.seats.len());
+        }
+        self.inheritance.account_for(member.host);
+        self.gathering = self.gathering.map(|_| turn.awake);
+
+        for (number, reported) in (0..=SeatNumber::MAX).zip(&report.seats) {
+            let id = SeatId::new(index, number);
+            let Some(seat) = self.seats.get(id) else { break };
+            if seat.serial > reported.serial && !matches!(reported.state, SeatState::Running { .. }) {
+                // Our lease has not arrived yet, and only the host can say that it never will.
+                self.order(index, Order::Revoke { seat: number, serial: seat.serial }, turn);
+            } else {
+                self.seats.set(
+                    id,
+                    reported.serial,
+                    translate(reported.state, report.heartbeat.stamp, turn.now),
+                );
+            }
+        }
+    }
+}
+
+/// Moves a seat's times from the host's clock to ours.
+fn translate(state: SeatState, host_now: Time, now: Time) -> State {
+    match state {
+        SeatState::Empty => State::Empty,
+        SeatState::Idle { version, since } => {
+            let idle_for = host_now.0.saturating_sub(since.0);
+            State::Idle { version, since: Time(now.0.saturating_sub(idle_for)) }
+        }
+        SeatState::Running { version, claim, end } => State::Leased(Run {
+            version,
+            claim,
+            granted_at: Time(0),
+            over_by: now + surely_over(end - host_now),
+            holder: None,
+            cold: false,
+        }),
+    }
+}

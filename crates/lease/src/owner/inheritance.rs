@@ -1,0 +1,96 @@
+//! What earlier owners may have left running on hosts that have not reported to this one (rule 4).
+
+use super::accounts::Terms;
+use crate::{
+    message::Pool,
+    spread::{self, Spread},
+    time::{LEASE_SLACK, surely_over},
+};
+use model::{Bound, Catalog, Function, HostId, PartitionId};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+#[derive(Clone, Debug, Hash)]
+pub struct Inheritance {
+    /// As it was at the takeover. No predecessor can have granted by anything newer.
+    catalog: Option<Arc<Catalog>>,
+    /// The size of each roster that runs may have been granted under.
+    ring_sizes: Vec<usize>,
+    /// For each host that has not reported, its position on each of those.
+    unheard: BTreeMap<HostId, Vec<Option<usize>>>,
+    longest_timeout_s: u32,
+}
+
+impl Inheritance {
+    pub fn new(partition: PartitionId, catalog: &Arc<Catalog>) -> Self {
+        let cell = &catalog.cell(partition).cell;
+        let rings: Vec<_> = cell.past_rosters.iter().chain([&cell.roster]).map(spread::ring).collect();
+        let positions =
+            |host| rings.iter().map(|ring| ring.iter().position(|&other| other == host)).collect();
+        let ours = catalog.accounts.values().filter(|account| account.tenant.partition == partition);
+        let records = ours.filter_map(|account| catalog.allowances.get(&account.tenant.id));
+        let bounds = records.flat_map(|record| record.reserved.values().chain([&record.shared]));
+        Self {
+            catalog: Some(catalog.clone()),
+            ring_sizes: rings.iter().map(Vec::len).collect(),
+            unheard: cell.roster.iter().map(|&host| (host, positions(host))).collect(),
+            longest_timeout_s: bounds.map(|bound| bound.timeout_s).max().unwrap_or(0),
+        }
+    }
+
+    /// The most runs that unheard hosts may have in a function's pool. `alone_for` is how long it has been
+    /// since a predecessor could grant.
+    pub fn charge(&self, terms: &Terms, function: &Function, alone_for: Option<Duration>) -> u32 {
+        let tenant = terms.account.tenant.id;
+        let Some(catalog) = self.catalog.as_ref().filter(|_| !self.is_settled()) else { return 0 };
+        let Some(record) = catalog.allowances.get(&tenant) else { return 0 };
+        let shared = || self.allowances(Pool::Shared(tenant), &record.shared, alone_for);
+        let reserved = |id| {
+            record.reserved.get(id).map_or(0, |bound| self.allowances(Pool::Reserved(*id), bound, alone_for))
+        };
+        if function.reserved_concurrency.is_none() {
+            return terms.lapsed.iter().map(reserved).fold(shared(), u32::saturating_add);
+        }
+        let then = catalog.accounts.get(&tenant).and_then(|account| account.functions.get(&function.name));
+        let existed = then.is_some_and(|then| then.id == function.id);
+        let stood_apart = record.reserved.contains_key(&function.id) && !record.moving.contains(&function.id);
+        reserved(&function.id).saturating_add(if existed && !stood_apart { shared() } else { 0 })
+    }
+
+    pub fn account_for(&mut self, host: HostId) {
+        self.unheard.remove(&host);
+    }
+
+    /// Stops charging once even the longest run must have ended (rule 6).
+    pub fn expire(&mut self, alone_for: Option<Duration>) {
+        if self.is_settled() || has_ended(self.longest_timeout_s, alone_for) {
+            self.unheard.clear();
+            self.catalog = None;
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.unheard.is_empty()
+    }
+
+    pub fn is_charged(&self, host: HostId) -> bool {
+        self.unheard.contains_key(&host)
+    }
+
+    fn allowances(&self, pool: Pool, bound: &Bound, alone_for: Option<Duration>) -> u32 {
+        if has_ended(bound.timeout_s, alone_for) {
+            return 0;
+        }
+        let spreads: Vec<_> =
+            self.ring_sizes.iter().map(|&size| Spread::new(pool, bound.limit, size)).collect();
+        let largest = |positions: &Vec<Option<usize>>| {
+            let on_each =
+                spreads.iter().zip(positions).filter_map(|(spread, at)| Some(spread.allowance_at((*at)?)));
+            on_each.max().unwrap_or(0)
+        };
+        self.unheard.values().map(largest).fold(0, u32::saturating_add)
+    }
+}
+
+fn has_ended(timeout_s: u32, alone_for: Option<Duration>) -> bool {
+    alone_for >= Some(surely_over(Duration::from_secs(timeout_s.into()) + LEASE_SLACK))
+}

@@ -1,0 +1,175 @@
+//! The owner of one partition, for one epoch. All that it knows comes from the catalog and from hosts.
+
+mod accounts;
+mod authority;
+mod grant;
+mod hearing;
+mod inheritance;
+mod member;
+mod recording;
+mod recount;
+mod seats;
+mod status;
+mod suspicion;
+mod sweep;
+
+use crate::{Effect, PlacementConfig, Time, message::*, placement::Turn, spread, table::Table};
+use accounts::Accounts;
+use authority::Authority;
+use inheritance::Inheritance;
+use member::{Member, MemberIndex};
+use model::{Catalog, Epoch, HostId, HostOrder, PartitionId, Revision};
+use recording::Recorder;
+use recount::Recounts;
+use seats::Seats;
+use std::{sync::Arc, time::Duration};
+
+/// Granting before the reports are in would start sandboxes where warm ones exist, so a new owner waits
+/// until they are, or until they have stopped coming for this long.
+const LULL_IN_REPORTS: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Hash)]
+pub struct Owner {
+    partition: PartitionId,
+    epoch: Epoch,
+    keep_alive: Duration,
+    catalog: Arc<Catalog>,
+    authority: Authority,
+    inheritance: Inheritance,
+    accounts: Accounts,
+    recorder: Recorder,
+    /// Every host that this owner has had dealings with.
+    members: Vec<Member>,
+    member_index: Table<HostId, MemberIndex>,
+    /// The committed roster, in the order that allowances refer to.
+    ring: Vec<MemberIndex>,
+    seats: Seats,
+    recounts: Recounts,
+    /// While the first reports are coming in: when the last one did, on the awake clock.
+    gathering: Option<Time>,
+    announced: bool,
+    sweep_progress: usize,
+    leases_granted: u64,
+}
+
+impl Owner {
+    pub fn new(
+        partition: PartitionId,
+        catalog: &Arc<Catalog>,
+        config: &PlacementConfig,
+        turn: &mut Turn,
+    ) -> Self {
+        let epoch = catalog.cell(partition).cell.epoch;
+        let mut owner = Self {
+            partition,
+            epoch,
+            keep_alive: config.keep_alive,
+            catalog: catalog.clone(),
+            authority: Authority::new(epoch),
+            inheritance: Inheritance::new(partition, catalog),
+            accounts: Accounts::new(partition, catalog, turn.now),
+            recorder: Recorder::new(turn.now),
+            members: Vec::new(),
+            member_index: Table::default(),
+            ring: Vec::new(),
+            seats: Seats::default(),
+            recounts: Recounts::default(),
+            gathering: Some(turn.awake),
+            announced: false,
+            sweep_progress: 0,
+            leases_granted: 0,
+        };
+        owner.adopt_roster(turn);
+        for index in owner.ring.clone() {
+            owner.fence(index, turn);
+        }
+        owner.tick(turn);
+        owner
+    }
+
+    pub fn observe(&mut self, catalog: &Arc<Catalog>, turn: &mut Turn) {
+        let previous = std::mem::replace(&mut self.catalog, catalog.clone());
+        let (before, after) = (previous.cell(self.partition), catalog.cell(self.partition));
+        self.recorder.observe(&before, &after, turn.now);
+        if before.cell.roster != after.cell.roster {
+            self.adopt_roster(turn);
+        }
+        if previous.host_orders != catalog.host_orders {
+            for index in 0..self.members.len() {
+                self.obey_operator(index as MemberIndex);
+            }
+        }
+        self.accounts.observe(&previous, catalog, self.recorder.in_flight(), turn.now);
+        self.record(turn);
+    }
+
+    pub fn tick(&mut self, turn: &mut Turn) {
+        self.renew_authority(turn);
+        self.suspect(turn);
+        self.sweep(turn);
+        self.advance_recounts(turn);
+        self.record(turn);
+
+        if self.authority.is_established()
+            && self
+                .gathering
+                .is_some_and(|last| self.inheritance.is_settled() || turn.awake - last >= LULL_IN_REPORTS)
+        {
+            self.gathering = None;
+        }
+        let serving = self.is_serving(turn.now);
+        if serving && !self.announced {
+            turn.out.push(Effect::Announce(self.announcement()));
+        }
+        self.announced = serving;
+    }
+
+    pub fn is_serving(&self, now: Time) -> bool {
+        self.gathering.is_none() && self.authority.has_proof(now)
+    }
+
+    pub fn announcement(&self) -> Response {
+        Response::Owns(self.partition, self.epoch)
+    }
+
+    pub fn applied(&self, now: Time) -> Option<Revision> {
+        self.authority.alone_for(now)?;
+        Some(self.accounts.oldest_unapplied().unwrap_or(self.catalog.revision))
+    }
+
+    fn adopt_roster(&mut self, turn: &Turn) {
+        let ring = spread::ring(&self.catalog.cell(self.partition).cell.roster);
+        self.ring = ring.into_iter().map(|host| self.member(host, turn)).collect();
+        for member in &mut self.members {
+            (member.position, member.leaving) = (None, false);
+        }
+        for (position, &index) in self.ring.iter().enumerate() {
+            self.members[index].position = Some(position);
+        }
+    }
+
+    fn member(&mut self, host: HostId, turn: &Turn) -> MemberIndex {
+        self.member_index.get(&host).copied().unwrap_or_else(|| {
+            let index = self.seats.add_host();
+            self.members.push(Member::new(host, turn.awake));
+            self.member_index.insert(host, index);
+            self.obey_operator(index);
+            index
+        })
+    }
+
+    fn obey_operator(&mut self, index: MemberIndex) {
+        let member = &mut self.members[index];
+        member.order = self.catalog.host_orders.get(&member.host).copied();
+        if member.order == Some(HostOrder::Retire) {
+            member.lose_track();
+            self.seats.reset(index, 0);
+            self.inheritance.account_for(member.host);
+        }
+    }
+
+    fn order(&self, index: MemberIndex, order: Order, turn: &mut Turn) {
+        let Member { host, incarnation, .. } = self.members[index];
+        turn.out.push(Effect::ToHost(ToHost { host, incarnation, epoch: self.epoch, order }));
+    }
+}

@@ -1,0 +1,122 @@
+//! What an owner writes to etcd: its roster, and the allowances that a successor would need (rules 4, 5).
+//!
+//! There is one write at a time, conditional on the cell's revision. It is repeated unchanged until the
+//! catalog shows that revision replaced: by the write if the epoch is still ours, or else by a successor.
+
+use super::{
+    Owner,
+    accounts::{needed, widened},
+};
+use crate::{Effect, Time, placement::Turn};
+use model::{Allowances, Cell, CellWrite, StoredCell, TenantId};
+use std::time::Duration;
+
+const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// Finding what can shrink means looking at every run, so it is not done often.
+const SETTLE_EVERY: Duration = Duration::from_millis(500);
+/// A host that is silent this long leaves the roster, so that it stops counting against majorities.
+const ABSENT_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Hash)]
+pub struct Recorder {
+    /// With the time at which it was last sent.
+    in_flight: Option<(CellWrite, Time)>,
+    roster_changed_at: Time,
+    settled_at: Time,
+}
+
+impl Recorder {
+    pub fn new(now: Time) -> Self {
+        Self { in_flight: None, roster_changed_at: now, settled_at: now }
+    }
+
+    pub fn in_flight(&self) -> Option<&CellWrite> {
+        self.in_flight.as_ref().map(|(write, _)| write)
+    }
+
+    pub fn observe(&mut self, before: &StoredCell, after: &StoredCell, now: Time) {
+        self.in_flight.take_if(|(write, _)| write.replaces != after.revision);
+        if before.cell.roster != after.cell.roster {
+            self.roster_changed_at = now;
+        }
+    }
+}
+
+impl Owner {
+    pub(super) fn record(&mut self, turn: &mut Turn) {
+        let write = match &self.recorder.in_flight {
+            Some((_, sent_at)) if turn.now - *sent_at < WRITE_AGAIN_AFTER => return,
+            Some((write, _)) => write.clone(),
+            None => {
+                let Some(write) = self.next_write(turn) else { return };
+                write
+            }
+        };
+        turn.out.push(Effect::Write(self.partition, write.clone()));
+        self.recorder.in_flight = Some((write, turn.now));
+    }
+
+    fn next_write(&mut self, turn: &Turn) -> Option<CellWrite> {
+        let stored = self.catalog.cell(self.partition);
+        let mut write =
+            CellWrite { replaces: stored.revision, cell: stored.cell.clone(), allowances: Vec::new() };
+        for &tenant in self.accounts.unrecorded.keys().take(CellWrite::MOST_TENANTS) {
+            let record = self.catalog.allowances.get(&tenant).cloned().unwrap_or_default();
+            write.allowances.push((tenant, Some(widened(&record, &self.catalog.accounts[&tenant]))));
+        }
+        if self.inheritance.is_settled() && turn.now - self.recorder.settled_at >= SETTLE_EVERY {
+            self.settle(&mut write);
+            if write.allowances.len() < CellWrite::MOST_TENANTS {
+                self.recorder.settled_at = turn.now;
+            }
+        }
+        if self.authority.alone_for(turn.now).is_some() {
+            self.revise_roster(&mut write.cell, turn);
+        }
+        (write.cell != stored.cell || !write.allowances.is_empty()).then_some(write)
+    }
+
+    /// Drops from the record what no live run was granted under.
+    fn settle(&self, write: &mut CellWrite) {
+        if self.accounts.unsettled.is_empty() && write.cell.past_rosters.is_empty() {
+            return;
+        }
+        let mut ready = self.accounts.unsettled.clone();
+        let mut old_roster_in_use = false;
+        for run in self.seats.runs() {
+            old_roster_in_use |= run.granted_at <= self.recorder.roster_changed_at;
+            if ready.get(&run.claim.tenant).is_some_and(|&changed_at| run.granted_at <= changed_at) {
+                ready.remove(&run.claim.tenant);
+            }
+        }
+        if !old_roster_in_use {
+            write.cell.past_rosters.clear();
+        }
+        let shrunk = |tenant: TenantId| {
+            (
+                tenant,
+                Some(needed(&self.catalog.accounts[&tenant]))
+                    .filter(|record| *record != Allowances::default()),
+            )
+        };
+        let room = CellWrite::MOST_TENANTS - write.allowances.len();
+        write.allowances.extend(ready.into_keys().take(room).map(shrunk));
+    }
+
+    fn revise_roster(&mut self, cell: &mut Cell, turn: &Turn) {
+        let before = cell.roster.clone();
+        for (index, member) in self.members.iter_mut().enumerate() {
+            let unwanted = member.order.is_some() || turn.awake - member.heard_at > ABSENT_AFTER;
+            let may_be_running =
+                self.seats.load(index).leased > 0 || self.inheritance.is_charged(member.host);
+            if member.takes_leases() {
+                cell.roster.insert(member.host);
+            } else if unwanted && !may_be_running {
+                member.leaving = cell.roster.remove(&member.host);
+            }
+        }
+        if cell.roster != before && !before.is_empty() && !cell.past_rosters.contains(&before) {
+            cell.past_rosters.push(before);
+        }
+    }
+}

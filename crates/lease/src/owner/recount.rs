@@ -1,0 +1,102 @@
+//! Making sure before saying 429 (rule 2).
+//!
+//! A client can have its answer, and ask again, before we hear from the host that the run ended. So a full
+//! pool's hosts are asked to answer once. Each told us of a run's end before it told the client, and links
+//! are ordered, so after that round trip we have heard of every run that ended before the acquire arrived.
+//! Waiters are served in order: a later one could otherwise take the slot that an earlier one had freed.
+
+use super::{Owner, grant::Place, member::MemberIndex};
+use crate::{CallerId, Effect, Time, message::*, placement::Turn, table::Table};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+/// Beyond this many for one pool, it is plainly over its limit and the answer is given at once.
+const MOST_WAITERS: usize = 4096;
+/// Paces the recounts of a pool that is spread wide, so that a storm of retries can't keep us asking.
+const PAUSE_PER_HOST: Duration = Duration::from_micros(50);
+const UNPACED_HOSTS: usize = 20;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Recounts {
+    pools: Table<Pool, Recount>,
+    rounds: u64,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Recount {
+    waiters: VecDeque<(CallerId, Acquire)>,
+    round: u64,
+    /// How many of the waiters arrived before this round began.
+    covered: usize,
+    awaited: BTreeSet<MemberIndex>,
+    not_before: Time,
+}
+
+impl Recounts {
+    pub fn has_waiters(&self, pool: Pool) -> bool {
+        self.pools.get(&pool).is_some_and(|recount| !recount.waiters.is_empty())
+    }
+}
+
+impl Owner {
+    pub(super) fn await_recount(&mut self, pool: Pool, caller: CallerId, acquire: Acquire, turn: &mut Turn) {
+        let waiters = &mut self.recounts.pools.entry(pool).or_default().waiters;
+        if waiters.len() < MOST_WAITERS {
+            waiters.push_back((caller, acquire));
+            self.serve_waiters(pool, turn);
+        } else if self.answer(caller, &acquire, Place::Recounted, turn).is_err() {
+            turn.out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow)));
+        }
+    }
+
+    pub(super) fn recounted(&mut self, index: MemberIndex, pool: Pool, round: u64, turn: &mut Turn) {
+        if let Some(recount) = self.recounts.pools.get_mut(&pool).filter(|recount| recount.round == round) {
+            recount.awaited.remove(&index);
+            self.serve_waiters(pool, turn);
+        }
+    }
+
+    pub(super) fn advance_recounts(&mut self, turn: &mut Turn) {
+        for recount in self.recounts.pools.values_mut() {
+            recount.awaited.retain(|&index| self.members[index].is_heard());
+        }
+        for pool in self.recounts.pools.keys().copied().collect::<Vec<_>>() {
+            self.serve_waiters(pool, turn);
+        }
+    }
+
+    pub(super) fn serve_waiters(&mut self, pool: Pool, turn: &mut Turn) {
+        let Some(mut recount) = self.recounts.pools.remove(&pool) else { return };
+        while let Some((caller, acquire)) = recount.waiters.front() {
+            let is_over = recount.awaited.is_empty();
+            let place = if is_over && recount.covered > 0 { Place::Recounted } else { Place::First };
+            if self.answer(*caller, acquire, place, turn).is_ok() {
+                recount.waiters.pop_front();
+                recount.covered = recount.covered.saturating_sub(1);
+            } else if is_over && turn.now >= recount.not_before {
+                self.begin_round(pool, &mut recount, turn);
+            } else {
+                break;
+            }
+        }
+        if !recount.waiters.is_empty() || turn.now < recount.not_before {
+            self.recounts.pools.insert(pool, recount);
+        }
+    }
+
+    fn begin_round(&mut self, pool: Pool, recount: &mut Recount, turn: &mut Turn) {
+        self.recounts.rounds += 1;
+        (recount.round, recount.covered) = (self.recounts.rounds, recount.waiters.len());
+        if let Ok(wish) = self.resolve(&recount.waiters[0].1) {
+            let hosts = self.hosts_of(&wish).map(|(index, _)| index);
+            recount.awaited = hosts.filter(|&index| self.members[index].is_heard()).collect();
+        }
+        recount.not_before =
+            turn.now + PAUSE_PER_HOST * recount.awaited.len().saturating_sub(UNPACED_HOSTS) as u32;
+        for &index in &recount.awaited {
+            self.order(index, Order::Recount { pool, round: recount.round }, turn);
+        }
+    }
+}

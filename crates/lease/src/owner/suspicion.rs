@@ -1,0 +1,39 @@
+//! Suspecting hosts quickly, without turning an overload into a wave of cold starts (rule 7).
+
+use super::{Owner, member::Member};
+use crate::{
+    placement::Turn,
+    time::{SUSPECT_AFTER, SUSPECT_MANY_AFTER},
+};
+use std::{collections::BTreeSet, net::SocketAddr};
+
+impl Owner {
+    pub(super) fn suspect(&mut self, turn: &Turn) {
+        let silence = |member: &Member| turn.awake - member.heard_at;
+        let is_quiet = |member: &Member| member.in_step && silence(member) >= SUSPECT_AFTER;
+        if turn.unreachable.is_empty()
+            && !self.members.iter().any(|member| is_quiet(member) || member.shunned)
+        {
+            return;
+        }
+        // Hosts of one worker fall silent together, so workers are what is counted. An observer that finds
+        // fault with over a tenth of them is more likely at fault itself.
+        let workers = self.workers(|member| member.in_step);
+        let tenth = workers.len() / 10;
+        let quiet = self.workers(is_quiet);
+        let patience = if tenth > 0 && quiet.len() > tenth { SUSPECT_MANY_AFTER } else { SUSPECT_AFTER };
+
+        let heard = &workers - &quiet;
+        let complaints = turn.unreachable.values().map(|unreachable| unreachable & &heard);
+        let shunned: BTreeSet<_> =
+            complaints.filter(|workers| workers.len() <= tenth.max(1)).flatten().collect();
+        for member in &mut self.members {
+            member.silent |= silence(member) >= patience;
+            member.shunned = member.worker.is_some_and(|worker| shunned.contains(&worker));
+        }
+    }
+
+    fn workers(&self, filter: impl Fn(&Member) -> bool) -> BTreeSet<SocketAddr> {
+        self.members.iter().filter(|member| filter(member)).filter_map(|member| member.worker).collect()
+    }
+}

@@ -1,0 +1,82 @@
+//! Taking back what is no longer used: unused leases, overdue runs and idle sandboxes.
+
+use super::{
+    Owner,
+    member::MemberIndex,
+    seats::{Run, Seat, SeatId, State},
+};
+use crate::{
+    CallerId,
+    message::{Lease, Order},
+    placement::Turn,
+};
+use std::time::Duration;
+
+/// Each host is visited once in this many ticks, so no tick takes long.
+const TICKS_PER_ROUND: usize = 50;
+/// A lease that has not reached its host by now probably never will. Revoking a running one does nothing.
+const UNUSED_AFTER: Duration = Duration::from_secs(2);
+
+impl Owner {
+    pub(super) fn sweep(&mut self, turn: &mut Turn) {
+        self.inheritance.expire(self.authority.alone_for(turn.now));
+        self.sweep_progress = (self.sweep_progress + 1) % TICKS_PER_ROUND;
+        for index in (self.sweep_progress..self.members.len()).step_by(TICKS_PER_ROUND) {
+            self.sweep_host(index, turn);
+        }
+    }
+
+    pub fn unused(&mut self, lease: &Lease, turn: &mut Turn) {
+        let Some(&index) = self.member_index.get(&lease.host) else { return };
+        let id = SeatId::new(index, lease.seat);
+        if (lease.epoch, Some(lease.incarnation)) == (self.epoch, self.members[index].reported)
+            && self.seats.get(id).is_some_and(|seat| seat.serial == lease.serial)
+        {
+            self.revoke(id, turn);
+        }
+    }
+
+    pub fn caller_lost(&mut self, caller: CallerId, turn: &mut Turn) {
+        for index in 0..self.members.len() {
+            for id in self.seats.ids(index) {
+                if matches!(self.seats[id].state, State::Leased(run) if run.holder == Some(caller)) {
+                    self.revoke(id, turn);
+                }
+            }
+        }
+    }
+
+    fn sweep_host(&mut self, index: MemberIndex, turn: &mut Turn) {
+        for id in self.seats.ids(index) {
+            let Seat { serial, state, .. } = self.seats[id];
+            let member = &mut self.members[index];
+            match state {
+                // The one case in which a slot is freed without the host's word (rule 6).
+                State::Leased(run) if turn.now >= run.over_by => {
+                    self.seats.set(id, serial, State::Empty);
+                    member.lose_track();
+                }
+                State::Leased(run) if run.holder.is_some() && turn.now - run.granted_at >= UNUSED_AFTER => {
+                    self.revoke(id, turn);
+                }
+                State::Idle { version, since } if member.is_heard() => {
+                    let is_unwanted = member.order.is_some() || self.accounts.is_obsolete(version);
+                    if is_unwanted || turn.now - since >= self.keep_alive {
+                        self.seats.set(id, serial, State::Empty);
+                        self.order(index, Order::Clear { seat: id.number, serial }, turn);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The slot stays taken until the host answers. If the order is lost, the next report repeats it.
+    fn revoke(&mut self, id: SeatId, turn: &mut Turn) {
+        let Seat { serial, state: State::Leased(run), .. } = self.seats[id] else { return };
+        self.seats.set(id, serial, State::Leased(Run { holder: None, ..run }));
+        if self.members[id.member()].in_step {
+            self.order(id.member(), Order::Revoke { seat: id.number, serial }, turn);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! One placement node: for each partition, either its owner or a candidate to become it.
+
+use crate::{Time, candidate::Candidate, message::*, owner::Owner, time::AwakeClock};
+use model::{Catalog, CellWrite, Epoch, HostSpec, PartitionId, PlacementId, Revision};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+/// The node promises to call [`tick`](Self::tick) every [`OWNER_TICK`](crate::time::OWNER_TICK), to show
+/// catalogs in the order of their revisions, and to tell of every link that breaks.
+#[derive(Clone, Debug, Hash)]
+pub struct Placement {
+    config: PlacementConfig,
+    catalog: Arc<Catalog>,
+    awake: AwakeClock,
+    partitions: Vec<Standing>,
+    unreachable: Unreachable,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct PlacementConfig {
+    pub id: PlacementId,
+    /// Drawn at random whenever the node starts.
+    pub bid: u64,
+    pub placements: u16,
+    pub partitions: u16,
+    pub keep_alive: Duration,
+}
+
+#[derive(Clone, Debug, Hash)]
+enum Standing {
+    Candidate(Candidate),
+    Owner(Box<Owner>),
+}
+
+/// Names one link from a front-end or dispatcher. It is not used again when the link breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallerId(pub u32);
+
+/// The workers that each caller can't reach.
+pub(crate) type Unreachable = BTreeMap<CallerId, BTreeSet<SocketAddr>>;
+
+/// Any of these may be lost. What matters is asked for again.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Effect {
+    ToHost(ToHost),
+    Respond(CallerId, Response),
+    /// Send to every caller.
+    Announce(Response),
+    /// Try this transaction once. Its outcome is learned from the catalog.
+    Write(PartitionId, CellWrite),
+    /// Make a linearizable read of the epoch, and pass it with this time to [`Placement::confirmed`].
+    Confirm(PartitionId, Time),
+}
+
+/// What every step of an owner is given.
+pub(crate) struct Turn<'a> {
+    pub now: Time,
+    /// The reading of the node's [`AwakeClock`].
+    pub awake: Time,
+    pub unreachable: &'a Unreachable,
+    pub out: &'a mut Vec<Effect>,
+}
+
+impl Placement {
+    pub fn new(config: PlacementConfig, catalog: Arc<Catalog>, now: Time) -> Self {
+        let awake = AwakeClock::new(now);
+        let candidate = |index| Standing::Candidate(Candidate::new(PartitionId(index), &catalog, awake.now));
+        let partitions = (0..config.partitions).map(candidate).collect();
+        Self { config, catalog, awake, partitions, unreachable: Unreachable::new() }
+    }
+
+    pub fn request(&mut self, caller: CallerId, request: Request, now: Time, out: &mut Vec<Effect>) {
+        match request {
+            Request::Acquire(partition, acquire) => match self.owner(partition, now, out) {
+                Some((owner, mut turn)) => owner.acquire(caller, acquire, &mut turn),
+                None => out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow))),
+            },
+            Request::Unused(partition, lease) => {
+                if let Some((owner, mut turn)) = self.owner(partition, now, out) {
+                    owner.unused(&lease, &mut turn);
+                }
+            }
+            Request::Reach { worker, reachable: false } => {
+                self.unreachable.entry(caller).or_default().insert(worker);
+            }
+            Request::Reach { worker, reachable: true } => {
+                self.unreachable.entry(caller).or_default().remove(&worker);
+                self.unreachable.retain(|_, workers| !workers.is_empty());
+            }
+        }
+    }
+
+    pub fn hear(&mut self, partition: PartitionId, message: FromHost, now: Time, out: &mut Vec<Effect>) {
+        if let Some((owner, mut turn)) = self.owner(partition, now, out) {
+            owner.hear(message, &mut turn);
+        } else if let Some(Standing::Candidate(candidate)) = self.partitions.get_mut(usize::from(partition.0))
+        {
+            candidate.hear(&message, self.awake.now);
+        }
+    }
+
+    /// Ownership changes only here. An owner therefore never sees configuration that was written after
+    /// its successor's epoch, and a successor starts from all that its predecessors can have seen (rule 3).
+    pub fn observe(&mut self, catalog: Arc<Catalog>, now: Time, out: &mut Vec<Effect>) {
+        let turn = &mut Turn { now, awake: self.awake.now, unreachable: &self.unreachable, out };
+        for (partition, standing) in (0..).map(PartitionId).zip(&mut self.partitions) {
+            let cell = &catalog.cell(partition).cell;
+            if cell.epoch == self.catalog.cell(partition).cell.epoch {
+                if let Standing::Owner(owner) = standing {
+                    owner.observe(&catalog, turn);
+                }
+            } else if (cell.owner, cell.bid) == (self.config.id, self.config.bid) {
+                *standing = Standing::Owner(Box::new(Owner::new(partition, &catalog, &self.config, turn)));
+            } else {
+                *standing = Standing::Candidate(Candidate::new(partition, &catalog, turn.awake));
+            }
+        }
+        self.catalog = catalog;
+    }
+
+    pub fn tick(&mut self, now: Time, out: &mut Vec<Effect>) {
+        self.awake.tick(now);
+        let turn = &mut Turn { now, awake: self.awake.now, unreachable: &self.unreachable, out };
+        for standing in &mut self.partitions {
+            match standing {
+                Standing::Candidate(candidate) => candidate.tick(&self.config, &self.catalog, turn),
+                Standing::Owner(owner) => owner.tick(turn),
+            }
+        }
+    }
+
+    pub fn confirmed(&mut self, partition: PartitionId, asked_at: Time, epoch: Epoch) {
+        if let Some(Standing::Owner(owner)) = self.partitions.get_mut(usize::from(partition.0)) {
+            owner.confirmed(asked_at, epoch);
+        }
+    }
+
+    pub fn caller_joined(&self, caller: CallerId, now: Time, out: &mut Vec<Effect>) {
+        let serving = self.owners().filter(|owner| owner.is_serving(now));
+        out.extend(serving.map(|owner| Effect::Respond(caller, owner.announcement())));
+    }
+
+    pub fn caller_lost(&mut self, caller: CallerId, now: Time, out: &mut Vec<Effect>) {
+        self.unreachable.remove(&caller);
+        for partition in (0..self.config.partitions).map(PartitionId) {
+            if let Some((owner, mut turn)) = self.owner(partition, now, out) {
+                owner.caller_lost(caller, &mut turn);
+            }
+        }
+    }
+
+    pub fn host_lost(&mut self, HostSpec { id, partition }: HostSpec) {
+        if let Some(Standing::Owner(owner)) = self.partitions.get_mut(usize::from(partition.0)) {
+            owner.host_lost(id);
+        }
+    }
+
+    /// The revision that every lease of this partition reflects from now on, whoever grants it (rule 9).
+    pub fn applied(&self, partition: PartitionId, now: Time) -> Option<Revision> {
+        match self.partitions.get(usize::from(partition.0))? {
+            Standing::Owner(owner) => owner.applied(now),
+            Standing::Candidate(_) => None,
+        }
+    }
+
+    pub fn status(&self, now: Time) -> Vec<PartitionStatus> {
+        self.owners().map(|owner| owner.status(now)).collect()
+    }
+
+    fn owners(&self) -> impl Iterator<Item = &Owner> {
+        self.partitions.iter().filter_map(|standing| match standing {
+            Standing::Owner(owner) => Some(&**owner),
+            Standing::Candidate(_) => None,
+        })
+    }
+
+    fn owner<'a>(
+        &'a mut self,
+        partition: PartitionId,
+        now: Time,
+        out: &'a mut Vec<Effect>,
+    ) -> Option<(&'a mut Owner, Turn<'a>)> {
+        let Standing::Owner(owner) = self.partitions.get_mut(usize::from(partition.0))? else { return None };
+        Some((owner, Turn { now, awake: self.awake.now, unreachable: &self.unreachable, out }))
+    }
+}

@@ -1,0 +1,90 @@
+//! How a pool's limit is turned into an allowance on each host (rule 4).
+//!
+//! Any owner works out the same allowances from a limit and a roster, so only those need to be recorded.
+//! A larger limit never gives a host less, so the largest recorded limit bounds all the others.
+
+use crate::message::Pool;
+use model::HostId;
+use std::collections::BTreeSet;
+
+/// Allowances add up to this many times the limit, so a pool can use all of it with half its hosts gone.
+const SLACK: u64 = 2;
+/// Even a pool of one has a choice of hosts.
+const NARROWEST: u64 = 4;
+
+/// A roster in an order that keeps a worker's hosts apart, and changes little when one joins or leaves.
+pub fn ring(roster: &BTreeSet<HostId>) -> Vec<HostId> {
+    let mut ring: Vec<_> = roster.iter().copied().collect();
+    ring.sort_by_key(|host| scatter(host.0.into()));
+    ring
+}
+
+/// The stretch of a ring where a pool may run: all of it for a large pool, a few hosts for a small one.
+#[derive(Clone, Copy, Debug)]
+pub struct Spread {
+    first: usize,
+    width: usize,
+    ring_size: usize,
+    pub allowance: u32,
+}
+
+impl Spread {
+    pub fn new(pool: Pool, limit: u32, ring_size: usize) -> Self {
+        let (Pool::Reserved(model::FunctionId(id)) | Pool::Shared(model::TenantId(id))) = pool;
+        let first = ((u128::from(scatter(id)) * ring_size as u128) >> 64) as usize;
+        let total = SLACK * u64::from(limit);
+        let width = total.max(NARROWEST).min(ring_size as u64);
+        let allowance = total.div_ceil(width.max(1)).min(limit.into()) as u32;
+        Self { first, width: width as usize, ring_size, allowance }
+    }
+
+    pub fn allowance_at(&self, position: usize) -> u32 {
+        let wrapped = if position < self.first { position + self.ring_size } else { position };
+        if wrapped - self.first < self.width { self.allowance } else { 0 }
+    }
+
+    /// Every position in the stretch, starting from one that `dice` picks.
+    pub fn positions(self, dice: u32) -> impl Iterator<Item = usize> {
+        (0..self.width).map(move |step| (self.first + (dice as usize + step) % self.width) % self.ring_size)
+    }
+}
+
+/// SplitMix64's finalizer. It is spelled out because owners of different builds must agree on it.
+fn scatter(id: u64) -> u64 {
+    let id = (id ^ (id >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let id = (id ^ (id >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    id ^ (id >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use model::FunctionId;
+
+    fn allowances(function: u64, limit: u32, hosts: usize) -> Vec<u32> {
+        let spread = Spread::new(Pool::Reserved(FunctionId(function)), limit, hosts);
+        (0..hosts).map(|position| spread.allowance_at(position)).collect()
+    }
+
+    #[test]
+    fn a_silent_host_costs_a_large_pool_under_one_percent() {
+        assert!(allowances(1, 20_000, 300).iter().all(|&allowance| allowance < 200));
+    }
+
+    #[test]
+    fn a_silent_host_holds_up_few_small_pools() {
+        let on_host_seven = (0..10_000).filter(|&function| allowances(function, 1, 300)[7] > 0);
+        assert!(on_host_seven.count() < 200);
+    }
+
+    #[test]
+    fn a_larger_limit_never_gives_a_host_less_and_always_fits() {
+        for hosts in [1, 2, 3, 4, 7, 300] {
+            for limit in 0..700 {
+                let (smaller, larger) = (allowances(9, limit, hosts), allowances(9, limit + 1, hosts));
+                assert!(smaller.iter().zip(&larger).all(|(smaller, larger)| smaller <= larger));
+                assert!(smaller.iter().sum::<u32>() >= limit);
+            }
+        }
+    }
+}
