@@ -1,0 +1,33 @@
+"""The lab's Python handler. crates/model/src/probe.rs describes its request and its answer."""
+
+import os
+import time
+import zlib
+
+# The code and the environment each carry the stamp, so that a mix of two versions shows as 0.
+with open(os.path.join(os.path.dirname(__file__), "stamp")) as file:
+    STAMP = int(os.environ["PROBE_STAMP"]) if file.read() == os.environ["PROBE_STAMP"] else 0
+SANDBOX = int.from_bytes(os.urandom(8), "big") >> 11
+
+runs = 0
+latest = 0
+
+
+def handler(event, context):
+    global runs, latest
+    start_us = time.monotonic_ns() // 1000
+    run = runs = runs + 1
+    previous, latest = latest, event["token"]
+    if event["sleep_us"]:
+        time.sleep(event["sleep_us"] / 1e6)
+    return {
+        "token": event["token"],
+        "digest": zlib.adler32(event["pad"].encode()),
+        "stamp": STAMP,
+        "sandbox": SANDBOX,
+        "run": run,
+        "previous": previous,
+        "start_us": start_us,
+        "end_us": time.monotonic_ns() // 1000,
+        "pad": event["pad"] if event["echo"] else "",
+    }

@@ -1,0 +1,99 @@
+//! Signed management calls, as a tenant or as the operator.
+
+use std::{
+    fmt,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::TokioExecutor,
+};
+use model::KeyPair;
+use serde_json::Value;
+use sigv4::Signer;
+
+use crate::clock;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Api {
+    pub region: String,
+    /// `host:port` of each front-end.
+    pub endpoints: Vec<String>,
+    client: Client<HttpConnector, Full<Bytes>>,
+    turn: AtomicUsize,
+}
+
+/// An answer other than 2xx.
+#[derive(Debug)]
+pub struct Refusal {
+    pub status: u16,
+    body: String,
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.status, self.body)
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+impl Api {
+    pub fn new(region: String, endpoints: Vec<String>) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let client = Client::builder(TokioExecutor::new()).build(connector);
+        Self { region, endpoints, client, turn: AtomicUsize::new(0) }
+    }
+
+    /// Makes a call through the front-end whose turn it is. Only what surely had no effect is sent again.
+    pub async fn call(&self, keys: &KeyPair, method: &str, path: &str, body: Value) -> Result<Value> {
+        let body = Bytes::from(if body.is_null() { String::new() } else { body.to_string() });
+        let attempts = async {
+            loop {
+                match self.call_once(keys, method, path, body.clone()).await {
+                    Err(error) if had_no_effect(&error) => clock::sleep(0.05).await,
+                    result => return result,
+                }
+            }
+        };
+        let result = async { tokio::time::timeout(PATIENCE, attempts).await? }.await;
+        result.with_context(|| format!("{method} {path}"))
+    }
+
+    async fn call_once(&self, keys: &KeyPair, method: &str, path: &str, body: Bytes) -> Result<Value> {
+        let host = &self.endpoints[self.turn.fetch_add(1, Ordering::Relaxed) % self.endpoints.len()];
+        let request = http::Request::builder().method(method).uri(format!("http://{host}{path}"));
+        let mut request = request.header("content-type", "application/json").body(body.clone().into())?;
+        Signer::new(keys, &self.region).sign(&mut request, &body);
+        let answer = self.send(request).await?;
+        Ok(if answer.is_empty() { Value::Null } else { serde_json::from_str(&answer)? })
+    }
+
+    /// An unsigned GET, such as of a node's metrics.
+    pub async fn get(&self, url: &str) -> Result<String> {
+        let request = http::Request::get(url).body(Full::default())?;
+        tokio::time::timeout(PATIENCE, self.send(request)).await?.with_context(|| format!("GET {url}"))
+    }
+
+    async fn send(&self, request: http::Request<Full<Bytes>>) -> Result<String> {
+        let (head, body) = self.client.request(request).await?.into_parts();
+        let body = String::from_utf8_lossy(&body.collect().await?.to_bytes()).into_owned();
+        if head.status.is_success() {
+            Ok(body)
+        } else {
+            Err(Refusal { status: head.status.as_u16(), body }.into())
+        }
+    }
+}
+
+fn had_no_effect(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|refusal: &Refusal| refusal.status == 429)
+        || error.downcast_ref().is_some_and(hyper_util::client::legacy::Error::is_connect)
+}

@@ -1,0 +1,73 @@
+//! Checks a [`Record`] against the promises, trusting only clients and the evidence from inside handlers.
+//!
+//! No check assumes that two clocks agree, and none reports what could have an innocent explanation.
+
+mod answers;
+mod limits;
+mod sandboxes;
+#[cfg(test)]
+mod tests;
+
+use rayon::prelude::*;
+
+use crate::record::{Entry, Record};
+pub use limits::certain_runs;
+
+#[derive(Debug)]
+pub struct Violation {
+    pub broken: Broken,
+    pub entry: Entry,
+    pub detail: String,
+}
+
+/// Each variant names a promise of the README by its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Broken {
+    /// 2: a sandbox ran two invokes at once.
+    DoubleBooked,
+    /// 2: a sandbox ran another version's or another tenant's code.
+    ForeignCode,
+    /// 3: more runs at once than the limit.
+    OverLimit,
+    /// 3: a 429 although the pool had room.
+    FalseThrottle,
+    /// 4: an invoke did not see an acknowledged change.
+    StaleRoute,
+    /// 5: no answer, or none within the timeout.
+    NoTimelyAnswer,
+    /// 5: a success that is not the result of a finished run of this request.
+    FalseSuccess,
+    /// 6: the platform ran an invoke twice.
+    RanTwice,
+    /// 6: an invoke ran although its answer invited the client to send it again.
+    RanThoughRefused,
+}
+
+impl Broken {
+    fn by(self, entry: &Entry, detail: impl Into<String>) -> Violation {
+        Violation { broken: self, entry: *entry, detail: detail.into() }
+    }
+}
+
+pub fn check(record: &Record) -> Vec<Violation> {
+    let entries: Vec<&Entry> = record.entries().collect();
+    let mut violations: Vec<_> =
+        entries.par_iter().filter_map(|entry| answers::check(record, entry)).collect();
+    let runs = by_sandbox(entries.iter().copied());
+    violations.extend(sandboxes::check(record, &runs));
+    violations.extend(limits::over_limit(record, &runs));
+    violations.extend(limits::false_throttles(record, entries));
+    violations
+}
+
+/// The successes, with each sandbox's together and in the order in which it ran them.
+pub fn by_sandbox<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<&'a Entry> {
+    let mut runs: Vec<_> = entries.filter(|entry| entry.succeeded()).collect();
+    runs.par_sort_unstable_by_key(|entry| (entry.run.sandbox, entry.run.number));
+    runs
+}
+
+/// How far two monotonic clocks may drift apart in a given time: NTP slews each by at most 500 ppm.
+fn drift_us(elapsed_us: u64) -> u64 {
+    elapsed_us / 1000 + 2
+}

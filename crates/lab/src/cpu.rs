@@ -1,0 +1,71 @@
+//! CPU time, from `/proc`.
+
+use std::{collections::HashMap, fs};
+
+/// `/proc` counts in hundredths of a second on every architecture that we run on.
+const TICK_US: f64 = 10_000.0;
+
+/// User and system time of these processes and all their descendants, living or dead.
+pub fn of_trees_us(roots: &[i32]) -> f64 {
+    let mut children: HashMap<i32, Vec<i32>> = HashMap::new();
+    let mut ticks = HashMap::new();
+    let folders = fs::read_dir("/proc").into_iter().flatten().flatten();
+    for pid in folders.filter_map(|folder| folder.file_name().to_str()?.parse().ok()) {
+        if let Some(stat) = Stat::read(pid) {
+            children.entry(stat.parent).or_default().push(pid);
+            ticks.insert(pid, stat.own + stat.reaped);
+        }
+    }
+    let mut total = 0;
+    let mut pending = roots.to_vec();
+    while let Some(pid) = pending.pop() {
+        total += ticks.remove(&pid).unwrap_or(0);
+        pending.extend(children.remove(&pid).unwrap_or_default());
+    }
+    total as f64 * TICK_US
+}
+
+/// Of this process alone, which is mostly the load generator.
+pub fn of_lab_us() -> f64 {
+    Stat::read(std::process::id() as i32).map_or(f64::NAN, |stat| stat.own as f64 * TICK_US)
+}
+
+/// All that the machine did, kernel threads, interrupts and strangers included.
+pub fn of_machine_us() -> f64 {
+    let text = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let columns = text.split_whitespace().skip(1).take(7).filter_map(|ticks| ticks.parse::<f64>().ok());
+    let idle_or_waiting = [3, 4];
+    columns
+        .enumerate()
+        .filter(|(column, _)| !idle_or_waiting.contains(column))
+        .map(|(_, ticks)| ticks * TICK_US)
+        .sum()
+}
+
+struct Stat {
+    parent: i32,
+    own: u64,
+    reaped: u64,
+}
+
+impl Stat {
+    fn read(pid: i32) -> Option<Self> {
+        let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let after_name: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
+        // Numbered as in proc_pid_stat(5).
+        let field = |number: usize| after_name.get(number - 3)?.parse::<u64>().ok();
+        Some(Self { parent: field(4)? as i32, own: field(14)? + field(15)?, reaped: field(16)? + field(17)? })
+    }
+}
+
+#[test]
+fn a_dead_grandchild_still_counts() {
+    let me = [std::process::id() as i32];
+    let others_us = || of_trees_us(&me) - of_lab_us();
+    let before_us = others_us();
+    std::process::Command::new("sh")
+        .args(["-c", "(ulimit -t 1; while :; do :; done); true"])
+        .output()
+        .unwrap();
+    assert!(others_us() - before_us > 800_000.0);
+}

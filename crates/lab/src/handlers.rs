@@ -1,0 +1,90 @@
+//! Zips of the handlers in `handlers/`, which answer with [`model::probe::Evidence`].
+
+use std::io::{Cursor, Write};
+
+use anyhow::Result;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use zip::{ZipWriter, write::SimpleFileOptions};
+
+/// A library compresses to about this much.
+const LIBRARY_BYTES: usize = 10_000;
+const IMPORTED_LIBRARIES: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Runtime {
+    Native,
+    Python,
+    Node,
+}
+
+impl Runtime {
+    pub const ALL: [Self; 3] = [Self::Native, Self::Python, Self::Node];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Native => "native",
+            Self::Python => "python",
+            Self::Node => "node",
+        }
+    }
+
+    pub fn identifier(self) -> &'static str {
+        match self {
+            Self::Native => "provided.al2023",
+            Self::Python => "python3.11",
+            Self::Node => "nodejs20.x",
+        }
+    }
+
+    /// Code that no cache has seen, padded to about `bytes` with libraries, of which it imports a few.
+    pub fn zip(self, stamp: u32, bytes: usize) -> Result<Vec<u8>> {
+        let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+        let mut add = |name: &str, content: &[u8]| -> Result<()> {
+            zip.start_file(name, SimpleFileOptions::default().unix_permissions(0o755))?;
+            Ok(zip.write_all(content)?)
+        };
+        add("stamp", stamp.to_string().as_bytes())?;
+
+        let libraries = bytes / LIBRARY_BYTES;
+        let mut rng = SmallRng::seed_from_u64(stamp.into());
+        for index in 0..libraries {
+            let extension = if self == Self::Node { "js" } else { "py" };
+            add(
+                &format!("vendor/group{}/part{index}.{extension}", index % 50),
+                self.library(&mut rng).as_bytes(),
+            )?;
+        }
+        let imports = (0..libraries.min(IMPORTED_LIBRARIES)).map(|index| match self {
+            Self::Node => format!("require('./vendor/group{index}/part{index}.js');\n"),
+            _ => format!("import vendor.group{index}.part{index}\n"),
+        });
+        let source = |handler: &str| handler.to_owned() + &imports.collect::<String>();
+        match self {
+            Self::Native => add("bootstrap", include_bytes!(concat!(env!("OUT_DIR"), "/bootstrap")))?,
+            Self::Python => add("probe.py", source(include_str!("../handlers/probe.py")).as_bytes())?,
+            Self::Node => add("probe.js", source(include_str!("../handlers/probe.js")).as_bytes())?,
+        }
+        Ok(zip.finish()?.into_inner())
+    }
+
+    /// Thirty small functions to compile, and a table that does not compress.
+    fn library(self, rng: &mut impl Rng) -> String {
+        let mut table = [0; LIBRARY_BYTES - 600];
+        rng.fill(&mut table[..]);
+        let functions = (0..30).map(|index| {
+            let fee = rng.random_range(1..1000);
+            match self {
+                Self::Node => {
+                    format!("exports.price{index} = (seats) => seats.map((seat) => seat.price + {fee});\n")
+                }
+                _ => format!(
+                    "def price{index}(seats):\n    return [seat['price'] + {fee} for seat in seats]\n"
+                ),
+            }
+        });
+        let code: String = functions.collect();
+        let name = if self == Self::Node { "exports.table" } else { "table" };
+        format!("{code}{name} = '{}'\n", BASE64_STANDARD.encode(table))
+    }
+}

@@ -1,0 +1,19 @@
+//! The lab puts a cluster under load and faults, records all that clients send and get back, and checks
+//! that record against the promises. Start with any file in [`scenarios`].
+
+pub mod api;
+pub mod check;
+pub mod clock;
+pub mod cluster;
+pub mod cpu;
+pub mod functions;
+pub mod handlers;
+pub mod load;
+pub mod nginx;
+pub mod progress;
+pub mod record;
+pub mod report;
+pub mod scenarios;
+pub mod session;
+pub mod stats;
+pub mod traces;

@@ -1,0 +1,115 @@
+//! One lane's connections to the front-ends.
+
+use std::{cell::Cell, time::Duration};
+
+use anyhow::Result;
+use bytes::Bytes;
+use http::{
+    Request, Uri,
+    uri::{Authority, PathAndQuery, Scheme},
+};
+use tokio::net::TcpStream;
+
+use super::{Plan, http1, http2};
+use crate::clock::now_us;
+
+const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a front-end that took no request is passed over.
+const SHUNNED_US: u64 = 200_000;
+
+pub struct Client {
+    endpoints: Vec<Endpoint>,
+    turn: Cell<usize>,
+}
+
+struct Endpoint {
+    host: Authority,
+    pool: Pool,
+    shunned_until_us: Cell<u64>,
+}
+
+enum Pool {
+    Http1(http1::Pool),
+    Http2(http2::Pool),
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub function_error: bool,
+    pub body: Bytes,
+}
+
+pub enum Lost {
+    /// The server surely did not act on the request.
+    NotSent(String),
+    Unanswered(String),
+}
+
+impl Client {
+    pub fn new(plan: &Plan, first_turn: usize) -> Result<Self> {
+        let endpoint = |host: &String| {
+            let pool = if plan.load.http1 {
+                Pool::Http1(http1::Pool::new(host))
+            } else {
+                Pool::Http2(http2::Pool::new(host))
+            };
+            Ok(Endpoint { host: host.parse()?, pool, shunned_until_us: Cell::new(0) })
+        };
+        Ok(Self {
+            endpoints: plan.endpoints.iter().map(endpoint).collect::<Result<_>>()?,
+            turn: Cell::new(first_turn),
+        })
+    }
+
+    pub fn uri(&self, endpoint: usize, path: &PathAndQuery) -> Uri {
+        let uri = Uri::builder().scheme(Scheme::HTTP).authority(self.endpoints[endpoint].host.clone());
+        uri.path_and_query(path.clone()).build().expect("every part is there, and parsed")
+    }
+
+    /// Keeps handshakes out of the first invokes' times.
+    pub async fn connect_ahead(&self) {
+        let connections = self.endpoints.iter().map(async |endpoint| match &endpoint.pool {
+            Pool::Http1(pool) => pool.connect_ahead().await,
+            Pool::Http2(pool) => pool.connect_ahead().await,
+        });
+        futures::future::join_all(connections).await;
+    }
+
+    pub fn choose(&self) -> usize {
+        let now_us = now_us();
+        for _ in &self.endpoints {
+            self.turn.update(|turn| (turn + 1) % self.endpoints.len());
+            if self.endpoints[self.turn.get()].shunned_until_us.get() <= now_us {
+                break;
+            }
+        }
+        self.turn.get()
+    }
+
+    pub async fn send(&self, endpoint: usize, request: Request<Bytes>) -> Result<Reply, Lost> {
+        let endpoint = &self.endpoints[endpoint];
+        let result = match &endpoint.pool {
+            Pool::Http1(pool) => pool.send(request).await,
+            Pool::Http2(pool) => pool.send(request).await,
+        };
+        if let Err(Lost::NotSent(_)) = result {
+            endpoint.shunned_until_us.set(now_us() + SHUNNED_US);
+        }
+        result
+    }
+}
+
+pub async fn connect(host: &str) -> std::io::Result<TcpStream> {
+    let stream = tokio::time::timeout(CONNECT_PATIENCE, TcpStream::connect(host)).await??;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+impl Reply {
+    /// The status and the start of the body, without the words that differ from one invoke to the next.
+    pub fn summary(&self) -> String {
+        let body = String::from_utf8_lossy(&self.body[..self.body.len().min(260)]);
+        let words: Vec<_> = body.split(' ').filter(|word| word.matches('-').count() < 4).collect();
+        format!("{} {}", self.status, words.join(" "))
+    }
+}

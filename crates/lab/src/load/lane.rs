@@ -1,0 +1,192 @@
+//! One thread of the generator: it makes invokes, verifies their answers, and notes both.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use http::{Request, uri::PathAndQuery};
+use model::probe;
+use rand::{
+    Rng, SeedableRng,
+    distr::{Alphanumeric, Distribution, SampleString},
+    rngs::SmallRng,
+};
+use sigv4::Signer;
+
+use super::{
+    Harvest, Plan, Tally, Target,
+    client::{Client, Lost, Reply},
+    pace,
+};
+use crate::{
+    clock::{micros, now_us},
+    record::{Entry, Outcome, Run},
+};
+
+/// How long past a function's timeout a client waits before it calls the invoke unanswered.
+const GRACE: Duration = Duration::from_secs(3);
+const MOST_IN_FLIGHT: usize = 500_000;
+const MOST_KINDS_OF_FAILURE: usize = 30;
+/// Pads are cut from one random text, at one of this many offsets.
+const PAD_OFFSETS: usize = 4096;
+
+pub struct Lane {
+    pub plan: Arc<Plan>,
+    /// This lane's place among the plan's lanes.
+    pub share: usize,
+    client: Client,
+    text: String,
+    tally: Arc<Tally>,
+    in_flight: Cell<usize>,
+    rng: RefCell<SmallRng>,
+    /// By function.
+    routes: Vec<(PathAndQuery, Signer)>,
+    harvest: RefCell<Harvest>,
+}
+
+pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> Result<Harvest> {
+    let number = plan.first_lane + share as u32;
+    let mut seeds = SmallRng::seed_from_u64(plan.seed ^ u64::from(number) << 40);
+    let calls = plan.load.streams.iter().flat_map(|stream| &stream.calls);
+    let longest_pad = calls.map(|call| call.pad_bytes.most as usize).max().unwrap_or(0);
+    let route =
+        |target: &Target| Ok((target.path_and_query.parse()?, Signer::new(&target.keys, &plan.region)));
+    let lane = Rc::new(Lane {
+        client: Client::new(&plan, share)?,
+        text: Alphanumeric.sample_string(&mut seeds, longest_pad + PAD_OFFSETS),
+        in_flight: Cell::new(0),
+        rng: SmallRng::from_rng(&mut seeds).into(),
+        routes: plan.targets.iter().map(route).collect::<Result<_>>()?,
+        harvest: Harvest { lane: number, ..Harvest::default() }.into(),
+        plan,
+        share,
+        tally,
+    });
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let invokes = tokio::task::LocalSet::new();
+    let streams = (0..lane.plan.load.streams.len())
+        .map(|index| pace::follow(lane.clone(), index, start_us, SmallRng::from_rng(&mut seeds)));
+    invokes.block_on(&runtime, async {
+        tokio::join!(lane.client.connect_ahead(), futures::future::try_join_all(streams)).1
+    })?;
+    runtime.block_on(invokes);
+    Ok(lane.harvest.take())
+}
+
+impl Lane {
+    pub fn sample<T>(&self, distribution: impl Distribution<T>) -> T {
+        self.rng.borrow_mut().sample(distribution)
+    }
+
+    /// Makes one invoke, with no retry, and says whether it succeeded.
+    pub async fn invoke(&self, stream: usize, call: usize, due_us: u64) -> bool {
+        let (mut entry, request) = self.draw(stream, call, due_us);
+        let since_due_us = || now_us().saturating_sub(due_us) as u32;
+        let patience =
+            Duration::from_secs(self.plan.targets[entry.function as usize].timeout_s.into()) + GRACE;
+        entry.sent_after_us = since_due_us();
+        self.tally.sent.fetch_add(1, Relaxed);
+        self.in_flight.update(|count| count + 1);
+        let reply = tokio::time::timeout(patience, self.send(&mut entry, &request)).await;
+        self.in_flight.update(|count| count - 1);
+        entry.answered_after_us = since_due_us();
+
+        match reply.unwrap_or_else(|_| Err(Lost::Unanswered("silence".into()))) {
+            Ok(reply) => match self.verify(&request, &reply) {
+                Ok(run) => (entry.outcome, entry.run) = (Outcome::Success, run),
+                Err(outcome) => self.fail(&mut entry, outcome, reply.summary()),
+            },
+            Err(Lost::NotSent(why)) => self.fail(&mut entry, Outcome::NotSent, why),
+            Err(Lost::Unanswered(why)) => self.fail(&mut entry, Outcome::Unanswered, why),
+        }
+        if entry.succeeded() { &self.tally.succeeded } else { &self.tally.failed }.fetch_add(1, Relaxed);
+        self.harvest.borrow_mut().entries[entry.token as u32 as usize] = entry;
+        entry.succeeded()
+    }
+
+    fn draw(&self, stream: usize, call: usize, due_us: u64) -> (Entry, probe::Request<'_>) {
+        let call = &self.plan.load.streams[stream].calls[call];
+        let (rng, harvest) = (&mut *self.rng.borrow_mut(), &mut *self.harvest.borrow_mut());
+        let token = u64::from(harvest.lane) << 32 | harvest.entries.len() as u64;
+        let sleep_us = micros(call.run_s.draw(rng));
+        let pad = &self.text[rng.random_range(..PAD_OFFSETS)..][..call.pad_bytes.draw(rng) as usize];
+        let entry =
+            Entry { token, function: call.function, due_us, meant_us: sleep_us as u32, ..Entry::default() };
+        harvest.entries.push(entry);
+        (entry, probe::Request { token, sleep_us, echo: call.echo, pad: pad.into() })
+    }
+
+    /// Like a load balancer, passes over front-ends that refuse the connection.
+    async fn send(&self, entry: &mut Entry, request: &probe::Request<'_>) -> Result<Reply, Lost> {
+        if self.in_flight.get() > MOST_IN_FLIGHT {
+            return Err(Lost::NotSent("the generator has too many invokes in flight".into()));
+        }
+        let mut body = Vec::with_capacity(request.pad.len() + 80);
+        serde_json::to_writer(&mut body, request).expect("a request is plain data");
+        let body = Bytes::from(body);
+        let mut tries_left = self.plan.endpoints.len();
+        loop {
+            let endpoint = self.client.choose();
+            entry.endpoint = endpoint as u16;
+            tries_left -= 1;
+            match self.client.send(endpoint, self.sign(entry.function as usize, endpoint, body.clone())).await
+            {
+                Err(Lost::NotSent(_)) if tries_left > 0 => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn sign(&self, function: usize, endpoint: usize, body: Bytes) -> Request<Bytes> {
+        let (path, signer) = &self.routes[function];
+        let mut request = Request::new(body.clone());
+        *request.method_mut() = http::Method::POST;
+        *request.uri_mut() = self.client.uri(endpoint, path);
+        signer.sign(&mut request, &body);
+        request
+    }
+
+    fn verify(&self, request: &probe::Request, reply: &Reply) -> Result<Run, Outcome> {
+        match reply.status {
+            200 if reply.function_error => return Err(Outcome::Failed),
+            200 => {}
+            404 => return Err(Outcome::NotFound),
+            429 if String::from_utf8_lossy(&reply.body).contains("ConcurrentInvocation") => {
+                return Err(Outcome::Throttled);
+            }
+            _ => return Err(Outcome::Refused),
+        }
+        if let Some((_, answer)) = &self.plan.load.peer {
+            return (reply.body == answer).then(Run::default).ok_or(Outcome::WrongAnswer);
+        }
+        let evidence: probe::Evidence = serde_json::from_slice(&reply.body).or(Err(Outcome::WrongAnswer))?;
+        let probe::Evidence { token, digest, stamp, sandbox, run, previous, start_us, end_us, pad } =
+            evidence;
+        let echo = if request.echo { &*request.pad } else { "" };
+        if (token, digest, &*pad) != (request.token, probe::digest(&request.pad), echo) {
+            return Err(Outcome::WrongAnswer);
+        }
+        Ok(Run {
+            sandbox,
+            previous,
+            start_us,
+            took_us: end_us.saturating_sub(start_us) as u32,
+            number: run,
+            stamp,
+        })
+    }
+
+    fn fail(&self, entry: &mut Entry, outcome: Outcome, why: String) {
+        entry.outcome = outcome;
+        let failures = &mut self.harvest.borrow_mut().failures;
+        let kind = format!("{outcome:?}: {why}");
+        let room = failures.len() < MOST_KINDS_OF_FAILURE || failures.contains_key(&kind);
+        *failures.entry(if room { kind } else { format!("{outcome:?}") }).or_default() += 1;
+    }
+}

@@ -1,0 +1,188 @@
+//! The load generator. A [`Load`] describes traffic; *lanes*, one thread each on this machine and on
+//! others, carry equal shares of it and note every invoke.
+
+mod client;
+mod http1;
+mod http2;
+mod lane;
+mod pace;
+pub mod remote;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use anyhow::Result;
+use model::KeyPair;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::{functions::Function, record::Entry};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub streams: Vec<Stream>,
+    /// One connection for each invoke in flight, in place of HTTP/2.
+    pub http1: bool,
+    /// For measuring a server that is not Lanternfish: where it is, and the answer that it must give.
+    pub peer: Option<(String, String)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stream {
+    /// Seconds from the start of the load.
+    pub after_s: f64,
+    pub pace: Pace,
+    pub calls: Vec<Call>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Pace {
+    /// Poisson arrivals that wait for nothing. The rate runs straight between these (second, rate) points.
+    Open(Vec<(f64, f64)>),
+    /// Each client sends again as soon as it has its answer.
+    Closed { clients: usize, seconds: f64 },
+    /// Each call is made once, in order, by clients that pause after every answer.
+    Sweep { clients: usize, pause_s: f64 },
+}
+
+/// One kind of invoke.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Call {
+    pub function: u32,
+    /// How often it is chosen, relative to the stream's other calls.
+    pub weight: f64,
+    pub run_s: Spread,
+    pub pad_bytes: Spread,
+    pub echo: bool,
+}
+
+/// A log-normal distribution with a ceiling.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Spread {
+    pub median: f64,
+    pub sigma: f64,
+    pub most: f64,
+}
+
+/// How to invoke one function.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Target {
+    pub keys: KeyPair,
+    pub path_and_query: String,
+    pub timeout_s: u32,
+}
+
+impl Load {
+    pub fn of(streams: impl IntoIterator<Item = Stream>) -> Self {
+        Self { streams: streams.into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn over_http1(self) -> Self {
+        Self { http1: true, ..self }
+    }
+}
+
+impl From<Stream> for Load {
+    fn from(stream: Stream) -> Self {
+        Self::of([stream])
+    }
+}
+
+impl Stream {
+    pub fn new(pace: Pace, calls: impl IntoIterator<Item = Call>) -> Self {
+        Self { after_s: 0.0, pace, calls: calls.into_iter().collect() }
+    }
+
+    pub fn steady(per_s: f64, seconds: f64, calls: impl IntoIterator<Item = Call>) -> Self {
+        Self::new(Pace::Open(vec![(0.0, per_s), (seconds, per_s)]), calls)
+    }
+
+    pub fn after(self, after_s: f64) -> Self {
+        Self { after_s, ..self }
+    }
+}
+
+impl Call {
+    /// An echo of about 100 bytes that returns at once.
+    pub fn to(function: &Function) -> Self {
+        Self {
+            function: function.index,
+            weight: 1.0,
+            run_s: Spread::fixed(0.0),
+            pad_bytes: Spread::fixed(40.0),
+            echo: true,
+        }
+    }
+
+    pub fn lasting(self, run_s: Spread) -> Self {
+        Self { run_s, ..self }
+    }
+}
+
+impl Spread {
+    pub const fn fixed(value: f64) -> Self {
+        Self { median: value, sigma: 0.0, most: value }
+    }
+
+    /// The mean is that before the ceiling applies.
+    pub fn with_mean(mean: f64, sigma: f64, most: f64) -> Self {
+        Self { median: mean / (sigma * sigma / 2.0).exp(), sigma, most }
+    }
+
+    pub fn draw(&self, rng: &mut impl Rng) -> f64 {
+        (self.median * (self.sigma * rng.sample::<f64, _>(rand_distr::StandardNormal)).exp()).min(self.most)
+    }
+}
+
+/// A load, and all else that a machine must know to carry its share.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Plan {
+    pub load: Load,
+    /// By [`Call::function`].
+    pub targets: Vec<Target>,
+    pub region: String,
+    pub endpoints: Vec<String>,
+    pub seed: u64,
+    /// The lanes are numbered from here, so that no token of a run repeats.
+    pub first_lane: u32,
+    pub lanes_per_machine: usize,
+    pub machines: usize,
+}
+
+/// What one lane saw.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Harvest {
+    pub lane: u32,
+    pub entries: Vec<Entry>,
+    /// How often each kind of failure came up, in the server's words.
+    pub failures: BTreeMap<String, u64>,
+}
+
+/// Live counts for the progress display.
+#[derive(Default)]
+pub struct Tally {
+    pub sent: AtomicU64,
+    pub succeeded: AtomicU64,
+    pub failed: AtomicU64,
+}
+
+/// Runs one machine's lanes, from `start_us` on its own clock.
+pub async fn generate(
+    plan: Arc<Plan>,
+    machine: usize,
+    start_us: u64,
+    tally: Arc<Tally>,
+) -> Result<Vec<Harvest>> {
+    let lanes = (0..plan.lanes_per_machine).map(|thread| {
+        let share = thread * plan.machines + machine;
+        let (plan, tally) = (plan.clone(), tally.clone());
+        let (done, harvest) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || done.send(lane::run(plan, share, start_us, tally)).is_ok());
+        async { harvest.await? }
+    });
+    futures::future::try_join_all(lanes).await
+}

@@ -1,0 +1,95 @@
+//! When each invoke is due.
+
+use std::rc::Rc;
+
+use anyhow::Result;
+use rand::{Rng, rngs::SmallRng};
+use rand_distr::{Exp1, weighted::WeightedAliasIndex};
+use tokio::task::spawn_local;
+
+use super::{Pace, lane::Lane};
+use crate::clock::{self, Alarm, micros, now_us};
+
+/// Waking more often than this costs more than the invokes do. The delay counts against the platform.
+const SHORTEST_SLEEP_US: u64 = 100;
+
+/// Starts this lane's share of one stream's invokes.
+pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallRng) -> Result<()> {
+    let stream = &lane.plan.load.streams[index];
+    if stream.calls.is_empty() {
+        return Ok(());
+    }
+    let lanes = lane.plan.lanes_per_machine * lane.plan.machines;
+    let my_clients = |clients| (lane.share..clients).step_by(lanes);
+    let popularity = Rc::new(WeightedAliasIndex::new(stream.calls.iter().map(|call| call.weight).collect())?);
+    let start_us = start_us + micros(stream.after_s);
+    let alarm = Alarm::new()?;
+    alarm.ring_at(start_us).await?;
+
+    match stream.pace {
+        Pace::Open(ref curve) => {
+            let mut woke_us = 0;
+            for due_s in arrivals(curve, 1.0 / lanes as f64, &mut rng) {
+                let due_us = start_us + micros(due_s);
+                if due_us > woke_us {
+                    alarm.ring_at(due_us.max(woke_us + SHORTEST_SLEEP_US)).await?;
+                    tokio::task::coop::consume_budget().await;
+                    woke_us = now_us();
+                }
+                let (lane, call) = (lane.clone(), lane.sample(&*popularity));
+                spawn_local(async move { lane.invoke(index, call, due_us).await });
+            }
+        }
+        Pace::Closed { clients, seconds } => {
+            for _ in my_clients(clients) {
+                let (lane, popularity) = (lane.clone(), popularity.clone());
+                spawn_local(async move {
+                    while now_us() < start_us + micros(seconds) {
+                        if !lane.invoke(index, lane.sample(&*popularity), now_us()).await {
+                            clock::sleep(0.001).await;
+                        }
+                    }
+                });
+            }
+        }
+        Pace::Sweep { clients, pause_s } => {
+            for client in my_clients(clients) {
+                let (lane, calls) = (lane.clone(), (client..stream.calls.len()).step_by(clients));
+                spawn_local(async move {
+                    for call in calls {
+                        lane.invoke(index, call, now_us()).await;
+                        clock::sleep(pause_s).await;
+                    }
+                });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A Poisson process that follows the curve: arrivals at its highest rate, thinned to the rate of the moment.
+fn arrivals(curve: &[(f64, f64)], share: f64, rng: &mut SmallRng) -> impl Iterator<Item = f64> {
+    let highest = curve.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
+    let mut at_s = curve.first().map_or(0.0, |(second, _)| *second);
+    std::iter::from_fn(move || {
+        loop {
+            at_s += rng.sample::<f64, _>(Exp1) / (highest * share);
+            let [(from_s, from_rate), (to_s, to_rate)] =
+                *curve.array_windows().find(|[_, (to_s, _)]| at_s < *to_s)?;
+            let rate = from_rate + (to_rate - from_rate) * (at_s - from_s) / (to_s - from_s);
+            if rng.random::<f64>() * highest < rate {
+                return Some(at_s);
+            }
+        }
+    })
+}
+
+#[test]
+fn arrivals_follow_a_ramp_and_then_hold() {
+    let curve = [(0.0, 0.0), (10.0, 20_000.0), (12.0, 20_000.0)];
+    let times: Vec<f64> = arrivals(&curve, 0.5, &mut rand::SeedableRng::seed_from_u64(1)).collect();
+    for (second, expected) in [(2, 2_500.0), (7, 7_500.0), (11, 10_000.0), (12, 0.0)] {
+        let count = times.iter().filter(|at_s| **at_s as u32 == second).count() as f64;
+        assert!((count - expected).abs() <= expected * 0.06, "{count} in second {second}");
+    }
+}

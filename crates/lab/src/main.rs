@@ -1,0 +1,54 @@
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use clap::Parser;
+use lab::{load::remote, scenarios::Scenario, session::Options};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Puts a Lanternfish cluster under load and faults, and checks every answer against the promises.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Run a scenario. A broken promise fails the run.
+    Run {
+        scenario: Scenario,
+        #[command(flatten)]
+        options: Options,
+        /// Print the result as one line of JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Carry a share of the load for a lab on another machine (see `run --generators`).
+    Generate {
+        /// Where that lab listens.
+        #[arg(value_name = "HOST:PORT")]
+        lab: String,
+    },
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> Result<ExitCode> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    // Dropping the scenario stops its cluster.
+    tokio::select! {
+        code = run(Command::parse()) => code,
+        _ = terminate.recv() => bail!("terminated"),
+        _ = interrupt.recv() => bail!("interrupted"),
+    }
+}
+
+async fn run(command: Command) -> Result<ExitCode> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+
+    match command {
+        Command::Generate { lab } => remote::serve(&lab).await.map(|()| ExitCode::SUCCESS),
+        Command::Run { scenario, options, json } => {
+            let report = scenario.run(&options).await?;
+            println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
+            Ok(if report.violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! One run of the lab: its cluster, its generators, its record and its figures.
+
+use std::{
+    cell::{Cell, RefCell, RefMut},
+    collections::BTreeMap,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use rand::{SeedableRng, rngs::SmallRng};
+use tokio::{net::TcpListener, sync::Mutex};
+
+use crate::{
+    clock::{self, micros, now_us},
+    cluster::{Cluster, Shape},
+    load::{self, Load, Plan, Tally, Target, remote::Generator},
+    progress::Progress,
+    record::{Entry, FunctionHistory, Record},
+};
+
+#[derive(Clone, clap::Args)]
+pub struct Options {
+    /// The size of the workload. 1 is the full size; each scenario's default suits one 32-core machine.
+    #[arg(long)]
+    pub scale: Option<f64>,
+    /// Multiplies how long steady phases last.
+    #[arg(long, default_value_t = 1.0)]
+    pub stretch: f64,
+    /// Decides the traffic and the faults. Random by default.
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// Use this running cluster's `cluster.json`, with `operator.json` beside it, and start none.
+    #[arg(long, value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// The generator's threads on each machine.
+    #[arg(long, value_name = "N")]
+    pub threads: Option<usize>,
+    /// Share the load with this many `lanternfish-lab generate` on other machines.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub generators: usize,
+    /// Where to wait for them.
+    #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7700")]
+    pub listen: SocketAddr,
+    /// Keep the cluster's files and logs even if the run passes.
+    #[arg(long)]
+    pub keep: bool,
+    /// More arguments for `lanternfish up`.
+    #[arg(last = true)]
+    pub up: Vec<String>,
+}
+
+pub struct Lab {
+    pub options: Options,
+    pub cluster: Cluster,
+    pub progress: Progress,
+    pub simulated: bool,
+    /// The generator's threads on each machine.
+    threads: usize,
+    generators: Mutex<Vec<Generator>>,
+    next_lane: Cell<u32>,
+    targets: RefCell<Vec<Target>>,
+    rng: RefCell<SmallRng>,
+    pub(crate) record: RefCell<Record>,
+    pub(crate) failures: RefCell<BTreeMap<String, u64>>,
+    pub(crate) metrics: RefCell<BTreeMap<String, f64>>,
+}
+
+/// The invokes of one load.
+pub struct Invokes {
+    pub start: Start,
+    lanes: Vec<Arc<Vec<Entry>>>,
+}
+
+/// The moment at which a load began, from which its scenario counts.
+#[derive(Clone, Copy)]
+pub struct Start(pub u64);
+
+impl Lab {
+    /// `threads` is what the scenario's load needs, unless the options say otherwise.
+    pub async fn open(options: &Options, shape: Shape, threads: usize) -> Result<Self> {
+        let progress = Progress::default();
+        let mut generators = Vec::new();
+        if options.generators > 0 {
+            let listener = TcpListener::bind(options.listen).await?;
+            let bar = progress.counting("waiting for generators", options.generators);
+            while generators.len() < options.generators {
+                generators.push(Generator::accept(&listener).await?);
+                bar.inc(1);
+            }
+        }
+        let cluster = match &options.cluster {
+            Some(file) => Cluster::attach(file)?,
+            None => {
+                let _bar = progress.counting(&format!("starting a cluster (seed {})", options.seed), 1);
+                Cluster::start(&shape, &options.up).await?
+            }
+        };
+        Ok(Self {
+            simulated: cluster.is_simulated().await?,
+            threads: options.threads.unwrap_or(threads).max(1),
+            generators: generators.into(),
+            next_lane: Cell::new(1),
+            targets: RefCell::default(),
+            rng: SmallRng::seed_from_u64(options.seed).into(),
+            record: RefCell::default(),
+            failures: RefCell::default(),
+            metrics: RefCell::default(),
+            options: options.clone(),
+            cluster,
+            progress,
+        })
+    }
+
+    /// Runs a load until its last invoke has ended.
+    pub async fn drive(&self, title: &str, load: impl Into<Load>) -> Result<Invokes> {
+        Ok(self.drive_while(title, load, async |_| Ok(())).await?.0)
+    }
+
+    /// Runs a load and, beside it, a script of changes, faults or readings.
+    pub async fn drive_while<T>(
+        &self,
+        title: &str,
+        load: impl Into<Load>,
+        script: impl AsyncFnOnce(Start) -> Result<T>,
+    ) -> Result<(Invokes, T)> {
+        let mut generators = self.generators.lock().await;
+        let plan = Arc::new(self.plan(load.into(), generators.len() + 1));
+        try_join_all(generators.iter_mut().map(Generator::compare_clocks)).await?;
+        // Time for every lane to get its plan and connect.
+        let lead_s =
+            if generators.is_empty() { 0.2 } else { 1.0 } * (1.0 + plan.targets.len() as f64 / 10_000.0);
+        let start = Start(now_us() + micros(lead_s));
+
+        let tally = Arc::new(Tally::default());
+        let remote =
+            generators.iter_mut().zip(1..).map(|(it, machine)| it.generate(plan.clone(), machine, start.0));
+        let work = async {
+            tokio::try_join!(
+                load::generate(plan.clone(), 0, start.0, tally.clone()),
+                try_join_all(remote),
+                script(start)
+            )
+        };
+        let (mut harvests, remote, result) = self.progress.watching(title, &tally, work).await?;
+
+        let mut record = self.record();
+        for (more, clock_error_us) in remote {
+            harvests.extend(more);
+            record.clock_error_us = record.clock_error_us.max(clock_error_us);
+        }
+        let mut lanes = Vec::new();
+        for harvest in harvests {
+            let entries = lanes.push_mut(Arc::new(harvest.entries));
+            if plan.load.peer.is_none() {
+                record.lanes.insert(harvest.lane, entries.clone());
+            }
+            for (kind, count) in harvest.failures {
+                *self.failures.borrow_mut().entry(format!("[{title}] {kind}")).or_default() += count;
+            }
+        }
+        Ok((Invokes { start, lanes }, result))
+    }
+
+    fn plan(&self, load: Load, machines: usize) -> Plan {
+        let api = &self.cluster.api;
+        Plan {
+            endpoints: load
+                .peer
+                .as_ref()
+                .map_or_else(|| api.endpoints.clone(), |(address, _)| vec![address.clone()]),
+            load,
+            targets: self.targets.borrow().clone(),
+            region: api.region.clone(),
+            seed: self.options.seed,
+            first_lane: self.next_lane.replace(self.next_lane.get() + (self.threads * machines) as u32),
+            lanes_per_machine: self.threads,
+            machines,
+        }
+    }
+
+    pub fn report(&self, metric: &str, value: f64) {
+        self.metrics.borrow_mut().insert(metric.into(), value);
+    }
+
+    /// Reports one case's figure as `CASE_METRIC`, and the highest of all cases as `METRIC`.
+    pub fn report_case(&self, case: &str, metric: &str, value: f64) {
+        self.report(&format!("{case}_{metric}"), value);
+        let worst = self.metrics.borrow().get(metric).map_or(value, |worst| worst.max(value));
+        self.report(metric, worst);
+    }
+
+    /// How long a steady phase lasts that would by default last `seconds`.
+    pub fn stretched(&self, seconds: f64) -> f64 {
+        seconds * self.options.stretch
+    }
+
+    pub fn rng(&self) -> RefMut<'_, SmallRng> {
+        self.rng.borrow_mut()
+    }
+
+    pub fn record(&self) -> RefMut<'_, Record> {
+        self.record.borrow_mut()
+    }
+
+    pub(crate) fn enrol(&self, target: Target, history: FunctionHistory) -> u32 {
+        let mut targets = self.targets.borrow_mut();
+        targets.push(target);
+        self.record().functions.push(history);
+        targets.len() as u32 - 1
+    }
+}
+
+impl Invokes {
+    pub fn all(&self) -> impl Iterator<Item = &Entry> + Clone {
+        self.lanes.iter().flat_map(|lane| lane.iter())
+    }
+
+    /// Those that were due in these seconds of the load.
+    pub fn due(&self, seconds: std::ops::Range<f64>) -> impl Iterator<Item = &Entry> + Clone {
+        let window = self.start.plus_us(seconds.start)..self.start.plus_us(seconds.end);
+        self.all().filter(move |entry| window.contains(&entry.due_us))
+    }
+}
+
+impl Start {
+    pub fn plus_us(self, seconds: f64) -> u64 {
+        self.0 + micros(seconds)
+    }
+
+    pub async fn at(self, seconds: f64) {
+        clock::sleep_until(self.plus_us(seconds)).await;
+    }
+}
