@@ -52,13 +52,21 @@ impl Reach {
         } else {
             self.slow_answers = self.slow_answers.saturating_add(1);
             if self.slow_answers >= SLOW_IN_A_ROW || !self.is_reachable() {
-                self.offer_lapsed();
+                self.prompt_answers_owed = PROMPT_IN_A_ROW;
             }
         }
     }
 
-    pub fn offer_lapsed(&mut self) {
-        self.prompt_answers_owed = PROMPT_IN_A_ROW;
+    /// A call has stopped waiting for the offer that is out.
+    pub fn offer_lapsed(&mut self, now: Time) {
+        if self.offered_at.is_some_and(|at| now - at >= SLOW) {
+            self.prompt_answers_owed = PROMPT_IN_A_ROW;
+        }
+    }
+
+    /// An offer made while there was no link was never sent.
+    pub fn linked(&mut self) {
+        self.offered_at = None;
     }
 
     /// One answer on the next link will clear it.

@@ -6,6 +6,7 @@
 //!
 //! This crate knows nothing of what the messages mean.
 
+mod clock;
 mod credentials;
 pub mod frame;
 mod identity;
@@ -14,6 +15,7 @@ mod listener;
 mod redial;
 mod stream;
 
+pub use clock::since_boot;
 pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, role_hostname};
 pub use identity::{Identity, Peer, crypto_provider};
 pub use link::{Limits, Receiver, Sender, link};

@@ -1,0 +1,101 @@
+//! The way of an invoke, shared by front-ends and dispatchers: one lease from the partition's owner, then
+//! the payload straight to the worker.
+//!
+//! [`lease::Call`] makes every decision. This crate gives it sockets and a clock.
+
+mod owners;
+mod workers;
+
+use lease::{Call, CallEvent, Step, Time};
+use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Role, Target};
+use owners::Owners;
+use std::{
+    rc::Rc,
+    time::{Duration, Instant},
+};
+use tokio::time::{sleep, timeout};
+use wire::Identity;
+use workers::Workers;
+
+/// One thread's links to every placement node and worker. It must live inside a `LocalSet`.
+pub struct Invoker {
+    owners: Rc<Owners>,
+    workers: Workers,
+}
+
+impl Invoker {
+    pub fn new(config: &NodeConfig, identity: &Identity) -> Self {
+        let owners = Owners::connect(identity, config.topology.addresses(Role::Placement));
+        let workers = Workers::connect(identity, config.topology.addresses(Role::Worker), &owners);
+        Self { owners, workers }
+    }
+
+    /// Runs an invoke at most once, and answers within the function's timeout of `arrived`.
+    /// `timeout_hint` stands in for that timeout until the owner has spoken.
+    ///
+    /// Dropping the future leaks nothing. A run that has begun goes on.
+    pub async fn invoke(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        invocation: Invocation,
+        arrived: Instant,
+        timeout_hint: Duration,
+    ) -> Result<Answer, InvokeError> {
+        let waited = arrived.elapsed();
+        let mut now = now();
+        let arrived = Duration::from(now).saturating_sub(waited).into();
+        let (call, mut step) = Call::begin(invocation.request_id, arrived, timeout_hint, now);
+        let mut open = OpenCall { call, partition, owners: &self.owners };
+        loop {
+            let grant = || open.call.grant().expect("offers and sends follow a grant");
+            let event = match step {
+                Step::Acquire { pause, until } => {
+                    let acquire = async {
+                        if !pause.is_zero() {
+                            sleep(pause).await;
+                        }
+                        self.owners.acquire(partition, target, invocation.request_id.dice()).await
+                    };
+                    timeout(until - now, acquire).await.unwrap_or(CallEvent::TimeUp)
+                }
+                Step::Offer { until } => self.workers.at(grant().worker).offer(now, until).await,
+                Step::Send { budget, until } => {
+                    let worker = self.workers.at(grant().worker);
+                    let run = worker.run(grant(), budget, &invocation);
+                    timeout(until - now, run).await.unwrap_or(CallEvent::TimeUp)
+                }
+                Step::Finish(result) => return result,
+            };
+            now = self::now();
+            step = open.call.handle(event, now);
+            open.return_unused();
+        }
+    }
+}
+
+/// A call that gives its lease back if it is dropped half way.
+struct OpenCall<'a> {
+    call: Call,
+    partition: PartitionId,
+    owners: &'a Owners,
+}
+
+impl OpenCall<'_> {
+    fn return_unused(&mut self) {
+        if let Some(lease) = self.call.take_unused() {
+            self.owners.give_back(self.partition, lease);
+        }
+    }
+}
+
+impl Drop for OpenCall<'_> {
+    fn drop(&mut self) {
+        self.call.give_back();
+        self.return_unused();
+    }
+}
+
+fn now() -> Time {
+    wire::since_boot().into()
+}

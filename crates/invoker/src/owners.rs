@@ -1,0 +1,166 @@
+//! Links to the placement nodes, and the acquires that wait on them.
+
+use lease::{CallEvent, message::*, time::PLACEMENT_LINK_SILENCE};
+use metrics::Histogram;
+use model::{Epoch, PartitionId, Target};
+use rustc_hash::FxHashMap;
+use std::{cell::RefCell, collections::BTreeSet, net::SocketAddr, rc::Rc, time::Instant};
+use tokio::{sync::oneshot, task::spawn_local};
+use wire::{Identity, Limits, Receiver, Sender};
+
+const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
+
+/// A placement node's position in the topology.
+type NodeIndex = usize;
+
+pub struct Owners {
+    state: RefCell<State>,
+    warm_lease_seconds: Histogram,
+}
+
+#[derive(Default)]
+struct State {
+    links: FxHashMap<NodeIndex, Sender<Request>>,
+    owners: FxHashMap<PartitionId, (Epoch, NodeIndex)>,
+    waiting: FxHashMap<Ticket, Waiting>,
+    last_ticket: Ticket,
+    unreachable: BTreeSet<SocketAddr>,
+}
+
+struct Waiting {
+    partition: PartitionId,
+    request: Request,
+    asked: Option<NodeIndex>,
+    answer: oneshot::Sender<CallEvent>,
+}
+
+impl Owners {
+    pub fn connect(identity: &Identity, addresses: Vec<SocketAddr>) -> Rc<Self> {
+        let warm_lease_seconds = metrics::histogram!("lanternfish_warm_lease_seconds");
+        let owners = Rc::new(Self { state: RefCell::default(), warm_lease_seconds });
+        for (node, address) in addresses.into_iter().enumerate() {
+            let (owners, identity) = (owners.clone(), identity.clone());
+            spawn_local(async move {
+                let session = async |sender, receiver| owners.session(node, sender, receiver).await;
+                wire::keep_linked(&identity, address, LIMITS, session).await
+            });
+        }
+        owners
+    }
+
+    /// Waits for as long as the partition has no owner, and asks each new one.
+    pub async fn acquire(&self, partition: PartitionId, target: &Target, dice: u32) -> CallEvent {
+        let began = Instant::now();
+        let (answer, answered) = oneshot::channel();
+        let ticket = self.state.borrow_mut().enqueue(partition, target.clone(), dice, answer);
+        let mut question = Question { owners: self, partition, ticket, answered };
+        let event = (&mut question.answered).await.expect("only its asker withdraws a question");
+        if matches!(&event, CallEvent::Granted(grant) if grant.start.is_none()) {
+            self.warm_lease_seconds.record(began.elapsed());
+        }
+        event
+    }
+
+    pub fn give_back(&self, partition: PartitionId, lease: Lease) {
+        if let Some((_, link)) = self.state.borrow().owner(partition) {
+            link.send(&Request::Unused(partition, lease));
+        }
+    }
+
+    /// Tells every placement node, now and on any later link, if our view of a worker has changed.
+    pub fn set_reachable(&self, worker: SocketAddr, reachable: bool) {
+        let State { links, unreachable, .. } = &mut *self.state.borrow_mut();
+        let changed = if reachable { unreachable.remove(&worker) } else { unreachable.insert(worker) };
+        if changed {
+            tracing::info!(%worker, reachable, "our view of a worker changed");
+            links.values().for_each(|link| link.send(&Request::Reach { worker, reachable }));
+        }
+    }
+
+    async fn session(&self, node: NodeIndex, sender: Sender<Request>, mut receiver: Receiver<Response>) {
+        for &worker in &self.state.borrow().unreachable {
+            sender.send(&Request::Reach { worker, reachable: false });
+        }
+        self.state.borrow_mut().links.insert(node, sender.clone());
+        while let Ok(response) = receiver.recv().await {
+            let mut state = self.state.borrow_mut();
+            match response {
+                Response::Owns(partition, epoch) => state.follow(partition, epoch, node),
+                Response::Granted(partition, ticket, grant) => {
+                    let lease = grant.lease;
+                    if !state.answer(ticket, node, CallEvent::Granted(grant)) {
+                        sender.send(&Request::Unused(partition, lease));
+                    }
+                }
+                Response::Denied(ticket, denial) => _ = state.answer(ticket, node, CallEvent::Denied(denial)),
+            }
+        }
+        let mut state = self.state.borrow_mut();
+        state.links.remove(&node);
+        for waiting in state.waiting.values_mut() {
+            waiting.asked.take_if(|asked| *asked == node);
+        }
+    }
+}
+
+impl State {
+    fn owner(&self, partition: PartitionId) -> Option<(NodeIndex, &Sender<Request>)> {
+        let &(_, node) = self.owners.get(&partition)?;
+        Some((node, self.links.get(&node)?))
+    }
+
+    fn enqueue(
+        &mut self,
+        partition: PartitionId,
+        target: Target,
+        dice: u32,
+        answer: oneshot::Sender<CallEvent>,
+    ) -> Ticket {
+        self.last_ticket += 1;
+        let ticket = self.last_ticket;
+        let request = Request::Acquire(partition, Acquire { ticket, target, dice });
+        let asked = self.owner(partition).inspect(|(_, link)| link.send(&request)).map(|(node, _)| node);
+        self.waiting.insert(ticket, Waiting { partition, request, asked, answer });
+        ticket
+    }
+
+    fn follow(&mut self, partition: PartitionId, epoch: Epoch, node: NodeIndex) {
+        if self.owners.get(&partition).is_some_and(|&(known, _)| known > epoch) {
+            return;
+        }
+        self.owners.insert(partition, (epoch, node));
+        for waiting in self.waiting.values_mut().filter(|waiting| waiting.partition == partition) {
+            if waiting.asked.replace(node) != Some(node) {
+                self.links[&node].send(&waiting.request);
+            }
+        }
+    }
+
+    /// False if nobody is waiting for this node's answer any more.
+    fn answer(&mut self, ticket: Ticket, node: NodeIndex, event: CallEvent) -> bool {
+        let std::collections::hash_map::Entry::Occupied(waiting) = self.waiting.entry(ticket) else {
+            return false;
+        };
+        waiting.get().asked == Some(node) && waiting.remove().answer.send(event).is_ok()
+    }
+}
+
+/// Withdraws an acquire whose call has ended, and returns a lease that came too late to be seen.
+struct Question<'a> {
+    owners: &'a Owners,
+    partition: PartitionId,
+    ticket: Ticket,
+    answered: oneshot::Receiver<CallEvent>,
+}
+
+impl Drop for Question<'_> {
+    fn drop(&mut self) {
+        match self.answered.try_recv() {
+            Ok(CallEvent::Granted(grant)) => self.owners.give_back(self.partition, grant.lease),
+            Err(oneshot::error::TryRecvError::Empty) => {
+                _ = self.owners.state.borrow_mut().waiting.remove(&self.ticket)
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Links to the workers, and the offers and runs that wait on them.
+
+use crate::{now, owners::Owners};
+use lease::{CallEvent, Reach, Time, message::*, time::WORKER_LINK_SILENCE};
+use model::Invocation;
+use rustc_hash::FxHashMap;
+use std::{cell::RefCell, net::SocketAddr, rc::Rc, time::Duration};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::{spawn_local, yield_now},
+    time::{sleep, timeout},
+};
+use wire::{Identity, Limits, Receiver, Sender};
+
+const LIMITS: Limits = Limits { max_buffered_bytes: 256 << 20, silence: WORKER_LINK_SILENCE };
+/// A payload must leave this much room on its link, so that it can't make small ones overflow it.
+const HEADROOM_BYTES: usize = 1 << 20;
+
+pub struct Workers {
+    identity: Identity,
+    owners: Rc<Owners>,
+    workers: RefCell<FxHashMap<SocketAddr, Rc<Worker>>>,
+}
+
+impl Workers {
+    /// Dials every known worker now, so that no invoke waits for a handshake.
+    pub fn connect(identity: &Identity, addresses: Vec<SocketAddr>, owners: &Rc<Owners>) -> Self {
+        let workers =
+            Self { identity: identity.clone(), owners: owners.clone(), workers: RefCell::default() };
+        for address in addresses {
+            workers.at(address);
+        }
+        workers
+    }
+
+    pub fn at(&self, address: SocketAddr) -> Rc<Worker> {
+        self.workers.borrow_mut().entry(address).or_insert_with(|| self.dial(address)).clone()
+    }
+
+    fn dial(&self, address: SocketAddr) -> Rc<Worker> {
+        let owners = self.owners.clone();
+        let (state, answered, doubted) = Default::default();
+        let worker = Rc::new(Worker { address, owners, state, answered, doubted });
+        let (linked, identity) = (worker.clone(), self.identity.clone());
+        spawn_local(async move {
+            let session = async |sender, receiver| linked.session(sender, receiver).await;
+            wire::keep_linked(&identity, address, LIMITS, session).await
+        });
+        spawn_local(worker.clone().probe_while_doubted());
+        worker
+    }
+}
+
+pub struct Worker {
+    address: SocketAddr,
+    owners: Rc<Owners>,
+    state: RefCell<State>,
+    /// The offer that was out has been accepted, or its link has broken.
+    answered: Notify,
+    doubted: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    link: Option<Sender<Errand>>,
+    reach: Reach,
+    runs: FxHashMap<Ticket, oneshot::Sender<CallEvent>>,
+    last_ticket: Ticket,
+}
+
+impl Worker {
+    pub async fn offer(&self, asked_at: Time, until: Time) -> CallEvent {
+        if self.state.borrow().reach.is_fresh(asked_at) {
+            return CallEvent::Ready;
+        }
+        self.state.borrow_mut().offer(asked_at);
+        if timeout(until - asked_at, self.answered.notified()).await.is_ok() {
+            return if self.state.borrow().link.is_some() { CallEvent::Ready } else { CallEvent::LinkLost };
+        }
+        // It may be this thread that was slow, with the answer waiting in the socket.
+        yield_now().await;
+        if self.state.borrow().reach.is_fresh(now()) {
+            return CallEvent::Ready;
+        }
+        self.judge(|reach| reach.offer_lapsed(now()));
+        CallEvent::TimeUp
+    }
+
+    pub async fn run(&self, grant: &Grant, budget: Duration, invocation: &Invocation) -> CallEvent {
+        let (done, outcome) = oneshot::channel();
+        let _sent = {
+            let State { link, runs, last_ticket, .. } = &mut *self.state.borrow_mut();
+            let fits = |link: &&Sender<_>| {
+                !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES
+            };
+            // What was never sent is as good as refused.
+            let Some(link) = link.as_ref().filter(fits) else {
+                return CallEvent::Refused(Refusal::Overbooked);
+            };
+            *last_ticket += 1;
+            let (ticket, lease, start) = (*last_ticket, grant.lease, grant.start.clone());
+            link.send_bulky(&Errand::Run(Box::new(Run {
+                ticket,
+                lease,
+                start,
+                budget,
+                invocation: invocation.clone(),
+            })));
+            runs.insert(ticket, done);
+            Sent { worker: self, ticket }
+        };
+        outcome.await.unwrap_or(CallEvent::LinkLost)
+    }
+
+    async fn session(&self, sender: Sender<Errand>, mut receiver: Receiver<Reply>) {
+        {
+            let mut state = self.state.borrow_mut();
+            state.link = Some(sender);
+            state.reach.linked();
+            state.offer(now());
+        }
+        while let Ok(reply) = receiver.recv().await {
+            let now = now();
+            self.state.borrow_mut().reach.heard(now);
+            match reply {
+                Reply::Ready => {
+                    self.judge(|reach| reach.accepted(now));
+                    self.answered.notify_waiters();
+                }
+                Reply::Done(ticket, outcome) => self.finish(ticket, CallEvent::Done(outcome)),
+                Reply::Refused(ticket, refusal) => self.finish(ticket, CallEvent::Refused(refusal)),
+            }
+        }
+        self.state.borrow_mut().link = None;
+        self.judge(Reach::link_lost);
+        self.state.borrow_mut().runs.clear();
+        self.answered.notify_waiters();
+    }
+
+    fn finish(&self, ticket: Ticket, event: CallEvent) {
+        if let Some(done) = self.state.borrow_mut().runs.remove(&ticket) {
+            let _ = done.send(event);
+        }
+    }
+
+    /// Changes our opinion of the worker, and passes it on to the owners.
+    fn judge(&self, change: impl FnOnce(&mut Reach)) {
+        let reach = &mut self.state.borrow_mut().reach;
+        let was_reachable = reach.is_reachable();
+        change(reach);
+        if reach.is_reachable() != was_reachable {
+            self.owners.set_reachable(self.address, reach.is_reachable());
+            self.doubted.notify_one();
+        }
+    }
+
+    /// Owners keep invokes away from a worker that we doubt, so only probes can clear it.
+    async fn probe_while_doubted(self: Rc<Self>) {
+        loop {
+            self.doubted.notified().await;
+            while !self.state.borrow().reach.is_reachable() {
+                self.state.borrow_mut().offer(now());
+                sleep(Reach::PROBE_EVERY).await;
+            }
+        }
+    }
+}
+
+impl State {
+    fn offer(&mut self, now: Time) {
+        if self.reach.offer(now)
+            && let Some(link) = &self.link
+        {
+            link.send(&Errand::Offer);
+        }
+    }
+}
+
+/// Forgets a run whose call has ended.
+struct Sent<'a> {
+    worker: &'a Worker,
+    ticket: Ticket,
+}
+
+impl Drop for Sent<'_> {
+    fn drop(&mut self) {
+        self.worker.state.borrow_mut().runs.remove(&self.ticket);
+    }
+}

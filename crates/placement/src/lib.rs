@@ -1,0 +1,48 @@
+//! The placement role: sockets, etcd and a clock around [`lease::Placement`], which makes every decision.
+//!
+//! One thread does it all, and nothing here waits while it holds the state. To use more cores, run more
+//! nodes: they spread the partitions among themselves.
+
+mod gauges;
+mod node;
+mod sessions;
+
+use anyhow::Context;
+use lease::time::OWNER_TICK;
+use model::{NodeConfig, READY_GAUGE, Role};
+use node::Node;
+use store::{Etcd, Mirror};
+use tokio::{
+    task::spawn_local,
+    time::{MissedTickBehavior, interval},
+};
+use wire::{Identity, Listener};
+
+pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
+    let identity = Identity::load(&config)?;
+    let mirror = Mirror::start(&config).await?;
+    let mut changes = mirror.subscribe();
+    let node = Node::new(&config, changes.borrow_and_update().clone(), Etcd::connect(&config).await?)?;
+    let mut listener = Listener::bind(&identity, config.node.address)?;
+    spawn_local(gauges::publish(node.clone(), config.topology.partitions));
+    metrics::gauge!(READY_GAUGE).set(1);
+
+    let mut ticks = interval(OWNER_TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            _ = ticks.tick() => node.tick(),
+            changed = changes.changed() => {
+                changed.context("the mirror of etcd stopped")?;
+                let catalog = changes.borrow_and_update().clone();
+                node.observe(catalog);
+            }
+            (role, stream) = listener.accept() => match role {
+                Role::Worker => _ = spawn_local(sessions::worker(node.clone(), stream)),
+                Role::Frontend | Role::Dispatcher => _ = spawn_local(sessions::caller(node.clone(), stream)),
+                Role::Control => _ = spawn_local(sessions::control(node.clone(), stream)),
+                Role::Placement | Role::Etcd | Role::Nats => {}
+            },
+        }
+    }
+}

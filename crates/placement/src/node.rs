@@ -1,0 +1,149 @@
+//! Steps the state machine, and carries out its effects.
+
+use anyhow::Context;
+use lease::{CallerId, Effect, Placement, PlacementConfig, Time, message::*};
+use model::{Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role};
+use rustc_hash::FxHashMap;
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc, time::Duration};
+use store::Etcd;
+use tokio::{task::spawn_local, time::timeout};
+use wire::Sender;
+
+/// Bounds the calls that pile up while etcd is down. The state machine asks again for what it needs.
+const ETCD_PATIENCE: Duration = Duration::from_secs(2);
+/// Control has given up on a change by then.
+const QUERY_LIFE: Duration = Duration::from_secs(10);
+const MOST_QUERIES: usize = 4096;
+
+pub struct Node {
+    placement: RefCell<Placement>,
+    effects: RefCell<Vec<Effect>>,
+    pub links: RefCell<Links>,
+    etcd: Etcd,
+}
+
+#[derive(Default)]
+pub struct Links {
+    last_id: u32,
+    pub callers: FxHashMap<CallerId, Sender<Response>>,
+    /// Each host's newest link, and that link's id.
+    pub hosts: FxHashMap<HostId, (u32, Sender<ToHost>)>,
+    unapplied: VecDeque<Unapplied>,
+}
+
+impl Links {
+    pub fn next_id(&mut self) -> u32 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+}
+
+/// A change that control is waiting to acknowledge.
+struct Unapplied {
+    partition: PartitionId,
+    revision: Revision,
+    asked_at: Time,
+    control: Sender<Answer>,
+}
+
+impl Node {
+    pub fn new(config: &NodeConfig, catalog: Arc<Catalog>, etcd: Etcd) -> anyhow::Result<Rc<Self>> {
+        let peers = || config.topology.with_role(Role::Placement);
+        let position = peers().position(|node| node.name == config.node.name);
+        let config = PlacementConfig {
+            id: PlacementId(
+                position.context("this node is not a placement node of its topology")?.try_into()?,
+            ),
+            bid: rand::random(),
+            placements: peers().count().try_into()?,
+            partitions: config.topology.partitions,
+            keep_alive: Duration::from_secs(config.settings.keep_alive_s.into()),
+        };
+        let placement = RefCell::new(Placement::new(config, catalog, now()));
+        Ok(Rc::new(Self { placement, effects: RefCell::default(), links: RefCell::default(), etcd }))
+    }
+
+    pub fn step(self: &Rc<Self>, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>)) {
+        let mut effects = self.effects.borrow_mut();
+        step(&mut self.placement.borrow_mut(), now(), &mut effects);
+        let links = self.links.borrow();
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Respond(caller, response) => {
+                    links.callers.get(&caller).inspect(|link| link.send(&response));
+                }
+                Effect::ToHost(message) => {
+                    links.hosts.get(&message.host).inspect(|(_, link)| link.send(&message));
+                }
+                Effect::Announce(response) => {
+                    tracing::info!(?response, "granting");
+                    links.callers.values().for_each(|link| link.send(&response));
+                }
+                Effect::Write(partition, write) => _ = spawn_local(self.clone().write(partition, write)),
+                Effect::Confirm(partition, asked_at) => {
+                    _ = spawn_local(self.clone().confirm(partition, asked_at))
+                }
+            }
+        }
+    }
+
+    pub fn tick(self: &Rc<Self>) {
+        self.step(Placement::tick);
+        self.acknowledge();
+    }
+
+    pub fn observe(self: &Rc<Self>, catalog: Arc<Catalog>) {
+        self.step(|placement, now, out| placement.observe(catalog, now, out));
+        self.acknowledge();
+    }
+
+    pub fn await_applied(&self, partition: PartitionId, revision: Revision, control: Sender<Answer>) {
+        let now = now();
+        if self.placement.borrow().applied(partition, now) >= Some(revision) {
+            return control.send(&Answer::Applied { partition, revision });
+        }
+        let unapplied = &mut self.links.borrow_mut().unapplied;
+        if unapplied.len() == MOST_QUERIES {
+            unapplied.pop_front();
+        }
+        unapplied.push_back(Unapplied { partition, revision, asked_at: now, control });
+    }
+
+    pub fn status(&self) -> Vec<PartitionStatus> {
+        self.placement.borrow().status(now())
+    }
+
+    /// Answers control about each change that has taken effect. A change to a partition that another node
+    /// owns is kept for a while, in case this one takes over.
+    fn acknowledge(&self) {
+        let (placement, now) = (self.placement.borrow(), now());
+        let mut applied = FxHashMap::default();
+        self.links.borrow_mut().unapplied.retain(
+            |&Unapplied { partition, revision, asked_at, ref control }| {
+                let is_applied =
+                    *applied.entry(partition).or_insert_with(|| placement.applied(partition, now))
+                        >= Some(revision);
+                if is_applied {
+                    control.send(&Answer::Applied { partition, revision });
+                }
+                !is_applied && now - asked_at < QUERY_LIFE
+            },
+        );
+    }
+
+    async fn write(self: Rc<Self>, partition: PartitionId, write: CellWrite) {
+        if let Ok(Err(error)) = timeout(ETCD_PATIENCE, self.etcd.swap_cell(partition, &write)).await {
+            tracing::debug!(%partition, %error, "a write to etcd failed");
+        }
+    }
+
+    async fn confirm(self: Rc<Self>, partition: PartitionId, asked_at: Time) {
+        if let Ok(Ok(epoch)) = timeout(ETCD_PATIENCE, self.etcd.read_epoch(partition)).await {
+            self.placement.borrow_mut().confirmed(partition, asked_at, epoch);
+        }
+    }
+}
+
+fn now() -> Time {
+    wire::since_boot().into()
+}

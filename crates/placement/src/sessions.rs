@@ -1,0 +1,62 @@
+//! One task for each link, which feeds what it hears to the node.
+
+use crate::node::Node;
+use lease::{CallerId, message::*, time::PLACEMENT_LINK_SILENCE};
+use model::{HostId, PartitionId};
+use rustc_hash::FxHashMap;
+use std::rc::Rc;
+use wire::{Limits, Stream};
+
+const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
+
+pub async fn caller(node: Rc<Node>, stream: Stream) {
+    let (sender, mut receiver) = wire::link(stream, LIMITS);
+    let caller = CallerId(node.links.borrow_mut().next_id());
+    node.links.borrow_mut().callers.insert(caller, sender);
+    node.step(|placement, now, out| placement.caller_joined(caller, now, out));
+    while let Ok(request) = receiver.recv().await {
+        node.step(|placement, now, out| placement.request(caller, request, now, out));
+    }
+    node.links.borrow_mut().callers.remove(&caller);
+    node.step(|placement, now, out| placement.caller_lost(caller, now, out));
+}
+
+pub async fn worker(node: Rc<Node>, stream: Stream) {
+    let (sender, mut receiver) = wire::link::<ToHost, FromWorker>(stream, LIMITS);
+    let Ok(FromWorker::Hello(hosts)) = receiver.recv().await else { return };
+    let link = node.links.borrow_mut().next_id();
+    for &host in &hosts {
+        // The worker has given up on its last link, even if we have not noticed yet.
+        let replaced = node.links.borrow_mut().hosts.insert(host.id, (link, sender.clone()));
+        if let Some((_, stale)) = replaced {
+            stale.close();
+            node.step(|placement, _, _| placement.host_lost(host));
+        }
+    }
+
+    let partitions: FxHashMap<HostId, PartitionId> =
+        hosts.iter().map(|host| (host.id, host.partition)).collect();
+    while let Ok(FromWorker::Host(message)) = receiver.recv().await
+        && !sender.is_closed()
+        && let Some(&partition) = partitions.get(&message.host)
+    {
+        node.step(|placement, now, out| placement.hear(partition, message, now, out));
+    }
+
+    for host in hosts {
+        if node.links.borrow().hosts.get(&host.id).is_some_and(|&(newest, _)| newest == link) {
+            node.links.borrow_mut().hosts.remove(&host.id);
+            node.step(|placement, _, _| placement.host_lost(host));
+        }
+    }
+}
+
+pub async fn control(node: Rc<Node>, stream: Stream) {
+    let (sender, mut receiver) = wire::link(stream, LIMITS);
+    while let Ok(query) = receiver.recv().await {
+        match query {
+            Query::Applied { partition, revision } => node.await_applied(partition, revision, sender.clone()),
+            Query::Status => sender.send(&Answer::Status(node.status())),
+        }
+    }
+}
