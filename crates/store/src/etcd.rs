@@ -1,10 +1,14 @@
 //! A client for an etcd cluster that never waits for one slow member.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use etcd_client::{Client, ConnectOptions, GetOptions, GetResponse, KvClient, ResponseHeader, WatchClient};
+use etcd_client::{
+    Certificate, Client, ConnectOptions, GetOptions, GetResponse, Identity, KvClient, ResponseHeader,
+    TlsOptions, WatchClient,
+};
 use futures::stream::{FuturesUnordered, StreamExt};
 use model::{NodeConfig, Revision, Role};
 use tokio::sync::watch;
@@ -30,10 +34,9 @@ impl Etcd {
     /// Connects lazily, so this succeeds while etcd is down.
     pub async fn connect(config: &NodeConfig) -> Result<Self> {
         let seal = Arc::new(Seal::load(&config.credentials_dir)?);
-        let options = ConnectOptions::new().with_connect_timeout(PATIENCE).with_require_leader(true);
         let mut members = Vec::new();
         for address in config.topology.addresses(Role::Etcd) {
-            members.push(Client::connect([address.to_string()], Some(options.clone())).await?);
+            members.push(connect_to(address, config).await?);
         }
         anyhow::ensure!(!members.is_empty(), "the topology has no etcd node");
         let preferred = watch::Sender::new(rand::random_range(0..members.len()));
@@ -107,6 +110,21 @@ impl Etcd {
             }
         });
     }
+}
+
+/// A lazy connection to one member, on which each side proves its role.
+pub(crate) async fn connect_to(address: SocketAddr, config: &NodeConfig) -> Result<Client> {
+    let read = |name| {
+        let path = config.credentials_dir.join(name);
+        std::fs::read(&path).with_context(|| format!("reading {}", path.display()))
+    };
+    let tls = TlsOptions::new()
+        .ca_certificate(Certificate::from_pem(read(wire::AUTHORITY_FILE)?))
+        .identity(Identity::from_pem(read(wire::CERTIFICATE_FILE)?, read(wire::KEY_FILE)?))
+        .domain_name(wire::role_hostname(Role::Etcd));
+    let options =
+        ConnectOptions::new().with_tls(tls).with_connect_timeout(PATIENCE).with_require_leader(true);
+    Ok(Client::connect([format!("https://{address}")], Some(options)).await?)
 }
 
 /// A linearizable read of nothing, which only a member in touch with a majority answers.

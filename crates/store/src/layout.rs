@@ -47,7 +47,7 @@ impl fmt::Display for Key<'_> {
 }
 
 impl<'a> Key<'a> {
-    /// `None` for what a catalog doesn't hold, the start gate's keys among them.
+    /// `None` for what a catalog doesn't hold.
     fn mirrored(text: &'a str) -> Option<Self> {
         Some(match text.split('/').collect::<Vec<_>>()[..] {
             ["tenant", tenant] => Self::Tenant(tenant.parse().ok()?),

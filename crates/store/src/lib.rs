@@ -1,10 +1,12 @@
 //! The two stock engines that hold all durable state.
 //!
 //! etcd holds the configuration: read it through a [`Mirror`], and write it with [`Etcd`].
+//! Its members start only through the [`gate`].
 //! [`nats`] holds code, events and logs.
 
 mod change;
 mod etcd;
+pub mod gate;
 mod layout;
 mod mirror;
 pub mod nats;

@@ -39,17 +39,30 @@ impl Seal {
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(key), &mut value)
             .expect("a record is far smaller than the cipher's limit");
         value.extend(nonce);
+        value.extend(checksum(key, &value));
         value
     }
 
     pub fn open(&self, key: &str, sealed: &[u8]) -> Result<Vec<u8>> {
-        let (body, nonce) = sealed.split_last_chunk().context("too short to be sealed")?;
+        let unchecked = &sealed[..sealed.len().saturating_sub(CHECKSUM_BYTES)];
+        let (body, nonce) = unchecked.split_last_chunk().context("too short to be sealed")?;
         let mut value = body.to_vec();
         let opened = self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(key), &mut value);
         let length = opened.map_err(|_| anyhow!("damaged, or sealed with another {SEAL_KEY_FILE}"))?.len();
         value.truncate(length);
         Ok(value)
     }
+}
+
+const CHECKSUM_BYTES: usize = 4;
+
+/// Lets etcd's start gate, which must not hold the seal key, tell whether a disk has changed a record.
+pub(crate) fn is_intact(key: &str, sealed: &[u8]) -> bool {
+    sealed.split_last_chunk().is_some_and(|(rest, sum)| checksum(key, rest) == *sum)
+}
+
+fn checksum(key: &str, value: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    crc32c::crc32c_append(crc32c::crc32c(key.as_bytes()), value).to_le_bytes()
 }
 
 #[cfg(test)]

@@ -6,9 +6,10 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
 use model::*;
 use rustix::process::{Pid, Signal, kill_process};
-use store::{Change, Etcd, Mirror};
+use store::{Change, Etcd, Mirror, gate};
 
 #[tokio::test]
 async fn a_mirror_holds_what_was_committed_and_a_stale_change_loses() {
@@ -90,8 +91,7 @@ async fn a_mirror_that_was_cut_off_during_a_compaction_loads_again() {
     for id in 1..=3 {
         new_tenant(&etcd, id).await;
     }
-    let mut admin = etcd_client::Client::connect([member.to_string()], None).await.unwrap();
-    admin.compact(etcd.revision().await.unwrap().0, None).await.unwrap();
+    cluster.client().await.compact(etcd.revision().await.unwrap().0, None).await.unwrap();
 
     let mut catalog = mirror.subscribe();
     tokio::select! { _ = catalog.wait_for(|catalog| catalog.accounts.len() == 3) => {}, _ = relay() => {} }
@@ -158,27 +158,7 @@ impl Cluster {
         let folder = tempfile::tempdir().unwrap();
         store::create_seal_key(folder.path()).unwrap();
         let nodes: Vec<_> = (0..3).map(node).collect();
-        let peer_url = |node: &Node| format!("http://{}", node.peer_address.unwrap());
-        let peers: Vec<_> = nodes.iter().map(|node| format!("{}={}", node.name, peer_url(node))).collect();
-        let program = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../target/release/etcd");
-        let start = |node: &Node| {
-            let client_url = format!("http://{}", node.address);
-            Command::new(&program)
-                .args(["--name", &node.name, "--initial-cluster", &peers.join(",")])
-                .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
-                .args([
-                    "--listen-peer-urls",
-                    &peer_url(node),
-                    "--initial-advertise-peer-urls",
-                    &peer_url(node),
-                ])
-                .args(["--heartbeat-interval=25", "--election-timeout=250", "--unsafe-no-fsync"])
-                .current_dir(folder.path())
-                .stderr(Stdio::null())
-                .spawn()
-                .expect("target/release/etcd is missing; run `make build`")
-        };
-        let members = nodes.iter().map(start).collect();
+        let authority = wire::Authority::open(folder.path()).unwrap();
         let config = NodeConfig {
             node: nodes[0].clone(),
             data_dir: folder.path().into(),
@@ -186,10 +166,32 @@ impl Cluster {
             topology: Topology { region: "test".into(), partitions: 1, nodes },
             settings: Settings::default(),
         };
+        authority.issue(&Node { role: Role::Control, ..config.node.clone() }, folder.path()).unwrap();
+        let program = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../target/release/etcd");
+        let mut members = Vec::new();
+        for node in &config.topology.nodes {
+            let (data_dir, credentials_dir) =
+                (folder.path().join(&node.name), folder.path().join(&node.name));
+            authority.issue(node, &credentials_dir).unwrap();
+            gate::Permit::Bootstrap.grant(&data_dir).unwrap();
+            let member = NodeConfig { node: node.clone(), data_dir, credentials_dir, ..config.clone() };
+            let mut command = Command::new(&program);
+            command.args(gate::wait(&member).await.unwrap()).arg("--unsafe-no-fsync").stderr(Stdio::null());
+            members.push(command.spawn().expect("target/release/etcd is missing; run `make build`"));
+        }
         let cluster = Self { config, members, _folder: folder };
         let mirror = tokio::time::timeout(Duration::from_secs(60), Mirror::start(&cluster.config)).await;
         let etcd = Etcd::connect(&cluster.config).await.unwrap();
         (cluster, etcd, mirror.expect("etcd did not start").unwrap())
+    }
+
+    async fn client(&self) -> etcd_client::Client {
+        let read = |name| std::fs::read(self.config.credentials_dir.join(name)).unwrap();
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(read(wire::AUTHORITY_FILE)))
+            .identity(Identity::from_pem(read(wire::CERTIFICATE_FILE), read(wire::KEY_FILE)));
+        let url = format!("https://{}", self.config.node.address);
+        etcd_client::Client::connect([url], Some(ConnectOptions::new().with_tls(tls))).await.unwrap()
     }
 
     fn signal(&self, member: usize, signal: Signal) {

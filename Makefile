@@ -1,0 +1,47 @@
+BIN := target/release
+VENV := target/venv
+ENGINES := $(BIN)/etcd $(BIN)/nats-server
+
+.PHONY: help build up test lint test-rust test-cluster
+.DELETE_ON_ERROR:
+
+help: ## List the targets
+	@awk -F':.*## ' 'NF == 2 { printf "  make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+up: build ## Build, and run a local cluster with an example function until Ctrl-C
+	@exec $(BIN)/lanternfish up --example
+
+build: $(ENGINES) ## Leave the programs and the storage engines in target/release
+	@scripts/need cargo cc
+	cargo build --release --locked --workspace --bins
+
+test: lint test-rust test-cluster ## Install what the tests need, and run them all
+
+lint: $(VENV)/installed ## Check formatting, and run clippy and ruff
+	@scripts/need cargo cc rustfmt clippy
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+	$(VENV)/bin/ruff check
+	$(VENV)/bin/ruff format --check
+
+test-rust: $(ENGINES) ## Run the crates' own tests
+	@scripts/need --install $$(cat tests/programs.txt)
+	cargo test --locked --workspace
+
+# Each test has a cluster of some twenty processes, so a worker for every core would only slow them all.
+test-cluster: build $(VENV)/installed ## Run tests/ against real clusters; ARGS go to pytest
+	@scripts/need --install $$(cat tests/programs.txt)
+	$(VENV)/bin/pytest -n auto --maxprocesses 8 $(ARGS)
+
+$(BIN)/etcd: PACKAGE = go.etcd.io/etcd/server/v3
+$(BIN)/nats-server: PACKAGE = github.com/nats-io/nats-server/v2
+$(ENGINES): engines/go.mod engines/go.sum
+	@scripts/need go
+	CGO_ENABLED=0 go build -C engines -trimpath -buildvcs=false -ldflags=-s -o $(CURDIR)/$@ $(PACKAGE)
+	@touch $@
+
+$(VENV)/installed: tests/requirements.txt
+	@scripts/need --install python3 venv
+	python3 -m venv $(VENV)
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check -r $<
+	@touch $@

@@ -1,0 +1,133 @@
+//! Signed calls to a cluster, as a tenant or as its operator.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
+use http::{Method, Request, Response};
+use model::{KeyPair, Secret};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::files;
+use crate::machine::Manifest;
+use crate::plan::OPERATOR_KEY_FILE;
+
+pub struct Api {
+    http: reqwest::Client,
+    /// Any of them will do.
+    endpoints: Vec<String>,
+    signer: sigv4::Signer,
+}
+
+/// An error that the cluster answered with.
+#[derive(Debug, thiserror::Error)]
+#[error("{message} ({kind})")]
+pub struct Refusal {
+    /// Such as `ResourceNotFoundException`.
+    pub kind: String,
+    pub message: String,
+}
+
+impl Api {
+    pub fn new(endpoints: Vec<String>, region: &str, key: &KeyPair) -> Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(2)).build()?;
+        Ok(Self { http, endpoints, signer: sigv4::Signer::new(key, region) })
+    }
+
+    /// The tenant that the AWS CLI would be.
+    pub fn from_environment() -> Result<Self> {
+        let variable = |name| {
+            let missing = || format!("{name} is not set; `lanternfish tenant create` prints what to export");
+            std::env::var(name).ok().with_context(missing)
+        };
+        let key = KeyPair {
+            access_key_id: variable("AWS_ACCESS_KEY_ID")?,
+            secret_access_key: Secret(variable("AWS_SECRET_ACCESS_KEY")?),
+        };
+        let region =
+            variable("AWS_REGION").or_else(|missing| variable("AWS_DEFAULT_REGION").or(Err(missing)))?;
+        Self::new(vec![variable("AWS_ENDPOINT_URL")?], &region, &key)
+    }
+
+    /// The operator of the cluster that is kept in `dir`.
+    pub fn operator(dir: &Path) -> Result<Self> {
+        let Manifest { endpoints, region, .. } = Manifest::read(dir)?;
+        Self::new(endpoints, &region, &files::read_json(&dir.join(OPERATOR_KEY_FILE))?)
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        decode(self.send(Request::get(path).body(Bytes::new())?).await?.body())
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        let request = Request::builder().method(method).uri(path).header("content-type", "application/json");
+        decode(self.send(request.body(serde_json::to_vec(body)?.into())?).await?.body())
+    }
+
+    /// The request's URI is only a path. An answer that isn't a success becomes a [`Refusal`].
+    pub async fn send(&self, request: Request<Bytes>) -> Result<Response<Bytes>> {
+        let mut failure = anyhow!("no endpoint is known");
+        for endpoint in &self.endpoints {
+            let mut signed = request.clone();
+            *signed.uri_mut() = format!("{}{}", endpoint.trim_end_matches('/'), request.uri()).parse()?;
+            self.signer.sign(&mut signed, request.body());
+            let mut signed = reqwest::Request::try_from(signed)?;
+            // A read can be tried again elsewhere, so a paused front-end isn't waited for.
+            let is_read = request.method() == Method::GET;
+            *signed.timeout_mut() = is_read.then_some(Duration::from_secs(10));
+            match self.http.execute(signed).await {
+                Ok(answer) => return accept(answer).await,
+                Err(error) if error.is_connect() || is_read => {
+                    let cause = anyhow!(error).root_cause().to_string();
+                    failure = anyhow!("can't reach {endpoint}: {cause}. Is the cluster up?");
+                }
+                Err(error) => {
+                    return Err(error).context("no answer came, so the call may or may not have worked");
+                }
+            }
+        }
+        Err(failure)
+    }
+}
+
+async fn accept(answer: reqwest::Response) -> Result<Response<Bytes>> {
+    let (status, headers) = (answer.status(), answer.headers().clone());
+    let body = answer.bytes().await?;
+    if !status.is_success() {
+        let kind =
+            headers.get("x-amzn-errortype").and_then(|kind| kind.to_str().ok()).unwrap_or(status.as_str());
+        let fields: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        let message = fields["message"].as_str().or(fields["Message"].as_str());
+        bail!(Refusal {
+            kind: kind.into(),
+            message: message.unwrap_or(&String::from_utf8_lossy(&body)).into()
+        });
+    }
+    let mut response = Response::new(body);
+    (*response.status_mut(), *response.headers_mut()) = (status, headers);
+    Ok(response)
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(if body.is_empty() { b"null" } else { body })
+        .context("the answer is not as expected")
+}
+
+/// What makes this program, the AWS CLI and the SDKs act as a tenant.
+pub fn exports(cluster: &Manifest, key: &KeyPair) -> String {
+    format!(
+        "export AWS_ENDPOINT_URL={} AWS_REGION={region} AWS_DEFAULT_REGION={region}\n\
+         export AWS_ACCESS_KEY_ID={} AWS_SECRET_ACCESS_KEY={}",
+        cluster.endpoints[0],
+        key.access_key_id,
+        key.secret_access_key.0,
+        region = cluster.region,
+    )
+}

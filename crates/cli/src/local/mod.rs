@@ -1,0 +1,195 @@
+//! `lanternfish up`: a cluster file with one machine, whose folder is the cluster's own.
+
+mod example;
+mod wait;
+
+use std::path::Path;
+use std::process::Child;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use model::Role;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+
+use crate::machine::{Machine, Manifest};
+use crate::plan::{ClusterFile, MachineEntry, Plan, Ports};
+use crate::{Folder, files, node};
+
+const MACHINE: &str = "local";
+
+/// What isn't given stays as it was the last time.
+#[derive(Args)]
+pub struct Up {
+    #[command(flatten)]
+    folder: Folder,
+    /// Return once the cluster serves, and leave it running
+    #[arg(long)]
+    detach: bool,
+    /// Also deploy an example function, and print how to invoke it
+    #[arg(long)]
+    example: bool,
+    /// The first front-end's port; 0 picks free ones [default: 9001]
+    #[arg(long)]
+    port: Option<u16>,
+    /// [default: 2]
+    #[arg(long, value_name = "N", help_heading = "Size")]
+    frontends: Option<u16>,
+    /// Each can own any partition [default: 2]
+    #[arg(long, value_name = "N", help_heading = "Size")]
+    placements: Option<u16>,
+    /// [default: 2]
+    #[arg(long, value_name = "N", help_heading = "Size")]
+    partitions: Option<u16>,
+    /// [default: 4]
+    #[arg(long, value_name = "N", help_heading = "Size")]
+    workers: Option<u16>,
+    /// [default: one in each partition]
+    #[arg(long, value_name = "N", help_heading = "Size")]
+    hosts_per_worker: Option<u16>,
+    /// [default: 2]
+    #[arg(long, value_name = "N", help_heading = "Size")]
+    dispatchers: Option<u16>,
+    /// Sandboxes on each host [default: 400]
+    #[arg(long, value_name = "N", help_heading = "Size")]
+    seats: Option<u16>,
+    /// Let timers stand in for sandboxes, for tests of scale
+    #[arg(long)]
+    simulated: bool,
+    /// Change a setting, such as keep_alive_s=60; docs/operations.md lists them
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
+    set: Vec<(String, toml::Value)>,
+}
+
+impl Up {
+    pub async fn run(self) -> Result<()> {
+        let interrupted = interruption()?;
+        let machine = self.configure()?;
+        let mut children = Vec::new();
+        let serve = async {
+            machine.stop(|node| machine.node(&node.name).is_err())?;
+            children = machine.start(|_| true)?;
+            let manifest = machine.manifest()?;
+            wait::until_serving(&machine, &manifest).await?;
+            println!("Lanternfish serves at {}", manifest.endpoints.join(" and "));
+            if self.example {
+                example::offer(&machine.dir, &manifest).await?;
+            }
+            if !self.detach {
+                println!("Logs are in {}. Ctrl-C stops it.", machine.dir.join("logs").display());
+                outlive(&machine, &mut children).await?;
+            }
+            Ok(())
+        };
+        let outcome = tokio::select! {
+            outcome = serve => outcome,
+            () = interrupted => if self.detach { Err(anyhow::anyhow!("interrupted")) } else { Ok(()) },
+        };
+        if outcome.is_err() || !self.detach {
+            // A failure to add to a running cluster is no reason to end the rest of it.
+            let is_ours = |pid| children.iter().any(|child| child.id() == pid);
+            machine
+                .stop(|node| outcome.is_ok() || node.process.is_some_and(|process| is_ours(process.pid)))?;
+            reap(&mut children);
+        }
+        outcome
+    }
+
+    fn configure(&self) -> Result<Machine> {
+        node::engine_path("etcd")?;
+        node::engine_path("nats-server")?;
+        let dir = &std::path::absolute(&self.folder.dir)?;
+        let path = dir.join("cluster.toml");
+        let is_new = !Machine::is_in(dir);
+        let file = self.amend(if is_new { default_file() } else { read_local_file(&path)? });
+        let machine = Plan::new(&file, dir, Ports::FreeHere)?.write_machine(MACHINE, dir)?;
+        files::replace(&path, toml::to_string_pretty(&file)?)?;
+        if is_new {
+            machine.bootstrap()?;
+        }
+        Ok(machine)
+    }
+
+    fn amend(&self, mut file: ClusterFile) -> ClusterFile {
+        file.partitions = self.partitions.unwrap_or(file.partitions);
+        file.hosts_per_worker = self.hosts_per_worker.or(file.hosts_per_worker);
+        file.settings.extend(self.seats.map(|seats| ("sandboxes_per_host".into(), i64::from(seats).into())));
+        file.settings.extend(self.simulated.then(|| ("simulated_sandboxes".into(), true.into())));
+        file.settings.extend(self.set.clone());
+        let machine = &mut file.machines[0];
+        machine.port = self.port.unwrap_or(machine.port);
+        for (role, count) in [
+            (Role::Frontend, self.frontends),
+            (Role::Placement, self.placements),
+            (Role::Worker, self.workers),
+            (Role::Dispatcher, self.dispatchers),
+        ] {
+            if let Some(count) = count {
+                machine.nodes.retain(|name| !name.starts_with(role.name()));
+                machine.nodes.extend(names(role, count));
+            }
+        }
+        file
+    }
+}
+
+/// The smallest cluster that survives the loss of any one node.
+fn default_file() -> ClusterFile {
+    let count = |role| match role {
+        Role::Etcd | Role::Nats => 3,
+        Role::Worker => 4,
+        Role::Dispatcher => 0,
+        _ => 2,
+    };
+    let machine = MachineEntry {
+        name: MACHINE.into(),
+        address: "127.0.0.1".into(),
+        port: MachineEntry::usual_port(),
+        nodes: Role::ALL.into_iter().flat_map(|role| names(role, count(role))).collect(),
+    };
+    let (region, settings) = ("local-1".into(), toml::Table::new());
+    ClusterFile { region, partitions: 2, hosts_per_worker: None, settings, machines: vec![machine] }
+}
+
+fn read_local_file(path: &Path) -> Result<ClusterFile> {
+    let file = path.exists().then(|| ClusterFile::read(path)).transpose()?;
+    file.filter(|file| matches!(&file.machines[..], [only] if only.name == MACHINE))
+        .context("this folder is one machine of many; start its nodes with `lanternfish machine start`")
+}
+
+fn names(role: Role, count: u16) -> impl Iterator<Item = String> {
+    (0..count).map(move |number| format!("{role}-{number}"))
+}
+
+fn parse_setting(text: &str) -> Result<(String, toml::Value)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.into(), value.parse().unwrap_or_else(|_| value.into())))
+}
+
+/// Returns when no node is left, as after `lanternfish down`.
+async fn outlive(machine: &Machine, children: &mut Vec<Child>) -> Result<()> {
+    while Manifest::read(&machine.dir)?.nodes.iter().any(|node| node.is_running()) {
+        sleep(Duration::from_millis(100)).await;
+        reap(children);
+    }
+    Ok(())
+}
+
+fn reap(children: &mut Vec<Child>) {
+    children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+}
+
+/// Listens from this call on, so that no signal can end this process while it has nodes to stop.
+fn interruption() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            _ = hangup.recv() => {}
+        }
+    })
+}

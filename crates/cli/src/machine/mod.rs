@@ -1,0 +1,95 @@
+//! One machine's folder, which can be moved anywhere, and the nodes that run from it.
+//!
+//! ```text
+//! machine.json        which machine this is, the topology and the settings
+//! credentials/NODE/   only what that node needs
+//! data/NODE/          its disk
+//! logs/NODE.log       unless systemd runs it
+//! cluster.json        its pid, likewise
+//! ```
+
+mod manifest;
+mod process;
+mod supervise;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use model::{Node, NodeConfig, Role, Settings, Topology};
+use serde::{Deserialize, Serialize};
+use store::gate::Permit;
+
+pub use self::manifest::{Entry, Health, Manifest};
+use crate::files;
+
+const DESCRIPTION_FILE: &str = "machine.json";
+
+#[derive(Serialize, Deserialize)]
+pub struct Machine {
+    #[serde(skip)]
+    pub dir: PathBuf,
+    pub name: String,
+    pub settings: Settings,
+    pub topology: Topology,
+}
+
+impl Machine {
+    pub fn create(dir: &Path, name: &str, topology: &Topology, settings: &Settings) -> Result<Self> {
+        let (topology, settings) = (topology.clone(), settings.clone());
+        let machine = Self { dir: std::path::absolute(dir)?, name: name.into(), settings, topology };
+        files::write_json(&dir.join(DESCRIPTION_FILE), &machine)?;
+        Ok(machine)
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        ensure!(
+            Self::is_in(dir),
+            "no nodes are kept in {}; name their folder with --dir, or start a cluster with `lanternfish up`",
+            dir.display()
+        );
+        Ok(Self { dir: std::path::absolute(dir)?, ..files::read_json(&dir.join(DESCRIPTION_FILE))? })
+    }
+
+    pub fn is_in(dir: &Path) -> bool {
+        dir.join(DESCRIPTION_FILE).exists()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.topology.nodes.iter().filter(|node| node.machine == self.name)
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node> {
+        self.nodes().find(|node| node.name == name).with_context(|| {
+            let names: Vec<_> = self.nodes().map(|node| node.name.as_str()).collect();
+            format!("this machine has no {name}; it has {}", names.join(", "))
+        })
+    }
+
+    pub fn config(&self, node: &Node) -> NodeConfig {
+        NodeConfig {
+            node: node.clone(),
+            data_dir: self.data_dir(&node.name),
+            credentials_dir: self.credentials_dir(node),
+            topology: self.topology.clone(),
+            settings: self.settings.clone(),
+        }
+    }
+
+    pub fn credentials_dir(&self, node: &Node) -> PathBuf {
+        self.dir.join("credentials").join(&node.name)
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.dir.join("data").join(name)
+    }
+
+    pub fn log_file(&self, name: &str) -> PathBuf {
+        self.dir.join("logs").join(format!("{name}.log"))
+    }
+
+    /// Tells etcd that the cluster is new. Without this, an empty disk means a lost one.
+    pub fn bootstrap(&self) -> Result<()> {
+        let mut members = self.nodes().filter(|node| node.role == Role::Etcd);
+        members.try_for_each(|node| Permit::Bootstrap.grant(&self.data_dir(&node.name)))
+    }
+}

@@ -1,0 +1,92 @@
+//! Starting and stopping nodes without systemd. Nothing stays behind to watch them.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use model::Role;
+use rustix::process::Signal;
+
+use super::Machine;
+use super::manifest::{Entry, Manifest};
+use super::process::Process;
+use crate::files;
+
+/// Each wave has this long to finish its work. The stores go last, to take the others' last writes, and
+/// get little time: they lose nothing by being killed, and would only look for a peer to hand over to.
+const WAVES: [(&[Role], Duration); 2] = [
+    (
+        &[Role::Frontend, Role::Dispatcher, Role::Worker, Role::Placement, Role::Control],
+        Duration::from_secs(3),
+    ),
+    (&[Role::Etcd, Role::Nats], Duration::from_millis(500)),
+];
+const TIME_TO_DIE: Duration = Duration::from_secs(30);
+
+impl Machine {
+    /// Starts the chosen nodes that aren't running. They outlive this process.
+    pub fn start(&self, chosen: impl Fn(&Entry) -> bool) -> Result<Vec<Child>> {
+        let _alone = files::lock(&self.dir.join(".lock"))?;
+        let mut manifest = self.manifest()?;
+        let mut children = Vec::new();
+        let mut dead = manifest.nodes.iter_mut().filter(|node| chosen(node) && !node.is_running());
+        let outcome = dead.try_for_each(|node| {
+            let child = self.spawn(&node.name).with_context(|| format!("starting {}", node.name))?;
+            node.process = Some(Process::of(&child)?);
+            children.push(child);
+            Ok(())
+        });
+        // Even after a failure, so that those that did start can be stopped.
+        manifest.write(&self.dir)?;
+        outcome.map(|()| children)
+    }
+
+    /// Returns when the chosen nodes, paused ones too, have ended and left nothing behind.
+    pub fn stop(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
+        let _alone = files::lock(&self.dir.join(".lock"))?;
+        let nodes: Vec<Entry> = self.manifest()?.nodes.into_iter().filter(chosen).collect();
+        for (roles, grace) in WAVES {
+            let wave = nodes.iter().filter(|node| roles.contains(&node.role));
+            let processes: Vec<Process> = wave.filter_map(|node| node.process).collect();
+            let signal_all = |signal| processes.iter().for_each(|process| process.signal(signal));
+            signal_all(Signal::TERM);
+            signal_all(Signal::CONT);
+            if !Process::all_end(&processes, grace) {
+                signal_all(Signal::KILL);
+                ensure!(
+                    Process::all_end(&processes, TIME_TO_DIE),
+                    "a node won't die; did another user start it?"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// This machine's nodes as they are configured now, with the processes last started for them.
+    /// A node that is no longer configured is listed for as long as it runs.
+    pub fn manifest(&self) -> Result<Manifest> {
+        let mut manifest = Manifest::new(&self.topology, self.nodes())?;
+        let recorded = if Manifest::is_in(&self.dir) { Manifest::read(&self.dir)?.nodes } else { Vec::new() };
+        for old in recorded {
+            match manifest.nodes.iter_mut().find(|node| node.name == old.name) {
+                Some(node) => node.process = old.process,
+                None if old.is_running() => manifest.nodes.push(old),
+                None => {}
+            }
+        }
+        manifest.nodes.iter_mut().for_each(|node| node.data_dir = Some(self.data_dir(&node.name)));
+        Ok(manifest)
+    }
+
+    fn spawn(&self, name: &str) -> Result<Child> {
+        fs::create_dir_all(self.dir.join("logs"))?;
+        let log = File::options().create(true).append(true).open(self.log_file(name))?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["node", "run", name, "--dir"]).arg(&self.dir);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // A group of its own keeps the terminal's Ctrl-C from it, so that nodes stop in order.
+        Ok(command.process_group(0).spawn()?)
+    }
+}

@@ -1,0 +1,143 @@
+//! The `lanternfish` program. It wires the other crates together and decides nothing itself.
+
+mod api;
+mod files;
+mod local;
+mod machine;
+mod node;
+mod operator;
+mod plan;
+mod table;
+mod tenant;
+
+use std::io;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::{Args, Parser, Subcommand};
+
+use crate::machine::Machine;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Lanternfish Functions: a serverless platform that speaks AWS Lambda's API
+#[derive(Parser)]
+#[command(name = "lanternfish", version)]
+enum Command {
+    /// Start, or start again, a whole cluster on this machine
+    #[command(after_help = "Example:\n  lanternfish up --detach --workers 8")]
+    Up(local::Up),
+    /// Stop every node that runs from a folder
+    Down(Folder),
+    /// Print what a function's handler printed
+    #[command(after_help = "Example:\n  lanternfish logs checkout --json")]
+    Logs(tenant::Logs),
+    /// Show the nodes, the partitions and their hosts
+    Status(operator::StatusCommand),
+    /// Manage tenants
+    #[command(subcommand)]
+    Tenant(operator::TenantCommand),
+    /// Write a folder for each machine of a cluster file
+    #[command(after_help = "Example:\n  lanternfish configure cluster.toml --dir my-cluster")]
+    Configure(plan::Configure),
+    /// Act on all the nodes of this machine
+    #[command(subcommand)]
+    Machine(MachineCommand),
+    /// Act on one node of this machine
+    #[command(subcommand)]
+    Node(NodeCommand),
+}
+
+#[derive(Subcommand)]
+enum MachineCommand {
+    /// Let this machine's etcd start empty. Run it once, when the cluster is new
+    Bootstrap(Folder),
+    /// Start the nodes that aren't running, in the background and without systemd
+    Start(Folder),
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    /// Start a dead node again, in the background
+    Start(NodeIn),
+    /// Let an etcd node start once without comparing its disk with the others'. This can lose changes
+    TrustDisk(NodeIn),
+    /// Let a node finish its work, and stop it
+    Stop(NodeIn),
+    /// Be a node, in the foreground
+    Run(NodeIn),
+}
+
+#[derive(Args)]
+struct Folder {
+    /// The folder that the cluster, or this machine's part of it, is kept in
+    #[arg(long, env = "LANTERNFISH_DIR", default_value = ".lanternfish")]
+    dir: PathBuf,
+}
+
+#[derive(Args)]
+struct NodeIn {
+    /// Such as worker-0
+    name: String,
+    #[command(flatten)]
+    folder: Folder,
+}
+
+fn main() -> ExitCode {
+    match run(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        // Whoever read our output, `head` perhaps, has seen enough.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    let _ = Arc::unwrap_or_clone(wire::crypto_provider()).install_default();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = tokio::task::LocalSet::new().block_on(&runtime, dispatch(command));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn dispatch(command: Command) -> Result<()> {
+    match command {
+        Command::Up(up) => up.run().await,
+        Command::Down(folder) => folder.machine()?.stop(|_| true),
+        Command::Logs(logs) => logs.run().await,
+        Command::Status(status) => status.run().await,
+        Command::Tenant(command) => command.run().await,
+        Command::Configure(configure) => configure.run(),
+        Command::Machine(MachineCommand::Bootstrap(folder)) => folder.machine()?.bootstrap(),
+        Command::Machine(MachineCommand::Start(folder)) => folder.machine()?.start(|_| true).map(drop),
+        Command::Node(command) => command.run().await,
+    }
+}
+
+impl NodeCommand {
+    async fn run(self) -> Result<()> {
+        let (Self::Start(target) | Self::TrustDisk(target) | Self::Stop(target) | Self::Run(target)) = &self;
+        let machine = target.folder.machine()?;
+        let name = &machine.node(&target.name)?.name;
+        match self {
+            Self::Start(_) => machine.start(|node| node.name == *name).map(drop),
+            Self::TrustDisk(_) => store::gate::Permit::TrustDisk.grant(&machine.data_dir(name)),
+            Self::Stop(_) => machine.stop(|node| node.name == *name),
+            Self::Run(_) => node::run(&machine, name).await,
+        }
+    }
+}
+
+impl Folder {
+    fn machine(&self) -> Result<Machine> {
+        Machine::open(&self.dir)
+    }
+}

@@ -1,0 +1,58 @@
+//! Being one node. A role that has work to finish listens for SIGTERM itself; the others just die of it.
+
+mod telemetry;
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use model::{NodeConfig, Role};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::files;
+use crate::machine::Machine;
+
+pub async fn run(machine: &Machine, name: &str) -> Result<()> {
+    let node = machine.node(name)?;
+    let config = machine.config(node);
+    telemetry::start_logging();
+    std::fs::create_dir_all(&config.data_dir)
+        .with_context(|| format!("creating {}", config.data_dir.display()))?;
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
+    tracing::info!(node = name, version = env!("CARGO_PKG_VERSION"), "starting");
+
+    if !matches!(node.role, Role::Etcd | Role::Nats) {
+        telemetry::serve_metrics(node)?;
+    }
+    match node.role {
+        Role::Etcd => become_engine("etcd", store::gate::wait(&config)).await,
+        Role::Nats => become_engine("nats-server", nats_arguments(&config)).await,
+        _ => anyhow::bail!("this build has no {} role", node.role),
+    }
+}
+
+/// Waits for the start gate, and then replaces this process, so that the node's pid is the engine's own.
+async fn become_engine(name: &str, gate: impl Future<Output = Result<Vec<OsString>>>) -> Result<()> {
+    let program = engine_path(name)?;
+    let arguments = gate.await?;
+    // etcd refuses to start if a variable and a flag both give the same setting.
+    let failure = Command::new(&program).args(arguments).env_clear().exec();
+    Err(failure).with_context(|| format!("running {}", program.display()))
+}
+
+/// The servers are independent of each other, so there is no vote for a gate to guard.
+async fn nats_arguments(config: &NodeConfig) -> Result<Vec<OsString>> {
+    let path = config.credentials_dir.join("nats.conf");
+    files::replace(&path, store::nats::server_config(config))?;
+    Ok(vec!["--config".into(), path.into()])
+}
+
+/// Only the engines that ship beside this program will do: the gate reads their disks.
+pub fn engine_path(name: &str) -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name(name);
+    ensure!(path.exists(), "{} is missing; `make build` puts it there", path.display());
+    Ok(path)
+}

@@ -1,0 +1,81 @@
+//! What a node tells its operator: logs on standard error, and `/metrics`, `/health` and `/ready`.
+
+use std::io::{self, IsTerminal};
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::get;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use model::{Node, READY_GAUGE};
+use tracing_subscriber::EnvFilter;
+
+const SECONDS: [f64; 17] =
+    [1e-4, 2.5e-4, 5e-4, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0, 900.0];
+/// Histograms keep every sample until they are next swept into their buckets.
+const SWEEP: Duration = Duration::from_secs(1);
+
+/// One JSON object a line, or plain text on a terminal. `LANTERNFISH_LOG=debug` shows more.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_env("LANTERNFISH_LOG").unwrap_or_else(|_| "info,async_nats=warn".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A full disk must not end a node for want of a log line.
+    let logs = logs.log_internal_errors(false);
+    if io::stderr().is_terminal() {
+        logs.init();
+    } else {
+        logs.json().flatten_event(true).with_span_list(false).init();
+    }
+}
+
+/// Serves from a thread of its own, so that a scrape never holds up an invoke.
+pub fn serve_metrics(node: &Node) -> Result<()> {
+    let builder =
+        PrometheusBuilder::new().set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS);
+    let recorder = builder?.install_recorder()?;
+    metrics::gauge!(READY_GAUGE).set(0);
+    metrics::gauge!("lanternfish_build_info", "role" => node.role.name(), "version" => env!("CARGO_PKG_VERSION"))
+        .set(1);
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = {
+        let _inside = runtime.enter();
+        wire::listen(node.metrics)
+    };
+    let listener = match listener {
+        Ok(listener) => listener,
+        Err(error) => {
+            runtime.shutdown_background();
+            return Err(error.into());
+        }
+    };
+    let routes = Router::new()
+        .route("/metrics", get(scrape))
+        .route("/health", get(async || "alive\n"))
+        .route("/ready", get(ready))
+        .with_state(recorder.clone());
+    runtime.spawn(axum::serve(listener, routes).into_future());
+    std::thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(sweep(recorder)))?;
+    Ok(())
+}
+
+async fn scrape(State(recorder): State<PrometheusHandle>) -> String {
+    metrics_process::Collector::default().collect();
+    recorder.render()
+}
+
+async fn ready(State(recorder): State<PrometheusHandle>) -> (StatusCode, &'static str) {
+    match recorder.render().lines().any(|line| line.strip_prefix(READY_GAUGE) == Some(" 1")) {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}
+
+async fn sweep(recorder: PrometheusHandle) {
+    loop {
+        tokio::time::sleep(SWEEP).await;
+        recorder.run_upkeep();
+    }
+}

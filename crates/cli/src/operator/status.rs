@@ -1,0 +1,187 @@
+//! `lanternfish status`: what each node says of itself, and what each partition's owner says of its hosts.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::Result;
+use clap::Args;
+use futures::future::join_all;
+use lease::message::{Condition, PartitionStatus};
+use model::{Epoch, HostId, PartitionId, Role, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::api::Api;
+use crate::machine::{Entry, Health, Manifest};
+use crate::{Folder, plan, table};
+
+#[derive(Args)]
+pub struct StatusCommand {
+    #[command(flatten)]
+    folder: Folder,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl StatusCommand {
+    pub async fn run(self) -> Result<()> {
+        let status = Status::gather(&self.folder.dir).await?;
+        if self.json {
+            println!("{}", serde_json::to_string(&status)?);
+        } else {
+            status.print();
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize)]
+pub struct Status {
+    pub nodes: Vec<NodeRow>,
+    pub partitions: Vec<PartitionRow>,
+    pub hosts: Vec<HostRow>,
+    /// Why there are no partitions and hosts to show.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+#[derive(Serialize)]
+pub struct NodeRow {
+    pub name: String,
+    pub role: Role,
+    pub machine: String,
+    pub pid: Option<u32>,
+    pub state: Health,
+}
+
+#[derive(Serialize)]
+pub struct PartitionRow {
+    pub id: PartitionId,
+    pub owner: Option<String>,
+    pub epoch: Epoch,
+    pub serving: bool,
+    pub tenants: u32,
+    pub leases_granted: u64,
+}
+
+#[derive(Serialize)]
+pub struct HostRow {
+    pub id: HostId,
+    pub partition: PartitionId,
+    pub worker: String,
+    /// `None` if its partition's owner didn't answer.
+    pub condition: Option<Condition>,
+    pub seats: u32,
+    pub resident: u32,
+    pub running: u32,
+}
+
+#[derive(Deserialize)]
+struct Report {
+    partitions: Vec<PartitionReport>,
+}
+
+#[derive(Deserialize)]
+struct PartitionReport {
+    id: PartitionId,
+    epoch: Epoch,
+    owner: Option<String>,
+    live: Option<PartitionStatus>,
+}
+
+impl Status {
+    /// It works while the control plane is down, when it is wanted most.
+    pub async fn gather(dir: &Path) -> Result<Self> {
+        let (manifest, operator) = (Manifest::read(dir)?, Api::operator(dir)?);
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        let node_row = async |node: &Entry| NodeRow {
+            name: node.name.clone(),
+            role: node.role,
+            machine: node.machine.clone(),
+            pid: node.process.filter(|process| process.is_alive()).map(|process| process.pid),
+            state: node.health(&http).await,
+        };
+        let nodes = join_all(manifest.nodes.iter().map(node_row));
+        let (nodes, report) = tokio::join!(nodes, operator.get::<Report>("/lanternfish/v1/status"));
+        let mut status = Self { nodes, partitions: Vec::new(), hosts: Vec::new(), error: None };
+        match report {
+            Ok(report) => status.add(&report, &plan::topology_in(dir)?),
+            Err(error) => status.error = Some(format!("{error:#}")),
+        }
+        Ok(status)
+    }
+
+    fn add(&mut self, report: &Report, topology: &Topology) {
+        self.partitions.extend(report.partitions.iter().map(|PartitionReport { id, epoch, owner, live }| {
+            let (serving, tenants, leases_granted) = live
+                .as_ref()
+                .map(|live| (live.serving, live.tenants, live.leases_granted))
+                .unwrap_or_default();
+            PartitionRow { id: *id, owner: owner.clone(), epoch: *epoch, serving, tenants, leases_granted }
+        }));
+        let owners = || report.partitions.iter().filter_map(|partition| partition.live.as_ref());
+        let known: BTreeMap<_, _> =
+            owners().flat_map(|live| &live.hosts).map(|host| (host.host, host)).collect();
+        for worker in topology.with_role(Role::Worker) {
+            self.hosts.extend(worker.hosts.iter().map(|spec| {
+                let host = known.get(&spec.id);
+                let unknown =
+                    owners().any(|live| live.partition == spec.partition).then_some(Condition::Outside);
+                let (seats, resident, running) =
+                    host.map(|host| (host.seats, host.resident, host.running)).unwrap_or_default();
+                let condition = host.map(|host| host.condition).or(unknown);
+                let (id, partition, worker) = (spec.id, spec.partition, worker.name.clone());
+                HostRow { id, partition, worker, condition, seats, resident, running }
+            }));
+        }
+    }
+
+    fn print(&self) {
+        let node = |node: &NodeRow| {
+            let pid = node.pid.map_or("-".into(), |pid| pid.to_string());
+            [node.name.clone(), node.machine.clone(), pid, word(&node.state), self.work_of(node)]
+        };
+        table::print(["NODE", "MACHINE", "PID", "STATE", ""], self.nodes.iter().map(node));
+        println!();
+        if let Some(error) = &self.error {
+            return println!("Partitions are unknown: {error}");
+        }
+        let all_leases = self.partitions.iter().map(|row| row.leases_granted).sum::<u64>().max(1);
+        let partition = |row: &PartitionRow| {
+            let hosts = || self.hosts.iter().filter(|host| host.partition == row.id);
+            let serving = hosts().filter(|host| host.condition == Some(Condition::Serving)).count();
+            [
+                row.id.to_string(),
+                row.owner.clone().unwrap_or("-".into()),
+                row.epoch.to_string(),
+                if row.serving { "serving" } else { "not serving" }.into(),
+                format!("{serving} of {}", hosts().count()),
+                row.tenants.to_string(),
+                hosts().map(|host| host.running).sum::<u32>().to_string(),
+                format!("{}%", 100 * row.leases_granted / all_leases),
+            ]
+        };
+        let heading = ["PARTITION", "OWNER", "EPOCH", "STATE", "HOSTS", "TENANTS", "RUNNING", "LEASES"];
+        table::print(heading, self.partitions.iter().map(partition));
+    }
+
+    /// Hosts are summed by worker, as there may be thousands.
+    fn work_of(&self, node: &NodeRow) -> String {
+        let hosts: Vec<_> = self.hosts.iter().filter(|host| host.worker == node.name).collect();
+        if hosts.is_empty() {
+            return String::new();
+        }
+        let mut conditions = BTreeMap::<String, u32>::new();
+        for host in &hosts {
+            *conditions.entry(host.condition.as_ref().map_or("unknown".into(), word)).or_default() += 1;
+        }
+        let conditions: Vec<_> = conditions.iter().map(|(name, count)| format!("{count} {name}")).collect();
+        let (resident, running) = hosts.iter().fold((0, 0), |sum, h| (sum.0 + h.resident, sum.1 + h.running));
+        format!("hosts: {}; sandboxes: {resident}, {running} running", conditions.join(", "))
+    }
+}
+
+/// An enum's name as `--json` gives it.
+fn word(value: &impl Serialize) -> String {
+    serde_json::to_string(value).unwrap_or_default().replace('"', "")
+}

@@ -1,0 +1,152 @@
+//! Gives each node of a cluster file its addresses, and each worker its hosts.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, ensure};
+use model::{HostId, HostSpec, Node, PartitionId, Role, Topology};
+
+use super::file::{ClusterFile, role_and_number};
+use super::ports::Ports;
+
+/// The hosts of `worker-3` are 3000, 3001 and so on, whichever other workers come and go.
+const HOST_IDS_PER_WORKER: u16 = 1000;
+
+/// A node that stays on its machine keeps the ports that it had in `previous`.
+pub fn lay_out(file: &ClusterFile, previous: Option<&Topology>, ports: Ports) -> Result<Topology> {
+    let old_nodes = previous.map_or(&[][..], |topology| &topology.nodes);
+    let mut taken: BTreeSet<SocketAddr> = old_nodes.iter().map(|node| node.metrics).collect();
+    let mut nodes = Vec::new();
+    for machine in &file.machines {
+        machine.check_name()?;
+        let ip = machine.resolve()?;
+        let mut public_ports = machine.port..=u16::MAX;
+        for name in &machine.nodes {
+            let (role, number) = role_and_number(name)?;
+            let old = old_nodes.iter().find(|old| old.name == *name && old.metrics.ip() == ip);
+            let metrics = old.map_or_else(|| ports.take(ip, &taken), |old| Ok(old.metrics))?;
+            taken.insert(metrics);
+            let beside = |offset| SocketAddr::new(ip, metrics.port() + offset);
+            let node = Node {
+                name: name.clone(),
+                role,
+                machine: machine.name.clone(),
+                metrics,
+                address: match role {
+                    Role::Frontend if machine.port != 0 => {
+                        SocketAddr::new(ip, public_ports.next().context("out of ports for front-ends")?)
+                    }
+                    _ => beside(1),
+                },
+                peer_address: (role == Role::Etcd).then(|| beside(2)),
+                hosts: if role == Role::Worker { hosts_of(number, file)? } else { Vec::new() },
+            };
+            nodes.push((number, node));
+        }
+    }
+    nodes.sort_by_key(|(number, node)| (node.role, *number));
+    let nodes = nodes.into_iter().map(|(_, node)| node).collect();
+    let topology = Topology { region: file.region.clone(), partitions: file.partitions, nodes };
+    check(&topology)?;
+    previous.map_or(Ok(()), |previous| check_change(previous, &topology))?;
+    Ok(topology)
+}
+
+/// Deals hosts round the partitions, so that losing a worker costs every partition a little.
+fn hosts_of(worker: u16, file: &ClusterFile) -> Result<Vec<HostSpec>> {
+    let count = file.hosts_per_worker.unwrap_or(file.partitions);
+    ensure!(file.partitions > 0, "a cluster needs a partition");
+    ensure!((1..=HOST_IDS_PER_WORKER).contains(&count), "a worker has 1 to {HOST_IDS_PER_WORKER} hosts");
+    let (worker, count) = (u32::from(worker), u32::from(count));
+    let host = |index| HostSpec {
+        id: HostId(worker * u32::from(HOST_IDS_PER_WORKER) + index),
+        partition: PartitionId(((worker * count + index) % u32::from(file.partitions)) as u16),
+    };
+    Ok((0..count).map(host).collect())
+}
+
+fn check(topology: &Topology) -> Result<()> {
+    for pair in topology.nodes.windows(2) {
+        ensure!(pair[0].name != pair[1].name, "{} is listed twice", pair[0].name);
+    }
+    for role in Role::ALL {
+        let count = topology.with_role(role).count();
+        match role {
+            Role::Etcd | Role::Nats => ensure!(count == 3, "a cluster has three {role} nodes, not {count}"),
+            Role::Dispatcher => {}
+            _ => ensure!(count > 0, "a cluster needs a {role} node"),
+        }
+    }
+    let served: BTreeSet<_> =
+        topology.nodes.iter().flat_map(|node| &node.hosts).map(|h| h.partition).collect();
+    ensure!(
+        served.len() == usize::from(topology.partitions),
+        "only {} of {} partitions would have a host; add workers, or hosts to each worker",
+        served.len(),
+        topology.partitions
+    );
+    Ok(())
+}
+
+/// Refuses what would strand tenants, or the runs on a host, in a partition that no longer knows them.
+fn check_change(old: &Topology, new: &Topology) -> Result<()> {
+    ensure!(
+        new.partitions >= old.partitions,
+        "the cluster has {} partitions, and can't lose any",
+        old.partitions
+    );
+    for worker in new.with_role(Role::Worker) {
+        let Some(before) = old.nodes.iter().find(|node| node.name == worker.name) else { continue };
+        ensure!(
+            worker.hosts.starts_with(&before.hosts),
+            "this would take hosts from {}, or move them; drain it and add a worker of another number instead",
+            worker.name
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cluster(workers: &str) -> ClusterFile {
+        let text = format!(
+            r#"region = "test-1"
+            partitions = 2
+            [[machine]]
+            name = "a"
+            address = "192.0.2.1"
+            nodes = [{workers}, "etcd-0", "etcd-1", "etcd-2", "nats-0", "nats-1", "nats-2",
+                     "control-0", "placement-0", "frontend-0", "frontend-1", "dispatcher-0"]"#
+        );
+        toml::from_str(&text).unwrap()
+    }
+
+    fn refusal(file: &ClusterFile, previous: Option<&Topology>) -> String {
+        lay_out(file, previous, Ports::Lowest).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn changing_the_workers_moves_no_other_node() {
+        let before = lay_out(&cluster(r#""worker-0", "worker-1""#), None, Ports::Lowest).unwrap();
+        let after = lay_out(&cluster(r#""worker-2", "worker-1""#), Some(&before), Ports::Lowest).unwrap();
+
+        let new: Vec<_> = after.nodes.iter().filter(|node| !before.nodes.contains(node)).collect();
+        assert_eq!(new.len(), 1);
+        assert_eq!(new[0].hosts.iter().map(|host| host.id.0).collect::<Vec<_>>(), [2000, 2001]);
+        assert!(before.nodes.iter().all(|node| node.metrics != new[0].metrics));
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        assert!(refusal(&cluster(r#""worker-0", "worker-0""#), None).contains("twice"));
+        assert!(refusal(&cluster(r#""wroker-0""#), None).contains("a role and a number"));
+        assert!(refusal(&cluster(r#""worker-0", "etcd-3""#), None).contains("three etcd"));
+
+        let mut file = cluster(r#""worker-0", "worker-1""#);
+        let before = lay_out(&file, None, Ports::Lowest).unwrap();
+        file.hosts_per_worker = Some(1);
+        assert!(refusal(&file, Some(&before)).contains("take hosts from worker-0"));
+    }
+}

@@ -1,0 +1,50 @@
+//! The cluster's secrets, and which role is given which.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use model::{KeyPair, Node, Role, Secret};
+use store::SEAL_KEY_FILE;
+
+use crate::files;
+
+pub const OPERATOR_KEY_FILE: &str = "operator.json";
+
+pub struct Secrets {
+    authority: wire::Authority,
+    seal_key: PathBuf,
+    operator_key: PathBuf,
+}
+
+impl Secrets {
+    /// Makes those that `dir` doesn't have yet.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let folder = dir.join("secrets");
+        let (seal_key, operator_key) = (folder.join(SEAL_KEY_FILE), dir.join(OPERATOR_KEY_FILE));
+        files::create_private_folder(&folder)?;
+        if !seal_key.exists() {
+            store::create_seal_key(&folder)?;
+        }
+        if !operator_key.exists() {
+            let key = KeyPair {
+                access_key_id: format!("LFOP{}", hex::encode_upper(rand::random::<[u8; 8]>())),
+                secret_access_key: Secret(hex::encode(rand::random::<[u8; 20]>())),
+            };
+            files::write_json(&operator_key, &key)?;
+        }
+        Ok(Self { authority: wire::Authority::open(&folder)?, seal_key, operator_key })
+    }
+
+    /// A worker, which is where strangers' code runs, gets nothing but its own certificate.
+    pub fn hand_to(&self, node: &Node, credentials: &Path) -> Result<()> {
+        let copy = |from, name| files::replace(&credentials.join(name), files::read(from)?);
+        self.authority.issue(node, credentials)?;
+        if matches!(node.role, Role::Frontend | Role::Placement | Role::Control | Role::Dispatcher) {
+            copy(&self.seal_key, SEAL_KEY_FILE)?;
+        }
+        if node.role == Role::Control {
+            copy(&self.operator_key, OPERATOR_KEY_FILE)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! What a stopped member's disk holds, read without starting etcd on it.
+
+use std::path::{Path, PathBuf};
+use std::{fmt, fs, io};
+
+use anyhow::{Context, Result, ensure};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use super::bolt::Database;
+use super::wal::{self, Position};
+use crate::seal;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Disk {
+    Empty,
+    Damaged(String),
+    /// It may still be old.
+    Sound(Position),
+}
+
+impl Disk {
+    pub fn examine(data_dir: &Path) -> Self {
+        let member = member_dir(data_dir);
+        if !member.exists() {
+            return Self::Empty;
+        }
+        let position = check_records(&member.join("snap/db"))
+            .context("in its database")
+            .and_then(|()| wal::last_position(&member.join("wal")).context("in its log"));
+        position.map_or_else(|error| Self::Damaged(format!("{error:#}")), Self::Sound)
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        match self {
+            Self::Sound(position) => Some(*position),
+            Self::Empty | Self::Damaged(_) => None,
+        }
+    }
+}
+
+impl fmt::Display for Disk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Empty => write!(f, "an empty disk"),
+            Self::Damaged(why) => write!(f, "a damaged disk ({why})"),
+            Self::Sound(Position { term, index }) => {
+                write!(f, "a log that ends at term {term}, index {index}")
+            }
+        }
+    }
+}
+
+pub fn member_dir(data_dir: &Path) -> PathBuf {
+    data_dir.join("member")
+}
+
+/// Renames first, so that a crash leaves all of the member or none.
+pub fn wipe(data_dir: &Path) -> io::Result<()> {
+    let unless_absent = |done: io::Result<()>| match done {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        done => done,
+    };
+    let disowned = data_dir.join("disowned");
+    unless_absent(fs::remove_dir_all(&disowned))?;
+    unless_absent(fs::rename(member_dir(data_dir), &disowned))?;
+    fs::File::open(data_dir)?.sync_all()?;
+    unless_absent(fs::remove_dir_all(disowned))
+}
+
+/// The part of etcd's `mvccpb.KeyValue` that we rely on.
+#[derive(Message)]
+struct Record {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(int64, tag = "3")]
+    mod_revision: i64,
+    #[prost(bytes, tag = "5")]
+    value: Vec<u8>,
+}
+
+/// etcd has no checksum on what it has applied, and would serve a flipped bit. Every value of ours has one.
+fn check_records(path: &Path) -> Result<()> {
+    let database = Database::open(path)?;
+    let mut compacted = 1;
+    database.walk(b"meta", |key, value| {
+        if key == b"scheduledCompactRev" {
+            compacted = revision_in(value)?;
+        }
+        Ok(())
+    })?;
+    let (mut live, mut newest) = (std::collections::HashSet::new(), compacted);
+    database.walk(b"key", |at, bytes| {
+        let (revision, record) = (revision_in(at)?, Record::decode(bytes)?);
+        ensure!(revision <= newest + 1, "revision {} is missing", newest + 1);
+        newest = newest.max(revision);
+        let sound = match at.get(REVISION_BYTES..) {
+            Some(b"t") => live.remove(&record.key) || revision <= compacted,
+            Some(b"") => {
+                let sound = record.mod_revision == revision && seal::is_intact(&record.key, &record.value);
+                live.insert(record.key);
+                sound
+            }
+            _ => false,
+        };
+        ensure!(sound, "the record of revision {revision} fails its check");
+        Ok(())
+    })
+}
+
+/// The revision, an underscore, and the place in its transaction. A deletion has a `t` after these.
+const REVISION_BYTES: usize = 17;
+
+fn revision_in(bytes: &[u8]) -> Result<i64> {
+    let revision = bytes.first_chunk().filter(|_| bytes.get(8) == Some(&b'_'));
+    Ok(i64::from_be_bytes(*revision.context("a revision is malformed")?))
+}

@@ -1,0 +1,73 @@
+//! etcd's command line.
+
+use std::ffi::OsString;
+
+use model::{Node, NodeConfig, Role};
+
+/// They read the configuration, or write it. A worker's certificate is refused.
+const CLIENTS: [Role; 5] = [Role::Control, Role::Placement, Role::Frontend, Role::Dispatcher, Role::Etcd];
+
+pub enum Launch {
+    NewCluster,
+    OwnDisk,
+    Join { members: String },
+}
+
+impl Launch {
+    pub fn arguments(self, config: &NodeConfig) -> Vec<OsString> {
+        let NodeConfig { node, credentials_dir, .. } = config;
+        let configured =
+            config.topology.with_role(Role::Etcd).map(|node| format!("{}={}", node.name, peer_url(node)));
+        let configured = configured.collect::<Vec<_>>().join(",");
+        let (state, members) = match self {
+            Self::NewCluster => ("new", configured),
+            Self::OwnDisk => ("existing", configured),
+            Self::Join { members } => ("existing", members),
+        };
+        let client_url = format!("https://{}", node.address);
+        let flags: &[(&str, OsString)] = &[
+            ("name", node.name.clone().into()),
+            ("data-dir", config.data_dir.clone().into()),
+            ("initial-cluster", members.into()),
+            ("initial-cluster-state", state.into()),
+            ("listen-client-urls", client_url.clone().into()),
+            ("advertise-client-urls", client_url.into()),
+            ("listen-peer-urls", peer_url(node).into()),
+            ("initial-advertise-peer-urls", peer_url(node).into()),
+            ("listen-metrics-urls", format!("http://{}", node.metrics).into()),
+            // Nobody uses this, but on a port that also serves HTTP, gRPC is slower and watches can starve.
+            ("listen-client-http-urls", "https://127.0.0.1:0".into()),
+            ("enable-grpc-gateway", "false".into()),
+            ("trusted-ca-file", credentials_dir.join(wire::AUTHORITY_FILE).into()),
+            ("cert-file", credentials_dir.join(wire::CERTIFICATE_FILE).into()),
+            ("key-file", credentials_dir.join(wire::KEY_FILE).into()),
+            ("client-cert-auth", "true".into()),
+            ("client-cert-allowed-hostname", CLIENTS.map(wire::role_hostname).join(",").into()),
+            ("peer-trusted-ca-file", credentials_dir.join(wire::AUTHORITY_FILE).into()),
+            ("peer-cert-file", credentials_dir.join(wire::CERTIFICATE_FILE).into()),
+            ("peer-key-file", credentials_dir.join(wire::KEY_FILE).into()),
+            ("peer-client-cert-auth", "true".into()),
+            ("peer-cert-allowed-hostname", wire::role_hostname(Role::Etcd).into()),
+            // The name above is the proof. A source address may be any of a machine's.
+            ("peer-skip-client-san-verification", "true".into()),
+            ("tls-min-version", "TLS1.3".into()),
+            // A partition's new owner needs etcd, so a lost leader must be replaced well within a second.
+            ("heartbeat-interval", "50".into()),
+            ("election-timeout", "400".into()),
+            // The check makes a member wait five seconds to rejoin; the gate has made a stronger one.
+            ("strict-reconfig-check", "false".into()),
+            ("auto-compaction-mode", "periodic".into()),
+            ("auto-compaction-retention", "5m".into()),
+            ("quota-backend-bytes", (8u64 << 30).to_string().into()),
+            ("log-level", "warn".into()),
+        ];
+        let flag = |(name, value): &(&str, OsString)| {
+            [format!("--{name}=").as_ref(), value.as_os_str()].join("".as_ref())
+        };
+        flags.iter().map(flag).collect()
+    }
+}
+
+pub fn peer_url(node: &Node) -> String {
+    format!("https://{}", node.peer_address.expect("an etcd node has a peer address"))
+}
