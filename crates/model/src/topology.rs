@@ -108,6 +108,12 @@ pub struct Settings {
     /// How long a sandbox may sit idle before it is stopped.
     pub keep_alive_s: u32,
     pub frontend_threads: usize,
+    /// The requests and answers that one such thread holds at once. A tenant may have half.
+    pub frontend_thread_memory_mb: usize,
+    /// Fewer if the limit on open files demands it.
+    pub frontend_thread_connections: usize,
+    /// Refuse plain HTTP. TLS is served either way, on the same port.
+    pub frontend_requires_tls: bool,
     pub log_retention_hours: u32,
     /// The disk that logs may take on each store. Beyond it the oldest go.
     pub log_store_mb: u64,
@@ -120,6 +126,9 @@ impl Default for Settings {
             simulated_sandboxes: false,
             keep_alive_s: 600,
             frontend_threads: 2,
+            frontend_thread_memory_mb: 1024,
+            frontend_thread_connections: 20_000,
+            frontend_requires_tls: false,
             log_retention_hours: 7 * 24,
             log_store_mb: 4096,
         }

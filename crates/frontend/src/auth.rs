@@ -1,0 +1,129 @@
+//! Who signed a request.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::StatusCode;
+use http::request::Parts;
+use model::{Account, Catalog, Principal, Revision, Secret};
+use rustc_hash::FxHashMap;
+use sigv4::{BodyHash, Claim, SigningKey};
+
+use crate::body::Upload;
+use crate::directory::Directory;
+use crate::error::ApiError;
+
+const SERVICES: [&str; 3] = ["lambda", "logs", "sts"];
+/// When it is full it starts afresh, which also sheds the keys that were revoked.
+const MOST_REMEMBERED_KEYS: usize = 100_000;
+
+#[derive(Clone)]
+pub enum Caller {
+    Tenant(Arc<Account>),
+    Operator,
+}
+
+impl Caller {
+    pub fn principal(&self) -> Principal {
+        match self {
+            Self::Tenant(account) => Principal::Tenant(account.tenant.id),
+            Self::Operator => Principal::Operator,
+        }
+    }
+}
+
+pub struct Keys {
+    region: String,
+    /// By access key ID. Deriving a key costs more than all the rest of checking a signature.
+    remembered: RefCell<FxHashMap<String, Remembered>>,
+}
+
+struct Remembered {
+    /// That of the catalog in which it was last seen.
+    revision: Revision,
+    caller: Caller,
+    secret: Secret,
+    signing: SigningKey,
+}
+
+impl Keys {
+    pub fn new(region: &str) -> Self {
+        Self { region: region.to_owned(), remembered: RefCell::default() }
+    }
+
+    /// Reads a request's body, of at most `limit` bytes, and checks the signature that covers it.
+    pub async fn authenticate(
+        &self,
+        directory: &Directory,
+        request: &Parts,
+        upload: &mut Upload<'_>,
+        limit: usize,
+    ) -> Result<(Caller, Bytes), ApiError> {
+        let claim = Claim::parse(request, jiff::Timestamp::now())?;
+        if claim.region != self.region {
+            let message = format!("Credential should be scoped to this cluster's region, '{}'.", self.region);
+            return Err(ApiError::bad_signature(message));
+        }
+        if !SERVICES.contains(&claim.service) {
+            return Err(ApiError::bad_signature("Credential should be scoped to the service 'lambda'."));
+        }
+        // Before the body, so that only those who know a key's ID can make us hold one.
+        if !self.remembered.borrow().contains_key(claim.access_key_id)
+            && look_up(&directory.catalog(), claim.access_key_id).is_none()
+        {
+            let unsure =
+                || ApiError::unavailable("This key is new or wrong, and can't be looked up just now.");
+            let catalog = directory.caught_up().await.ok_or_else(unsure)?;
+            look_up(&catalog, claim.access_key_id).ok_or_else(unknown_key)?;
+        }
+        let (body, hash) = upload.read(limit).await?;
+        Ok((self.verify(&directory.catalog(), &claim, hash)?, body))
+    }
+
+    fn verify(&self, catalog: &Catalog, claim: &Claim, body: BodyHash) -> Result<Caller, ApiError> {
+        let mut remembered = self.remembered.borrow_mut();
+        if let Some(key) = remembered.get_mut(claim.access_key_id)
+            && key.signing.scope() == claim.scope
+        {
+            if key.revision != catalog.revision
+                && let Some((caller, secret)) = look_up(catalog, claim.access_key_id)
+                && *secret == key.secret
+            {
+                (key.revision, key.caller) = (catalog.revision, caller);
+            }
+            if key.revision == catalog.revision {
+                claim.verify(&key.signing, body)?;
+                return Ok(key.caller.clone());
+            }
+        }
+        let (caller, secret) = look_up(catalog, claim.access_key_id).ok_or_else(unknown_key)?;
+        let signing = SigningKey::derive(&secret.0, claim.scope);
+        claim.verify(&signing, body)?;
+        if remembered.len() >= MOST_REMEMBERED_KEYS {
+            remembered.clear();
+        }
+        let key = Remembered {
+            revision: catalog.revision,
+            caller: caller.clone(),
+            secret: secret.clone(),
+            signing,
+        };
+        remembered.insert(claim.access_key_id.to_owned(), key);
+        Ok(caller)
+    }
+}
+
+fn look_up<'a>(catalog: &'a Catalog, access_key_id: &str) -> Option<(Caller, &'a Secret)> {
+    let key = catalog.keys.get(access_key_id)?;
+    let caller = match key.holder {
+        Principal::Tenant(tenant) => Caller::Tenant(catalog.accounts.get(&tenant)?.clone()),
+        Principal::Operator => Caller::Operator,
+    };
+    Some((caller, &key.secret))
+}
+
+fn unknown_key() -> ApiError {
+    let message = "The access key ID is unknown, or has been revoked.";
+    ApiError::new(StatusCode::FORBIDDEN, "UnrecognizedClientException", message)
+}

@@ -1,0 +1,136 @@
+//! Bodies in and out, each counted against the budget for as long as it is held.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, Bytes, BytesMut};
+use http_body_util::BodyExt;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use sigv4::BodyHash;
+
+use crate::budget::{Charge, Standing};
+use crate::connection::Connection;
+use crate::error::ApiError;
+
+/// What a request costs beyond its body: its task, its headers, and its place in the invoker.
+pub const OVERHEAD_BYTES: usize = 4 << 10;
+/// Each connection may have one request this small even when its address has used up its share, so that a
+/// flood can't shut out the tenants who are behind the same address.
+const ALWAYS_WELCOME_BYTES: usize = 64 << 10;
+/// A refused body is read to its end, up to this much. Most clients see no answer until they have sent it all.
+const MOST_DISCARDED_BYTES: usize = 128 << 20;
+const PIECE_BYTES: usize = 64 << 10;
+
+/// A request's body on its way in.
+pub struct Upload<'a> {
+    pub incoming: Incoming,
+    pub connection: &'a Connection,
+    pub charge: &'a mut Charge,
+    /// HTTP/1.1 has one request at a time. On HTTP/2 only the first counts as the connection's one.
+    pub is_connections_only: bool,
+}
+
+impl Upload<'_> {
+    /// Reads the whole body, and hashes it as it comes.
+    pub async fn read(&mut self, limit: usize) -> Result<(Bytes, BodyHash), ApiError> {
+        if self.incoming.size_hint().lower() > limit as u64 {
+            return Err(ApiError::too_large(limit));
+        }
+        let (mut body, mut hash) = (BytesMut::new(), BodyHash::default());
+        while let Some(piece) = self.next_piece().await? {
+            let length = body.len() + piece.len();
+            if length > limit {
+                return Err(ApiError::too_large(limit));
+            }
+            if self.charge.set(OVERHEAD_BYTES + length) > Standing::Fair && !self.is_welcome(length) {
+                return Err(ApiError::over_budget());
+            }
+            hash.update(&piece);
+            // A copy, since the piece would pin the connection's whole read buffer for as long as the run.
+            body.extend_from_slice(&piece);
+        }
+        Ok((body.freeze(), hash))
+    }
+
+    fn is_welcome(&self, length: usize) -> bool {
+        self.is_connections_only && length <= ALWAYS_WELCOME_BYTES
+    }
+
+    pub async fn discard(&mut self) {
+        self.charge.set(OVERHEAD_BYTES);
+        let mut discarded = 0;
+        while discarded < MOST_DISCARDED_BYTES
+            && let Ok(Some(piece)) = self.next_piece().await
+        {
+            discarded += piece.len();
+        }
+    }
+
+    async fn next_piece(&mut self) -> Result<Option<Bytes>, ApiError> {
+        while !self.incoming.is_end_stream()
+            && let Some(frame) = self.incoming.frame().await
+        {
+            let frame = frame.map_err(|_| ApiError::bad_content("The request's body was cut short."))?;
+            if let Ok(piece) = frame.into_data() {
+                self.connection.moved(piece.len());
+                return Ok(Some(piece));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// An answer on its way out. The server takes it piece by piece, which shows whether the client is reading.
+pub struct Download {
+    pub rest: Bytes,
+    pub connection: Rc<Connection>,
+    pub charge: Option<Charge>,
+}
+
+/// The last piece carries the answer's charge, so a slow reader pays until the last byte has left.
+pub struct Piece {
+    bytes: Bytes,
+    _charge: Option<Charge>,
+}
+
+impl Buf for Piece {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+    }
+}
+
+impl Body for Download {
+    type Data = Piece;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context,
+    ) -> Poll<Option<Result<Frame<Piece>, Infallible>>> {
+        let piece = match self.rest.len() {
+            0 => return Poll::Ready(None),
+            1..=PIECE_BYTES => Piece { bytes: std::mem::take(&mut self.rest), _charge: self.charge.take() },
+            _ => Piece { bytes: self.rest.split_to(PIECE_BYTES), _charge: None },
+        };
+        self.connection.moved(piece.remaining());
+        Poll::Ready(Some(Ok(Frame::data(piece))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.rest.len() as u64)
+    }
+}

@@ -1,0 +1,45 @@
+//! One thread's view of the catalog.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use model::Catalog;
+use store::Mirror;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+/// Long enough for etcd to elect a leader, and short enough to leave an invoke most of its time.
+const CATCH_UP_WITHIN: Duration = Duration::from_millis(1500);
+
+pub struct Directory {
+    mirror: Mirror,
+    updates: RefCell<watch::Receiver<Arc<Catalog>>>,
+    /// Counted by this thread alone, so that requests write to no memory that other threads read.
+    current: RefCell<Rc<Catalog>>,
+}
+
+impl Directory {
+    pub fn new(mirror: Mirror) -> Self {
+        let mut updates = mirror.subscribe();
+        updates.mark_changed();
+        Self { mirror, updates: updates.into(), current: RefCell::default() }
+    }
+
+    /// May lag etcd, so what it lacks may exist all the same.
+    pub fn catalog(&self) -> Rc<Catalog> {
+        let mut updates = self.updates.borrow_mut();
+        if updates.has_changed().unwrap_or(false) {
+            self.current.replace(Rc::new(Catalog::clone(&updates.borrow_and_update())));
+        }
+        self.current.borrow().clone()
+    }
+
+    /// Has every change that was acknowledged before this call. `None` if etcd is out of reach.
+    pub async fn caught_up(&self) -> Option<Rc<Catalog>> {
+        // Boxed, since it is rare and would otherwise enlarge the future of every request.
+        Box::pin(timeout(CATCH_UP_WITHIN, self.mirror.catch_up())).await.ok()?.ok()?;
+        Some(self.catalog())
+    }
+}

@@ -1,0 +1,200 @@
+//! Lambda's Invoke.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
+use invoker::Invoker;
+use metrics::Counter;
+use model::{
+    Account, Answer, Ending, Invocation, InvokeError, NodeConfig, Outcome, Qualifier, RequestId, Target,
+    Version, VersionNumber,
+};
+use serde::de::IgnoredAny;
+
+use crate::directory::Directory;
+use crate::error::{ApiError, JSON};
+use crate::route;
+
+const INVOCATION_TYPE: HeaderName = HeaderName::from_static("x-amz-invocation-type");
+const LOG_TYPE: HeaderName = HeaderName::from_static("x-amz-log-type");
+const CLIENT_CONTEXT: HeaderName = HeaderName::from_static("x-amz-client-context");
+const TRACE_ID: HeaderName = HeaderName::from_static("x-amzn-trace-id");
+const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
+const EXECUTED_VERSION: HeaderName = HeaderName::from_static("x-amz-executed-version");
+const FUNCTION_ERROR: HeaderName = HeaderName::from_static("x-amz-function-error");
+const LOG_RESULT: HeaderName = HeaderName::from_static("x-amz-log-result");
+
+const CLIENT_CONTEXT_BYTES: usize = 3583;
+const TRACE_BYTES: usize = 512;
+/// A larger payload is checked on another thread, so that it does not hold up this one's invokes.
+const CHECKED_IN_PLACE_BYTES: usize = 128 << 10;
+/// Assumed until the owner answers, for a function that is too new for this node to know.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Invokes {
+    region: String,
+    invoker: Invoker,
+    successes: Counter,
+    function_errors: Counter,
+    platform_errors: Counter,
+}
+
+impl Invokes {
+    pub fn new(config: &NodeConfig, identity: &wire::Identity) -> Self {
+        let ended = |ending| metrics::counter!("lanternfish_frontend_invokes_total", "ending" => ending);
+        Self {
+            region: config.topology.region.clone(),
+            invoker: Invoker::new(config, identity),
+            successes: ended("success"),
+            function_errors: ended("function_error"),
+            platform_errors: ended("platform_error"),
+        }
+    }
+
+    pub async fn serve(
+        &self,
+        directory: &Directory,
+        account: Arc<Account>,
+        function: &str,
+        request: &Parts,
+        request_id: RequestId,
+        body: Bytes,
+    ) -> Result<Response<Bytes>, ApiError> {
+        let arrived = Instant::now();
+        let target = route::target(function, request.uri.query(), account.tenant.id, &self.region)?;
+        let invocation = Invocation {
+            request_id,
+            qualifier: target.qualifier.clone(),
+            client_context: request.headers.get(CLIENT_CONTEXT).map(client_context).transpose()?,
+            trace: trace(&request.headers),
+            wants_log_tail: wants_log_tail(&request.headers)?,
+            payload: json_payload(body).await?,
+        };
+        let not_run = |error| ApiError::not_run(error, || self.arn(&target));
+        match request.headers.get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
+            None | Some(b"RequestResponse") => {
+                self.run(&account, &target, invocation, arrived).await.map(respond).map_err(not_run)
+            }
+            Some(b"DryRun") => dry_run(directory, &target, request_id).await.map_err(not_run),
+            Some(_) => {
+                Err(ApiError::validation("invocationType", "Member must be RequestResponse or DryRun"))
+            }
+        }
+    }
+
+    /// The partition's owner says whether the function exists. Our catalog only hints at its timeout.
+    pub async fn run(
+        &self,
+        account: &Account,
+        target: &Target,
+        invocation: Invocation,
+        arrived: Instant,
+    ) -> Result<Answer, InvokeError> {
+        let timeout =
+            version(account, target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
+        let answer =
+            self.invoker.invoke(account.tenant.partition, target, invocation, arrived, timeout).await?;
+        match answer.outcome.ending {
+            Ending::Success => self.successes.increment(1),
+            Ending::FunctionError => self.function_errors.increment(1),
+            Ending::PlatformError => self.platform_errors.increment(1),
+        }
+        Ok(answer)
+    }
+
+    fn arn(&self, Target { tenant, function, qualifier }: &Target) -> String {
+        model::function_arn(&self.region, *tenant, function, qualifier.as_ref())
+    }
+}
+
+fn version<'a>(account: &'a Account, target: &Target, request_id: RequestId) -> Option<&'a Version> {
+    let qualifier = target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
+    Some(account.functions.get(&target.function)?.resolve(qualifier, request_id.dice())?)
+}
+
+/// With etcd out of reach it vouches for a function that it knows, but does not deny one that it lacks.
+async fn dry_run(
+    directory: &Directory,
+    target: &Target,
+    id: RequestId,
+) -> Result<Response<Bytes>, InvokeError> {
+    let caught_up = directory.caught_up().await;
+    let missing = if caught_up.is_some() { InvokeError::NotFound } else { InvokeError::Unavailable };
+    let catalog = caught_up.unwrap_or_else(|| directory.catalog());
+    catalog.accounts.get(&target.tenant).and_then(|account| version(account, target, id)).ok_or(missing)?;
+    let mut response = Response::default();
+    *response.status_mut() = StatusCode::NO_CONTENT;
+    Ok(response)
+}
+
+fn respond(Answer { version, outcome }: Answer) -> Response<Bytes> {
+    let mut response = Response::new(outcome.payload);
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, JSON);
+    let version = match version {
+        VersionNumber::Latest => HeaderValue::from_static("$LATEST"),
+        VersionNumber::Published(number) => number.into(),
+    };
+    headers.insert(EXECUTED_VERSION, version);
+    if outcome.ending != Ending::Success {
+        headers.insert(FUNCTION_ERROR, HeaderValue::from_static("Unhandled"));
+    }
+    if let Some(tail) = outcome.log_tail {
+        headers.insert(LOG_RESULT, BASE64_STANDARD.encode(tail).try_into().expect("base64 is ASCII"));
+    }
+    response
+}
+
+/// In place of a result that there is no memory for. The function has run, so this must not invite a retry.
+pub fn result_dropped(mut response: Response<Bytes>) -> Response<Bytes> {
+    let message =
+        "The function ran, but its result was dropped: too many of your results are waiting to be read.";
+    *response.body_mut() = Outcome::function_error("Lanternfish.ResultDropped", message).payload;
+    response.headers_mut().insert(FUNCTION_ERROR, HeaderValue::from_static("Unhandled"));
+    response
+}
+
+async fn json_payload(body: Bytes) -> Result<Bytes, ApiError> {
+    let check = |body: Bytes| match check_json(&body) {
+        Ok(()) => Ok(body),
+        Err(error) => Err(ApiError::bad_content(format!("Could not parse request body into json: {error}"))),
+    };
+    match body.len() {
+        0 => Ok(Bytes::from_static(b"{}")),
+        1..=CHECKED_IN_PLACE_BYTES => check(body),
+        _ => tokio::task::spawn_blocking(move || check(body)).await.map_err(ApiError::unavailable)?,
+    }
+}
+
+fn check_json(bytes: &[u8]) -> anyhow::Result<()> {
+    serde_json::from_str::<IgnoredAny>(str::from_utf8(bytes)?)?;
+    Ok(())
+}
+
+fn client_context(header: &HeaderValue) -> Result<String, ApiError> {
+    let json = Some(header).filter(|header| header.len() <= CLIENT_CONTEXT_BYTES);
+    let json = json.and_then(|header| String::from_utf8(BASE64_STANDARD.decode(header).ok()?).ok());
+    // Written afresh, on one line, since the Runtime API hands it on in a header.
+    let object = json.and_then(|json| serde_json::from_str::<serde_json::Map<_, _>>(&json).ok());
+    object.map(|object| serde_json::Value::Object(object).to_string()).ok_or_else(|| {
+        ApiError::bad_content("Client context must be a JSON object, in at most 3583 bytes of base64.")
+    })
+}
+
+fn trace(headers: &HeaderMap) -> Option<String> {
+    let header = headers.get(TRACEPARENT).or_else(|| headers.get(TRACE_ID))?;
+    header.to_str().ok().filter(|trace| trace.len() <= TRACE_BYTES).map(str::to_owned)
+}
+
+fn wants_log_tail(headers: &HeaderMap) -> Result<bool, ApiError> {
+    match headers.get(LOG_TYPE).map(HeaderValue::as_bytes) {
+        None | Some(b"None") => Ok(false),
+        Some(b"Tail") => Ok(true),
+        Some(_) => Err(ApiError::validation("logType", "Member must be None or Tail")),
+    }
+}

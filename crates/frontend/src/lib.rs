@@ -1,0 +1,108 @@
+//! The front-end: Lambda's API over HTTP/1.1 and HTTP/2.
+//!
+//! It checks each request's signature, runs invokes through the [`invoker`], and passes every other call
+//! to a control node. It keeps nothing that it can't load again.
+//!
+//! One thread accepts connections and deals them out. Each serving thread has its own [`Gateway`], with its
+//! own links, caches and budget, so that a request never crosses threads or takes a lock.
+
+mod auth;
+mod body;
+mod budget;
+mod connection;
+mod directory;
+mod error;
+mod gateway;
+mod invoke;
+mod proxy;
+pub mod route;
+mod server;
+mod tls;
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use model::{NodeConfig, Role};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use store::Mirror;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+use crate::gateway::Gateway;
+use crate::server::Accepted;
+
+/// Connections that may wait for one thread. Beyond that they wait in the kernel's backlog.
+const HANDOVER_QUEUE: usize = 32;
+
+pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
+    let count = config.settings.frontend_threads.max(1);
+    let most_connections = connections_per_thread(&config, count);
+    let mirror = Mirror::start(&config).await?;
+    let listener = wire::listen(config.node.address)?;
+
+    let (report, mut reports) = mpsc::channel(count);
+    let mut threads = Vec::new();
+    for index in 0..count {
+        let (handover, arrivals) = mpsc::channel(HANDOVER_QUEUE);
+        threads.push(Thread { handover, load: Arc::default() });
+        let (config, mirror, report) = (config.clone(), mirror.clone(), report.clone());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        std::thread::Builder::new().name(format!("serve-{index}")).spawn(move || {
+            tokio::task::LocalSet::new().block_on(&runtime, async {
+                match Gateway::new(&config, mirror) {
+                    Ok(gateway) => {
+                        let _ = report.send(Ok(())).await;
+                        server::serve(Rc::new(gateway), arrivals, most_connections).await;
+                    }
+                    Err(error) => _ = report.send(Err(error)).await,
+                }
+            })
+        })?;
+    }
+    drop(report);
+    for _ in 0..count {
+        reports.recv().await.context("a serving thread died as it started")??;
+    }
+    metrics::gauge!(model::READY_GAUGE).set(1);
+    tracing::info!(address = %config.node.address, threads = count, most_connections, "serving");
+    deal(listener, &threads).await
+}
+
+struct Thread {
+    handover: mpsc::Sender<Accepted>,
+    /// Each of the thread's connections holds a clone.
+    load: Arc<()>,
+}
+
+/// Gives each connection to the thread that has fewest. The kernel's `SO_REUSEPORT` would go by a hash,
+/// which is uneven when a few HTTP/2 connections carry all the load.
+async fn deal(listener: TcpListener, threads: &[Thread]) -> anyhow::Result<()> {
+    loop {
+        let (socket, peer) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "can't accept connections");
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                continue;
+            }
+        };
+        let Ok(socket) = socket.into_std() else { continue };
+        let thread = threads.iter().min_by_key(|thread| Arc::strong_count(&thread.load));
+        let thread = thread.context("there is no serving thread")?;
+        let accepted = Accepted { socket, peer: peer.ip(), load: thread.load.clone() };
+        thread.handover.send(accepted).await.map_err(|_| anyhow!("a serving thread has died"))?;
+    }
+}
+
+/// Clients may have all the descriptors that the node's own links will never need.
+fn connections_per_thread(config: &NodeConfig, threads: usize) -> usize {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let count = |role| config.topology.with_role(role).count();
+    let links = count(Role::Worker) + count(Role::Placement) + count(Role::Control) * proxy::MOST_CALLS;
+    let spare = (descriptors.saturating_sub(64) / threads).saturating_sub(links + 2 * HANDOVER_QUEUE);
+    spare.clamp(1, config.settings.frontend_thread_connections.max(1))
+}

@@ -1,0 +1,202 @@
+//! Passes management calls to a control node that is alive, a fair few for each tenant at a time.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use http::header::{self, HeaderName};
+use http::request::Parts;
+use http::{HeaderValue, Method, Request, Response, StatusCode};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper_util::rt::TokioIo;
+use model::{NodeConfig, PRINCIPAL_HEADER, Principal, RequestId, Role, limits};
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::error::ApiError;
+use crate::gateway::{REQUEST_ID, header_of};
+
+/// Calls in flight from one thread. A tenant's further calls wait their turn behind its own.
+pub const MOST_CALLS: usize = 64;
+const MOST_CALLS_PER_TENANT: usize = 4;
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// A node that has shown no sign of life by then is raced against the next.
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
+const FIND_WITHIN: Duration = Duration::from_secs(5);
+const ANSWER_WITHIN: Duration = Duration::from_secs(45);
+const LARGEST_ANSWER_BYTES: usize = 2 * limits::ZIP_BYTES as usize;
+
+/// These speak of one connection, or of a signature that has been checked.
+const NOT_FORWARDED: [HeaderName; 8] = [
+    header::AUTHORIZATION,
+    header::CONNECTION,
+    header::CONTENT_LENGTH,
+    header::EXPECT,
+    header::TE,
+    header::TRAILER,
+    header::TRANSFER_ENCODING,
+    header::UPGRADE,
+];
+
+type Channel = SendRequest<Full<Bytes>>;
+
+pub struct Proxy {
+    identity: wire::Identity,
+    controls: Vec<Control>,
+    next: Cell<usize>,
+    calls: Semaphore,
+    turns: RefCell<FxHashMap<Principal, Weak<Semaphore>>>,
+}
+
+struct Control {
+    address: SocketAddr,
+    idle: RefCell<Vec<Channel>>,
+}
+
+impl Proxy {
+    pub fn new(config: &NodeConfig, identity: &wire::Identity) -> Self {
+        let addresses = config.topology.addresses(Role::Control).into_iter();
+        Self {
+            identity: identity.clone(),
+            controls: addresses.map(|address| Control { address, idle: RefCell::default() }).collect(),
+            next: Cell::new(0),
+            calls: Semaphore::new(MOST_CALLS),
+            turns: RefCell::default(),
+        }
+    }
+
+    pub async fn forward(
+        &self,
+        principal: Principal,
+        request: &Parts,
+        request_id: RequestId,
+        body: Bytes,
+    ) -> Result<Response<Bytes>, ApiError> {
+        let turns = self.turns_of(principal);
+        let turn = async { (turns.acquire().await, self.calls.acquire().await) };
+        let _turn = timeout(LONGEST_WAIT, turn).await.map_err(|_| {
+            ApiError::throttled(
+                "CallerRateLimitExceeded",
+                "Rate Exceeded: too many management calls at once.",
+            )
+        })?;
+
+        // A change is sent once, since a node that failed to answer may have made it.
+        let mut retries =
+            if request.method == Method::GET { self.controls.len().saturating_sub(1) } else { 0 };
+        let mut first = self.next.replace(self.next.get().wrapping_add(1));
+        loop {
+            let (index, mut channel) = self.find_alive(first).await.map_err(|error| {
+                tracing::warn!(%request_id, "no control node answers: {error:#}");
+                ApiError::unavailable(
+                    "The control plane is out of reach, and nothing was changed; retry later.",
+                )
+            })?;
+            let answer = exchange(&mut channel, outgoing(principal, request, request_id, body.clone())).await;
+            if answer.is_ok() {
+                self.controls[index].idle.borrow_mut().push(channel);
+            }
+            if retries == 0 || answer.as_ref().is_ok_and(|response| !response.status().is_server_error()) {
+                return answer.map_err(|error| {
+                    tracing::warn!(%request_id, "a control node failed during a call: {error:#}");
+                    let message = "A control node failed during this call, which may have taken effect.";
+                    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "ServiceException", message)
+                });
+            }
+            (retries, first) = (retries - 1, index + 1);
+        }
+    }
+
+    fn turns_of(&self, principal: Principal) -> Rc<Semaphore> {
+        let mut all = self.turns.borrow_mut();
+        if let Some(turns) = all.get(&principal).and_then(Weak::upgrade) {
+            return turns;
+        }
+        if all.len() == all.capacity() {
+            all.retain(|_, turns| turns.strong_count() > 0);
+        }
+        let most = if principal == Principal::Operator { MOST_CALLS / 2 } else { MOST_CALLS_PER_TENANT };
+        let turns = Rc::new(Semaphore::new(most));
+        all.insert(principal, Rc::downgrade(&turns));
+        turns
+    }
+
+    /// The first node to prove that it is alive, and a channel to it.
+    async fn find_alive(&self, first: usize) -> anyhow::Result<(usize, Channel)> {
+        let count = self.controls.len();
+        let mut untried = (0..count).map(|offset| first.wrapping_add(offset) % count);
+        let mut racing = FuturesUnordered::new();
+        let race = async {
+            let mut failure = anyhow!("the topology has no control node");
+            loop {
+                racing.extend(untried.next().map(async |index| (index, self.open(index).await)));
+                tokio::select! {
+                    finished = racing.next() => match finished {
+                        Some((index, Ok(channel))) => return Ok((index, channel)),
+                        Some((_, Err(error))) => failure = error,
+                        None => return Err(failure),
+                    },
+                    () = sleep(HEDGE_AFTER) => {}
+                }
+            }
+        };
+        timeout(FIND_WITHIN, race).await?
+    }
+
+    /// A paused node's kernel would take a call and sit on it, so an idle channel is probed before use.
+    async fn open(&self, index: usize) -> anyhow::Result<Channel> {
+        let Control { address, idle } = &self.controls[index];
+        let pooled = idle.borrow_mut().pop();
+        if let Some(mut channel) = pooled {
+            let probe = Request::options("/").header(header::HOST, "control").body(Full::default())?;
+            if exchange(&mut channel, probe).await.is_ok() && channel.ready().await.is_ok() {
+                return Ok(channel);
+            }
+            idle.borrow_mut().clear();
+        }
+        let stream = wire::connect(&self.identity, *address).await.with_context(|| *address)?;
+        let (channel, connection) = handshake(TokioIo::new(stream)).await?;
+        tokio::task::spawn_local(connection);
+        Ok(channel)
+    }
+}
+
+fn outgoing(
+    principal: Principal,
+    request: &Parts,
+    request_id: RequestId,
+    body: Bytes,
+) -> Request<Full<Bytes>> {
+    let mut headers = request.headers.clone();
+    NOT_FORWARDED.iter().for_each(|name| _ = headers.remove(name));
+    if let Some(host) = request.uri.authority().and_then(|host| HeaderValue::from_str(host.as_str()).ok()) {
+        headers.insert(header::HOST, host);
+    }
+    // Inserting replaces whatever the client sent under these names.
+    headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
+    headers.insert(REQUEST_ID, header_of(request_id));
+
+    let mut outgoing = Request::new(Full::new(body));
+    *outgoing.method_mut() = request.method.clone();
+    *outgoing.uri_mut() = request.uri.path_and_query().cloned().map(Into::into).unwrap_or_default();
+    *outgoing.headers_mut() = headers;
+    outgoing
+}
+
+async fn exchange(channel: &mut Channel, request: Request<Full<Bytes>>) -> anyhow::Result<Response<Bytes>> {
+    let answer = async {
+        channel.ready().await?;
+        let (mut head, body) = channel.send_request(request).await?.into_parts();
+        let body =
+            Limited::new(body, LARGEST_ANSWER_BYTES).collect().await.map_err(|error| anyhow!(error))?;
+        NOT_FORWARDED.iter().for_each(|name| _ = head.headers.remove(name));
+        Ok(Response::from_parts(head, body.to_bytes()))
+    };
+    timeout(ANSWER_WITHIN, answer).await?
+}

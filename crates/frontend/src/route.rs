@@ -1,0 +1,119 @@
+//! What a request asks for, from its method and URI alone.
+
+use std::borrow::Cow;
+
+use http::{Method, Uri};
+use model::{FunctionName, Qualifier, Target, TenantId, limits};
+use percent_encoding::percent_decode_str;
+
+use crate::error::ApiError;
+
+/// A zip in base64, with room for the rest of the call.
+const CODE_UPLOAD_BYTES: usize = limits::ZIP_BYTES as usize / 3 * 4 + (256 << 10);
+const MANAGEMENT_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Route<'a> {
+    /// The function as the path names it, still escaped.
+    Invoke { function: &'a str },
+    /// Control's business.
+    Manage { carries_code: bool },
+}
+
+impl<'a> Route<'a> {
+    pub fn of(method: &Method, uri: &'a Uri) -> Self {
+        let path = uri.path();
+        let path = path.strip_suffix('/').unwrap_or(path);
+        let function = path.strip_prefix("/2015-03-31/functions/").and_then(|rest| rest.split_once('/'));
+        match (method, function) {
+            (&Method::POST, Some((function, "invocations"))) => Self::Invoke { function },
+            (&Method::PUT, Some((_, "code"))) => Self::Manage { carries_code: true },
+            (&Method::POST, _) => Self::Manage {
+                carries_code: path == "/2015-03-31/functions" || path.starts_with("/2018-10-31/layers/"),
+            },
+            _ => Self::Manage { carries_code: false },
+        }
+    }
+
+    pub fn body_limit(self) -> usize {
+        match self {
+            Self::Invoke { .. } => limits::SYNC_REQUEST_BYTES,
+            Self::Manage { carries_code: true } => CODE_UPLOAD_BYTES,
+            Self::Manage { carries_code: false } => MANAGEMENT_BYTES,
+        }
+    }
+}
+
+/// What `tenant` means by a name, a partial ARN or an ARN, with a qualifier in it or in the query.
+pub fn target(
+    function: &str,
+    query: Option<&str>,
+    tenant: TenantId,
+    region: &str,
+) -> Result<Target, ApiError> {
+    let function = percent_decode_str(function).decode_utf8_lossy();
+    let named = FunctionName::parse(&function)
+        .ok_or_else(|| ApiError::validation("functionName", "Member must be a function's name or ARN"))?;
+    if named.tenant.is_some_and(|owner| owner != tenant) {
+        return Err(ApiError::denied(format!(
+            "Account {tenant} may not invoke another account's functions."
+        )));
+    }
+    if let Some(other) = named.region.filter(|named| *named != region) {
+        return Err(ApiError::not_found(format!(
+            "Functions from '{other}' are not reachable in '{region}'."
+        )));
+    }
+    let malformed = || ApiError::validation("qualifier", "Member must be a version or an alias");
+    let asked = query.and_then(qualifier_in).map(|text| Qualifier::parse(&text).ok_or_else(malformed));
+    let qualifier = match (named.qualifier, asked.transpose()?) {
+        (Some(named), Some(asked)) if named != asked => {
+            return Err(ApiError::bad_parameter(
+                "The name's qualifier differs from the Qualifier parameter.",
+            ));
+        }
+        (named, asked) => named.or(asked),
+    };
+    Ok(Target { tenant, function: named.name.to_owned(), qualifier })
+}
+
+fn qualifier_in(query: &str) -> Option<Cow<'_, str>> {
+    let escaped = query.split('&').find_map(|pair| pair.strip_prefix("Qualifier="))?;
+    Some(percent_decode_str(escaped).decode_utf8_lossy())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(function: &str, query: Option<&str>) -> String {
+        match target(function, query, TenantId(42), "local-1") {
+            Ok(Target { function, qualifier: Some(qualifier), .. }) => format!("{function} at {qualifier}"),
+            Ok(Target { function, .. }) => function,
+            Err(error) => error.kind.to_owned(),
+        }
+    }
+
+    #[test]
+    fn every_form_of_name_reaches_the_function() {
+        for name in ["pay", "000000000042:function:pay", "arn:aws:lambda:local-1:000000000042:function:pay"] {
+            assert_eq!(check(name, None), "pay");
+            assert_eq!(check(&format!("{name}:live").replace(':', "%3A"), None), "pay at live");
+            assert_eq!(check(name, Some("x=y&Qualifier=%24LATEST")), "pay at $LATEST");
+            assert_eq!(check(&format!("{name}:3"), Some("Qualifier=3")), "pay at 3");
+        }
+    }
+
+    #[test]
+    fn wrong_names_get_lambdas_errors() {
+        assert_eq!(check("000000000043:function:pay", None), "AccessDeniedException");
+        assert_eq!(
+            check("arn:aws:lambda:far-2:000000000042:function:pay", None),
+            "ResourceNotFoundException"
+        );
+        assert_eq!(check("pay:live", Some("Qualifier=3")), "InvalidParameterValueException");
+        for name in ["", "pay:", "a%2Fb", "%FF", "a:b:c", "42:function:pay", &"x".repeat(65)] {
+            assert_eq!(check(name, None), "ValidationException", "{name}");
+        }
+    }
+}

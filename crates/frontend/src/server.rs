@@ -1,0 +1,115 @@
+//! One thread's connections, from their first byte to their close.
+
+use std::io;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use hyper_util::server::conn::auto::Builder;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+
+use crate::connection::{Connection, Connections};
+use crate::gateway::Gateway;
+
+const MAX_HEADER_BYTES: usize = 32 << 10;
+const MAX_STREAMS: u32 = 8192;
+/// For the first byte, and again for the TLS handshake.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(20);
+const TLS_HANDSHAKE_RECORD: u8 = 0x16;
+
+pub struct Accepted {
+    pub socket: std::net::TcpStream,
+    pub peer: IpAddr,
+    pub load: Arc<()>,
+}
+
+pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>, most_connections: usize) {
+    let http = Rc::new(http_settings());
+    let mut connections = Connections::new(most_connections);
+    let open = metrics::gauge!("lanternfish_frontend_connections");
+    while let Some(Accepted { socket, peer, load }) = arrivals.recv().await {
+        let Some(connection) = connections.admit(peer) else { continue };
+        let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());
+        spawn_local(async move {
+            open.increment(1);
+            tokio::select! {
+                biased;
+                () = connection.evicted() => {}
+                ended = greet(socket, &http, &gateway, &connection) => {
+                    tracing::trace!(%peer, ?ended, "a connection ended");
+                }
+            }
+            connection.close();
+            open.decrement(1);
+            drop(load);
+        });
+    }
+}
+
+fn http_settings() -> Builder<ThisThread> {
+    let mut http = Builder::new(ThisThread);
+    http.http1().max_buf_size(2 * MAX_HEADER_BYTES).header_read_timeout(None);
+    http.http2().max_concurrent_streams(MAX_STREAMS).max_header_list_size(MAX_HEADER_BYTES as u32);
+    http
+}
+
+/// One port serves TLS and plain HTTP. The first byte tells which the client speaks.
+async fn greet(
+    socket: std::net::TcpStream,
+    http: &Builder<ThisThread>,
+    gateway: &Rc<Gateway>,
+    connection: &Rc<Connection>,
+) -> io::Result<()> {
+    let socket = TcpStream::from_std(socket)?;
+    socket.set_nodelay(true)?;
+    let mut first = [0];
+    timeout(GREETING_TIMEOUT, socket.peek(&mut first)).await??;
+    if first != [TLS_HANDSHAKE_RECORD] {
+        return converse(socket, http, gateway, connection).await;
+    }
+    // Boxed, so that plain connections don't carry room for TLS.
+    Box::pin(async {
+        let socket = timeout(GREETING_TIMEOUT, gateway.tls.accept(socket)).await??;
+        connection.encrypted.set(true);
+        converse(socket, http, gateway, connection).await
+    })
+    .await
+}
+
+async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    http: &Builder<ThisThread>,
+    gateway: &Rc<Gateway>,
+    connection: &Rc<Connection>,
+) -> io::Result<()> {
+    let service = service_fn(|request| gateway.clone().serve(connection.clone(), request));
+    let mut conversation = pin!(http.serve_connection(TokioIo::new(socket), service));
+    tokio::select! {
+        biased;
+        ended = conversation.as_mut() => return ended.map_err(io::Error::other),
+        () = connection.outstayed() => conversation.as_mut().graceful_shutdown(),
+    }
+    tokio::select! {
+        biased;
+        ended = conversation => ended.map_err(io::Error::other),
+        () = connection.stalled() => Err(io::ErrorKind::TimedOut.into()),
+    }
+}
+
+/// Runs HTTP/2's streams on their connection's thread.
+#[derive(Clone, Copy)]
+struct ThisThread;
+
+impl<F: Future + 'static> hyper::rt::Executor<F> for ThisThread {
+    fn execute(&self, stream: F) {
+        spawn_local(stream);
+    }
+}
