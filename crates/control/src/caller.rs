@@ -1,0 +1,108 @@
+//! Who is calling, and the one way in which a tenant's account changes.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use model::{Account, Catalog, Principal, TenantId};
+use store::Change;
+
+use crate::Control;
+use crate::error::{Error, Result};
+
+/// A tenant's calls in progress on one node. More get 429.
+const MOST_CALLS: usize = 64;
+
+/// A tenant, for the length of one call.
+pub struct Caller {
+    pub control: Arc<Control>,
+    pub id: TenantId,
+    pub desk: Arc<Desk>,
+}
+
+impl Caller {
+    /// With every change that has been acknowledged.
+    pub async fn account(&self) -> Result<Arc<Account>> {
+        self.account_in(&*self.control.catalog().await?).cloned()
+    }
+
+    /// Saves what `edit` makes of the account, and returns once new invokes see it (rule 9).
+    /// `edit` runs again if another node changes the account first.
+    pub async fn edit<T>(&self, edit: impl Fn(&mut Account) -> Result<T>) -> Result<T> {
+        let plan = |catalog: &Catalog| {
+            let old = self.account_in(catalog)?;
+            let mut new = Account::clone(old);
+            let answer = edit(&mut new)?;
+            Ok((Change::account(catalog.revision, old, &new), (new.tenant.partition, answer)))
+        };
+        let (revision, (partition, answer)) = {
+            let _turn = self.desk.writing.lock().await;
+            self.control.transact(plan).await?
+        };
+        self.control.owners.confirm(partition, revision).await.map_err(|cause| {
+            Error::unavailable("The change is saved, but invokes may not see it yet", &cause)
+        })?;
+        Ok(answer)
+    }
+
+    pub fn account_in<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Account>> {
+        catalog.accounts.get(&self.id).ok_or_else(|| Error::forbidden("The account does not exist"))
+    }
+
+    pub fn region(&self) -> &str {
+        &self.control.topology.region
+    }
+
+    pub fn admit(control: &Arc<Control>, id: TenantId) -> Result<Self> {
+        let mut desks = control.desks.0.lock().expect("nothing panics while it holds this");
+        let desk = desks.entry(id).or_default();
+        if Arc::strong_count(desk) > MOST_CALLS {
+            return Err(Error::throttled());
+        }
+        Ok(Self { control: control.clone(), id, desk: desk.clone() })
+    }
+}
+
+impl FromRequestParts<Arc<Control>> for Caller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, control: &Arc<Control>) -> Result<Self> {
+        match principal(parts)? {
+            Principal::Tenant(id) => Self::admit(control, id),
+            Principal::Operator => Err(Error::forbidden(
+                "An operator's key has no functions. Make a tenant with `lanternfish tenant create`.",
+            )),
+        }
+    }
+}
+
+/// Proof that the caller holds an operator's key.
+pub struct Operator(pub Arc<Control>);
+
+impl FromRequestParts<Arc<Control>> for Operator {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, control: &Arc<Control>) -> Result<Self> {
+        match principal(parts)? {
+            Principal::Operator => Ok(Self(control.clone())),
+            Principal::Tenant(_) => Err(Error::forbidden("This call needs an operator's key")),
+        }
+    }
+}
+
+pub fn principal(parts: &Parts) -> Result<Principal> {
+    let header = parts.headers.get(model::PRINCIPAL_HEADER).and_then(|value| value.to_str().ok());
+    header.and_then(|text| text.parse().ok()).ok_or_else(|| Error::forbidden("The call is not signed"))
+}
+
+/// One for each tenant that has called.
+#[derive(Default)]
+pub struct Desks(Mutex<HashMap<TenantId, Arc<Desk>>>);
+
+/// Where a tenant's calls wait for one another, so that its flood takes one place in the shared queues.
+#[derive(Default)]
+pub struct Desk {
+    writing: tokio::sync::Mutex<()>,
+    pub uploading: Arc<tokio::sync::Mutex<()>>,
+}

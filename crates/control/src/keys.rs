@@ -1,0 +1,138 @@
+//! Access keys. Tenants and operators manage their own, and an operator may manage a tenant's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::extract::FromRequestParts;
+use axum::http::{StatusCode, request::Parts};
+use axum::{Json, routing::delete, routing::get};
+use model::{AccessKey, Catalog, KeyPair, Principal, Secret};
+use rand::distr::{Alphanumeric, SampleString};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use store::Change;
+
+use crate::caller::{Caller, principal};
+use crate::error::{Error, Result, within_quota};
+use crate::request::{Path, Query};
+use crate::{Control, Routes, operator, timestamp, unix_ms};
+
+const MOST_KEYS: usize = 20;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/lanternfish/v1/keys", get(list).post(create))
+        .route("/lanternfish/v1/keys/{id}", delete(revoke))
+}
+
+async fn list(holder: Holder) -> Result<Json<Value>> {
+    let catalog = holder.control.catalog().await?;
+    let mut keys: Vec<_> = holder.keys(&catalog).map(|(id, key)| (key.created_unix_ms, id)).collect();
+    keys.sort_unstable();
+    let describe = |(created, id)| json!({ "access_key_id": id, "created": timestamp(created) });
+    Ok(Json(json!({ "keys": keys.into_iter().map(describe).collect::<Vec<_>>() })))
+}
+
+/// The only time that the secret is shown.
+async fn create(holder: Holder) -> Result<(StatusCode, Json<KeyPair>)> {
+    let (pair, key) = draw(holder.principal);
+    let plan = |catalog: &Catalog| {
+        within_quota(holder.keys(catalog).count() + 1, MOST_KEYS, "access keys")?;
+        Ok((holder.change(catalog, &pair.access_key_id, Some(&key))?, ()))
+    };
+    holder.control.transact(plan).await?;
+    Ok((StatusCode::CREATED, Json(pair)))
+}
+
+async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
+    let plan = |catalog: &Catalog| {
+        if catalog.keys.get(&id).is_none_or(|key| key.holder != holder.principal) {
+            return Err(Error::not_found(format!("Access key not found: {id}")));
+        }
+        if holder.is_caller && holder.keys(catalog).count() == 1 {
+            return Err(Error::conflict("Revoking your last key would lock you out; create another first"));
+        }
+        Ok((holder.change(catalog, &id, None)?, ()))
+    };
+    holder.control.transact(plan).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Makes the key in `operator.json` an operator's key, once. So a new file is the way back in for
+/// whoever has lost all keys but still has the machine, and the old file does not undo a revocation.
+pub async fn enter_operator_key(control: &Control, credentials: &std::path::Path) -> anyhow::Result<()> {
+    let path = credentials.join("operator.json");
+    let file = std::fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
+    let pair: KeyPair = serde_json::from_slice(&file).ok().context("operator.json is not a key pair")?;
+    anyhow::ensure!(model::is_name(&pair.access_key_id, 128), "operator.json has a malformed key ID");
+    let key =
+        AccessKey { holder: Principal::Operator, secret: pair.secret_access_key, created_unix_ms: unix_ms() };
+    while let Err(error) = control.etcd.commit(Change::enter_key_once(&pair.access_key_id, &key)).await {
+        tracing::warn!("can't enter the operator's key yet: {error:#}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
+pub fn draw(holder: Principal) -> (KeyPair, AccessKey) {
+    let mut random = rand::rng();
+    // Not AWS's `AKIA`, or secret scanners would report our keys to AWS.
+    let access_key_id = format!("LFAK{}", Alphanumeric.sample_string(&mut random, 16).to_uppercase());
+    let secret = Secret(Alphanumeric.sample_string(&mut random, 40));
+    let key = AccessKey { holder, secret: secret.clone(), created_unix_ms: unix_ms() };
+    (KeyPair { access_key_id, secret_access_key: secret }, key)
+}
+
+/// Whose keys a call is about: the caller's, or those of the tenant that an operator names.
+struct Holder {
+    control: Arc<Control>,
+    principal: Principal,
+    is_caller: bool,
+    /// Counts among the tenant's calls in progress.
+    tenant: Option<Caller>,
+}
+
+impl Holder {
+    fn keys<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = (&'a String, &'a Arc<AccessKey>)> {
+        catalog.keys.iter().filter(|(_, key)| key.holder == self.principal)
+    }
+
+    fn change(&self, catalog: &Catalog, id: &str, key: Option<&AccessKey>) -> Result<Change> {
+        let mut change = match &self.tenant {
+            Some(tenant) => {
+                let account = tenant.account_in(catalog)?;
+                Change::account(catalog.revision, account, account)
+            }
+            None => Change::operator(catalog.revision),
+        };
+        change.set_access_key(id, key);
+        Ok(change)
+    }
+}
+
+impl FromRequestParts<Arc<Control>> for Holder {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, control: &Arc<Control>) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Whose {
+            tenant: Option<String>,
+        }
+        let Query(Whose { tenant: name }) = Query::from_request_parts(parts, control).await?;
+        let principal = match (principal(parts)?, &name) {
+            (caller, None) => caller,
+            (Principal::Operator, Some(name)) => {
+                Principal::Tenant(operator::tenant_named(&*control.catalog().await?, name)?)
+            }
+            (Principal::Tenant(_), Some(_)) => {
+                return Err(Error::forbidden("Only an operator may name a tenant"));
+            }
+        };
+        let tenant = match principal {
+            Principal::Tenant(id) => Some(Caller::admit(control, id)?),
+            Principal::Operator => None,
+        };
+        Ok(Self { control: control.clone(), principal, is_caller: name.is_none(), tenant })
+    }
+}

@@ -1,0 +1,103 @@
+//! A tenant's limits, and the concurrency that its functions reserve.
+
+use std::collections::HashSet;
+
+use axum::routing::{get, put};
+use axum::{Json, http::StatusCode};
+use model::{Account, Function, limits};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{Reply, named::Named};
+use crate::Routes;
+use crate::caller::Caller;
+use crate::error::{Error, Result, within_quota};
+use crate::request::{Body, in_range};
+
+const CODE_STORAGE_BYTES: u64 = 75 << 30;
+/// Every front-end and placement node holds them all in memory.
+const MOST_VERSIONS: usize = 50_000;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/2016-08-19/account-settings", get(settings))
+        // Older SDKs end this path with a slash.
+        .route("/2016-08-19/account-settings/", get(settings))
+        .route("/2017-10-31/functions/{function}/concurrency", put(reserve).delete(release))
+        .route("/2019-09-30/functions/{function}/concurrency", get(read_reservation))
+}
+
+async fn settings(caller: Caller) -> Reply {
+    let account = caller.account().await?;
+    Ok(Json(json!({
+        "AccountLimit": {
+            "TotalCodeSize": CODE_STORAGE_BYTES,
+            "CodeSizeUnzipped": limits::UNZIPPED_BYTES,
+            "CodeSizeZipped": limits::ZIP_BYTES,
+            "ConcurrentExecutions": account.tenant.concurrency,
+            "UnreservedConcurrentExecutions": account.unreserved_concurrency(),
+        },
+        "AccountUsage": { "TotalCodeSize": code_bytes(&account), "FunctionCount": account.functions.len() },
+    })))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Reservation {
+    reserved_concurrent_executions: i64,
+}
+
+async fn reserve(named: Named, Body(request): Body<Reservation>) -> Reply {
+    let named = named.unqualified()?;
+    let wanted = request.reserved_concurrent_executions;
+    let wanted = in_range("reservedConcurrentExecutions", wanted, 0..=i32::MAX.into())? as u32;
+    let edit = |account: &mut Account| {
+        named.function_in(account)?.reserved_concurrency = None;
+        let free = account.unreserved_concurrency();
+        if wanted > free {
+            return Err(Error::invalid(format!(
+                "The account has {free} concurrent executions left to reserve. \
+                 Reserve less for other functions, or ask the operator for a higher limit."
+            )));
+        }
+        named.function_in(account)?.reserved_concurrency = Some(wanted);
+        Ok(Json(json!({ "ReservedConcurrentExecutions": wanted })))
+    };
+    named.caller.edit(edit).await
+}
+
+async fn release(named: Named) -> Result<StatusCode> {
+    let edit = |function: &mut Function| {
+        function.reserved_concurrency = None;
+        Ok(StatusCode::NO_CONTENT)
+    };
+    named.unqualified()?.edit(edit).await
+}
+
+async fn read_reservation(named: Named) -> Reply {
+    Ok(Json(match named.read().await?.reserved_concurrency {
+        Some(reserved) => json!({ "ReservedConcurrentExecutions": reserved }),
+        None => json!({}),
+    }))
+}
+
+pub fn check_versions(account: &Account) -> Result<()> {
+    let versions = account.functions.values().map(|function| function.published.len()).sum();
+    within_quota(versions, MOST_VERSIONS, "versions in an account")
+}
+
+pub fn check_code_storage(account: &Account) -> Result<()> {
+    check_versions(account)?;
+    if code_bytes(account) > CODE_STORAGE_BYTES {
+        let message = "Code storage limit exceeded; delete old versions";
+        return Err(Error::new(StatusCode::BAD_REQUEST, "CodeStorageExceededException", message));
+    }
+    Ok(())
+}
+
+/// A zip is stored, and counted, once however many versions use it.
+fn code_bytes(account: &Account) -> u64 {
+    let versions = account.functions.values().flat_map(|function| function.versions());
+    let zips: HashSet<_> = versions.map(|version| version.code).collect();
+    zips.iter().map(|code| code.zip_bytes).sum()
+}

@@ -1,0 +1,176 @@
+//! Aliases: names for a version, or for a weighted pair of versions.
+
+use std::collections::BTreeMap;
+
+use axum::{Json, http::StatusCode, routing::get};
+use model::{Alias, Canary, Function, Qualifier, VersionNumber};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Created, Reply, check_revision_id, created, named::Named, new_revision_id};
+use crate::Routes;
+use crate::error::{Error, Result, within_quota};
+use crate::request::{Body, Paging, Path, Query, in_range, no_longer_than, plain_name};
+
+const MOST_ALIASES: usize = 200;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/2015-03-31/functions/{function}/aliases", get(list).post(create))
+        .route("/2015-03-31/functions/{function}/aliases/{alias}", get(read).put(update).delete(delete))
+}
+
+/// What is left out stays as it is.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Request {
+    #[serde(default)]
+    name: String,
+    function_version: Option<String>,
+    description: Option<String>,
+    routing_config: Option<Routing>,
+    revision_id: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Routing {
+    additional_version_weights: Option<BTreeMap<String, f64>>,
+}
+
+#[derive(Deserialize)]
+struct InPath {
+    alias: String,
+}
+
+async fn create(named: Named, Body(request): Body<Request>) -> Created {
+    let name = &request.name;
+    plain_name("name", name, 128)?;
+    if name.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Err(Error::malformed("name", "not be a number"));
+    }
+    if request.function_version.is_none() {
+        return Err(Error::malformed("functionVersion", "not be null"));
+    }
+    let edit = |function: &mut Function| {
+        let alias = request.apply(&named, function, Alias::default())?;
+        if function.aliases.insert(name.clone(), alias).is_some() {
+            return Err(Error::conflict(format!("Alias already exists: {}", named.arn_of(name))));
+        }
+        within_quota(function.aliases.len(), MOST_ALIASES, "aliases of a function")?;
+        created(describe(&named, name, &function.aliases[name]))
+    };
+    named.edit(edit).await
+}
+
+async fn read(named: Named, Path(InPath { alias: name }): Path<InPath>) -> Reply {
+    Ok(Json(describe(&named, &name, find(&named, &*named.read().await?, &name)?)))
+}
+
+async fn update(
+    named: Named,
+    Path(InPath { alias: name }): Path<InPath>,
+    Body(request): Body<Request>,
+) -> Reply {
+    let edit = |function: &mut Function| {
+        let old = find(&named, function, &name)?;
+        check_revision_id(&request.revision_id, &old.revision_id)?;
+        let alias = request.apply(&named, function, old.clone())?;
+        function.aliases.insert(name.clone(), alias);
+        Ok(Json(describe(&named, &name, &function.aliases[&name])))
+    };
+    named.edit(edit).await
+}
+
+/// As on Lambda, deleting an alias that isn't there succeeds.
+async fn delete(named: Named, Path(InPath { alias: name }): Path<InPath>) -> Result<StatusCode> {
+    let edit = |function: &mut Function| {
+        function.aliases.remove(&name);
+        Ok(StatusCode::NO_CONTENT)
+    };
+    named.edit(edit).await
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Listing {
+    function_version: Option<String>,
+}
+
+async fn list(named: Named, Query(listing): Query<Listing>, Query(paging): Query<Paging>) -> Reply {
+    let function = named.read().await?;
+    let wanted =
+        |alias: &Alias| listing.function_version.as_ref().is_none_or(|v| *v == alias.version.to_string());
+    let aliases = function.aliases.iter().filter(|(_, alias)| wanted(alias));
+    let aliases = aliases.map(|(name, alias)| (name.clone(), (name, alias)));
+    paging.page("Aliases", aliases, |(name, alias)| describe(&named, name, alias)).map(Json)
+}
+
+impl Request {
+    fn apply(&self, named: &Named, function: &Function, mut alias: Alias) -> Result<Alias> {
+        let existing = |text: &str| match Qualifier::parse(text) {
+            Some(Qualifier::Version(number)) if function.version(number).is_some() => Ok(number),
+            Some(Qualifier::Version(_)) => {
+                Err(Error::not_found(format!("Function not found: {}", named.arn_of(text))))
+            }
+            _ => Err(Error::malformed("functionVersion", "be $LATEST or a number")),
+        };
+        if let Some(version) = &self.function_version {
+            alias.version = existing(version)?;
+        }
+        if let Some(description) = &self.description {
+            alias.description = no_longer_than("description", description, 256)?;
+        }
+        if let Some(routing) = &self.routing_config {
+            let weights: Vec<_> = routing.additional_version_weights.iter().flatten().collect();
+            alias.canary = match weights[..] {
+                [] => None,
+                [(version, weight)] => Some(Canary {
+                    version: existing(version)?,
+                    parts_per_million: (in_range("routingConfig", *weight, 0.0..=1.0)? * 1e6).round() as u32,
+                }),
+                _ => {
+                    return Err(Error::invalid(
+                        "Number of items in AdditionalVersionWeights cannot be greater than 1",
+                    ));
+                }
+            };
+        }
+        if let Some(canary) = alias.canary {
+            if [alias.version, canary.version].contains(&VersionNumber::Latest) {
+                return Err(Error::invalid(
+                    "$LATEST is not supported for an alias pointing to more than 1 version",
+                ));
+            }
+            if alias.version == canary.version {
+                return Err(Error::invalid(format!(
+                    "Version {} is already included in the routing configuration; send an empty RoutingConfig too",
+                    alias.version
+                )));
+            }
+        }
+        Ok(Alias { revision_id: new_revision_id(), ..alias })
+    }
+}
+
+fn find<'a>(named: &Named, function: &'a Function, name: &str) -> Result<&'a Alias> {
+    function
+        .aliases
+        .get(name)
+        .ok_or_else(|| Error::not_found(format!("Alias not found: {}", named.arn_of(name))))
+}
+
+fn describe(named: &Named, name: &str, alias: &Alias) -> Value {
+    let mut described = json!({
+        "AliasArn": named.arn_of(name),
+        "Name": name,
+        "FunctionVersion": alias.version.to_string(),
+        "Description": alias.description,
+        "RevisionId": alias.revision_id,
+    });
+    if let Some(Canary { version, parts_per_million }) = alias.canary {
+        let weights = json!({ version.to_string(): f64::from(parts_per_million) / 1e6 });
+        described["RoutingConfig"] = json!({ "AdditionalVersionWeights": weights });
+    }
+    described
+}

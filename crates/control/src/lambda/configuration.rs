@@ -1,0 +1,215 @@
+//! A version's settings: checking those that come in, and describing them.
+
+use std::collections::BTreeMap;
+
+use base64::prelude::*;
+use model::{Code, Runtime, Secret, Version, limits};
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+
+use crate::error::{Error, Result};
+use crate::request::{in_range, no_longer_than};
+use crate::timestamp;
+
+pub const ARCHITECTURE: &str = if cfg!(target_arch = "aarch64") { "arm64" } else { "x86_64" };
+
+/// Set by the platform in every sandbox.
+const RESERVED_VARIABLES: [&str; 15] = [
+    "AWS_ACCESS_KEY",
+    "AWS_ACCESS_KEY_ID",
+    "AWS_DEFAULT_REGION",
+    "AWS_EXECUTION_ENV",
+    "AWS_LAMBDA_FUNCTION_MEMORY_SIZE",
+    "AWS_LAMBDA_FUNCTION_NAME",
+    "AWS_LAMBDA_FUNCTION_VERSION",
+    "AWS_LAMBDA_INITIALIZATION_TYPE",
+    "AWS_LAMBDA_LOG_GROUP_NAME",
+    "AWS_LAMBDA_LOG_STREAM_NAME",
+    "AWS_LAMBDA_RUNTIME_API",
+    "AWS_REGION",
+    "AWS_SECRET_ACCESS_KEY",
+    "LAMBDA_RUNTIME_DIR",
+    "LAMBDA_TASK_ROOT",
+];
+
+/// What CreateFunction and UpdateFunctionConfiguration share. What is left out stays as it is.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub struct Settings {
+    pub runtime: Option<String>,
+    pub role: Option<String>,
+    handler: Option<String>,
+    description: Option<String>,
+    timeout: Option<i64>,
+    memory_size: Option<i64>,
+    ephemeral_storage: Option<EphemeralStorage>,
+    environment: Option<Environment>,
+    #[serde(flatten)]
+    others: Others,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct EphemeralStorage {
+    size: i64,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Environment {
+    variables: Option<BTreeMap<String, Secret>>,
+}
+
+impl Settings {
+    pub fn apply(&self, version: &mut Version) -> Result<()> {
+        self.others.refuse(&version.function_name)?;
+        if let Some(name) = &self.runtime {
+            version.runtime = runtime(name)?;
+        }
+        if let Some(role) = &self.role {
+            version.role = role_arn(role)?;
+        }
+        if let Some(handler) = &self.handler {
+            if handler.contains(|letter: char| letter.is_whitespace() || letter.is_control()) {
+                return Err(Error::malformed("handler", r"satisfy regular expression pattern: [^\s]+"));
+            }
+            version.handler = no_longer_than("handler", handler, 128)?;
+        }
+        if let Some(description) = &self.description {
+            version.description = no_longer_than("description", description, 256)?;
+        }
+        if let Some(seconds) = self.timeout {
+            version.timeout_s =
+                in_range("timeout", seconds, 1..=limits::LONGEST_TIMEOUT.as_secs() as i64)? as u32;
+        }
+        if let Some(megabytes) = self.memory_size {
+            version.memory_mb = in_range("memorySize", megabytes, 128..=10_240)? as u32;
+        }
+        if let Some(storage) = &self.ephemeral_storage {
+            version.tmp_mb = in_range("ephemeralStorage.size", storage.size, 512..=10_240)? as u32;
+        }
+        if let Some(environment) = &self.environment {
+            version.environment = environment.variables.clone().unwrap_or_default();
+            check_variables(&version.environment)?;
+        }
+        if version.handler.is_empty() && version.runtime != Runtime::Provided {
+            return Err(Error::invalid(format!("The runtime {} needs a Handler", version.runtime.name())));
+        }
+        Ok(())
+    }
+}
+
+/// The fields of Lambda's features that we lack. Tools send them switched off, which is fine, but a
+/// function that asked for a VPC or a dead-letter queue must not silently go without.
+#[derive(Deserialize)]
+pub struct Others(Map<String, Value>);
+
+impl Others {
+    pub fn refuse(&self, function_name: &str) -> Result<()> {
+        fn is_off(value: &Value, defaults: &[&str]) -> bool {
+            match value {
+                Value::Null | Value::Bool(false) => true,
+                Value::String(text) => defaults.contains(&text.as_str()),
+                Value::Array(items) => items.iter().all(|item| is_off(item, defaults)),
+                Value::Object(fields) => fields.values().all(|field| is_off(field, defaults)),
+                Value::Bool(true) | Value::Number(_) => false,
+            }
+        }
+        let defaults = ["", "Zip", "PassThrough", "None", "Text", ARCHITECTURE, &log_group(function_name)];
+        match self.0.iter().find(|(_, value)| !is_off(value, &defaults)) {
+            Some((field, value)) => Err(Error::invalid(format!(
+                "Lanternfish Functions does not support {field} {value}. See docs/compatibility.md."
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+pub fn runtime(name: &str) -> Result<Runtime> {
+    Runtime::ALL.into_iter().find(|runtime| runtime.name() == name).ok_or_else(|| {
+        let known = Runtime::ALL.map(Runtime::name).join(", ");
+        Error::invalid(format!("The runtime {name} is not supported. Use one of {known}."))
+    })
+}
+
+/// There is no IAM, so a role is only kept to be shown.
+fn role_arn(role: &str) -> Result<String> {
+    match role.splitn(6, ':').collect::<Vec<_>>()[..] {
+        ["arn", _, "iam", "", account, name]
+            if account.len() == 12
+                && account.bytes().all(|byte| byte.is_ascii_digit())
+                && name.len() > "role/".len()
+                && name.starts_with("role") =>
+        {
+            no_longer_than("role", role, 600)
+        }
+        _ => Err(Error::malformed("role", "look like arn:aws:iam::123456789012:role/NAME")),
+    }
+}
+
+/// Errors name no value, because values are secrets.
+fn check_variables(variables: &BTreeMap<String, Secret>) -> Result<()> {
+    for (name, value) in variables {
+        let starts_well = name.starts_with(|letter: char| letter.is_ascii_alphabetic());
+        if !starts_well || !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') {
+            return Err(Error::malformed(
+                "environment.variables",
+                "have keys that match [a-zA-Z][a-zA-Z0-9_]*",
+            ));
+        }
+        if RESERVED_VARIABLES.contains(&name.as_str()) {
+            return Err(Error::invalid(format!("The environment variable {name} is reserved")));
+        }
+        if value.0.contains('\0') {
+            return Err(Error::invalid(format!("The environment variable {name} holds a NUL character")));
+        }
+    }
+    let (bytes, most) = (json!(variables).to_string().len(), limits::ENVIRONMENT_BYTES);
+    if bytes > most {
+        return Err(Error::invalid(format!(
+            "The environment variables take {bytes} bytes; the limit is {most}"
+        )));
+    }
+    Ok(())
+}
+
+/// Lambda's FunctionConfiguration. A change is complete when it is acknowledged, so there is one state.
+pub fn describe(version: &Version, arn: String) -> Value {
+    let mut described = json!({
+        "FunctionName": version.function_name,
+        "FunctionArn": arn,
+        "Version": version.number.to_string(),
+        "RevisionId": version.revision_id,
+        "LastModified": timestamp(version.modified_unix_ms),
+        "Description": version.description,
+        "Runtime": version.runtime,
+        "Role": version.role,
+        "CodeSize": version.code.zip_bytes,
+        "CodeSha256": sha256(version.code),
+        "Timeout": version.timeout_s,
+        "MemorySize": version.memory_mb,
+        "EphemeralStorage": { "Size": version.tmp_mb },
+        "State": "Active",
+        "LastUpdateStatus": "Successful",
+        "PackageType": "Zip",
+        "Architectures": [ARCHITECTURE],
+        "TracingConfig": { "Mode": "PassThrough" },
+        "SnapStart": { "ApplyOn": "None", "OptimizationStatus": "Off" },
+        "LoggingConfig": { "LogFormat": "Text", "LogGroup": log_group(&version.function_name) },
+    });
+    if !version.handler.is_empty() {
+        described["Handler"] = json!(version.handler);
+    }
+    if !version.environment.is_empty() {
+        described["Environment"] = json!({ "Variables": version.environment });
+    }
+    described
+}
+
+pub fn sha256(code: Code) -> String {
+    BASE64_STANDARD.encode(code.hash.0)
+}
+
+fn log_group(function_name: &str) -> String {
+    format!("/aws/lambda/{function_name}")
+}

@@ -1,0 +1,202 @@
+//! Creating, reading, changing and deleting functions.
+
+use std::sync::Arc;
+
+use axum::routing::{get, put};
+use axum::{Json, http::StatusCode};
+use model::{Account, Function, FunctionId, Qualifier, Version, VersionId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::configuration::{Others, Settings, describe};
+use super::upload::{self, Source};
+use super::{Created, Reply, check_revision_id, created, named::Named, new_revision_id, tags, versions};
+use crate::caller::Caller;
+use crate::error::{Error, Result, within_quota};
+use crate::request::{Body, Paging, Query};
+use crate::{Routes, unix_ms};
+
+const MOST_FUNCTIONS: usize = 10_000;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/2015-03-31/functions", get(list).post(create))
+        // Older SDKs end this path with a slash.
+        .route("/2015-03-31/functions/", get(list))
+        .route("/2015-03-31/functions/{function}", get(read).delete(delete))
+        .route("/2015-03-31/functions/{function}/configuration", get(read_configuration).put(configure))
+        .route("/2015-03-31/functions/{function}/code", put(update_code))
+        .route("/2020-06-30/functions/{function}/code-signing-config", get(read_code_signing))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Create {
+    function_name: String,
+    #[serde(default)]
+    code: Source,
+    #[serde(default)]
+    publish: bool,
+    tags: Option<tags::Tags>,
+    #[serde(flatten)]
+    settings: Settings,
+}
+
+async fn create(caller: Caller, body: axum::body::Body) -> Created {
+    let (request, zip) = upload::receive(&caller, body, |request: &mut Create| &mut request.code).await?;
+    let named = Named::new(caller, &request.function_name)?.unqualified()?;
+    if request.settings.runtime.is_none() || request.settings.role.is_none() {
+        return Err(Error::invalid("Runtime and Role are mandatory parameters"));
+    }
+    let defaults = Version {
+        tenant: named.caller.id,
+        function_name: named.name.clone(),
+        code: zip.code,
+        timeout_s: 3,
+        memory_mb: 128,
+        tmp_mb: 512,
+        ..Version::default()
+    };
+    let edit = |account: &mut Account| {
+        let mut function = Function {
+            id: FunctionId(rand::random()),
+            name: named.name.clone(),
+            latest: Arc::new(defaults.clone()),
+            ..Function::default()
+        };
+        request.settings.apply(revise(&mut function))?;
+        tags::add(&mut function, request.tags.iter().flatten())?;
+        let version =
+            if request.publish { versions::publish(&mut function, None)? } else { function.latest.clone() };
+        if account.functions.insert(named.name.clone(), Arc::new(function)).is_some() {
+            return Err(Error::conflict(format!("Function already exist: {}", named.name)));
+        }
+        within_quota(account.functions.len(), MOST_FUNCTIONS, "functions")?;
+        created(describe(&version, named.arn()))
+    };
+    zip.store_for(&named.caller, edit).await
+}
+
+async fn read(named: Named) -> Reply {
+    let function = named.read().await?;
+    let configuration = describe(named.version_in(&function)?, named.arn());
+    let mut answer = json!({ "Configuration": configuration, "Code": { "RepositoryType": "Lanternfish" } });
+    if !function.tags.is_empty() {
+        answer["Tags"] = json!(function.tags);
+    }
+    if let Some(reserved) = function.reserved_concurrency {
+        answer["Concurrency"] = json!({ "ReservedConcurrentExecutions": reserved });
+    }
+    Ok(Json(answer))
+}
+
+async fn read_configuration(named: Named) -> Reply {
+    Ok(Json(describe(named.version_in(&*named.read().await?)?, named.arn())))
+}
+
+/// Terraform asks this of every function.
+async fn read_code_signing(named: Named) -> Reply {
+    Ok(Json(json!({ "FunctionName": named.read().await?.name, "CodeSigningConfigArn": "" })))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Listing {
+    function_version: Option<String>,
+}
+
+async fn list(caller: Caller, Query(listing): Query<Listing>, Query(paging): Query<Paging>) -> Reply {
+    let all = match listing.function_version.as_deref() {
+        None => false,
+        Some("ALL") => true,
+        Some(_) => return Err(Error::malformed("functionVersion", "be ALL")),
+    };
+    let account = caller.account().await?;
+    let each = if all { usize::MAX } else { 1 };
+    let versions = account.functions.values().flat_map(|function| function.versions().take(each));
+    let describe = |version: &Arc<Version>| {
+        let qualifier = all.then_some(version.number);
+        describe(version, model::function_arn(caller.region(), caller.id, &version.function_name, qualifier))
+    };
+    paging.page("Functions", versions.map(|version| (versions::marker(version), version)), describe).map(Json)
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Configure {
+    revision_id: Option<String>,
+    #[serde(flatten)]
+    settings: Settings,
+}
+
+async fn configure(named: Named, Body(request): Body<Configure>) -> Reply {
+    let named = named.unqualified()?;
+    let edit = |function: &mut Function| {
+        check_revision_id(&request.revision_id, &function.latest.revision_id)?;
+        request.settings.apply(revise(function))?;
+        Ok(Json(describe(&function.latest, named.arn())))
+    };
+    named.edit(edit).await
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct UpdateCode {
+    #[serde(default)]
+    publish: bool,
+    #[serde(default)]
+    dry_run: bool,
+    revision_id: Option<String>,
+    #[serde(flatten)]
+    source: Source,
+    #[serde(flatten)]
+    others: Others,
+}
+
+async fn update_code(named: Named, body: axum::body::Body) -> Reply {
+    let named = named.unqualified()?;
+    let (request, zip) =
+        upload::receive(&named.caller, body, |request: &mut UpdateCode| &mut request.source).await?;
+    request.others.refuse(&named.name)?;
+    let code = zip.code;
+    let edit = |account: &mut Account| -> Result<Json<Value>> {
+        let function = named.function_in(account)?;
+        check_revision_id(&request.revision_id, &function.latest.revision_id)?;
+        revise(function).code = code;
+        if !request.publish {
+            return Ok(Json(describe(&function.latest, named.arn())));
+        }
+        let version = versions::publish(function, None)?;
+        Ok(Json(describe(&version, named.arn_of(version.number))))
+    };
+    if request.dry_run {
+        return edit(&mut Account::clone(&*named.caller.account().await?));
+    }
+    zip.store_for(&named.caller, edit).await
+}
+
+async fn delete(named: Named) -> Result<StatusCode> {
+    match &named.qualifier {
+        None => {
+            let remove = |account: &mut Account| {
+                account.functions.remove(&named.name).ok_or_else(|| named.not_found())
+            };
+            named.caller.edit(remove).await?;
+        }
+        Some(Qualifier::Version(number)) => {
+            named.edit(|function| versions::delete(function, *number)).await?
+        }
+        Some(Qualifier::Alias(_)) => return Err(Error::invalid("To delete an alias, use DeleteAlias")),
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// The only way to change `$LATEST`. Its new ID keeps the old sandboxes from being used again.
+fn revise(function: &mut Function) -> &mut Version {
+    let latest = Arc::make_mut(&mut function.latest);
+    latest.id = VersionId(rand::random());
+    latest.revision_id = new_revision_id();
+    // Rises even if the nodes' clocks disagree: publishing tells by it whether anything has changed.
+    latest.modified_unix_ms = unix_ms().max(latest.modified_unix_ms + 1);
+    latest
+}

@@ -1,0 +1,46 @@
+//! Lambda's management calls. Each module has the routes of one kind of resource.
+
+mod account;
+mod aliases;
+mod configuration;
+mod functions;
+mod named;
+mod tags;
+mod upload;
+mod versions;
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde_json::Value;
+
+use crate::Routes;
+use crate::error::{Error, Result};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .merge(account::routes())
+        .merge(aliases::routes())
+        .merge(functions::routes())
+        .merge(tags::routes())
+        .merge(versions::routes())
+}
+
+type Reply = Result<Json<Value>>;
+type Created = Result<(StatusCode, Json<Value>)>;
+
+fn created(body: Value) -> Created {
+    Ok((StatusCode::CREATED, Json(body)))
+}
+
+fn new_revision_id() -> String {
+    uuid::Uuid::new_v4().to_string()
+}
+
+fn check_revision_id(expected: &Option<String>, actual: &str) -> Result<()> {
+    if expected.as_ref().is_some_and(|expected| expected != actual) {
+        let message = "The Revision Id provided does not match the latest Revision Id. \
+                       Call the GetFunction/GetAlias API to retrieve the latest Revision Id";
+        return Err(Error::new(StatusCode::PRECONDITION_FAILED, "PreconditionFailedException", message));
+    }
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! Tags on functions.
+
+use std::collections::BTreeMap;
+
+use axum::{Json, http::StatusCode, routing::get};
+use model::Function;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::{Reply, named::Named};
+use crate::Routes;
+use crate::error::{Error, Result, within_quota};
+use crate::request::{Body, Query, no_longer_than};
+
+const MOST_TAGS: usize = 50;
+
+pub type Tags = BTreeMap<String, String>;
+
+pub fn routes() -> Routes {
+    Routes::new().route("/2017-03-31/tags/{function}", get(list).post(tag).delete(untag))
+}
+
+async fn list(named: Named) -> Reply {
+    Ok(Json(json!({ "Tags": named.unqualified()?.read().await?.tags })))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Request {
+    tags: Tags,
+}
+
+async fn tag(named: Named, Body(request): Body<Request>) -> Result<StatusCode> {
+    named.unqualified()?.edit(|function| add(function, &request.tags)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn untag(named: Named, Query(query): Query<Vec<(String, String)>>) -> Result<StatusCode> {
+    let edit = |function: &mut Function| {
+        for (_, key) in query.iter().filter(|(parameter, _)| parameter == "tagKeys") {
+            function.tags.remove(key);
+        }
+        Ok(StatusCode::NO_CONTENT)
+    };
+    named.unqualified()?.edit(edit).await
+}
+
+pub fn add<'a>(
+    function: &mut Function,
+    tags: impl IntoIterator<Item = (&'a String, &'a String)>,
+) -> Result<()> {
+    for (key, value) in tags {
+        if key.is_empty() || key.starts_with("aws:") {
+            return Err(Error::invalid("A tag's key must not be empty or start with 'aws:'"));
+        }
+        function
+            .tags
+            .insert(no_longer_than("tags.key", key, 128)?, no_longer_than("tags.value", value, 256)?);
+    }
+    within_quota(function.tags.len(), MOST_TAGS, "tags on a function")
+}

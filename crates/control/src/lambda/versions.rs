@@ -1,0 +1,98 @@
+//! Published versions: numbered copies of `$LATEST` that never change.
+
+use std::sync::Arc;
+
+use axum::{Json, routing::get};
+use model::{Account, Function, Version, VersionId, VersionNumber};
+use serde::Deserialize;
+
+use super::configuration::{describe, sha256};
+use super::{Created, Reply, account, check_revision_id, created, named::Named, new_revision_id};
+use crate::Routes;
+use crate::error::{Error, Result, within_quota};
+use crate::request::{Body, Paging, Query, no_longer_than};
+
+const MOST_VERSIONS: usize = 1000;
+
+pub fn routes() -> Routes {
+    Routes::new().route("/2015-03-31/functions/{function}/versions", get(list).post(create))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Publish {
+    code_sha256: Option<String>,
+    description: Option<String>,
+    revision_id: Option<String>,
+}
+
+async fn create(named: Named, Body(request): Body<Publish>) -> Created {
+    let named = named.unqualified()?;
+    let edit = |account: &mut Account| {
+        let function = named.function_in(account)?;
+        check_revision_id(&request.revision_id, &function.latest.revision_id)?;
+        let actual = sha256(function.latest.code);
+        if let Some(expected) = request.code_sha256.as_ref().filter(|expected| **expected != actual) {
+            return Err(Error::invalid(format!(
+                "CodeSHA256 ({expected}) is different from current CodeSHA256 in $LATEST ({actual})"
+            )));
+        }
+        let version = publish(function, request.description.as_deref())?;
+        account::check_versions(account)?;
+        created(describe(&version, named.arn_of(version.number)))
+    };
+    named.caller.edit(edit).await
+}
+
+/// Gives the newest version again if `$LATEST` has not changed since, so a retry publishes nothing.
+pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc<Version>> {
+    let latest = &function.latest;
+    if let Some(newest) = function.published.get(&function.last_published) {
+        let Version { id, number, revision_id, modified_unix_ms, .. } = Version::clone(newest);
+        let renamed = Version { id, number, revision_id, modified_unix_ms, ..Version::clone(latest) };
+        if latest.modified_unix_ms == modified_unix_ms || renamed == **newest {
+            return Ok(newest.clone());
+        }
+    }
+    function.last_published += 1;
+    let version = Arc::new(Version {
+        id: VersionId(rand::random()),
+        number: VersionNumber::Published(function.last_published),
+        revision_id: new_revision_id(),
+        description: no_longer_than("description", description.unwrap_or(&latest.description), 256)?,
+        ..Version::clone(latest)
+    });
+    function.published.insert(function.last_published, version.clone());
+    within_quota(function.published.len(), MOST_VERSIONS, "versions of a function")?;
+    Ok(version)
+}
+
+pub fn delete(function: &mut Function, number: VersionNumber) -> Result<()> {
+    let VersionNumber::Published(published) = number else {
+        return Err(Error::invalid("$LATEST version cannot be deleted without deleting the function."));
+    };
+    let uses =
+        |alias: &model::Alias| alias.version == number || alias.canary.is_some_and(|c| c.version == number);
+    if let Some((name, _)) = function.aliases.iter().find(|(_, alias)| uses(alias)) {
+        return Err(Error::conflict(format!(
+            "Unable to delete version because the alias {name} references it"
+        )));
+    }
+    function.published.remove(&published);
+    Ok(())
+}
+
+async fn list(named: Named, Query(paging): Query<Paging>) -> Reply {
+    let function = named.read().await?;
+    let versions = function.versions().map(|version| (marker(version), version));
+    paging.page("Versions", versions, |version| describe(version, named.arn_of(version.number))).map(Json)
+}
+
+/// Sorts by function and then by version, since `!` comes before all that a name may hold.
+pub fn marker(version: &Version) -> String {
+    let number = match version.number {
+        VersionNumber::Latest => 0,
+        VersionNumber::Published(number) => number,
+    };
+    format!("{}!{number:010}", version.function_name)
+}

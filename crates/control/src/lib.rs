@@ -1,0 +1,142 @@
+//! The control plane. A node holds nothing of its own, and any number may serve at once.
+//!
+//! A front-end has checked each request's signature and says whose it is. A change is worked out on a
+//! snapshot, committed to etcd if the tenant's account is still as the snapshot had it, and acknowledged
+//! once the owner of the tenant's partition has applied it: see [`caller::Caller::edit`].
+
+mod caller;
+mod error;
+mod keys;
+mod lambda;
+mod operator;
+mod owners;
+mod request;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::{Duration, SystemTime};
+
+use axum::extract::{MatchedPath, Request};
+use axum::middleware::{self, Next};
+use axum::{Router, response::Response};
+use model::{Catalog, NodeConfig, Revision, Topology};
+use store::nats::CodeStore;
+use store::{Change, Etcd, Mirror};
+use tokio::sync::Semaphore;
+use tracing::Instrument;
+
+use crate::error::{Error, Result};
+
+/// How often a change is worked out anew after losing a race to another node's.
+const MOST_RACES: u32 = 30;
+/// Each takes a thread, and memory for a zip.
+const UPLOADS_AT_ONCE: usize = 8;
+
+pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
+    let identity = wire::Identity::load(&config)?;
+    let control = Arc::new(Control {
+        owners: owners::Owners::link(&config.topology, &identity),
+        code: CodeStore::connect(&config)?,
+        etcd: Etcd::connect(&config).await?,
+        mirror: Mirror::start(&config).await?,
+        desks: caller::Desks::default(),
+        uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
+        tenants_dealt: AtomicUsize::new(rand::random::<u16>().into()),
+        topology: config.topology,
+    });
+    keys::enter_operator_key(&control, &config.credentials_dir).await?;
+
+    let routes = Router::new()
+        .merge(lambda::routes())
+        .merge(keys::routes())
+        .merge(operator::routes())
+        .fallback(error::unsupported)
+        .method_not_allowed_fallback(error::unsupported)
+        .layer(middleware::from_fn(observe))
+        .with_state(control);
+    let listener = FrontEnds(wire::Listener::bind(&identity, config.node.address)?, config.node.address);
+    metrics::gauge!(model::READY_GAUGE).set(1);
+    Ok(axum::serve(listener, routes).await?)
+}
+
+struct Control {
+    topology: Topology,
+    etcd: Etcd,
+    mirror: Mirror,
+    code: CodeStore,
+    owners: owners::Owners,
+    desks: caller::Desks,
+    uploads: Arc<Semaphore>,
+    tenants_dealt: AtomicUsize,
+}
+
+type Routes = Router<Arc<Control>>;
+
+impl Control {
+    /// With every change that any node has acknowledged.
+    async fn catalog(&self) -> Result<Arc<Catalog>> {
+        self.mirror.catch_up().await.map_err(|cause| {
+            Error::unavailable("The configuration store is out of reach and nothing was changed", &cause)
+        })
+    }
+
+    /// Commits what `plan` makes of the newest catalog, and plans again whenever it loses a race.
+    async fn transact<T>(&self, plan: impl Fn(&Catalog) -> Result<(Change, T)>) -> Result<(Revision, T)> {
+        for races in 0..MOST_RACES {
+            let (change, answer) = plan(&*self.catalog().await?)?;
+            match self.commit(change).await? {
+                Some(revision) => return Ok((revision, answer)),
+                None => tokio::time::sleep(Duration::from_millis(rand::random_range(0..=races.into()))).await,
+            }
+        }
+        Err(Error::throttled())
+    }
+
+    async fn commit(&self, change: Change) -> Result<Option<Revision>> {
+        let committed = self.etcd.commit(change).await;
+        committed.map_err(|cause| Error::unavailable("The change may or may not have been saved", &cause))
+    }
+}
+
+async fn observe(request: Request, next: Next) -> Response {
+    let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
+    let headers = request.headers();
+    let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    let span = tracing::info_span!(
+        "call",
+        method = %request.method(),
+        route,
+        request_id = header("x-amzn-requestid"),
+        principal = header(model::PRINCIPAL_HEADER),
+    );
+    let response = next.run(request).instrument(span).await;
+    let status = response.status().as_str().to_owned();
+    metrics::counter!("lanternfish_control_calls_total", "route" => route, "status" => status).increment(1);
+    response
+}
+
+/// `wire` lets nobody else call a control node, which is why their word on the caller is believed.
+struct FrontEnds(wire::Listener, std::net::SocketAddr);
+
+impl axum::serve::Listener for FrontEnds {
+    type Io = wire::Stream;
+    type Addr = std::net::SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, Self::Addr) {
+        (self.0.accept().await.1, self.1)
+    }
+
+    fn local_addr(&self) -> std::io::Result<Self::Addr> {
+        Ok(self.1)
+    }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// In the form that Lambda uses, such as `2027-01-01T09:30:00.000+0000`.
+fn timestamp(unix_ms: u64) -> String {
+    let time = jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or_default();
+    time.strftime("%Y-%m-%dT%H:%M:%S%.3f+0000").to_string()
+}

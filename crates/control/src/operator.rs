@@ -1,0 +1,144 @@
+//! Calls that need an operator's key: tenants, hosts and the state of the cluster.
+
+use std::sync::atomic::Ordering;
+
+use axum::routing::{get, put};
+use axum::{Json, http::StatusCode};
+use model::api::{CreatedTenant, NewTenant, TenantSummary};
+use model::*;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use store::Change;
+
+use crate::caller::{Caller, Operator};
+use crate::error::{Error, Result};
+use crate::request::{Body, Path, in_range, plain_name};
+use crate::{Routes, keys};
+
+const MOST_CONCURRENCY: u32 = 10_000_000;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/lanternfish/v1/status", get(status))
+        .route("/lanternfish/v1/tenants", get(list_tenants).post(create_tenant))
+        .route("/lanternfish/v1/tenants/{name}", put(set_limit))
+        .route("/lanternfish/v1/hosts/{host}", put(order_host))
+}
+
+/// Nothing can be invoked until the tenant has a function, so there is no owner to wait for.
+async fn create_tenant(
+    Operator(control): Operator,
+    Body(new): Body<NewTenant>,
+) -> Result<(StatusCode, Json<CreatedTenant>)> {
+    plain_name("name", &new.name, 64)?;
+    let partitions = control.topology.partitions;
+    let partition = match new.partition {
+        Some(chosen) => in_range("partition", chosen.0, 0..=partitions - 1)?,
+        None => (control.tenants_dealt.fetch_add(1, Ordering::Relaxed) % usize::from(partitions)) as u16,
+    };
+    let mut tenant = Tenant {
+        id: TenantId::default(),
+        name: new.name,
+        partition: PartitionId(partition),
+        concurrency: in_range("concurrency", new.concurrency, 0..=MOST_CONCURRENCY)?,
+    };
+    while tenant.id == TenantId::default() || control.mirror.catalog().accounts.contains_key(&tenant.id) {
+        tenant.id = TenantId(rand::random_range(100_000_000_000..1_000_000_000_000));
+    }
+    let (pair, key) = keys::draw(Principal::Tenant(tenant.id));
+    let mut change = Change::new_tenant(&tenant);
+    change.set_access_key(&pair.access_key_id, Some(&key));
+    if control.commit(change).await?.is_none() {
+        return Err(Error::conflict(format!("A tenant named {} exists already", tenant.name)));
+    }
+    let tenant = summary(&Account { tenant, ..Account::default() });
+    Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, key: pair })))
+}
+
+async fn list_tenants(Operator(control): Operator) -> Result<Json<Value>> {
+    let mut tenants: Vec<_> =
+        control.catalog().await?.accounts.values().map(|account| summary(account)).collect();
+    tenants.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+    Ok(Json(json!({ "tenants": tenants })))
+}
+
+#[derive(Deserialize)]
+struct Limit {
+    concurrency: u32,
+}
+
+async fn set_limit(
+    Operator(control): Operator,
+    Path(name): Path<String>,
+    Body(Limit { concurrency }): Body<Limit>,
+) -> Result<Json<TenantSummary>> {
+    in_range("concurrency", concurrency, 0..=MOST_CONCURRENCY)?;
+    let tenant = Caller::admit(&control, tenant_named(&*control.catalog().await?, &name)?)?;
+    let edit = |account: &mut Account| {
+        let reserved = account.tenant.concurrency - account.unreserved_concurrency();
+        if concurrency < reserved {
+            return Err(Error::invalid(format!("The tenant's functions have reserved {reserved}")));
+        }
+        account.tenant.concurrency = concurrency;
+        Ok(Json(summary(account)))
+    };
+    tenant.edit(edit).await
+}
+
+#[derive(Deserialize)]
+struct Order {
+    /// `None` lets the host serve again.
+    order: Option<HostOrder>,
+}
+
+async fn order_host(
+    Operator(control): Operator,
+    Path(host): Path<HostId>,
+    Body(Order { order }): Body<Order>,
+) -> Result<StatusCode> {
+    let plan = |catalog: &Catalog| {
+        let mut change = Change::operator(catalog.revision);
+        change.set_host_order(host, order);
+        Ok((change, ()))
+    };
+    control.transact(plan).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Wanted most when etcd is down, so it makes do with the last snapshot.
+async fn status(Operator(control): Operator) -> Json<Value> {
+    let claims = control.owners.status().await;
+    let catalog = control.mirror.catalog();
+    let name =
+        |node: PlacementId| Some(&control.topology.with_role(Role::Placement).nth(node.0.into())?.name);
+    let describe = |partition| {
+        let stored = &catalog.cell(partition).cell;
+        let live = claims
+            .iter()
+            .flat_map(|(node, claims)| claims.iter().map(move |claim| (*node, claim)))
+            .filter(|(_, claim)| claim.partition == partition && claim.epoch >= stored.epoch)
+            .max_by_key(|(_, claim)| claim.epoch);
+        let (owner, epoch) = live.map_or((stored.owner, stored.epoch), |(node, claim)| (node, claim.epoch));
+        json!({
+            "id": partition,
+            "epoch": epoch,
+            "owner": name(owner).filter(|_| epoch > Epoch(0)),
+            "roster": stored.roster,
+            "live": live.map(|(_, claim)| claim),
+        })
+    };
+    let partitions: Vec<_> = (0..control.topology.partitions).map(PartitionId).map(describe).collect();
+    Json(json!({ "revision": catalog.revision, "tenants": catalog.accounts.len(), "partitions": partitions }))
+}
+
+pub fn tenant_named(catalog: &Catalog, name: &str) -> Result<TenantId> {
+    let account = catalog.accounts.values().find(|account| account.tenant.name == name);
+    account
+        .map(|account| account.tenant.id)
+        .ok_or_else(|| Error::not_found(format!("No tenant is named {name}")))
+}
+
+fn summary(account: &Account) -> TenantSummary {
+    let Tenant { id, name, partition, concurrency } = account.tenant.clone();
+    TenantSummary { name, id: id.to_string(), partition, concurrency, functions: account.functions.len() }
+}

@@ -1,0 +1,95 @@
+//! Questions for the placement nodes. All are asked, since only they know which owns a partition.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use lease::message::{Answer, PartitionStatus, Query};
+use model::{PartitionId, PlacementId, Revision, Role, Topology};
+use tokio::sync::{broadcast, watch};
+use tokio::time::timeout;
+
+/// Long enough for a partition to fail over.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(8);
+/// A question is lost on a node that is not linked, or not yet the owner.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+const STATUS_WITHIN: Duration = Duration::from_millis(500);
+const LINK: wire::Limits = wire::Limits { max_buffered_bytes: 1 << 20, silence: Duration::from_secs(2) };
+
+#[derive(Clone)]
+pub struct Owners {
+    /// Has a receiver for each link that is up.
+    queries: broadcast::Sender<Query>,
+    statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
+    /// By partition.
+    applied: Arc<[watch::Sender<Revision>]>,
+}
+
+impl Owners {
+    pub fn link(topology: &Topology, identity: &wire::Identity) -> Self {
+        let owners = Self {
+            queries: broadcast::Sender::new(4096),
+            statuses: broadcast::Sender::new(256),
+            applied: (0..topology.partitions).map(|_| watch::Sender::default()).collect(),
+        };
+        for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
+            let (owners, identity) = (owners.clone(), identity.clone());
+            tokio::task::spawn_local(async move {
+                let session = async |sender, receiver| owners.converse(node, sender, receiver).await;
+                wire::keep_linked(&identity, address, LINK, session).await
+            });
+        }
+        owners
+    }
+
+    /// Returns once every new lease in the partition reflects `revision`.
+    pub async fn confirm(&self, partition: PartitionId, revision: Revision) -> anyhow::Result<()> {
+        let applied = self.applied.get(usize::from(partition.0));
+        let mut applied = applied.context("the topology lacks the partition")?.subscribe();
+        let keep_asking = async {
+            while *applied.borrow() < revision {
+                _ = self.queries.send(Query::Applied { partition, revision });
+                _ = timeout(ASK_AGAIN, applied.wait_for(|applied| *applied >= revision)).await;
+            }
+        };
+        let confirmed = timeout(CONFIRM_WITHIN, keep_asking).await;
+        confirmed.with_context(|| format!("no owner of partition {partition} confirmed revision {revision}"))
+    }
+
+    /// What each node that answers in time says that it owns.
+    pub async fn status(&self) -> Vec<(PlacementId, Vec<PartitionStatus>)> {
+        let mut statuses = self.statuses.subscribe();
+        let asked = self.queries.send(Query::Status).unwrap_or(0);
+        let mut answers = std::collections::BTreeMap::new();
+        let gather = async {
+            while answers.len() < asked {
+                answers.extend(statuses.recv().await);
+            }
+        };
+        _ = timeout(STATUS_WITHIN, gather).await;
+        answers.into_iter().collect()
+    }
+
+    async fn converse(
+        &self,
+        node: PlacementId,
+        link: wire::Sender<Query>,
+        mut answers: wire::Receiver<Answer>,
+    ) {
+        let mut queries = self.queries.subscribe();
+        loop {
+            tokio::select! {
+                query = queries.recv() => query.iter().for_each(|query| link.send(query)),
+                answer = answers.recv() => match answer {
+                    Ok(Answer::Applied { partition, revision }) => {
+                        if let Some(applied) = self.applied.get(usize::from(partition.0)) {
+                            applied.send_modify(|applied| *applied = revision.max(*applied));
+                        }
+                    }
+                    Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
+                    Err(_closed) => return,
+                },
+            }
+        }
+    }
+}
