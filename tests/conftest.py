@@ -1,0 +1,77 @@
+"""End-to-end tests: stock clients against the real program. `make test` runs them.
+
+Most tests share one cluster and are kept apart as users are, by a tenant each. A test that stops or
+breaks nodes starts a cluster of its own.
+"""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import RUNTIMES, Cluster, exclusively
+
+
+def pytest_configure(config):
+    # xdist's processes inherit this, and so find the shared cluster and what has been built.
+    if not hasattr(config, "workerinput"):
+        os.environ["LANTERNFISH_TEST_DIR"] = folder = tempfile.mkdtemp(prefix="lanternfish-test-")
+        os.chmod(folder, 0o755)
+
+
+def pytest_sessionfinish(session, exitstatus):
+    if hasattr(session.config, "workerinput"):
+        return
+    folder = Path(os.environ["LANTERNFISH_TEST_DIR"])
+    for description in folder.glob("*/cluster.json"):
+        Cluster(description.parent).down()
+    if exitstatus == pytest.ExitCode.TESTS_FAILED:
+        print(f"\nThe clusters' logs are kept in {folder}")
+    else:
+        shutil.rmtree(folder)
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    """The shared cluster, of the default size. Leave its nodes alone."""
+    with exclusively("shared") as folder:
+        cluster = Cluster(folder)
+        if not (folder / "cluster.json").exists():
+            cluster.up()
+    return cluster
+
+
+@pytest.fixture
+def own_cluster():
+    """Starts a cluster for this test alone, given more flags for `lanternfish up`."""
+    started = []
+
+    def start(*flags):
+        folder = Path(tempfile.mkdtemp(prefix="own-", dir=os.environ["LANTERNFISH_TEST_DIR"]))
+        folder.chmod(0o755)
+        started.append(Cluster(folder))
+        return started[-1].up(*flags)
+
+    yield start
+    for cluster in started:
+        cluster.down()
+
+
+@pytest.fixture
+def tenant(cluster):
+    return cluster.new_tenant()
+
+
+@pytest.fixture
+def client(tenant):
+    """The tenant's boto3 Lambda client. It never retries, and checks every answer against the API's model."""
+    return tenant.client
+
+
+@pytest.fixture(params=RUNTIMES)
+def runtime(request):
+    return request.param

@@ -1,0 +1,6 @@
+"""What the tests share: a cluster, its tenants, functions to deploy, and ways to wait and to expect."""
+
+from .cluster import BINARY, Cluster
+from .code import RUNTIMES, sample_code, zip_of
+from .support import ROOT, at_once, eventually, exclusively, refused, require, run
+from .tenant import ROLE, Answer, Caller, Tenant

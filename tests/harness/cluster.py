@@ -1,0 +1,51 @@
+import json
+import os
+import uuid
+
+from .support import ROOT, run
+from .tenant import Caller, Tenant
+
+BINARY = os.environ.get("LANTERNFISH", ROOT / "target/release/lanternfish")
+
+
+class Cluster:
+    """A local cluster, driven as an operator would drive it."""
+
+    def __init__(self, folder):
+        self.dir = folder
+
+    def cli(self, *arguments, **options):
+        return run(BINARY, *arguments, "--dir", self.dir, **options)
+
+    def up(self, *flags):
+        self.cli("up", "--port", 0, "--detach", *flags)
+        return self
+
+    def down(self):
+        self.cli("down")
+
+    @property
+    def description(self):
+        return json.loads((self.dir / "cluster.json").read_text())
+
+    @property
+    def endpoints(self):
+        return self.description["endpoints"]
+
+    @property
+    def operator(self):
+        return Caller(self, json.loads((self.dir / "operator.json").read_text()))
+
+    def nodes(self, role):
+        return [node for node in self.description["nodes"] if node["role"] == role]
+
+    def signal(self, node, signal):
+        os.kill(node["pid"], signal)
+
+    def status(self):
+        return json.loads(self.cli("status", "--json").stdout)
+
+    def new_tenant(self, concurrency=100):
+        name = f"test-{uuid.uuid4().hex[:12]}"
+        created = self.cli("tenant", "create", name, "--concurrency", concurrency, "--json")
+        return Tenant(self, json.loads(created.stdout))

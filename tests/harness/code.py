@@ -1,0 +1,33 @@
+import functools
+import io
+import zipfile
+
+from .support import ROOT, exclusively, run
+
+RUNTIMES = ["python3.11", "nodejs20.x", "provided.al2023"]
+SAMPLES = ROOT / "tests/functions"
+
+
+def zip_of(files, compression=zipfile.ZIP_DEFLATED):
+    """A zip of `{path: content}`, the same bytes every time. Every file may be executed."""
+    buffer = io.BytesIO()
+    with zipfile.ZipFile(buffer, "w") as archive:
+        for path, content in files.items():
+            entry = zipfile.ZipInfo(path)
+            entry.external_attr = 0o100755 << 16
+            archive.writestr(entry, content, compression, compresslevel=1)
+    return buffer.getvalue()
+
+
+@functools.cache
+def sample_code(runtime="python3.11"):
+    """One handler in three languages. tests/functions/python/index.py says what it does."""
+    if runtime == "python3.11":
+        return zip_of({"index.py": (SAMPLES / "python/index.py").read_bytes()})
+    if runtime == "nodejs20.x":
+        return zip_of({"index.mjs": (SAMPLES / "node/index.mjs").read_bytes()})
+    with exclusively("bootstrap") as program:
+        if not program.exists():
+            build = ["go", "build", "-buildvcs=false", "-tags=lambda.norpc", "-ldflags=-s", "-o", program]
+            run(*build, cwd=SAMPLES / "go", env={"CGO_ENABLED": "0"})
+        return zip_of({"bootstrap": program.read_bytes()})

@@ -1,0 +1,125 @@
+import functools
+import json
+import sys
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+
+import boto3
+import urllib3
+from botocore.auth import SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.config import Config
+from botocore.credentials import Credentials
+
+from .code import sample_code
+from .service_model import check_response
+from .support import run
+
+ROLE = "arn:aws:iam::123456789012:role/test"
+
+# One session, because loading the service model is slow. Sessions are not safe for threads; clients are.
+_SESSION, _SESSION_LOCK = boto3.Session(), threading.Lock()
+_CONFIG = Config(retries={"total_max_attempts": 1}, max_pool_connections=200, read_timeout=120)
+
+
+class Caller:
+    """Whoever holds a key."""
+
+    def __init__(self, cluster, key):
+        self.cluster = cluster
+        self.access_key_id = key["access_key_id"]
+        self.secret_access_key = key["secret_access_key"]
+        self.region = cluster.description["region"]
+
+    @functools.cached_property
+    def client(self):
+        return self.connect()
+
+    def connect(self, service="lambda", frontend=0):
+        with _SESSION_LOCK:
+            client = _SESSION.client(
+                service,
+                endpoint_url=self.cluster.endpoints[frontend],
+                region_name=self.region,
+                aws_access_key_id=self.access_key_id,
+                aws_secret_access_key=self.secret_access_key,
+                config=_CONFIG,
+            )
+        client.meta.events.register("after-call.lambda", check_response)
+        return client
+
+    @property
+    def env(self):
+        """What command-line clients read."""
+        return {
+            "AWS_ENDPOINT_URL": self.cluster.endpoints[0],
+            "AWS_ACCESS_KEY_ID": self.access_key_id,
+            "AWS_SECRET_ACCESS_KEY": self.secret_access_key,
+            "AWS_REGION": self.region,
+            "AWS_DEFAULT_REGION": self.region,
+        }
+
+    def cli(self, *arguments, **options):
+        return run(self.cluster.description["binary"], *arguments, env=self.env, **options)
+
+    def aws(self, *arguments, **options):
+        return run(Path(sys.executable).with_name("aws"), *arguments, env=self.env, **options)
+
+    def sign(self, method, path, body=b"", headers=None):
+        url = path if "://" in path else self.cluster.endpoints[0] + path
+        request = AWSRequest(method, url, data=body, headers=headers)
+        SigV4Auth(Credentials(self.access_key_id, self.secret_access_key), "lambda", self.region).add_auth(
+            request
+        )
+        return request
+
+    def http(self, method, path, body=b"", headers=None):
+        """A signed request that boto3 can't or won't make. Gives urllib3's response."""
+        body = body if isinstance(body, bytes) else json.dumps(body).encode()
+        request = self.sign(method, path, body, headers)
+        return urllib3.request(method, request.url, body=body, headers=dict(request.headers), retries=False)
+
+
+class Tenant(Caller):
+    def __init__(self, cluster, created):
+        super().__init__(cluster, created)
+        self.name = created["name"]
+
+    def deploy(self, name="sample", runtime="python3.11", code=None, **settings):
+        """Creates a function: `code` is a zip with `index.handler`, by default the sample in tests/functions."""
+        settings = {"Role": ROLE, "Handler": "index.handler", "Timeout": 30} | settings
+        code = sample_code(runtime) if code is None else code
+        return self.client.create_function(
+            FunctionName=name, Runtime=runtime, Code={"ZipFile": code}, **settings
+        )
+
+    def invoke(self, name="sample", event=None, **options):
+        response = self.client.invoke(FunctionName=name, Payload=json.dumps(event or {}), **options)
+        return Answer(response, json.loads(response["Payload"].read() or "null"))
+
+
+@dataclass
+class Answer:
+    response: dict
+    payload: object
+
+    @property
+    def result(self):
+        """What the handler returned, which it must have."""
+        assert "FunctionError" not in self.response, self.payload
+        return self.payload
+
+    @property
+    def error(self):
+        """How the function failed, which it must have."""
+        assert (self.response["StatusCode"], self.response.get("FunctionError")) == (200, "Unhandled"), self
+        return self.payload
+
+    @property
+    def version(self):
+        return self.response["ExecutedVersion"]
+
+    @property
+    def request_id(self):
+        return self.response["ResponseMetadata"]["RequestId"]

@@ -1,0 +1,51 @@
+"""Access keys: whose they are, what they open, and how they are replaced."""
+
+from harness import Caller, eventually
+
+KEYS = "/lanternfish/v1/keys"
+
+
+def is_refused_everywhere(caller):
+    return all(caller.http("GET", endpoint + KEYS).status == 403 for endpoint in caller.cluster.endpoints)
+
+
+def test_a_new_key_works_at_once_and_a_revoked_one_stops(cluster, tenant):
+    tenant.deploy()
+    assert tenant.http("DELETE", f"{KEYS}/{tenant.access_key_id}").status == 409, "the last key must stay"
+
+    second = Caller(cluster, tenant.http("POST", KEYS).json())
+
+    assert second.connect(frontend=1).invoke(FunctionName="sample")["StatusCode"] == 200
+    listed = second.http("GET", KEYS)
+    assert len(listed.json()["keys"]) == 2 and second.secret_access_key.encode() not in listed.data
+    assert second.http("DELETE", f"{KEYS}/{tenant.access_key_id}").status == 204
+    eventually(lambda: is_refused_everywhere(tenant), within=5)
+    assert tenant.http("POST", "/2015-03-31/functions/sample/invocations").status == 403
+
+
+def test_a_tenant_manages_only_its_own_keys_and_an_operator_anyones(cluster, tenant):
+    stranger = cluster.new_tenant()
+    revoke = f"{KEYS}/{tenant.access_key_id}"
+
+    assert stranger.http("DELETE", revoke).status == 404
+    assert stranger.http("DELETE", f"{KEYS}/{cluster.operator.access_key_id}").status == 404
+    assert stranger.http("POST", f"{KEYS}?tenant={tenant.name}").status == 403
+
+    assert cluster.operator.http("DELETE", f"{revoke}?tenant={tenant.name}").status == 204
+    eventually(lambda: is_refused_everywhere(tenant), within=5)
+    replacement = Caller(cluster, cluster.operator.http("POST", f"{KEYS}?tenant={tenant.name}").json())
+    assert replacement.client.list_functions()["Functions"] == []
+
+
+def test_operator_calls_need_an_operators_key(cluster, tenant):
+    for method, path, body in [
+        ("GET", "status", b""),
+        ("GET", "tenants", b""),
+        ("POST", "tenants", {"name": "mine", "concurrency": 1}),
+        ("PUT", f"tenants/{tenant.name}", {"concurrency": 1_000_000}),
+        ("PUT", "hosts/0", {"order": "Retire"}),
+    ]:
+        assert tenant.http(method, f"/lanternfish/v1/{path}", body).status == 403
+    assert cluster.operator.http("GET", "/2015-03-31/functions").status == 403
+    namesake = {"name": tenant.name, "concurrency": 1}
+    assert cluster.operator.http("POST", "/lanternfish/v1/tenants", namesake).status == 409

@@ -1,0 +1,83 @@
+"""Concurrency limits are exact: never more than the limit, and never a 429 below it."""
+
+from collections import Counter
+
+from botocore.exceptions import ClientError
+from harness import at_once, refused
+
+FUNCTION_AT_LIMIT = "ReservedFunctionConcurrentInvocationLimitExceeded"
+ACCOUNT_AT_LIMIT = "ConcurrentInvocationLimitExceeded"
+
+
+def rush(tenant, names):
+    """Invokes each of `names` at once, through both front-ends, for long enough that all overlap."""
+    clients = [tenant.connect(frontend=0), tenant.connect(frontend=1)]
+
+    def invoke(index):
+        try:
+            answer = clients[index % 2].invoke(FunctionName=names[index], Payload='{"sleep_ms": 6000}')
+            return answer.get("FunctionError", "ran")
+        except ClientError as error:
+            return error.response.get("Reason", str(error))
+
+    return Counter(at_once(len(names), invoke))
+
+
+def test_a_function_limited_to_10_and_hit_by_50_runs_exactly_10(tenant, client):
+    tenant.deploy()
+    client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=10)
+
+    assert rush(tenant, ["sample"] * 50) == {"ran": 10, FUNCTION_AT_LIMIT: 40}
+
+
+def test_10_clients_in_closed_loops_never_see_a_429_at_a_limit_of_10(tenant, client):
+    tenant.deploy()
+    client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=10)
+    clients = [tenant.connect(frontend=0), tenant.connect(frontend=1)]
+
+    def loop(index):
+        for turn in range(100):
+            answer = clients[(index + turn) % 2].invoke(FunctionName="sample", Payload='{"sleep_ms": 20}')
+            assert b"sandbox" in answer["Payload"].read()
+
+    at_once(10, loop)
+
+
+def test_functions_without_a_reservation_share_what_is_left(cluster):
+    tenant = cluster.new_tenant(concurrency=10)
+    for name in "reserved", "a", "b":
+        tenant.deploy(name)
+    tenant.client.put_function_concurrency(FunctionName="reserved", ReservedConcurrentExecutions=4)
+
+    assert rush(tenant, ["a", "b"] * 10 + ["reserved"] * 4) == {"ran": 6 + 4, ACCOUNT_AT_LIMIT: 14}
+
+
+def test_a_limit_of_zero_switches_a_function_off(tenant, client):
+    tenant.deploy()
+    assert tenant.invoke().result
+
+    client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=0)
+    with refused(429, "TooManyRequestsException"):
+        tenant.invoke()
+
+    client.delete_function_concurrency(FunctionName="sample")
+    assert "ReservedConcurrentExecutions" not in client.get_function_concurrency(FunctionName="sample")
+    assert tenant.invoke().result
+
+
+def test_reservations_may_add_up_to_the_tenants_limit_and_no_more(cluster, tenant, client):
+    size = tenant.deploy("a")["CodeSize"]
+    tenant.deploy("b")
+    client.put_function_concurrency(FunctionName="a", ReservedConcurrentExecutions=60)
+
+    with refused(400, "InvalidParameterValueException", "40"):
+        client.put_function_concurrency(FunctionName="b", ReservedConcurrentExecutions=41)
+    client.put_function_concurrency(FunctionName="b", ReservedConcurrentExecutions=40)
+
+    assert client.get_function_concurrency(FunctionName="b")["ReservedConcurrentExecutions"] == 40
+    path = f"/lanternfish/v1/tenants/{tenant.name}"
+    assert cluster.operator.http("PUT", path, {"concurrency": 99}).status == 400
+    assert cluster.operator.http("PUT", path, {"concurrency": 105}).status == 200
+    settings = client.get_account_settings()
+    assert settings["AccountUsage"] == {"FunctionCount": 2, "TotalCodeSize": size}
+    assert settings["AccountLimit"]["UnreservedConcurrentExecutions"] == 5
