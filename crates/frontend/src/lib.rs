@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use model::{NodeConfig, Role};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use store::Mirror;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -98,8 +98,6 @@ async fn deal(listener: TcpListener, threads: &[Thread]) -> anyhow::Result<()> {
 
 /// Clients may have all the descriptors that the node's own links will never need.
 fn connections_per_thread(config: &NodeConfig, threads: usize) -> usize {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
     let count = |role| config.topology.with_role(role).count();
     let links = count(Role::Worker) + count(Role::Placement) + count(Role::Control) * proxy::MOST_CALLS;

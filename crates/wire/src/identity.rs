@@ -28,7 +28,7 @@ pub(crate) fn may_call(caller: Role, callee: Role) -> bool {
         (Frontend, Control)
             | (Etcd, Etcd)
             | (Frontend | Dispatcher | Control | Worker, Placement)
-            | (Frontend | Dispatcher | Placement | Worker, Worker)
+            | (Frontend | Dispatcher | Worker, Worker)
     )
 }
 
@@ -100,11 +100,10 @@ impl Identity {
     }
 
     /// The name that whoever answers at `address` must prove, so that no node can pose as another.
+    /// Only workers join without the others being told, so an unknown address must be a worker's.
     pub(crate) fn expected_at(&self, address: SocketAddr) -> io::Result<ServerName<'static>> {
-        let name = self.0.names.get(&address).ok_or_else(|| {
-            io::Error::new(io::ErrorKind::InvalidInput, format!("the topology has no node at {address}"))
-        })?;
-        ServerName::try_from(format!("{name}{NODE_SUFFIX}")).map_err(io::Error::other)
+        let name = self.0.names.get(&address).map(|name| format!("{name}{NODE_SUFFIX}"));
+        ServerName::try_from(name.unwrap_or_else(|| role_hostname(Role::Worker))).map_err(io::Error::other)
     }
 }
 

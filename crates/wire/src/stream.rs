@@ -22,7 +22,7 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// last of the handshake, so that plain bytes may follow.
 const ADMITTED: u8 = b'+';
 
-/// Calls the node that the topology places at `address`. Gives up by itself within seconds.
+/// Calls the node at `address`, which must prove that it belongs there. Gives up by itself within seconds.
 pub async fn connect(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
     let name = identity.expected_at(address)?;
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
@@ -56,8 +56,7 @@ pub(crate) async fn admit(identity: Identity, socket: TcpStream) -> io::Result<S
 fn prepare(socket: &TcpStream) -> io::Result<bool> {
     socket.set_nodelay(true)?;
     socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    let (ours, theirs) = (socket.local_addr()?.ip(), socket.peer_addr()?.ip());
-    Ok(ours == theirs || theirs.is_loopback())
+    Ok(socket.local_addr()?.ip() == socket.peer_addr()?.ip())
 }
 
 fn denied(why: String) -> io::Error {

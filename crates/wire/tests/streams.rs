@@ -72,6 +72,20 @@ async fn both_ends_learn_who_the_other_is() {
 }
 
 #[tokio::test]
+async fn a_worker_that_joined_later_is_reached_and_between_addresses_all_is_encrypted() {
+    let cluster = Cluster::new();
+    let elsewhere = SocketAddr::new([127, 0, 0, 2].into(), cluster.address(Role::Worker).port());
+    cluster.serve(Role::Worker, elsewhere);
+
+    let mut stream = connect(&cluster.identity(Role::Frontend), elsewhere).await.unwrap();
+
+    let mut heard = String::new();
+    stream.read_to_string(&mut heard).await.unwrap();
+    assert_eq!(heard, "frontend-0");
+    assert!(stream.is_encrypted());
+}
+
+#[tokio::test]
 async fn only_a_front_end_may_call_control() {
     let cluster = Cluster::new();
     let control = cluster.address(Role::Control);
