@@ -30,6 +30,11 @@ impl Topology {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
+    /// Whether the worker of this name may speak for a host: none may for one that is another's.
+    pub fn may_present(&self, worker: &str, host: HostId) -> bool {
+        self.nodes.iter().all(|node| node.name == worker || node.hosts.iter().all(|spec| spec.id != host))
+    }
+
     pub fn addresses(&self, role: Role) -> Vec<SocketAddr> {
         self.with_role(role).map(|node| node.address).collect()
     }

@@ -11,6 +11,7 @@ use anyhow::Context;
 use lease::time::OWNER_TICK;
 use model::{NodeConfig, READY_GAUGE, Role};
 use node::Node;
+use std::rc::Rc;
 use store::{Etcd, Mirror};
 use tokio::{
     task::spawn_local,
@@ -27,6 +28,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     spawn_local(gauges::publish(node.clone(), config.topology.partitions));
     metrics::gauge!(READY_GAUGE).set(1);
 
+    let topology = Rc::new(config.topology);
     let mut ticks = interval(OWNER_TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -38,7 +40,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
                 node.observe(catalog);
             }
             (role, stream) = listener.accept() => match role {
-                Role::Worker => _ = spawn_local(sessions::worker(node.clone(), stream)),
+                Role::Worker => _ = spawn_local(sessions::worker(node.clone(), topology.clone(), stream)),
                 Role::Frontend | Role::Dispatcher => _ = spawn_local(sessions::caller(node.clone(), stream)),
                 Role::Control => _ = spawn_local(sessions::control(node.clone(), stream)),
                 Role::Placement | Role::Etcd | Role::Nats => {}

@@ -2,7 +2,7 @@
 
 use crate::node::Node;
 use lease::{CallerId, message::*, time::PLACEMENT_LINK_SILENCE};
-use model::{HostId, PartitionId};
+use model::{HostId, PartitionId, Topology};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
 use wire::{Limits, Stream};
@@ -21,9 +21,13 @@ pub async fn caller(node: Rc<Node>, stream: Stream) {
     node.step(|placement, now, out| placement.caller_lost(caller, now, out));
 }
 
-pub async fn worker(node: Rc<Node>, stream: Stream) {
+pub async fn worker(node: Rc<Node>, topology: Rc<Topology>, stream: Stream) {
+    let worker = stream.peer().name.clone();
     let (sender, mut receiver) = wire::link::<ToHost, FromWorker>(stream, LIMITS);
     let Ok(FromWorker::Hello(hosts)) = receiver.recv().await else { return };
+    if let Some(host) = hosts.iter().find(|host| !topology.may_present(&worker, host.id)) {
+        return tracing::warn!(worker, host = %host.id, "a worker claims a host that is another's");
+    }
     let link = node.links.borrow_mut().next_id();
     for &host in &hosts {
         // The worker has given up on its last link, even if we have not noticed yet.
