@@ -112,6 +112,8 @@ pub struct Settings {
     pub simulated_sandboxes: bool,
     /// How long a sandbox may sit idle before it is stopped.
     pub keep_alive_s: u32,
+    /// Private networks that functions may connect to, such as `10.20.0.0/16`.
+    pub reachable_networks: Vec<ipnet::IpNet>,
     pub frontend_threads: usize,
     /// The requests and answers that one such thread holds at once. A tenant may have half.
     pub frontend_thread_memory_mb: usize,
@@ -130,6 +132,7 @@ impl Default for Settings {
             sandboxes_per_host: 400,
             simulated_sandboxes: false,
             keep_alive_s: 600,
+            reachable_networks: Vec::new(),
             frontend_threads: 2,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,

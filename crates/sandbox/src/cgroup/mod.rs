@@ -1,0 +1,136 @@
+//! Control groups, three deep: the worker's, a tenant's, a sandbox's. Siblings have equal weights, so CPU is
+//! shared among tenants first and among a tenant's sandboxes second.
+//!
+//! Limits use version 1 or 2, wherever the machine has put each controller. Freezing always uses version 2,
+//! because a process frozen by version 1 can't be killed.
+
+mod tree;
+
+pub use tree::{OwnedCgroup, make_root, remove_recorded};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// One cgroup's directory in each hierarchy. Under pure version 2 they are all the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cgroup {
+    unified: PathBuf,
+    cpu: PathBuf,
+    memory: PathBuf,
+    pids: PathBuf,
+}
+
+/// In bytes. The first two are the machine's, or those of a cgroup around the worker if it is tighter.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    pub total: u64,
+    pub available: u64,
+    /// What this worker's sandboxes use.
+    pub sandboxes: u64,
+}
+
+impl Cgroup {
+    /// For `clone3` to start a process in. Moving one in afterwards waits some 13 ms for the kernel's RCU.
+    pub fn open_unified(&self) -> std::io::Result<File> {
+        File::open(&self.unified)
+    }
+
+    /// Moves the calling thread into the version 1 hierarchies, which has no such wait.
+    pub fn join_legacy(&self) -> anyhow::Result<()> {
+        self.dirs().into_iter().skip(1).try_for_each(|dir| write(dir, "tasks", 0))
+    }
+
+    pub fn limit_memory(&self, bytes: u64) -> anyhow::Result<()> {
+        // The later files exist only where the kernel accounts for swap and for sockets.
+        let (main, others): (_, &[_]) = if self.memory == self.unified {
+            ("memory.max", &[("memory.swap.max", 0)])
+        } else {
+            let others = ["memory.memsw.limit_in_bytes", "memory.kmem.tcp.limit_in_bytes"];
+            ("memory.limit_in_bytes", &others.map(|file| (file, bytes)))
+        };
+        write(&self.memory, main, bytes)?;
+        let mut present = others.iter().filter(|(file, _)| self.memory.join(file).exists());
+        present.try_for_each(|(file, value)| write(&self.memory, file, value))
+    }
+
+    pub fn limit_cpu(&self, cores: f64) -> anyhow::Result<()> {
+        const DEFAULT_PERIOD_US: f64 = 100_000.0;
+        let file = if self.cpu == self.unified { "cpu.max" } else { "cpu.cfs_quota_us" };
+        write(&self.cpu, file, (cores * DEFAULT_PERIOD_US) as u64)
+    }
+
+    pub fn set_frozen(&self, frozen: bool) -> anyhow::Result<()> {
+        write(&self.unified, "cgroup.freeze", u8::from(frozen))
+    }
+
+    pub fn memory_bytes(&self) -> anyhow::Result<u64> {
+        let file = if self.memory == self.unified { "memory.current" } else { "memory.usage_in_bytes" };
+        read_number(&self.memory, file, "")
+    }
+
+    pub fn memory_around(&self) -> Memory {
+        let machine =
+            |label| read_number(Path::new("/proc"), "meminfo", label).map_or(u64::MAX, |kb| kb << 10);
+        let (mut total, mut available) = (machine("MemTotal:"), machine("MemAvailable:"));
+        let (limit, used, reclaimable) = match self.memory == self.unified {
+            true => ("memory.max", "memory.current", "inactive_file "),
+            false => ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file "),
+        };
+        for dir in self.memory.ancestors() {
+            let Some(limit) = read_number(dir, limit, "").ok().filter(|limit| *limit < total) else {
+                continue;
+            };
+            let [used, reclaimable] = [(used, ""), ("memory.stat", reclaimable)]
+                .map(|(file, label)| read_number(dir, file, label).unwrap_or(0));
+            (total, available) = (limit, available.min((limit + reclaimable).saturating_sub(used)));
+        }
+        Memory { total, available, sandboxes: self.memory_bytes().unwrap_or(0) }
+    }
+
+    pub fn oom_kills(&self) -> anyhow::Result<u64> {
+        let file = if self.memory == self.unified { "memory.events" } else { "memory.oom_control" };
+        read_number(&self.memory, file, "oom_kill ")
+    }
+
+    pub fn cpu_time(&self) -> anyhow::Result<Duration> {
+        read_number(&self.unified, "cpu.stat", "usage_usec ").map(Duration::from_micros)
+    }
+
+    fn child(&self, name: &str) -> Self {
+        let [unified, cpu, memory, pids] = self.all().map(|dir| dir.join(name));
+        Self { unified, cpu, memory, pids }
+    }
+
+    /// Each once, the unified one first.
+    fn dirs(&self) -> Vec<&Path> {
+        let all = self.all();
+        (0..all.len()).filter(|&index| !all[..index].contains(&all[index])).map(|index| all[index]).collect()
+    }
+
+    fn all(&self) -> [&Path; 4] {
+        [&self.unified, &self.cpu, &self.memory, &self.pids]
+    }
+}
+
+fn write(dir: &Path, file: &str, value: impl ToString) -> anyhow::Result<()> {
+    let (path, value) = (dir.join(file), value.to_string());
+    let written =
+        File::options().write(true).open(&path).and_then(|mut file| file.write_all(value.as_bytes()));
+    written.with_context(|| format!("writing {value} to {}", path.display()))
+}
+
+fn read(dir: &Path, file: &str) -> anyhow::Result<String> {
+    let path = dir.join(file);
+    fs::read_to_string(&path).with_context(|| format!("reading {}", path.display()))
+}
+
+fn read_number(dir: &Path, file: &str, label: &str) -> anyhow::Result<u64> {
+    let number = read(dir, file)?
+        .lines()
+        .find_map(|line| line.strip_prefix(label)?.trim_end_matches("kB").trim().parse().ok());
+    number.with_context(|| format!("{file} lacks the number {label}"))
+}

@@ -1,0 +1,224 @@
+//! Making cgroups beneath the one that the worker was started in, and removing them again.
+
+use super::{Cgroup, read, read_number, write};
+use anyhow::{Context, bail, ensure};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+/// Processes and threads together.
+const PIDS_PER_SANDBOX: u64 = 256;
+/// Names the cgroup in which a worker ran, since the next one may be started in another.
+const RECORD_FILE: &str = "cgroup.json";
+/// Version 2 gives controllers only to the children of a cgroup that has no processes, so they move here.
+const PROCESSES_LEAF: &str = "lanternfish-nodes";
+const PATIENCE: Duration = Duration::from_secs(30);
+
+const DELEGATION_ADVICE: &str = "run as root, or in a delegated cgroup: \
+    put `systemd-run --user --scope -p Delegate=yes` before the command";
+
+/// A cgroup that is removed, in the background and before its parent, when this is dropped.
+pub struct OwnedCgroup {
+    cgroup: Cgroup,
+    children: AtomicU64,
+    janitor: Sender<Cgroup>,
+    _parent: Option<Arc<OwnedCgroup>>,
+}
+
+/// Makes the cgroup for all of a worker's sandboxes, once those of its predecessors in `state_dir` are gone.
+pub fn make_root(state_dir: &Path) -> anyhow::Result<Arc<OwnedCgroup>> {
+    let base = Cgroup::of_this_process()?;
+    remove_recorded(state_dir)?;
+    base.remove_roots_of(state_dir)?;
+    fs::write(state_dir.join(RECORD_FILE), serde_json::to_vec(&base)?)?;
+    base.vacate_and_delegate().context(DELEGATION_ADVICE)?;
+
+    // One thread removes them all, one by one, so a mass teardown never crowds the kernel's cgroup lock.
+    let (janitor, dropped) = mpsc::channel::<Cgroup>();
+    thread::Builder::new().name("janitor".into()).spawn(move || {
+        for error in dropped.iter().filter_map(|cgroup| cgroup.remove().err()) {
+            tracing::warn!("{error:#}");
+        }
+    })?;
+    // The last worker's guard may still be removing its own root, so the name is new each time.
+    let name = format!("{}{:08x}", root_prefix(state_dir), rand::random::<u32>());
+    let root = OwnedCgroup::make(base.child(&name), janitor, None).context(DELEGATION_ADVICE)?;
+    root.delegate()?;
+    write(&root.pids, "pids.max", machine_pids()? * 3 / 4)?;
+    Ok(root)
+}
+
+/// Returns when no sandbox of an earlier worker in `state_dir` is alive.
+pub fn remove_recorded(state_dir: &Path) -> anyhow::Result<()> {
+    // A record is cut short only by a crash before its cgroups were made, or by one of the whole machine.
+    let record = fs::read(state_dir.join(RECORD_FILE)).unwrap_or_default();
+    serde_json::from_slice::<Cgroup>(&record).map_or(Ok(()), |base| base.remove_roots_of(state_dir))
+}
+
+impl OwnedCgroup {
+    pub fn add_tenant(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
+        let tenant = self.add_child(machine_pids()? / 2)?;
+        tenant.delegate()?;
+        Ok(tenant)
+    }
+
+    pub fn add_sandbox(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
+        self.add_child(PIDS_PER_SANDBOX)
+    }
+
+    fn add_child(self: &Arc<Self>, pids: u64) -> anyhow::Result<Arc<Self>> {
+        let name = self.children.fetch_add(1, Ordering::Relaxed).to_string();
+        let child = Self::make(self.child(&name), self.janitor.clone(), Some(self.clone()))?;
+        write(&child.pids, "pids.max", pids)?;
+        Ok(child)
+    }
+
+    fn make(cgroup: Cgroup, janitor: Sender<Cgroup>, parent: Option<Arc<Self>>) -> anyhow::Result<Arc<Self>> {
+        let owned = Self { cgroup, children: 0.into(), janitor, _parent: parent };
+        for dir in owned.dirs() {
+            fs::create_dir(dir).with_context(|| format!("creating {}", dir.display()))?;
+        }
+        Ok(Arc::new(owned))
+    }
+}
+
+impl Deref for OwnedCgroup {
+    type Target = Cgroup;
+
+    fn deref(&self) -> &Cgroup {
+        &self.cgroup
+    }
+}
+
+impl Drop for OwnedCgroup {
+    fn drop(&mut self) {
+        self.janitor.send(self.cgroup.clone()).expect("the janitor outlives every cgroup");
+    }
+}
+
+impl Cgroup {
+    /// Kills whatever is in it or beneath it, and waits until that is dead.
+    pub fn remove(&self) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while let Err(error) = self.dirs().into_iter().try_for_each(remove_tree) {
+            if error.kind() != io::ErrorKind::ResourceBusy || began.elapsed() > PATIENCE {
+                return Err(error).with_context(|| format!("removing {}", self.unified.display()));
+            }
+            // This fails if someone else has just removed it.
+            let _ = write(&self.unified, "cgroup.kill", 1);
+            thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+
+    fn remove_roots_of(&self, state_dir: &Path) -> anyhow::Result<()> {
+        let prefix = root_prefix(state_dir);
+        let entries = self.dirs().into_iter().flat_map(fs::read_dir).flatten().flatten();
+        let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+        names.filter(|name| name.starts_with(&prefix)).try_for_each(|name| self.child(&name).remove())
+    }
+
+    fn of_this_process() -> anyhow::Result<Self> {
+        let proc = Path::new("/proc/self");
+        let (memberships, mounts) = (read(proc, "cgroup")?, read(proc, "mountinfo")?);
+        let Some(mut unified) = locate("", &memberships, &mounts) else {
+            bail!("cgroup v2 is not mounted; try `mount -t cgroup2 none /sys/fs/cgroup/unified`");
+        };
+        if unified.ends_with(PROCESSES_LEAF) {
+            unified.pop();
+        }
+        let offered = read(&unified, "cgroup.controllers")?;
+        let find = |controller| {
+            let in_unified = offered.split_whitespace().any(|name| name == controller);
+            let dir = locate(controller, &memberships, &mounts).or(in_unified.then(|| unified.clone()));
+            dir.with_context(|| format!("this cgroup has no {controller} controller; {DELEGATION_ADVICE}"))
+        };
+        Ok(Self { cpu: find("cpu")?, memory: find("memory")?, pids: find("pids")?, unified })
+    }
+
+    /// Lets its children use those of our controllers that are in version 2.
+    fn delegate(&self) -> anyhow::Result<()> {
+        let controllers = [(&self.cpu, "+cpu "), (&self.memory, "+memory "), (&self.pids, "+pids ")];
+        let unified = controllers.into_iter().filter(|(dir, _)| **dir == self.unified);
+        match unified.map(|(_, word)| word).collect::<String>() {
+            none if none.is_empty() => Ok(()),
+            words => write(&self.unified, "cgroup.subtree_control", words),
+        }
+    }
+
+    fn vacate_and_delegate(&self) -> anyhow::Result<()> {
+        let (leaf, began) = (self.unified.join(PROCESSES_LEAF), Instant::now());
+        while let Err(error) = self.delegate() {
+            let busy = error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::ResourceBusy);
+            ensure!(busy && began.elapsed() < PATIENCE, error);
+            fs::create_dir_all(&leaf)?;
+            for pid in read(&self.unified, "cgroup.procs")?.lines() {
+                // It may have exited. If it is still here, so will the error be.
+                let _ = write(&leaf, "cgroup.procs", pid);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Our directory in the version 1 hierarchy of a controller, or with `""` in the unified one.
+fn locate(controller: &str, memberships: &str, mounts: &str) -> Option<PathBuf> {
+    let lists = |names: &str| names.split(',').any(|name| name == controller);
+    let ours = memberships.lines().find_map(|line| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
+        lists(controllers).then_some(Path::new(path))
+    })?;
+    mounts.lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
+        [_, _, _, root, mount_point, .., kind, _, options]
+            if (kind == "cgroup2" && controller.is_empty()) || (kind == "cgroup" && lists(options)) =>
+        {
+            Some(Path::new(mount_point).join(ours.strip_prefix(root).ok()?))
+        }
+        _ => None,
+    })
+}
+
+fn remove_tree(dir: &Path) -> io::Result<()> {
+    let removed = fs::remove_dir(dir).or_else(|_| {
+        for entry in fs::read_dir(dir)?.flatten() {
+            if entry.file_type()?.is_dir() {
+                remove_tree(&entry.path())?;
+            }
+        }
+        fs::remove_dir(dir)
+    });
+    // Someone else may be removing it too.
+    removed.or_else(|error| if dir.exists() { Err(error) } else { Ok(()) })
+}
+
+fn root_prefix(state_dir: &Path) -> String {
+    let mut hasher = DefaultHasher::new();
+    state_dir.hash(&mut hasher);
+    format!("lanternfish-{:016x}-", hasher.finish())
+}
+
+fn machine_pids() -> anyhow::Result<u64> {
+    let kernel = Path::new("/proc/sys/kernel");
+    Ok(read_number(kernel, "pid_max", "")?.min(read_number(kernel, "threads-max", "")?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::locate;
+
+    #[test]
+    fn controllers_are_found_in_a_container_that_sees_part_of_a_shared_hierarchy() {
+        let memberships = "3:cpuset:/\n2:cpu,cpuacct:/docker/1/app\n0::/app\n";
+        let mounts = "1 0 0:1 / /cg/cpuset rw - cgroup cgroup rw,cpuset\n\
+            2 0 0:2 /docker/1 /cg/cpu rw shared:7 - cgroup cgroup rw,cpu,cpuacct\n\
+            3 0 0:3 / /cg/unified rw - cgroup2 cgroup2 rw\n";
+        assert_eq!(locate("cpu", memberships, mounts), Some("/cg/cpu/app".into()));
+        assert_eq!(locate("", memberships, mounts), Some("/cg/unified/app".into()));
+        assert_eq!(locate("memory", memberships, mounts), None);
+    }
+}

@@ -1,0 +1,179 @@
+//! What passes on the socket between the worker and a runtime. `runtimes/README.md` has the layout.
+
+use model::{Invocation, Outcome, limits};
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::time::SystemTime;
+
+const EVENT_HEADER_BYTES: usize = 60;
+const REPLY_HEADER_BYTES: usize = 8;
+
+/// A reply counts only if it ends with its event's token. So it can't be sent early, or twice, or be completed
+/// by whatever follows when its sender dies halfway.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Token([u8; 8]);
+
+impl Token {
+    /// For replies to no event.
+    pub const NONE: Self = Self([0; 8]);
+
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// Init is done.
+    Ready,
+    Result,
+    Error,
+    /// An error, of init or of an invoke, that the runtime does not survive.
+    Fatal,
+    /// The runtime has ended. The body is its wait status.
+    Exited,
+}
+
+/// Where a reply lies in the bytes received.
+#[derive(Debug, PartialEq)]
+pub struct Reply {
+    pub kind: Kind,
+    pub body: Range<usize>,
+    pub length: usize,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Garbled {
+    #[error("The runtime's reply is too large")]
+    TooLarge,
+    #[error("The runtime sent something that is not a reply")]
+    UnknownKind,
+    #[error("The runtime sent a reply that is not for this invoke")]
+    OutOfTurn,
+}
+
+impl Reply {
+    /// `None` until the whole of it has arrived.
+    pub fn parse(bytes: &[u8], token: Token) -> Result<Option<Self>, Garbled> {
+        let Some(header) = bytes.first_chunk::<REPLY_HEADER_BYTES>() else { return Ok(None) };
+        let kinds = [Kind::Ready, Kind::Result, Kind::Error, Kind::Fatal, Kind::Exited];
+        let kind = *kinds.get(number_at(header, 0)).ok_or(Garbled::UnknownKind)?;
+        let body_bytes = number_at(header, 4);
+        if body_bytes > limits::RESPONSE_BYTES {
+            return Err(Garbled::TooLarge);
+        }
+        let body = REPLY_HEADER_BYTES..REPLY_HEADER_BYTES + body_bytes;
+        let Some(trailer) = bytes.get(body.end..).and_then(<[u8]>::first_chunk) else { return Ok(None) };
+        if Token(*trailer) != if kind == Kind::Exited { Token::NONE } else { token } {
+            return Err(Garbled::OutOfTurn);
+        }
+        Ok(Some(Self { kind, length: body.end + trailer.len(), body }))
+    }
+}
+
+pub fn write_reply(mut channel: impl Write, kind: Kind, body: &[u8], token: Token) -> io::Result<()> {
+    let header = [kind as u32, body.len() as u32].map(u32::to_le_bytes);
+    channel.write_all(&[header.as_flattened(), body, &token.0].concat())
+}
+
+pub fn response_too_large() -> Outcome {
+    let limit = limits::RESPONSE_BYTES;
+    let message = format!("Response payload size exceeded maximum allowed payload size ({limit} bytes).");
+    Outcome::function_error("Function.ResponseSizeTooLarge", &message)
+}
+
+/// All of an event but the payload, which follows it.
+pub fn event_head(invocation: &Invocation, token: Token, deadline: SystemTime) -> Vec<u8> {
+    let extras = match (&invocation.qualifier, &invocation.trace, &invocation.client_context) {
+        (None, None, None) => String::new(),
+        (qualifier, trace, client_context) => {
+            let qualifier = qualifier.as_ref().map(|qualifier| format!(":{qualifier}"));
+            let line = |text: &Option<String>| text.as_deref().unwrap_or("").replace(['\r', '\n', '\0'], " ");
+            [&qualifier, trace, client_context].map(line).join("\n")
+        }
+    };
+    let deadline_ms = deadline.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    [
+        &(extras.len() as u32).to_le_bytes()[..],
+        &(invocation.payload.len() as u32).to_le_bytes(),
+        &token.0,
+        &deadline_ms.to_le_bytes(),
+        invocation.request_id.0.hyphenated().encode_lower(&mut [0; 36]).as_bytes(),
+        extras.as_bytes(),
+    ]
+    .concat()
+}
+
+/// An event as a runtime reads it. Extras that the invoke lacks are empty.
+pub struct Event {
+    pub token: Token,
+    pub deadline_ms: u64,
+    pub request_id: String,
+    pub arn_suffix: String,
+    pub trace: String,
+    pub client_context: String,
+    pub payload: Vec<u8>,
+}
+
+impl Event {
+    pub fn read(mut channel: impl Read) -> io::Result<Self> {
+        let mut header = [0; EVENT_HEADER_BYTES];
+        channel.read_exact(&mut header)?;
+        let (mut extras, mut payload) = (vec![0; number_at(&header, 0)], vec![0; number_at(&header, 4)]);
+        channel.read_exact(&mut extras)?;
+        channel.read_exact(&mut payload)?;
+        let extras = String::from_utf8_lossy(&extras);
+        let mut extras = extras.split('\n').map(str::to_owned);
+        Ok(Self {
+            token: Token(bytes_at(&header, 8)),
+            deadline_ms: u64::from_le_bytes(bytes_at(&header, 16)),
+            request_id: String::from_utf8_lossy(&header[24..]).into(),
+            arn_suffix: extras.next().unwrap_or_default(),
+            trace: extras.next().unwrap_or_default(),
+            client_context: extras.next().unwrap_or_default(),
+            payload,
+        })
+    }
+}
+
+fn number_at(header: &[u8], offset: usize) -> usize {
+    u32::from_le_bytes(bytes_at(header, offset)) as usize
+}
+
+fn bytes_at<const N: usize>(header: &[u8], offset: usize) -> [u8; N] {
+    std::array::from_fn(|index| header[offset + index])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reply(kind: Kind, body: &[u8], token: Token) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        write_reply(&mut bytes, kind, body, token).unwrap();
+        bytes
+    }
+
+    #[test]
+    fn a_reply_to_an_earlier_event_is_refused() {
+        let late = reply(Kind::Result, b"paid", Token::random());
+        assert_eq!(Reply::parse(&late, Token::random()), Err(Garbled::OutOfTurn));
+    }
+
+    #[test]
+    fn a_result_cut_short_by_an_exit_never_counts() {
+        let token = Token::random();
+        let whole = reply(Kind::Result, &[b'x'; 40], token);
+        for cut in 1..whole.len() - token.0.len() {
+            let bytes = [&whole[..cut], &reply(Kind::Exited, &9_i32.to_le_bytes(), Token::NONE)].concat();
+            assert!(!matches!(Reply::parse(&bytes, token), Ok(Some(_))), "cut at {cut}");
+        }
+    }
+
+    #[test]
+    fn line_breaks_in_one_extra_do_not_spill_into_the_next() {
+        let invocation = Invocation { trace: Some("a\r\nb".into()), ..Invocation::default() };
+        let event = Event::read(&event_head(&invocation, Token::NONE, SystemTime::now())[..]).unwrap();
+        assert_eq!((&*event.trace, &*event.client_context), ("a  b", ""));
+    }
+}

@@ -1,0 +1,75 @@
+//! Where a sandbox may connect to.
+
+use ipnet::IpNet;
+use model::NodeConfig;
+use serde::{Deserialize, Serialize};
+use std::net::{IpAddr, SocketAddr};
+
+/// Closed whatever the operator allows: this machine, link-local addresses, clouds' metadata services,
+/// multicast, and IPv6 addresses that stand for IPv4 ones.
+const NEVER: &str = "0.0.0.0/8 127.0.0.0/8 169.254.0.0/16 100.100.100.200/32 168.63.129.16/32 192.0.0.0/24 \
+    224.0.0.0/3 ::/8 2001::/32 2002::/16 fd00:ec2::/32 fd20:ce::254/128 fe80::/10 ff00::/8";
+const PRIVATE: &str =
+    "10.0.0.0/8 100.64.0.0/10 172.16.0.0/12 192.168.0.0/16 198.18.0.0/15 fc00::/7 fec0::/10";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EgressPolicy {
+    never: Vec<IpNet>,
+    private: Vec<IpNet>,
+    allowed: Vec<IpNet>,
+    /// The machine's own, to which init forwards queries.
+    pub name_servers: Vec<SocketAddr>,
+}
+
+impl EgressPolicy {
+    pub fn new(config: &NodeConfig) -> Self {
+        let nodes = config.topology.nodes.iter();
+        let cluster = nodes.flat_map(|node| [Some(node.address), node.peer_address, Some(node.metrics)]);
+        let mut policy = Self::around(cluster.flatten().map(|address| address.ip()));
+        policy.allowed = config.settings.reachable_networks.clone();
+        let resolv_conf = std::fs::read_to_string("/etc/resolv.conf").unwrap_or_default();
+        let servers =
+            resolv_conf.lines().filter_map(|line| line.strip_prefix("nameserver")?.trim().parse().ok());
+        policy.name_servers = servers.map(|ip| SocketAddr::new(ip, 53)).collect();
+        policy
+    }
+
+    fn around(cluster: impl Iterator<Item = IpAddr>) -> Self {
+        let parse = |list: &str| list.split(' ').map(|net| net.parse().expect("a valid network")).collect();
+        let mut never: Vec<IpNet> = parse(NEVER);
+        never.extend(cluster.map(|ip| IpNet::from(ip.to_canonical())));
+        Self {
+            never: IpNet::aggregate(&never),
+            private: parse(PRIVATE),
+            allowed: vec![],
+            name_servers: vec![],
+        }
+    }
+
+    /// The machine's own addresses can change, so the caller must rule those out as well.
+    pub fn permits(&self, ip: IpAddr) -> bool {
+        let within = |networks: &[IpNet]| networks.iter().any(|network| network.contains(&ip.to_canonical()));
+        !within(&self.never) && (!within(&self.private) || within(&self.allowed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn allowing_everything_opens_private_ranges_but_not_the_cluster_or_metadata() {
+        let mut policy = EgressPolicy::around(["10.0.0.7".parse().unwrap()].into_iter());
+        let permits = |policy: &EgressPolicy, ip: &str| policy.permits(ip.parse().unwrap());
+        assert!(permits(&policy, "203.0.113.9") && permits(&policy, "2001:db8::9"));
+        assert!(!permits(&policy, "10.0.0.8") && !permits(&policy, "::ffff:10.0.0.8"));
+
+        policy.allowed = vec!["0.0.0.0/0".parse().unwrap(), "::/0".parse().unwrap()];
+        assert!(permits(&policy, "10.0.0.8"));
+        for ip in
+            ["10.0.0.7", "::ffff:127.0.0.1", "169.254.169.254", "fd00:ec2::254", "64:ff9b::a00:7", "::1"]
+        {
+            assert!(!permits(&policy, ip), "{ip}");
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Just enough blocking HTTP/1.1 for the Runtime API. Init runs once per sandbox and is paid for in memory, so
+//! it has no async runtime.
+
+use model::limits;
+use std::io::{self, BufRead, Read, Write};
+
+const HEAD_BYTES: u64 = 64 << 10;
+const MOST_HEADERS: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct Request {
+    pub method: String,
+    pub path: String,
+    /// From a header or, if the runtime failed while it sent the body, from a trailer.
+    pub error_type: Option<String>,
+    /// `None` if it is too large, in which case the rest of it is still unread.
+    pub body: Option<Vec<u8>>,
+    pub is_last: bool,
+}
+
+impl Request {
+    /// `interim` gets a `100 Continue` if the client waits for one.
+    pub fn read(input: &mut impl BufRead, mut interim: impl Write) -> io::Result<Self> {
+        let head = read_section(input)?;
+        let mut headers = [httparse::EMPTY_HEADER; MOST_HEADERS];
+        let mut parsed = httparse::Request::new(&mut headers);
+        parsed.parse(&head).map_err(malformed)?;
+        let header = |name| find(parsed.headers, name);
+        let says = |name, value| header(name).is_some_and(|text| text.eq_ignore_ascii_case(value));
+        if says("expect", "100-continue") {
+            interim.write_all(b"HTTP/1.1 100 Continue\r\n\r\n")?;
+        }
+        let mut request = Self {
+            method: parsed.method.unwrap_or_default().into(),
+            path: parsed.path.unwrap_or_default().into(),
+            error_type: header(ERROR_TYPE),
+            body: Some(Vec::new()),
+            is_last: says("connection", "close") || parsed.version == Some(0),
+        };
+        if says("transfer-encoding", "chunked") {
+            request.read_chunks(input)?;
+        } else if let Some(length) = header("content-length") {
+            request.read_body(input, length.parse().map_err(malformed)?)?;
+        }
+        Ok(request)
+    }
+
+    fn read_chunks(&mut self, input: &mut impl BufRead) -> io::Result<()> {
+        loop {
+            match httparse::parse_chunk_size(&read_line(input)?) {
+                Ok(httparse::Status::Complete((_, 0))) => break,
+                Ok(httparse::Status::Complete((_, length))) => self.read_body(input, length)?,
+                _ => return Err(malformed("a bad chunk size")),
+            }
+            if self.body.is_none() {
+                return Ok(());
+            }
+            read_line(input)?;
+        }
+        let (section, mut trailers) = (read_section(input)?, [httparse::EMPTY_HEADER; MOST_HEADERS]);
+        httparse::parse_headers(&section, &mut trailers).map_err(malformed)?;
+        self.error_type = find(&trailers, ERROR_TYPE).or(self.error_type.take());
+        Ok(())
+    }
+
+    fn read_body(&mut self, input: &mut impl BufRead, length: u64) -> io::Result<()> {
+        self.body.take_if(|body| length > (limits::RESPONSE_BYTES - body.len()) as u64);
+        let Some(body) = &mut self.body else {
+            self.is_last = true;
+            return Ok(());
+        };
+        let read = input.take(length).read_to_end(body)?;
+        if read as u64 == length { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+}
+
+const ERROR_TYPE: &str = "lambda-runtime-function-error-type";
+
+/// Headers with empty values are left out.
+pub fn respond(
+    mut output: impl Write,
+    status: &str,
+    headers: &[(&str, &str)],
+    body: &[u8],
+) -> io::Result<()> {
+    let length = body.len();
+    let mut response = Vec::with_capacity(512 + length);
+    write!(response, "HTTP/1.1 {status}\r\nContent-Type: application/json\r\nContent-Length: {length}\r\n")?;
+    for (name, value) in headers.iter().filter(|(_, value)| !value.is_empty()) {
+        write!(response, "{name}: {value}\r\n")?;
+    }
+    response.extend(b"\r\n");
+    response.extend(body);
+    output.write_all(&response)
+}
+
+fn find(headers: &[httparse::Header], name: &str) -> Option<String> {
+    let header =
+        headers.iter().find(|header| header.name.eq_ignore_ascii_case(name) && !header.value.is_empty())?;
+    Some(String::from_utf8_lossy(header.value).into())
+}
+
+/// Up to and including an empty line.
+fn read_section(input: &mut impl BufRead) -> io::Result<Vec<u8>> {
+    let (mut input, mut section) = (input.take(HEAD_BYTES), Vec::new());
+    loop {
+        let line = read_line(&mut input)?;
+        section.extend(&line);
+        if line.trim_ascii().is_empty() {
+            return Ok(section);
+        }
+    }
+}
+
+fn read_line(input: &mut impl BufRead) -> io::Result<Vec<u8>> {
+    let mut line = Vec::new();
+    input.take(HEAD_BYTES).read_until(b'\n', &mut line)?;
+    if line.ends_with(b"\n") { Ok(line) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+}
+
+fn malformed(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(text: &str) -> io::Result<Request> {
+        Request::read(&mut text.as_bytes(), io::sink())
+    }
+
+    #[test]
+    fn a_body_that_ends_in_an_error_trailer_is_an_error() {
+        let request = read(
+            "POST /x HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nha\r\n2\r\nlf\r\n0\r\n\
+             Lambda-Runtime-Function-Error-Type: Broke\r\n\r\n",
+        );
+        let Request { body, error_type, .. } = request.unwrap();
+        assert_eq!((body.as_deref(), error_type.as_deref()), (Some(&b"half"[..]), Some("Broke")));
+    }
+
+    #[test]
+    fn a_body_cut_short_is_no_request() {
+        assert!(read("POST /x HTTP/1.1\r\nContent-Length: 5\r\n\r\nhalf").is_err());
+        assert!(read("POST /x HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n").is_err());
+    }
+
+    #[test]
+    fn a_huge_length_reserves_nothing() {
+        let request = read("POST /x HTTP/1.1\r\nContent-Length: 18446744073709551615\r\n\r\n").unwrap();
+        assert!(request.body.is_none() && request.is_last);
+    }
+}

@@ -1,0 +1,154 @@
+//! A sandbox's pid 1. It builds the sandbox, gives up its privileges, and then serves the tenant's code.
+//!
+//! It is in the sandbox's cgroups, so the tenant pays for whatever it is made to do. It shares the sandbox's
+//! files but keeps the machine's network, where it makes the tenant's outbound connections.
+
+use super::network::Network;
+use super::root::CODE_DIR;
+use super::runtime_api::RuntimeApi;
+use super::{Mould, jail};
+use crate::cgroup::Cgroup;
+use crate::channel::{self, Kind, Token};
+use crate::launch::Launch;
+use crate::sys;
+use anyhow::{Context, anyhow};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{CWD, Gid, Uid};
+use rustix::mount::{self, MountFlags, MoveMountFlags, OpenTreeFlags};
+use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, WaitOptions};
+use rustix::thread::{self, CapabilitiesSecureBits, ThreadNameSpaceType, UnshareFlags};
+use std::ffi::CString;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+
+/// A sandbox's user ID is this plus its init's pid. No two live sandboxes share one, whichever workers made
+/// them, and it is far above those of accounts and containers.
+const FIRST_USER: u32 = 0x7000_0000;
+
+struct Running {
+    runtime: Pid,
+    children: File,
+    network: Arc<Network>,
+    api: Option<(TcpListener, Arc<RuntimeApi>)>,
+}
+
+pub(super) fn run(mould: &Mould, cgroup: &Cgroup, mut channel: &UnixStream, output: BorrowedFd) {
+    // There is nobody to tell of a failed write: the worker will see the channel close.
+    let _ = match build(mould, cgroup, channel, output) {
+        Err(error) => channel.write_all(format!("{error:#}").as_bytes()),
+        Ok(running) => running.serve().and_then(|status| match &running.api {
+            Some((_, api)) => api.report_exit(status),
+            None => channel::write_reply(channel, Kind::Exited, &status.to_le_bytes(), Token::NONE),
+        }),
+    };
+}
+
+fn build(
+    mould: &Mould,
+    cgroup: &Cgroup,
+    channel: &UnixStream,
+    output: BorrowedFd,
+) -> anyhow::Result<Running> {
+    rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+    rustix::stdio::dup2_stdout(output)?;
+    rustix::stdio::dup2_stderr(output)?;
+    process::setsid()?;
+    cgroup.join_legacy()?;
+    if !mould.setup.rootless {
+        become_own_user(output).context("taking a user ID of its own")?;
+    }
+    sys::set_ignored(libc::SIGCHLD, false);
+    let children = sys::child_signals()?;
+
+    let (jail, far_jail) = UnixStream::pair()?;
+    let keep = [mould.root.as_raw_fd(), far_jail.as_raw_fd(), channel.as_raw_fd()];
+    let runtime = sys::fork(UnshareFlags::empty(), None, &keep, || jail::run(mould, &far_jail, channel))
+        .context("starting the runtime's process")?;
+    drop(far_jail);
+    // This also hides init from the sandbox's /proc.
+    process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    let (built, []) = sys::receive::<Result<(), String>, 0>(&jail)?;
+    built.map_err(|reason| anyhow!(reason))?;
+    let ((), [calls, name_server, api_listener]) = sys::receive(&jail)?;
+    let network = Network::new(calls, name_server.into(), mould.setup.egress.clone())?;
+    let this = process::pidfd_open(Pid::INIT, PidfdFlags::empty())?;
+    sys::send_bytes(channel, &[0], &[this.as_fd()])?;
+
+    // The sandbox is now blank, and may wait here for a long time.
+    let (launch, []) = sys::receive::<Launch, 0>(channel)?;
+    cgroup.limit_memory(u64::from(launch.memory_mb) << 20)?;
+    move_in(runtime, &launch)?;
+    jail::drop_capabilities()?;
+    sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
+    let api = match launch.uses_runtime_api {
+        true => Some((api_listener.into(), RuntimeApi::new(channel.try_clone()?, &launch.function_arn))),
+        false => None,
+    };
+    sys::send_bytes(channel, &[0], &[])?;
+    sys::send(&jail, &launch, &[])?;
+    Ok(Running { runtime, children, network, api })
+}
+
+/// Keeps its capabilities for now.
+fn become_own_user(output: BorrowedFd) -> anyhow::Result<()> {
+    let pid_on_machine: u32 = fs::read_link("/proc/self")?.to_string_lossy().parse()?;
+    let (user, group) =
+        (Uid::from_raw(FIRST_USER + pid_on_machine), Gid::from_raw(FIRST_USER + pid_on_machine));
+    // Opening /dev/stdout checks who owns the pipe.
+    rustix::fs::fchown(output, Some(user), Some(group))?;
+    thread::set_capabilities_secure_bits(CapabilitiesSecureBits::NO_SETUID_FIXUP)?;
+    thread::set_thread_groups(&[])?;
+    thread::set_thread_res_gid(group, group, group)?;
+    Ok(thread::set_thread_res_uid(user, user, user)?)
+}
+
+/// Leaves the machine's files for the runtime's, bringing only the code.
+fn move_in(runtime: Pid, launch: &Launch) -> anyhow::Result<()> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    let code = mount::open_tree(CWD, &launch.code_dir, flags)
+        .with_context(|| format!("opening {}", launch.code_dir.display()))?;
+    sys::restrict_mounts(&code, libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV)?;
+
+    let runtime = process::pidfd_open(runtime, PidfdFlags::empty())?;
+    thread::move_into_thread_name_spaces(runtime.as_fd(), ThreadNameSpaceType::MOUNT)?;
+    mount::move_mount(code, "", CWD, CODE_DIR, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
+        .context("mounting the code")?;
+    // To tmpfs, a size of zero means no limit.
+    let options = CString::new(format!("size={}m,nr_inodes=64k", launch.tmp_mb.max(1)))?;
+    mount::mount("tmp", "/tmp", "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, &*options)
+        .context("mounting /tmp")
+}
+
+impl Running {
+    /// Returns the runtime's wait status. Init's own exit then kills all that the runtime left behind.
+    fn serve(&self) -> std::io::Result<i32> {
+        let mut sources = vec![self.children.as_fd(), self.network.calls(), self.network.name_server()];
+        sources.extend(self.api.as_ref().map(|(listener, _)| listener.as_fd()));
+        let mut sources: Vec<_> = sources.iter().map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
+        loop {
+            rustix::io::retry_on_intr(|| poll(&mut sources, None))?;
+            let ready = |index: usize| sources[index].revents().contains(PollFlags::IN);
+            if ready(0) {
+                (&self.children).read_exact(&mut [0; size_of::<libc::signalfd_siginfo>()])?;
+                while let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
+                    if pid == self.runtime {
+                        return Ok(status.as_raw());
+                    }
+                }
+            }
+            if ready(1) {
+                self.network.take_call();
+            }
+            if ready(2) {
+                self.network.take_query();
+            }
+            if let Some((listener, api)) = self.api.as_ref().filter(|_| ready(3)) {
+                api.accept(listener);
+            }
+        }
+    }
+}

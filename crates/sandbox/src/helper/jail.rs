@@ -1,0 +1,120 @@
+//! The process that becomes the tenant's runtime, and the steps by which it shuts itself in first.
+
+use super::root::{CODE_DIR, HOST_NAME, USER};
+use super::{Mould, RUNTIME_API, network::NAME_SERVER};
+use crate::channel::{self, Kind, Token};
+use crate::launch::Launch;
+use crate::sys;
+use anyhow::Context;
+use model::Outcome;
+use rustix::fs::{Mode, OFlags};
+use rustix::mount::MountFlags;
+use rustix::process::{self, DumpableBehavior, Resource, Rlimit};
+use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, UnshareFlags};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::net::{TcpListener, UdpSocket};
+use std::os::fd::{AsFd, OwnedFd, RawFd};
+use std::os::unix::{net::UnixStream, process::CommandExt};
+use std::process::Command;
+
+/// Where our own runtimes find the channel.
+const CHANNEL_FD: RawFd = 3;
+
+const LIMITS: [(Resource, u64); 6] = [
+    (Resource::Nofile, 1024),
+    // Unlike zero, one also stops the kernel from piping a core dump to a program on the machine.
+    (Resource::Core, 1),
+    (Resource::Memlock, 64 << 10),
+    (Resource::Sigpending, 1024),
+    (Resource::Nice, 0),
+    (Resource::Rtprio, 0),
+];
+
+pub(super) fn run(mould: &Mould, init: &UnixStream, channel: &UnixStream) {
+    let shut = shut_in(mould).map_err(|error| format!("{error:#}"));
+    // Init notices silence.
+    let _ = sys::send(init, &shut.as_ref().map(drop), &[]);
+    let Ok(fds) = shut else { return };
+    if sys::send(init, &(), &fds.each_ref().map(OwnedFd::as_fd)).is_err() {
+        return;
+    }
+    drop(fds);
+    let Ok((launch, [])) = sys::receive::<Launch, 0>(init) else { return };
+
+    let (Err(error) | Ok(error)) = execute(&launch, channel);
+    let hint = match error.kind() {
+        ErrorKind::NotFound => " The zip needs an executable named bootstrap, built for Linux, at its top.",
+        ErrorKind::PermissionDenied => " Run `chmod +x bootstrap` before you zip it.",
+        _ => "",
+    };
+    let message = format!("Couldn't run {}: {error}.{hint}", launch.program.display());
+    let error = Outcome::function_error("Runtime.InvalidEntrypoint", &message);
+    let _ = channel::write_reply(channel, Kind::Fatal, &error.payload, Token::NONE);
+}
+
+/// Returns what init is to serve: intercepted system calls, the name server and the Runtime API.
+fn shut_in(mould: &Mould) -> anyhow::Result<[OwnedFd; 3]> {
+    // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
+    process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
+    let proc = File::open("/proc/self")?;
+    write_at(&proc, "oom_score_adj", "1000").context("volunteering for the machine's OOM killer")?;
+
+    // These come before the user namespace, so that no capability in that one can ever apply to them.
+    thread::move_into_link_name_space(mould.root.as_fd(), Some(LinkNameSpaceType::Mount))?;
+    let namespaces = UnshareFlags::NEWNS | UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS;
+    sys::unshare(namespaces | UnshareFlags::NEWCGROUP).context("making namespaces")?;
+    let flags = MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+    rustix::mount::mount("proc", "/proc", "proc", flags, c"subset=pid,hidepid=ptraceable")
+        .context("mounting /proc")?;
+    rustix::system::sethostname(HOST_NAME.as_bytes())?;
+    sys::bring_up_loopback().context("bringing up the loopback interface")?;
+    let name_server = UdpSocket::bind(NAME_SERVER)?;
+    let api = TcpListener::bind(RUNTIME_API)?;
+
+    enter_user_namespace(&proc, UnshareFlags::empty(), USER, USER).context("making a user namespace")?;
+    for (resource, limit) in LIMITS {
+        let limit = Some(process::getrlimit(resource).maximum.map_or(limit, |most| most.min(limit)));
+        process::setrlimit(resource, Rlimit { current: limit, maximum: limit })?;
+    }
+    sys::reset_signals();
+    drop_capabilities().context("dropping capabilities")?;
+    let calls = mould.filters.install_for_tenant().context("filtering system calls")?;
+    Ok([calls, name_server.into(), api.into()])
+}
+
+/// Maps nobody but the caller, who appears as `user` and `group`. `proc` is its folder in a writable `/proc`.
+pub fn enter_user_namespace(proc: &File, others: UnshareFlags, user: u32, group: u32) -> io::Result<()> {
+    let (outer_user, outer_group) = (process::geteuid().as_raw(), process::getegid().as_raw());
+    sys::unshare(UnshareFlags::NEWUSER | others)?;
+    write_at(proc, "setgroups", "deny")?;
+    write_at(proc, "gid_map", &format!("{group} {outer_group} 1"))?;
+    write_at(proc, "uid_map", &format!("{user} {outer_user} 1"))
+}
+
+/// For good: no program that is run afterwards can bring any back.
+pub fn drop_capabilities() -> io::Result<()> {
+    for capability in (0..u64::BITS).map(|bit| CapabilitySet::from_bits_retain(1 << bit)) {
+        match thread::remove_capability_from_bounding_set(capability) {
+            Err(rustix::io::Errno::INVAL) => break,
+            result => result?,
+        }
+    }
+    let none = CapabilitySet::empty();
+    thread::set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none })?;
+    Ok(thread::set_no_new_privs(true)?)
+}
+
+/// Returns only if it fails.
+fn execute(launch: &Launch, channel: &UnixStream) -> io::Result<io::Error> {
+    if !launch.uses_runtime_api {
+        sys::pass_on_as(channel, CHANNEL_FD)?;
+    }
+    let mut command = Command::new(&launch.program);
+    Ok(command.args(&launch.arguments).env_clear().envs(&launch.environment).current_dir(CODE_DIR).exec())
+}
+
+fn write_at(dir: &File, name: &str, text: &str) -> io::Result<()> {
+    let file = rustix::fs::openat(dir, name, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
+    Ok(rustix::io::write(file, text.as_bytes()).map(drop)?)
+}

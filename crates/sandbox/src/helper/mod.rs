@@ -1,0 +1,160 @@
+//! The processes that the worker starts: the guard and the spawner here, then each sandbox's init.
+
+mod egress;
+mod http;
+mod init;
+mod jail;
+mod network;
+mod root;
+mod runtime_api;
+mod seccomp;
+mod syscalls;
+
+pub use egress::EgressPolicy;
+pub use root::{CA_BUNDLE, CODE_DIR, RUNTIME_DIR};
+pub use runtime_api::RUNTIME_API;
+
+use crate::cgroup::Cgroup;
+use crate::image::Image;
+use crate::sys;
+use anyhow::{Context, anyhow};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use rustix::process::{self, PidfdFlags, Signal, WaitOptions};
+use rustix::thread::UnshareFlags;
+use serde::{Deserialize, Serialize};
+use std::io::{self, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::{net::UnixStream, process::CommandExt};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+const PROGRAM_NAME: &str = "lanternfish-sandbox";
+
+/// What the worker tells its helper, once.
+#[derive(Serialize, Deserialize)]
+pub struct Setup {
+    pub image: Image,
+    /// A folder to mount over, in a namespace that nobody else sees.
+    pub scratch: PathBuf,
+    pub cgroup: Cgroup,
+    pub egress: EgressPolicy,
+    pub rootless: bool,
+}
+
+/// What every sandbox is made from.
+struct Mould {
+    setup: Setup,
+    /// The mount namespace of which each gets a copy.
+    root: OwnedFd,
+    filters: seccomp::Filters,
+}
+
+/// Must come first in the `main` of a program that opens a [`Machine`](crate::Machine), before any thread is
+/// started. It returns unless this process was started as that machine's helper.
+pub fn enter_if_helper() {
+    if std::env::args_os().next().is_some_and(|name| name == PROGRAM_NAME) {
+        let result = guard(rustix::stdio::stdin());
+        if let Err(error) = &result {
+            eprintln!("{PROGRAM_NAME}: {error:#}");
+        }
+        sys::exit(result.is_err().into());
+    }
+}
+
+/// Starts the guard. Returns the socket on which the spawner takes orders; closing it ends them both.
+pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<OwnedFd> {
+    let (socket, far_socket) = UnixStream::pair()?;
+    let mut guard = Command::new("/proc/self/exe")
+        .arg0(PROGRAM_NAME)
+        .env_clear()
+        .stdin(OwnedFd::from(far_socket))
+        .stdout(Stdio::null())
+        .spawn()
+        .context("starting the guard")?;
+    sys::send(&socket, setup, &[deadline])?;
+    let (ready, []) = sys::receive::<Result<(), String>, 0>(&socket).context("starting the guard")?;
+    if let Err(reason) = ready {
+        guard.wait()?;
+        return Err(anyhow!(reason));
+    }
+    std::thread::Builder::new().name("guard-watch".into()).spawn(move || {
+        if !guard.wait().is_ok_and(|status| status.success()) {
+            tracing::error!("the sandboxes' guard has died, and this worker can't go on without it");
+            std::process::exit(1);
+        }
+    })?;
+    Ok(socket.into())
+}
+
+/// Stays outside the sandboxes' pid namespace. Killing its pid 1, the spawner, makes the kernel kill the rest.
+fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
+    // Whatever stops or interrupts the worker's process group must miss the guard.
+    process::setsid()?;
+    let (setup, [deadline]) = sys::receive(worker)?;
+    let mould = Mould::new(setup).map_err(|error| format!("{error:#}"));
+    sys::send(worker, &mould.as_ref().map(drop), &[])?;
+    let Ok(mould) = mould else { return Ok(()) };
+
+    loop {
+        let guard = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
+        let keep = [mould.root.as_raw_fd(), guard.as_raw_fd()];
+        let spawner = sys::fork(UnshareFlags::NEWPID, None, &keep, || take_orders(&mould, worker, &guard))?;
+        let spawner_ended = process::pidfd_open(spawner, PidfdFlags::empty())?;
+        let mut causes = [
+            PollFd::new(&worker, PollFlags::RDHUP),
+            PollFd::new(&deadline, PollFlags::IN),
+            PollFd::new(&spawner_ended, PollFlags::IN),
+        ];
+        retry_on_intr(|| poll(&mut causes, None))?;
+        // Reading clears an expiry. There may be none.
+        let _ = rustix::io::read(&deadline, &mut [0; 8]);
+        process::kill_process(spawner, Signal::KILL)?;
+        process::waitpid(Some(spawner), WaitOptions::empty())?;
+        if !causes[0].revents().is_empty() {
+            return mould.setup.cgroup.remove();
+        }
+    }
+}
+
+impl Mould {
+    fn new(setup: Setup) -> anyhow::Result<Self> {
+        // In each small process a huge page would be mostly waste.
+        sys::disable_huge_pages()?;
+        process::umask(0o022.into());
+        if setup.rootless {
+            let (user, group) = (process::geteuid().as_raw(), process::getegid().as_raw());
+            let proc = std::fs::File::open("/proc/self")?;
+            jail::enter_user_namespace(&proc, UnshareFlags::NEWNS, user, group).context(
+                "making a user namespace; run as root, or check the sysctls user.max_user_namespaces and \
+                 kernel.apparmor_restrict_unprivileged_userns",
+            )?;
+        }
+        let root = root::build(&setup).context("building the root file system")?;
+        Ok(Self { setup, root, filters: seccomp::Filters::compile() })
+    }
+}
+
+/// The spawner only forks. Everything that waits for a kernel lock happens in the children, side by side.
+fn take_orders(mould: &Mould, worker: BorrowedFd, guard: &OwnedFd) {
+    // The guard may have died before it could be depended on.
+    let tied = process::set_parent_process_death_signal(Some(Signal::KILL));
+    if tied.and_then(|()| poll(&mut [PollFd::new(guard, PollFlags::IN)], Some(&Default::default()))) != Ok(0)
+    {
+        return;
+    }
+    sys::set_ignored(libc::SIGCHLD, true);
+    while let Ok((cgroup, [channel, output])) = sys::receive(worker) {
+        let mut channel = UnixStream::from(channel);
+        if let Err(error) = spawn(mould, &cgroup, &channel, output.as_fd()) {
+            // The worker may have lost interest.
+            let _ = channel.write_all(format!("starting a sandbox's init: {error}").as_bytes());
+        }
+    }
+}
+
+fn spawn(mould: &Mould, cgroup: &Cgroup, channel: &UnixStream, output: BorrowedFd) -> io::Result<()> {
+    let keep = [mould.root.as_raw_fd(), channel.as_raw_fd(), output.as_raw_fd()];
+    let init = || init::run(mould, cgroup, channel, output);
+    sys::fork(UnshareFlags::NEWPID, Some(&cgroup.open_unified()?), &keep, init).map(drop)
+}

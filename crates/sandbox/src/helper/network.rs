@@ -1,0 +1,208 @@
+//! Outbound TCP and DNS for a sandbox whose network namespace has only a loopback interface.
+//!
+//! The tenant's `connect` stops in the kernel and comes here. If the address is permitted, init swaps the
+//! tenant's socket for one in the machine's network and connects that. After this, bytes flow at full speed
+//! without init, and a function that never connects has paid for none of it.
+//!
+//! Init makes every supervised call itself, on its own copy of the address and its own reference to the socket.
+//! If it let the kernel go on after a check, another of the tenant's threads could change either in between.
+
+use super::EgressPolicy;
+use crate::sys::{self, Intercepted};
+use rustix::fs::{fcntl_getfl, fcntl_setfl};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
+use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+pub const NAME_SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 53)), 53);
+const DNS_MESSAGE_BYTES: usize = 4096;
+const DNS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What libraries set before they connect.
+const CARRIED_OPTIONS: [(i32, i32); 9] = [
+    (libc::SOL_SOCKET, libc::SO_KEEPALIVE),
+    (libc::SOL_SOCKET, libc::SO_LINGER),
+    (libc::SOL_SOCKET, libc::SO_RCVTIMEO),
+    (libc::SOL_SOCKET, libc::SO_SNDTIMEO),
+    (libc::IPPROTO_TCP, libc::TCP_NODELAY),
+    (libc::IPPROTO_TCP, libc::TCP_KEEPIDLE),
+    (libc::IPPROTO_TCP, libc::TCP_KEEPINTVL),
+    (libc::IPPROTO_TCP, libc::TCP_KEEPCNT),
+    (libc::IPPROTO_TCP, libc::TCP_USER_TIMEOUT),
+];
+
+/// Each call or query gets a thread, since it may block. The sandbox's limit on pids bounds them.
+pub struct Network {
+    calls: Intercepted,
+    name_server: UdpSocket,
+    /// Tells the sandbox's sockets from the machine's.
+    inner_namespace: Vec<u8>,
+    policy: EgressPolicy,
+}
+
+impl Network {
+    pub fn new(calls: OwnedFd, name_server: UdpSocket, policy: EgressPolicy) -> io::Result<Arc<Self>> {
+        let inner_namespace = namespace_of(&name_server)?;
+        Ok(Arc::new(Self { calls: Intercepted(calls), name_server, inner_namespace, policy }))
+    }
+
+    pub fn calls(&self) -> BorrowedFd<'_> {
+        self.calls.0.as_fd()
+    }
+
+    pub fn name_server(&self) -> BorrowedFd<'_> {
+        self.name_server.as_fd()
+    }
+
+    pub fn take_call(self: &Arc<Self>) {
+        // The caller may have been killed meanwhile.
+        let Ok(call) = self.calls.next() else { return };
+        let this = self.clone();
+        if let Err(error) = thread::Builder::new().spawn(move || this.calls.answer(call.id, this.make(&call)))
+        {
+            self.calls.answer(call.id, Err(error));
+        }
+    }
+
+    /// A query that can't be served is lost, as on any network.
+    pub fn take_query(self: &Arc<Self>) {
+        let mut query = vec![0; DNS_MESSAGE_BYTES];
+        let Ok((length, asker)) = self.name_server.recv_from(&mut query) else { return };
+        let this = self.clone();
+        let _ = thread::Builder::new().spawn(move || {
+            let answer =
+                this.policy.name_servers.iter().find_map(|server| ask(*server, &query[..length]).ok());
+            answer.map(|answer| this.name_server.send_to(&answer, asker))
+        });
+    }
+
+    fn make(&self, call: &libc::seccomp_notif) -> io::Result<()> {
+        let caller = Caller(Pid::from_raw(call.pid as i32).ok_or(Errno::SRCH)?);
+        let (name, [fd, second, third, ..]) = (call.data.nr.into(), call.data.args);
+        let socket = caller.descriptor(fd as RawFd)?;
+        let is_inner = namespace_of(&socket)? == self.inner_namespace;
+        if name != libc::SYS_connect && !is_inner {
+            return Err(Errno::ACCESS.into());
+        }
+        if name == libc::SYS_listen {
+            return Ok(net::listen(&socket, second as i32)?);
+        }
+        let address = caller.address(second, third as u32 as usize)?;
+        let is_tcp = sockopt::socket_protocol(&socket)? == Some(net::ipproto::TCP);
+        let wanted = parse_address(&address).filter(|_| name == libc::SYS_connect && is_tcp);
+        let outside = |to: &SocketAddr| *to == NAME_SERVER || !is_loopback(to.ip());
+        match (wanted.filter(outside), is_inner) {
+            (None, true) => sys::call_with_address(name, &socket, &address),
+            (None, false) => Err(Errno::ACCESS.into()),
+            // A second `connect` is how some programs ask whether the first has finished.
+            (Some(wanted), false) => Ok(net::connect(&socket, &self.check(wanted)?)?),
+            (Some(wanted), true) => {
+                let destination = self.check(wanted)?;
+                let outer = outer_twin(&socket, destination)?;
+                self.calls.replace(call.id, fd as RawFd, &outer, caller.closes_on_exec(fd as RawFd)?)?;
+                Ok(net::connect(&outer, &destination)?)
+            }
+        }
+    }
+
+    /// Returns the address to connect to.
+    fn check(&self, wanted: SocketAddr) -> io::Result<SocketAddr> {
+        if wanted == NAME_SERVER {
+            return Ok(*self.policy.name_servers.first().ok_or(Errno::CONNREFUSED)?);
+        }
+        // Only the machine's own addresses can be bound.
+        let is_elsewhere =
+            |ip| UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable);
+        let ip = wanted.ip().to_canonical();
+        if self.policy.permits(ip) && is_elsewhere(ip) { Ok(wanted) } else { Err(Errno::ACCESS.into()) }
+    }
+}
+
+/// The thread that made a call. Its ID could be reused meanwhile, but only within the same sandbox.
+struct Caller(Pid);
+
+impl Caller {
+    fn descriptor(&self, fd: RawFd) -> io::Result<OwnedFd> {
+        let process = Pid::from_raw(self.number("status", "Tgid:", 10)?).ok_or(Errno::SRCH)?;
+        let process = process::pidfd_open(process, PidfdFlags::empty())?;
+        Ok(process::pidfd_getfd(process, fd, PidfdGetfdFlags::empty())?)
+    }
+
+    fn closes_on_exec(&self, fd: RawFd) -> io::Result<bool> {
+        Ok(self.number(&format!("fdinfo/{fd}"), "flags:", 8)? & libc::O_CLOEXEC != 0)
+    }
+
+    fn address(&self, pointer: u64, length: usize) -> io::Result<Vec<u8>> {
+        if length > size_of::<libc::sockaddr_storage>() {
+            return Err(Errno::INVAL.into());
+        }
+        let mut address = vec![0; length];
+        sys::read_memory(self.0, pointer, &mut address)?;
+        // A relative path starts at the caller's working directory, not at init's.
+        if family(&address) == Some(libc::AF_UNIX)
+            && address.get(2).is_some_and(|first| !b"/\0".contains(first))
+        {
+            address.splice(2..2, format!("/proc/{}/cwd/", self.0).into_bytes());
+            address.truncate(size_of::<libc::sockaddr_un>());
+        }
+        Ok(address)
+    }
+
+    fn number(&self, file: &str, label: &str, radix: u32) -> io::Result<i32> {
+        let text = fs::read(format!("/proc/{}/{file}", self.0))?;
+        let parse = |line: &str| i32::from_str_radix(line.strip_prefix(label)?.trim(), radix).ok();
+        Ok(String::from_utf8_lossy(&text).lines().find_map(parse).ok_or(Errno::SRCH)?)
+    }
+}
+
+/// A socket in the machine's network that behaves like the tenant's.
+fn outer_twin(inner: &OwnedFd, destination: SocketAddr) -> io::Result<OwnedFd> {
+    let family = if destination.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let outer = net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    fcntl_setfl(&outer, fcntl_getfl(inner)?)?;
+    for (level, name) in CARRIED_OPTIONS {
+        sys::set_socket_option(&outer, level, name, &sys::socket_option(inner, level, name, 16)?)?;
+    }
+    Ok(outer)
+}
+
+fn ask(server: SocketAddr, query: &[u8]) -> io::Result<Vec<u8>> {
+    let any: IpAddr =
+        if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0))?;
+    socket.set_read_timeout(Some(DNS_TIMEOUT))?;
+    socket.connect(server)?;
+    socket.send(query)?;
+    let mut answer = vec![0; DNS_MESSAGE_BYTES];
+    let length = socket.recv(&mut answer)?;
+    answer.truncate(length);
+    Ok(answer)
+}
+
+fn namespace_of(socket: impl AsFd) -> io::Result<Vec<u8>> {
+    const SO_NETNS_COOKIE: i32 = 71;
+    sys::socket_option(socket, libc::SOL_SOCKET, SO_NETNS_COOKIE, 8)
+}
+
+fn is_loopback(ip: IpAddr) -> bool {
+    ip.to_canonical().is_loopback() || ip.to_canonical().is_unspecified()
+}
+
+fn family(address: &[u8]) -> Option<i32> {
+    Some(u16::from_ne_bytes(*address.first_chunk()?).into())
+}
+
+/// From a `sockaddr_in` or `sockaddr_in6`, whose flow label and scope are left behind.
+fn parse_address(address: &[u8]) -> Option<SocketAddr> {
+    let ip = match family(address)? {
+        libc::AF_INET => IpAddr::from(*address.get(4..)?.first_chunk::<4>()?),
+        libc::AF_INET6 => IpAddr::from(*address.get(8..)?.first_chunk::<16>()?),
+        _ => return None,
+    };
+    Some(SocketAddr::new(ip, u16::from_be_bytes([address[2], address[3]])))
+}

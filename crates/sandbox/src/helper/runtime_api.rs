@@ -1,0 +1,177 @@
+//! Lambda's Runtime API, for `provided.al2023`. Init translates it to and from the channel, so the worker has
+//! one protocol for all runtimes and never parses a tenant's HTTP.
+
+use super::http::{self, Request};
+use crate::channel::{self, Event, Kind, Token};
+use bytes::Bytes;
+use model::Outcome;
+use std::io::{self, BufReader};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{mem, thread};
+
+/// In the sandbox's own network. The port is a privileged one, so it is never in the tenant's way.
+pub const RUNTIME_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 901);
+
+pub struct RuntimeApi {
+    channel: UnixStream,
+    function_arn: String,
+    /// Also held for every write to the channel.
+    state: Mutex<State>,
+}
+
+enum State {
+    Initializing,
+    /// One connection is waiting for an event.
+    Waiting,
+    Running {
+        request_id: String,
+        token: Token,
+    },
+    Answered,
+    /// Many runtimes exit once they have reported an error. The worker hears of it only when it is known
+    /// whether this one does, lest the next invoke be sent to a dying sandbox.
+    Failed {
+        error: Bytes,
+        token: Token,
+    },
+    Finished,
+}
+
+enum Refusal {
+    NotFound,
+    WrongRequest,
+    WrongState,
+    TooLarge,
+}
+
+impl RuntimeApi {
+    pub fn new(channel: UnixStream, function_arn: &str) -> Arc<Self> {
+        Arc::new(Self { channel, function_arn: function_arn.into(), state: Mutex::new(State::Initializing) })
+    }
+
+    /// Each connection gets a thread, or is closed if the sandbox has used up its pids.
+    pub fn accept(self: &Arc<Self>, listener: &TcpListener) {
+        let Ok((connection, _)) = listener.accept() else { return };
+        let this = self.clone();
+        let _ = thread::Builder::new().spawn(move || this.serve(&connection));
+    }
+
+    pub fn report_exit(&self, status: i32) -> io::Result<()> {
+        let mut state = self.state();
+        match mem::replace(&mut *state, State::Finished) {
+            State::Failed { error, token } => self.reply(Kind::Fatal, &error, token),
+            _ => self.reply(Kind::Exited, &status.to_le_bytes(), Token::NONE),
+        }
+    }
+
+    fn serve(&self, connection: &TcpStream) -> io::Result<()> {
+        connection.set_nodelay(true)?;
+        let mut input = BufReader::new(connection);
+        loop {
+            let mut request = Request::read(&mut input, connection)?;
+            let path = mem::take(&mut request.path);
+            let route: Vec<_> = path.strip_prefix("/2018-06-01/runtime/").unwrap_or("").split('/').collect();
+            let is_last = request.is_last;
+            let handled = match (request.method.as_str(), &route[..]) {
+                ("GET", ["invocation", "next"]) => self.next()?.map(Some),
+                ("POST", ["invocation", id, "response"]) => self.finish(id, request, false)?.map(|()| None),
+                ("POST", ["invocation", id, "error"]) => self.finish(id, request, true)?.map(|()| None),
+                ("POST", ["init", "error"]) => self.fail_init(request)?.map(|()| None),
+                _ => Err(Refusal::NotFound),
+            };
+            match handled {
+                Ok(Some(event)) => self.deliver(&event, connection)?,
+                Ok(None) => http::respond(connection, "202 Accepted", &[], br#"{"status":"OK"}"#)?,
+                Err(refusal) => refusal.respond(connection)?,
+            }
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    fn next(&self) -> io::Result<Result<Event, Refusal>> {
+        let mut state = self.state();
+        match &*state {
+            State::Initializing => self.reply(Kind::Ready, &[], Token::NONE)?,
+            State::Failed { error, token } => self.reply(Kind::Error, error, *token)?,
+            State::Answered => {}
+            // Lambda would hand out a running event again. That could charge a buyer twice.
+            State::Waiting | State::Running { .. } | State::Finished => return Ok(Err(Refusal::WrongState)),
+        }
+        *state = State::Waiting;
+        drop(state);
+        let event = Event::read(&self.channel)?;
+        *self.state() = State::Running { request_id: event.request_id.clone(), token: event.token };
+        Ok(Ok(event))
+    }
+
+    fn deliver(&self, event: &Event, connection: &TcpStream) -> io::Result<()> {
+        let headers = [
+            ("Lambda-Runtime-Aws-Request-Id", event.request_id.as_str()),
+            ("Lambda-Runtime-Deadline-Ms", &event.deadline_ms.to_string()),
+            ("Lambda-Runtime-Invoked-Function-Arn", &format!("{}{}", self.function_arn, event.arn_suffix)),
+            ("Lambda-Runtime-Trace-Id", &event.trace),
+            ("Lambda-Runtime-Client-Context", &event.client_context),
+        ];
+        http::respond(connection, "200 OK", &headers, &event.payload)
+    }
+
+    fn finish(&self, id: &str, request: Request, is_error: bool) -> io::Result<Result<(), Refusal>> {
+        let mut state = self.state();
+        let token = match &*state {
+            State::Running { request_id, token } if request_id == id => *token,
+            State::Running { .. } => return Ok(Err(Refusal::WrongRequest)),
+            _ => return Ok(Err(Refusal::WrongState)),
+        };
+        *state = match (&request.body, &request.error_type) {
+            (None, _) => {
+                self.reply(Kind::Fatal, &channel::response_too_large().payload, token)?;
+                *state = State::Finished;
+                return Ok(Err(Refusal::TooLarge));
+            }
+            _ if is_error => State::Failed { error: error_in(request), token },
+            (Some(_), Some(_)) => State::Failed { error: error_in(Request { body: None, ..request }), token },
+            (Some(result), None) => self.reply(Kind::Result, result, token).map(|()| State::Answered)?,
+        };
+        Ok(Ok(()))
+    }
+
+    fn fail_init(&self, request: Request) -> io::Result<Result<(), Refusal>> {
+        let mut state = self.state();
+        let State::Initializing = *state else { return Ok(Err(Refusal::WrongState)) };
+        *state = State::Finished;
+        self.reply(Kind::Fatal, &error_in(request), Token::NONE).map(Ok)
+    }
+
+    fn reply(&self, kind: Kind, body: &[u8], token: Token) -> io::Result<()> {
+        channel::write_reply(&self.channel, kind, body, token)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no connection panics")
+    }
+}
+
+fn error_in(request: Request) -> Bytes {
+    request.body.filter(|body| !body.is_empty()).map(Bytes::from).unwrap_or_else(|| {
+        let error_type = request.error_type.as_deref().unwrap_or("Runtime.Unknown");
+        Outcome::function_error(error_type, "The runtime reported an error").payload
+    })
+}
+
+impl Refusal {
+    fn respond(self, connection: &TcpStream) -> io::Result<()> {
+        let (status, error_type, message) = match self {
+            Self::NotFound => ("404 Not Found", "NotFound", "The Runtime API has no such call"),
+            Self::WrongRequest => {
+                ("400 Bad Request", "InvalidRequestID", "That request is not the one running")
+            }
+            Self::WrongState => ("403 Forbidden", "InvalidStateTransition", "That call is out of turn"),
+            Self::TooLarge => ("413 Content Too Large", "RequestEntityTooLarge", "The response is too large"),
+        };
+        http::respond(connection, status, &[], &Outcome::function_error(error_type, message).payload)
+    }
+}

@@ -1,0 +1,188 @@
+//! The system-call filters of the tenant's code and of init. A call that no rule allows fails.
+//!
+//! They are assembled here because `seccompiler` can't hand a call to a supervisor, and `libseccomp` would be
+//! one more C library for users to install.
+
+use super::syscalls::{ALLOWED, LEGACY};
+use crate::sys;
+use libc::*;
+use std::{io, os::fd::OwnedFd};
+
+#[cfg(target_arch = "x86_64")]
+const ARCHITECTURE: u32 = 0xc000_003e;
+#[cfg(target_arch = "aarch64")]
+const ARCHITECTURE: u32 = 0xc000_00b7;
+
+pub struct Filters {
+    tenant: Code,
+    pub init: Code,
+}
+
+impl Filters {
+    pub fn compile() -> Self {
+        // With any of these, a socket that init has handed in could be turned on the machine's own network.
+        let supervised = [SYS_connect, SYS_bind, SYS_listen];
+        let supervising = [SYS_process_vm_readv, SYS_pidfd_getfd];
+        Self {
+            tenant: program(&supervised.map(|call| (call, give(SECCOMP_RET_USER_NOTIF))), &[]),
+            init: program(&[], &[&supervised[..], &supervising].concat()),
+        }
+    }
+
+    /// Returns the descriptor on which the supervised calls arrive.
+    pub fn install_for_tenant(&self) -> io::Result<OwnedFd> {
+        // Without the second flag, a signal would make the caller repeat a call that init had already made.
+        let flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+        Ok(sys::install_filter(&self.tenant, flags)?.expect("a listener was asked for"))
+    }
+}
+
+/// The calls that are allowed only with some arguments.
+fn checked_calls() -> Vec<(c_long, Code)> {
+    const PR_GET_AUXV: i32 = 0x4155_5856;
+    const SIOCATMARK: i32 = 0x8905;
+    let namespaces = CLONE_NEWNS
+        | CLONE_NEWCGROUP
+        | CLONE_NEWUTS
+        | CLONE_NEWIPC
+        | CLONE_NEWUSER
+        | CLONE_NEWPID
+        | CLONE_NEWNET;
+    // Not MADV_MERGEABLE or PR_SET_MEMORY_MERGE: merged pages would be shared between tenants.
+    let advice = [
+        MADV_NORMAL,
+        MADV_RANDOM,
+        MADV_SEQUENTIAL,
+        MADV_WILLNEED,
+        MADV_DONTNEED,
+        MADV_FREE,
+        MADV_DONTFORK,
+        MADV_DOFORK,
+        MADV_HUGEPAGE,
+        MADV_NOHUGEPAGE,
+        MADV_DONTDUMP,
+        MADV_DODUMP,
+        MADV_WIPEONFORK,
+    ];
+    let controls = [
+        PR_SET_NAME,
+        PR_GET_NAME,
+        PR_SET_PDEATHSIG,
+        PR_GET_PDEATHSIG,
+        PR_GET_DUMPABLE,
+        PR_SET_VMA,
+        PR_GET_AUXV,
+        PR_CAPBSET_READ,
+        PR_GET_SECCOMP,
+        PR_SET_NO_NEW_PRIVS,
+        PR_GET_NO_NEW_PRIVS,
+        PR_SET_CHILD_SUBREAPER,
+    ];
+    // Not the requests that list the interfaces of a socket's network, nor those of file systems.
+    let requests = [FIONREAD, FIONBIO, FIOCLEX, FIONCLEX, TIOCOUTQ].map(|request| request as i32);
+    let requests = [&requests[..], &[SIOCATMARK]].concat();
+    // TCP Fast Open connects without `connect`.
+    let no_fast_open = |flags| if_any_bit(flags, MSG_FASTOPEN, fail(EOPNOTSUPP), allow());
+
+    let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], allow(), fail(EPROTONOSUPPORT));
+    let stream_or_datagram = if_any_bit(1, 0xc, fail(ESOCKTNOSUPPORT), tcp_or_udp);
+    // Node takes ENOSYS to mean that there are no interfaces to list, and throws on any other error.
+    let other_family = if_one_of(0, &[AF_NETLINK], fail(ENOSYS), fail(EAFNOSUPPORT));
+    let internet = if_one_of(0, &[AF_INET, AF_INET6], stream_or_datagram, other_family);
+    vec![
+        (SYS_clone, if_any_bit(0, namespaces, fail(EPERM), allow())),
+        (SYS_madvise, if_one_of(2, &advice, allow(), fail(EINVAL))),
+        (SYS_prctl, if_one_of(0, &controls, allow(), fail(EINVAL))),
+        (SYS_ioctl, if_one_of(1, &requests, allow(), supervisor_requests())),
+        (SYS_socket, if_one_of(0, &[AF_UNIX], allow(), internet)),
+        (SYS_socketpair, if_one_of(0, &[AF_UNIX], allow(), fail(EAFNOSUPPORT))),
+        (SYS_setsockopt, socket_options()),
+        (SYS_sendto, no_fast_open(3)),
+        (SYS_sendmsg, no_fast_open(2)),
+        (SYS_sendmmsg, no_fast_open(3)),
+    ]
+}
+
+/// These need the listener, which only init has.
+fn supervisor_requests() -> Code {
+    let requests = [SECCOMP_IOCTL_NOTIF_RECV, SECCOMP_IOCTL_NOTIF_SEND, SECCOMP_IOCTL_NOTIF_ADDFD];
+    if_one_of(1, &requests.map(|request| request as i32), allow(), fail(ENOTTY))
+}
+
+/// None that picks a route or an interface, joins a group, or loads a program or a module.
+fn socket_options() -> Code {
+    #[rustfmt::skip]
+    let levels: [(i32, &[i32]); 4] = [
+        (SOL_SOCKET, &[SO_REUSEADDR, SO_REUSEPORT, SO_KEEPALIVE, SO_LINGER, SO_BROADCAST, SO_SNDBUF, SO_RCVBUF,
+            SO_RCVLOWAT, SO_SNDTIMEO, SO_RCVTIMEO, SO_OOBINLINE, SO_PASSCRED]),
+        (IPPROTO_TCP, &[TCP_NODELAY, TCP_CORK, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_KEEPCNT, TCP_SYNCNT,
+            TCP_QUICKACK, TCP_USER_TIMEOUT, TCP_NOTSENT_LOWAT, TCP_DEFER_ACCEPT]),
+        (IPPROTO_IP, &[IP_TOS, IP_TTL, IP_RECVERR, IP_PKTINFO, IP_MTU_DISCOVER, IP_BIND_ADDRESS_NO_PORT]),
+        (IPPROTO_IPV6, &[IPV6_V6ONLY, IPV6_TCLASS, IPV6_UNICAST_HOPS, IPV6_RECVERR, IPV6_RECVPKTINFO]),
+    ];
+    levels.iter().fold(fail(ENOPROTOOPT), |otherwise, (level, names)| {
+        if_one_of(1, &[*level], if_one_of(2, names, allow(), fail(ENOPROTOOPT)), otherwise)
+    })
+}
+
+/// Classic BPF in which every path ends in a verdict.
+type Code = Vec<sock_filter>;
+
+fn program(special: &[(c_long, Code)], also_allowed: &[c_long]) -> Code {
+    let mut code = vec![load(4), jump(BPF_JEQ, ARCHITECTURE, 1, 0)];
+    code.extend(give(SECCOMP_RET_KILL_PROCESS));
+    code.push(load(0));
+    for (call, rule) in checked_calls().iter().chain(special) {
+        code.push(jump(BPF_JEQ, *call as u32, 0, rule.len()));
+        code.extend(rule);
+    }
+    // The kernel runs the program for every call number when it is installed, so ranges start faster.
+    let mut allowed = [ALLOWED, LEGACY, also_allowed].concat();
+    allowed.sort_unstable();
+    for run in allowed.chunk_by(|call, next| call + 1 == *next) {
+        code.extend([jump(BPF_JGT, run[run.len() - 1] as u32, 2, 0), jump(BPF_JGE, run[0] as u32, 0, 1)]);
+        code.extend(allow());
+    }
+    // Libraries fall back from a recent call, `clone3` for one, only if the kernel seems not to have it.
+    code.push(jump(BPF_JGE, SYS_pidfd_send_signal as u32, 0, 1));
+    [code, fail(ENOSYS), fail(EPERM)].concat()
+}
+
+fn if_one_of(argument: u32, values: &[i32], then: Code, otherwise: Code) -> Code {
+    let tests = values
+        .iter()
+        .enumerate()
+        .map(|(index, value)| jump(BPF_JEQ, *value as u32, values.len() - 1 - index + otherwise.len(), 0));
+    [vec![load_argument(argument)], tests.collect(), otherwise, then].concat()
+}
+
+fn if_any_bit(argument: u32, bits: i32, then: Code, otherwise: Code) -> Code {
+    [vec![load_argument(argument), jump(BPF_JSET, bits as u32, 0, then.len())], then, otherwise].concat()
+}
+
+fn allow() -> Code {
+    give(SECCOMP_RET_ALLOW)
+}
+
+fn fail(errno: i32) -> Code {
+    give(SECCOMP_RET_ERRNO | errno as u32)
+}
+
+fn give(verdict: u32) -> Code {
+    vec![sock_filter { code: (BPF_RET | BPF_K) as u16, jt: 0, jf: 0, k: verdict }]
+}
+
+/// The lower half, which is all that the kernel reads of the arguments checked here.
+fn load_argument(index: u32) -> sock_filter {
+    load(16 + 8 * index)
+}
+
+/// From `seccomp_data`: the call's number is at 0 and its architecture at 4.
+fn load(offset: u32) -> sock_filter {
+    sock_filter { code: (BPF_LD | BPF_W | BPF_ABS) as u16, jt: 0, jf: 0, k: offset }
+}
+
+fn jump(test: u32, value: u32, skip_if_true: usize, skip_if_false: usize) -> sock_filter {
+    let [jt, jf] = [skip_if_true, skip_if_false].map(|skip| u8::try_from(skip).expect("a rule is short"));
+    sock_filter { code: (BPF_JMP | test | BPF_K) as u16, jt, jf, k: value }
+}

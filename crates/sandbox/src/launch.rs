@@ -1,0 +1,78 @@
+//! What turns a blank sandbox into one function's: its code, limits, command and environment.
+
+use crate::helper::{CA_BUNDLE, CODE_DIR, RUNTIME_API, RUNTIME_DIR};
+use crate::image::Image;
+use anyhow::Context;
+use model::{Runtime, Version};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+/// Goes straight to the sandbox's init, never through the spawner: the environment holds secrets.
+#[derive(Serialize, Deserialize)]
+pub struct Launch {
+    pub code_dir: PathBuf,
+    pub memory_mb: u32,
+    pub tmp_mb: u32,
+    pub program: PathBuf,
+    pub arguments: Vec<String>,
+    pub environment: BTreeMap<String, String>,
+    pub function_arn: String,
+    /// The program speaks Lambda's Runtime API to init, and not our own protocol to the worker.
+    pub uses_runtime_api: bool,
+}
+
+impl Launch {
+    pub fn new(version: &Version, code_dir: &Path, image: &Image, region: &str) -> anyhow::Result<Self> {
+        let (program, arguments) = match version.runtime {
+            Runtime::Python => {
+                (image.python.clone(), vec!["-SB".into(), format!("{RUNTIME_DIR}/bootstrap.py")])
+            }
+            Runtime::Node => (image.node.clone(), vec![format!("{RUNTIME_DIR}/bootstrap.cjs")]),
+            Runtime::Provided => (Some(Path::new(CODE_DIR).join("bootstrap")), vec![]),
+        };
+        let function_arn = model::function_arn(region, version.tenant, &version.function_name, None::<&str>);
+        Ok(Self {
+            code_dir: std::path::absolute(code_dir)?,
+            memory_mb: version.memory_mb,
+            tmp_mb: version.tmp_mb,
+            program: program.with_context(|| format!("this machine lacks {}", version.runtime.name()))?,
+            arguments,
+            environment: environment(version, region, &function_arn),
+            function_arn,
+            uses_runtime_api: version.runtime == Runtime::Provided,
+        })
+    }
+}
+
+fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<String, String> {
+    let defaults = [
+        ("PATH", "/usr/bin"),
+        ("HOME", "/tmp"),
+        ("LANG", "C.UTF-8"),
+        ("TZ", ":UTC"),
+        ("LD_LIBRARY_PATH", &format!("{CODE_DIR}/lib")),
+        ("SSL_CERT_FILE", CA_BUNDLE),
+    ];
+    let chosen = version.environment.iter().map(|(name, value)| (name.as_str(), value.0.as_str()));
+    let stream = format!("[{}]{:032x}", version.number, rand::random::<u128>());
+    let reserved = [
+        ("_HANDLER", version.handler.as_str()),
+        ("AWS_REGION", region),
+        ("AWS_DEFAULT_REGION", region),
+        ("AWS_EXECUTION_ENV", &format!("AWS_Lambda_{}", version.runtime.name())),
+        ("AWS_LAMBDA_FUNCTION_NAME", &version.function_name),
+        ("AWS_LAMBDA_FUNCTION_VERSION", &version.number.to_string()),
+        ("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", &version.memory_mb.to_string()),
+        ("AWS_LAMBDA_INITIALIZATION_TYPE", "on-demand"),
+        ("AWS_LAMBDA_LOG_GROUP_NAME", &format!("/aws/lambda/{}", version.function_name)),
+        ("AWS_LAMBDA_LOG_STREAM_NAME", &stream),
+        ("LAMBDA_TASK_ROOT", CODE_DIR),
+        ("LAMBDA_RUNTIME_DIR", RUNTIME_DIR),
+        ("LANTERNFISH_FUNCTION_ARN", function_arn),
+    ];
+    let all = defaults.into_iter().chain(chosen).chain(reserved);
+    let api = (version.runtime == Runtime::Provided)
+        .then(|| ("AWS_LAMBDA_RUNTIME_API".into(), RUNTIME_API.to_string()));
+    all.map(|(name, value)| (name.into(), value.into())).chain(api).collect()
+}

@@ -1,0 +1,37 @@
+//! Runs tenants' code in isolated Linux processes. `docs/security.md` says what that protects against.
+//!
+//! ```text
+//! worker                  Machine, Sandbox: everything outside `helper`
+//! └─ guard                kills the spawner if the worker dies or misses a deadline
+//!    └─ spawner           pid 1 of a namespace that holds every sandbox
+//!       └─ init           pid 1 of one sandbox; makes its connections, serves its Runtime API
+//!          └─ runtime     the tenant's code
+//! ```
+//!
+//! The worker's memory holds many tenants' payloads, so the guard is a fresh execution of the program and not
+//! a fork. The spawner, of which every init is a fork, is never told anything about a function.
+
+mod cgroup;
+mod channel;
+mod helper;
+mod image;
+mod launch;
+mod machine;
+mod output;
+mod sandbox;
+mod sys;
+mod warden;
+
+pub use cgroup::Memory;
+pub use helper::enter_if_helper;
+pub use machine::{Blank, Machine, StartError, clean_up};
+pub use output::{Output, OutputSink};
+pub use sandbox::Sandbox;
+
+use rustix::time::{ClockId, clock_gettime};
+use std::time::Duration;
+
+/// The clock of every deadline here: `CLOCK_BOOTTIME`, which goes on while the machine is suspended.
+pub fn now() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is not negative")
+}

@@ -1,0 +1,248 @@
+//! A worker's means of making sandboxes, and of killing them all.
+
+use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
+use crate::helper::{self, EgressPolicy, Setup};
+use crate::image::Image;
+use crate::launch::Launch;
+use crate::warden::Warden;
+use crate::{OutputSink, Sandbox, sys};
+use anyhow::{Context, anyhow};
+use model::{NodeConfig, Outcome, TenantId, Version, limits};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, PipeReader};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream as BlockingStream;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+use tokio::io::{AsyncWriteExt, Interest, unix::AsyncFd};
+use tokio::net::UnixStream;
+use tokio::sync::Semaphore;
+
+/// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make thaws wait longer for it.
+const CGROUP_BUILDERS: usize = 2;
+
+/// Dropping the last clone, like the death of this process, kills every sandbox.
+#[derive(Clone)]
+pub struct Machine(Arc<Inner>);
+
+struct Inner {
+    image: Image,
+    region: String,
+    spawner: OwnedFd,
+    deadline: OwnedFd,
+    cgroup: Arc<OwnedCgroup>,
+    tenants: Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>,
+    builders: Semaphore,
+    warden: Warden,
+    _lock: File,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The function's own doing. This is the answer for the invoke that waited.
+    #[error("the function's init failed")]
+    Init(Outcome),
+    /// Ours. No tenant code has run.
+    #[error("{0:#}")]
+    Platform(#[from] anyhow::Error),
+}
+
+impl Machine {
+    /// Kills whatever an earlier worker with this data directory left, and proves by building a sandbox
+    /// that this machine can isolate one. It blocks, for a tenth of a second or so.
+    pub fn open(config: &NodeConfig) -> anyhow::Result<Self> {
+        Self::open_unexplained(config).context("this machine can't isolate sandboxes")
+    }
+
+    fn open_unexplained(config: &NodeConfig) -> anyhow::Result<Self> {
+        let dir = state_dir(&config.data_dir);
+        fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
+        let dir = dir.canonicalize()?;
+        let lock = File::open(&dir)?;
+        lock.try_lock().with_context(|| format!("another worker is using {}", dir.display()))?;
+
+        // Each sandbox takes three descriptors.
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+
+        let image = Image::of_this_machine()?;
+        let cgroup = cgroup::make_root(&dir)?;
+        let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
+        let deadline = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
+        let rootless = !rustix::process::geteuid().is_root();
+        if rootless {
+            tracing::warn!("not root, so all sandboxes share this user's ID; see docs/security.md");
+        }
+        let setup = Setup {
+            image: image.clone(),
+            scratch: dir,
+            cgroup: Cgroup::clone(&cgroup),
+            egress: EgressPolicy::new(config),
+            rootless,
+        };
+        let inner = Inner {
+            spawner: helper::start(&setup, deadline.as_fd())?,
+            image,
+            region: config.topology.region.clone(),
+            deadline,
+            cgroup,
+            tenants: Mutex::default(),
+            builders: Semaphore::new(CGROUP_BUILDERS),
+            warden: Warden::start(),
+            _lock: lock,
+        };
+        let (_cgroup, channel, _output) = inner.order(TenantId::default())?;
+        read_receipt(&channel)??;
+        Ok(Self(Arc::new(inner)))
+    }
+
+    /// Returns once the function's init is done. Dropping the future kills the sandbox.
+    pub async fn start(
+        &self,
+        version: &Version,
+        code_dir: &Path,
+        sink: OutputSink,
+    ) -> Result<Sandbox, StartError> {
+        self.prepare(version.tenant).await?.start(version, code_dir, sink).await
+    }
+
+    /// Builds the part of a sandbox that doesn't depend on the function: cgroups, namespaces and filters.
+    pub async fn prepare(&self, tenant: TenantId) -> anyhow::Result<Blank> {
+        let inner = self.0.clone();
+        let turn = self.0.builders.acquire().await?;
+        let (cgroup, channel, output) = tokio::task::spawn_blocking(move || inner.order(tenant)).await??;
+        drop(turn);
+
+        channel.set_nonblocking(true)?;
+        let channel = UnixStream::from_std(channel)?;
+        let pidfd = receipt(&channel).await?.context("the sandbox did not name its init")?;
+        let init = Init(sys::watch(pidfd)?);
+        Ok(Blank { machine: self.clone(), tenant, init, channel, output, cgroup })
+    }
+
+    /// Reads a few small files in `/proc` and `/sys`.
+    pub fn memory(&self) -> Memory {
+        self.0.cgroup.memory_around()
+    }
+
+    /// The dead man's switch: at this [time](crate::now), unless this is called again first, every sandbox is
+    /// killed, even if this process is stopped. New ones can be started afterwards. It costs one system call.
+    pub fn kill_all_at(&self, time: Option<Duration>) {
+        // To the kernel, zero means never.
+        let time = time.map_or(Duration::ZERO, |time| time.max(Duration::from_nanos(1)));
+        let it_value = time.try_into().unwrap_or(Timespec { tv_sec: i64::MAX, tv_nsec: 0 });
+        let once = Itimerspec { it_value, it_interval: Timespec::default() };
+        rustix::time::timerfd_settime(&self.0.deadline, TimerfdTimerFlags::ABSTIME, &once)
+            .expect("the timer is open and the time is valid");
+    }
+}
+
+/// Kills what a dead worker left running, and removes its cgroups. Sandboxes' mounts go with their namespaces.
+pub fn clean_up(data_dir: &Path) -> anyhow::Result<()> {
+    state_dir(data_dir).canonicalize().map_or(Ok(()), |dir| cgroup::remove_recorded(&dir))
+}
+
+fn state_dir(data_dir: &Path) -> PathBuf {
+    data_dir.join("sandboxes")
+}
+
+impl Inner {
+    /// Asks the spawner for an init, which will answer on the channel. It blocks.
+    fn order(&self, tenant: TenantId) -> anyhow::Result<(Arc<OwnedCgroup>, BlockingStream, PipeReader)> {
+        let cgroup = self.cgroup_of(tenant)?.add_sandbox()?;
+        let (channel, far_channel) = BlockingStream::pair()?;
+        let (output, far_output) = io::pipe()?;
+        sys::send(&self.spawner, &Cgroup::clone(&cgroup), &[far_channel.as_fd(), far_output.as_fd()])
+            .context("asking the spawner")?;
+        Ok((cgroup, channel, output))
+    }
+
+    fn cgroup_of(&self, tenant: TenantId) -> anyhow::Result<Arc<OwnedCgroup>> {
+        let mut tenants = self.tenants.lock().expect("no builder panics");
+        if let Some(cgroup) = tenants.get(&tenant).and_then(Weak::upgrade) {
+            return Ok(cgroup);
+        }
+        if tenants.len() == tenants.capacity() {
+            tenants.retain(|_, cgroup| cgroup.strong_count() > 0);
+        }
+        let cgroup = self.cgroup.add_tenant()?;
+        tenants.insert(tenant, Arc::downgrade(&cgroup));
+        Ok(cgroup)
+    }
+}
+
+/// A sandbox that is ready for any function of one tenant.
+pub struct Blank {
+    machine: Machine,
+    tenant: TenantId,
+    init: Init,
+    channel: UnixStream,
+    output: PipeReader,
+    cgroup: Arc<OwnedCgroup>,
+}
+
+impl Blank {
+    /// As [`Machine::start`]. The files in `code_dir` must be readable by everyone.
+    pub async fn start(
+        mut self,
+        version: &Version,
+        code_dir: &Path,
+        sink: OutputSink,
+    ) -> Result<Sandbox, StartError> {
+        assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
+        let machine = &self.machine.0;
+        let launch = Launch::new(version, code_dir, &machine.image, &machine.region)?;
+        self.channel.write_all(&sys::encode(&launch)).await.context("the blank sandbox is dead")?;
+        receipt(&self.channel).await?;
+
+        let ward = machine.warden.admit(self.cgroup, version.memory_mb);
+        let mut sandbox = Sandbox::new(version, self.init, self.channel, self.output, sink, ward)?;
+        sandbox.await_init().await.map_err(StartError::Init)?;
+        Ok(sandbox)
+    }
+}
+
+/// A sandbox's pid 1. The kernel ends it only after all the others.
+pub(crate) struct Init(AsyncFd<OwnedFd>);
+
+impl Init {
+    pub fn kill(&self) {
+        // This fails only if it is dead already.
+        let _ = rustix::process::pidfd_send_signal(&self.0, rustix::process::Signal::KILL);
+    }
+
+    pub async fn ended(&self) {
+        // This fails only while the runtime shuts down.
+        let _ = self.0.readable().await;
+    }
+}
+
+impl Drop for Init {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// Waits for init to say that it has done a step. Tenant code runs only after the last, so can't forge one.
+async fn receipt(channel: &UnixStream) -> anyhow::Result<Option<OwnedFd>> {
+    let read = channel.async_io(Interest::READABLE, || read_receipt(channel));
+    tokio::time::timeout(limits::INIT_TIMEOUT, read).await.context("building a sandbox")??
+}
+
+/// A receipt is one zero byte, perhaps with a descriptor. Anything else is the text of an error.
+fn read_receipt(channel: impl AsFd) -> io::Result<anyhow::Result<Option<OwnedFd>>> {
+    let mut text = [0; 1024];
+    let (length, mut fds) = sys::receive_bytes(&channel, &mut text[..1])?;
+    if length == 1 && text[0] == 0 {
+        return Ok(Ok(fds.pop()));
+    }
+    let rest = rustix::io::read(&channel, &mut text[1..]).unwrap_or(0);
+    Ok(match length {
+        0 => Err(anyhow!("the sandbox was killed while it was being built")),
+        _ => Err(anyhow!("{}", String::from_utf8_lossy(&text[..=rest]))),
+    })
+}

@@ -1,0 +1,200 @@
+//! One initialized sandbox, as the worker sees it. Nothing that comes out of it is trusted.
+
+use crate::channel::{self, Garbled, Kind, Reply, Token};
+use crate::machine::Init;
+use crate::output::{Log, OutputSink};
+use crate::warden::Ward;
+use bytes::{Buf, Bytes};
+use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limits};
+use std::io::{self, PipeReader};
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+use std::rc::Rc;
+use std::time::{Duration, SystemTime};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::time::timeout;
+
+/// Runs one version of one function, one invoke at a time. Dropping it kills it.
+pub struct Sandbox {
+    init: Init,
+    channel: UnixStream,
+    log: Rc<Log>,
+    ward: Ward,
+    /// Its last reply was in order, and it has not been sent anything since.
+    in_step: bool,
+    version: VersionNumber,
+    timeout_s: u32,
+    memory_mb: u32,
+}
+
+/// Why there was no proper reply.
+enum Failure {
+    TimedOut,
+    Exited(Option<ExitStatus>),
+    Garbled(Garbled),
+}
+
+impl Sandbox {
+    /// Runs the handler until `end`, by [`now`](crate::now), and never starts it later than that.
+    /// Unless the sandbox [is usable](Self::is_usable) afterwards, its code may run until it is destroyed.
+    pub async fn invoke(&mut self, invocation: &Invocation, end: Duration) -> Outcome {
+        let id = invocation.request_id;
+        if !self.in_step {
+            return Outcome::unknown("The sandbox had already failed");
+        }
+        let began = crate::now();
+        let Some(allowed) = end.checked_sub(began) else { return Outcome::timed_out(id, self.timeout_s) };
+        self.in_step = false;
+        self.ward.wake();
+        self.log.begin(id, invocation.wants_log_tail);
+
+        let token = Token::random();
+        let event = channel::event_head(invocation, token, SystemTime::now() + allowed);
+        let exchange = async {
+            // If the write fails the sandbox is dead, and the read will tell how it died.
+            let _ = self.channel.write_all_buf(&mut Buf::chain(&event[..], &invocation.payload[..])).await;
+            self.read_reply(token).await
+        };
+        let mut outcome = match timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut)) {
+            Ok((Kind::Result, body)) => Outcome::success(body),
+            Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
+            Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
+            Err(Failure::Exited(None)) if crate::now() >= end => Outcome::timed_out(id, self.timeout_s),
+            Err(failure) => self.explain(failure, Some(id)).await,
+        };
+        if self.in_step {
+            self.ward.rest();
+        } else {
+            self.init.kill();
+        }
+        let printed = self.log.end();
+        if invocation.wants_log_tail {
+            outcome.log_tail = Some(self.tail(id, &printed, crate::now() - began));
+        }
+        outcome
+    }
+
+    /// False once it has died, failed, or spoken out of turn. It costs no system call while all is well.
+    pub fn is_usable(&mut self) -> bool {
+        let silent = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
+        self.in_step = self.in_step && self.channel.try_read(&mut [0]).is_err_and(silent);
+        self.in_step
+    }
+
+    /// As measured within the last second or two, `/tmp` and the kernel's share included.
+    pub fn memory_bytes(&self) -> u64 {
+        self.ward.memory_bytes()
+    }
+
+    /// Returns when all of its processes are dead.
+    pub async fn destroy(self) {
+        self.init.kill();
+        self.init.ended().await;
+    }
+
+    pub(crate) fn new(
+        version: &Version,
+        init: Init,
+        channel: UnixStream,
+        output: PipeReader,
+        sink: OutputSink,
+        ward: Ward,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            init,
+            channel,
+            log: Log::follow(output, sink)?,
+            ward,
+            in_step: false,
+            version: version.number,
+            timeout_s: version.timeout_s,
+            memory_mb: version.memory_mb,
+        })
+    }
+
+    pub(crate) async fn await_init(&mut self) -> Result<(), Outcome> {
+        let reply = timeout(limits::INIT_TIMEOUT, self.read_reply(Token::NONE)).await;
+        let mut outcome = match reply.unwrap_or(Err(Failure::TimedOut)) {
+            Ok((Kind::Ready, _)) if self.in_step => {
+                self.log.catch_up();
+                self.ward.rest();
+                return Ok(());
+            }
+            Ok((Kind::Fatal, body)) => reported_error(body),
+            Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), None).await,
+            Err(failure) => self.explain(failure, None).await,
+        };
+        outcome.log_tail = Some(self.log.end().into());
+        Err(outcome)
+    }
+
+    async fn read_reply(&mut self, token: Token) -> Result<(Kind, Bytes), Failure> {
+        // The buffer grows with what arrives, not with what the sandbox says it will send.
+        let mut bytes = Vec::with_capacity(2048);
+        let Reply { kind, body, length } = loop {
+            if !matches!(self.channel.read_buf(&mut bytes).await, Ok(1..)) {
+                return Err(Failure::Exited(None));
+            }
+            if let Some(reply) = Reply::parse(&bytes, token).map_err(Failure::Garbled)? {
+                break reply;
+            }
+        };
+        if kind == Kind::Exited {
+            let status = bytes[body].try_into().map(i32::from_le_bytes);
+            return Err(Failure::Exited(status.ok().map(ExitStatus::from_raw)));
+        }
+        self.in_step = kind != Kind::Fatal && length == bytes.len();
+        Ok((kind, Bytes::from(bytes).slice(body)))
+    }
+
+    /// Lambda's error for a failure, of an invoke or else of init.
+    async fn explain(&mut self, failure: Failure, request: Option<RequestId>) -> Outcome {
+        self.in_step = false;
+        let (error_type, message) = match (failure, request) {
+            (Failure::TimedOut, Some(id)) => return Outcome::timed_out(id, self.timeout_s),
+            (Failure::TimedOut, None) => {
+                let seconds = limits::INIT_TIMEOUT.as_secs();
+                ("Sandbox.Timedout", format!("Init timed out after {seconds}.00 seconds"))
+            }
+            (Failure::Garbled(Garbled::TooLarge), _) => return channel::response_too_large(),
+            (Failure::Garbled(garbled), _) => ("Runtime.InvalidResponse", garbled.to_string()),
+            (Failure::Exited(status), _) if self.ward.ran_out_of_memory().await => (
+                "Runtime.OutOfMemory",
+                format!("{} (the limit is {} MB)", exit_message(status), self.memory_mb),
+            ),
+            // Init reports every exit of the runtime. So init itself was killed, which tenants can't do.
+            (Failure::Exited(None), _) => return Outcome::unknown("The sandbox was killed"),
+            (Failure::Exited(status), _) => ("Runtime.ExitError", exit_message(status)),
+        };
+        let prefix = request.map(|id| format!("RequestId: {id} Error: ")).unwrap_or_default();
+        Outcome::function_error(error_type, &(prefix + &message))
+    }
+
+    fn tail(&self, id: RequestId, printed: &[u8], took: Duration) -> Bytes {
+        let start = format!("START RequestId: {id} Version: {}\n", self.version);
+        let end = format!(
+            "END RequestId: {id}\nREPORT RequestId: {id}\tDuration: {:.2} ms\tMemory Size: {} MB\t\n",
+            took.as_secs_f64() * 1e3,
+            self.memory_mb,
+        );
+        let whole = Bytes::from([start.as_bytes(), printed, end.as_bytes()].concat());
+        whole.slice(whole.len().saturating_sub(limits::LOG_TAIL_BYTES)..)
+    }
+}
+
+fn reported_error(payload: Bytes) -> Outcome {
+    Outcome { ending: Ending::FunctionError, payload, log_tail: None }
+}
+
+fn exit_message(status: Option<ExitStatus>) -> String {
+    let reason = match status.map(|status| (status.code(), status.signal())) {
+        Some((Some(0), _)) => return "Runtime exited without providing a reason".into(),
+        Some((Some(code), _)) => format!("exit status {code}"),
+        Some((_, Some(libc::SIGABRT))) => "signal: aborted".into(),
+        Some((_, Some(libc::SIGSEGV))) => "signal: segmentation fault".into(),
+        Some((_, Some(signal))) if signal != libc::SIGKILL => format!("signal: {signal}"),
+        _ => "signal: killed".into(),
+    };
+    format!("Runtime exited with error: {reason}")
+}

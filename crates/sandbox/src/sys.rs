@@ -1,0 +1,273 @@
+//! Safe forms of the system calls that `rustix` lacks, and messages that carry descriptors.
+#![allow(unsafe_code)]
+
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use rustix::process::Pid;
+use rustix::thread::UnshareFlags;
+use serde::{Serialize, de::DeserializeOwned};
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::{MaybeUninit, zeroed};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use tokio::io::{Interest, unix::AsyncFd};
+
+const MOST_DESCRIPTORS: usize = 4;
+
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(message).expect("our messages are plain data");
+    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
+}
+
+/// For blocking Unix sockets between our own processes.
+pub fn send(socket: impl AsFd, message: &impl Serialize, fds: &[BorrowedFd]) -> io::Result<()> {
+    send_bytes(socket, &encode(message), fds)
+}
+
+pub fn send_bytes(socket: impl AsFd, mut bytes: &[u8], fds: &[BorrowedFd]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    assert!(control.push(SendAncillaryMessage::ScmRights(fds)));
+    while !bytes.is_empty() {
+        let send =
+            || rustix::net::sendmsg(&socket, &[IoSlice::new(bytes)], &mut control, SendFlags::NOSIGNAL);
+        bytes = &bytes[rustix::io::retry_on_intr(send)?..];
+        control.clear();
+    }
+    Ok(())
+}
+
+/// Receives what [`send`] sent on a stream. It takes the message in one call, so a reader that is killed
+/// leaves the stream fit for its successor.
+pub fn receive<T: DeserializeOwned, const N: usize>(socket: impl AsFd) -> anyhow::Result<(T, [OwnedFd; N])> {
+    let mut length = [0; 4];
+    let (peeked, _) = rustix::net::recv(&socket, &mut length, RecvFlags::PEEK)?;
+    anyhow::ensure!(peeked == length.len(), "the other process is gone");
+    let mut message = vec![0; length.len() + u32::from_le_bytes(length) as usize];
+    let (received, fds) = receive_bytes(&socket, &mut message)?;
+    anyhow::ensure!(received == message.len(), "a message was cut short");
+    let fds = fds.try_into().map_err(|_| anyhow::anyhow!("descriptors are missing"));
+    Ok((postcard::from_bytes(&message[length.len()..])?, fds?))
+}
+
+pub fn receive_bytes(socket: impl AsFd, buffer: &mut [u8]) -> io::Result<(usize, Vec<OwnedFd>)> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let buffers = &mut [IoSliceMut::new(buffer)];
+    let received =
+        rustix::net::recvmsg(socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC | RecvFlags::WAITALL)?;
+    let rights = control.drain().filter_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(fds) => Some(fds),
+        _ => None,
+    });
+    Ok((received.bytes, rights.flatten().collect()))
+}
+
+/// Lets the event loop wait until `fd` is readable.
+pub fn watch(fd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: an `OwnedFd` stays open for as long as it is held.
+    Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
+}
+
+/// Runs `child` in a new process, which has no descriptors but the standard three and `keep`.
+/// The caller must have only one thread.
+pub fn fork(
+    namespaces: UnshareFlags,
+    cgroup: Option<&File>,
+    keep: &[RawFd],
+    child: impl FnOnce(),
+) -> io::Result<Pid> {
+    const CLONE_INTO_CGROUP: u64 = 1 << 33;
+    // SAFETY: the structure is all integers.
+    let mut arguments: libc::clone_args = unsafe { zeroed() };
+    arguments.flags = u64::from(namespaces.bits()) | cgroup.map_or(0, |_| CLONE_INTO_CGROUP);
+    arguments.cgroup = cgroup.map_or(0, |dir| dir.as_raw_fd() as u64);
+    arguments.exit_signal = libc::SIGCHLD as u64;
+    // SAFETY: no flag shares memory, and with one thread the child inherits no lock that is held.
+    let pid =
+        check(unsafe { libc::syscall(libc::SYS_clone3, &raw const arguments, size_of_val(&arguments)) })?;
+    if let Some(pid) = Pid::from_raw(pid as i32) {
+        return Ok(pid);
+    }
+    close_all_but(keep);
+    // Unwinding would run the parent's destructors, on descriptors that have just been closed.
+    let finished = std::panic::catch_unwind(std::panic::AssertUnwindSafe(child));
+    exit(finished.is_err().into())
+}
+
+fn close_all_but(keep: &[RawFd]) {
+    let mut keep: Vec<_> = keep.iter().map(|fd| *fd as u32).chain([u32::MAX]).collect();
+    keep.sort_unstable();
+    let mut first = 3;
+    for kept in keep {
+        // SAFETY: these descriptors' owners are in stack frames to which a forked child never returns.
+        if first < kept && unsafe { libc::syscall(libc::SYS_close_range, first, kept - 1, 0) } != 0 {
+            exit(1);
+        }
+        first = first.max(kept.saturating_add(1));
+    }
+}
+
+pub fn exit(code: i32) -> ! {
+    // SAFETY: it has no preconditions.
+    unsafe { libc::_exit(code) }
+}
+
+/// Puts `fd` where the next program will find it. Nothing may use `number`'s old descriptor afterwards.
+pub fn pass_on_as(fd: impl AsFd, number: RawFd) -> io::Result<()> {
+    // SAFETY: the calls touch no memory.
+    check(unsafe { libc::dup2(fd.as_fd().as_raw_fd(), number).min(libc::fcntl(number, libc::F_SETFD, 0)) })
+        .map(drop)
+}
+
+pub fn unshare(namespaces: UnshareFlags) -> io::Result<()> {
+    assert!(!namespaces.contains(UnshareFlags::FILES));
+    // SAFETY: only a separate table of descriptors could invalidate other threads' handles.
+    Ok(unsafe { rustix::thread::unshare_unsafe(namespaces) }?)
+}
+
+/// Ignoring `SIGCHLD` makes the kernel reap children.
+pub fn set_ignored(signal: i32, ignored: bool) {
+    // SAFETY: no handler is installed.
+    unsafe { libc::signal(signal, if ignored { libc::SIG_IGN } else { libc::SIG_DFL }) };
+}
+
+/// Undoes what this process inherited or chose, which the next program would inherit in turn.
+pub fn reset_signals() {
+    (1..=libc::SIGSYS).for_each(|signal| set_ignored(signal, false));
+    // SAFETY: all zeroes is the empty set.
+    unsafe { libc::sigprocmask(libc::SIG_SETMASK, &zeroed(), std::ptr::null_mut()) };
+}
+
+/// Becomes readable when a child ends.
+pub fn child_signals() -> io::Result<File> {
+    // SAFETY: all zeroes is the empty set, and the descriptor is new.
+    unsafe {
+        let mut signals = zeroed();
+        libc::sigaddset(&mut signals, libc::SIGCHLD);
+        libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+        Ok(File::from_raw_fd(check(libc::signalfd(-1, &signals, libc::SFD_CLOEXEC))?))
+    }
+}
+
+/// Applies `MOUNT_ATTR_` flags to a mount and all beneath it, and cuts them off from the machine's mounts.
+pub fn restrict_mounts(mount: impl AsFd, flags: u64) -> io::Result<()> {
+    let change =
+        libc::mount_attr { attr_set: flags, attr_clr: 0, propagation: libc::MS_PRIVATE, userns_fd: 0 };
+    let (fd, whole_tree) = (mount.as_fd().as_raw_fd(), libc::AT_EMPTY_PATH | libc::AT_RECURSIVE);
+    // SAFETY: the pointers are valid for the call, and the size is that of `change`.
+    check(unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            fd,
+            c"".as_ptr(),
+            whole_tree,
+            &raw const change,
+            size_of_val(&change),
+        )
+    })
+    .map(drop)
+}
+
+/// For this process and its descendants.
+pub fn disable_huge_pages() -> io::Result<()> {
+    // SAFETY: it takes only integers.
+    check(unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64) }).map(drop)
+}
+
+pub fn bring_up_loopback() -> io::Result<()> {
+    let socket = std::os::unix::net::UnixDatagram::unbound()?;
+    // SAFETY: all zeroes is a valid request.
+    let mut request: libc::ifreq = unsafe { zeroed() };
+    request.ifr_name[..2].copy_from_slice(&[b'l' as _, b'o' as _]);
+    request.ifr_ifru.ifru_flags = libc::IFF_UP as _;
+    // SAFETY: this call takes an `ifreq`.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS, &request) }).map(drop)
+}
+
+/// Filters this thread's calls and its descendants'. Returns a descriptor if the flags ask for a listener.
+pub fn install_filter(program: &[libc::sock_filter], flags: u64) -> io::Result<Option<OwnedFd>> {
+    let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_ptr().cast_mut() };
+    // SAFETY: the kernel only reads the program.
+    let fd = check(unsafe {
+        libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const program)
+    })?;
+    // SAFETY: with this flag the result is a new descriptor.
+    Ok((flags & libc::SECCOMP_FILTER_FLAG_NEW_LISTENER != 0)
+        .then(|| unsafe { OwnedFd::from_raw_fd(fd as RawFd) }))
+}
+
+/// The system calls that a filter has handed over. Each caller waits until it is answered.
+pub struct Intercepted(pub OwnedFd);
+
+impl Intercepted {
+    pub fn next(&self) -> io::Result<libc::seccomp_notif> {
+        // SAFETY: the structure is all integers, and is the one that this call fills.
+        unsafe {
+            let mut call: libc::seccomp_notif = zeroed();
+            check(libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call)).map(|_| call)
+        }
+    }
+
+    /// The kernel never goes on to make the call itself.
+    pub fn answer(&self, id: u64, result: io::Result<()>) {
+        let error = result.map_or_else(|error| -error.raw_os_error().unwrap_or(libc::EIO), |()| 0);
+        let answer = libc::seccomp_notif_resp { id, val: 0, error, flags: 0 };
+        // SAFETY: this call takes that structure. It fails only if the caller is gone.
+        unsafe { libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
+    }
+
+    /// Replaces the caller's descriptor `number`.
+    pub fn replace(&self, id: u64, number: RawFd, with: impl AsFd, close_on_exec: bool) -> io::Result<()> {
+        let request = libc::seccomp_notif_addfd {
+            id,
+            flags: libc::SECCOMP_ADDFD_FLAG_SETFD as u32,
+            srcfd: with.as_fd().as_raw_fd() as u32,
+            newfd: number as u32,
+            newfd_flags: if close_on_exec { libc::O_CLOEXEC as u32 } else { 0 },
+        };
+        // SAFETY: this call takes that structure.
+        check(unsafe { libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_ADDFD, &request) }).map(drop)
+    }
+}
+
+/// Copies from another process.
+pub fn read_memory(pid: Pid, address: u64, buffer: &mut [u8]) -> io::Result<()> {
+    let ours = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+    let theirs = libc::iovec { iov_base: address as _, iov_len: buffer.len() };
+    // SAFETY: only `buffer` is written, and the kernel checks the other address.
+    match check(unsafe { libc::process_vm_readv(pid.as_raw_pid(), &ours, 1, &theirs, 1, 0) })? {
+        length if length as usize == buffer.len() => Ok(()),
+        _ => Err(rustix::io::Errno::FAULT.into()),
+    }
+}
+
+/// `connect` or `bind`, with an address as the tenant wrote it.
+pub fn call_with_address(call: libc::c_long, socket: impl AsFd, address: &[u8]) -> io::Result<()> {
+    assert!(call == libc::SYS_connect || call == libc::SYS_bind);
+    // SAFETY: both calls only read that many bytes.
+    check(unsafe { libc::syscall(call, socket.as_fd().as_raw_fd(), address.as_ptr(), address.len()) })
+        .map(drop)
+}
+
+/// At most `length` bytes of it.
+pub fn socket_option(socket: impl AsFd, level: i32, name: i32, length: usize) -> io::Result<Vec<u8>> {
+    let (mut value, mut length) = (vec![0; length], length as libc::socklen_t);
+    // SAFETY: the kernel writes at most `length` bytes.
+    check(unsafe {
+        libc::getsockopt(socket.as_fd().as_raw_fd(), level, name, value.as_mut_ptr().cast(), &mut length)
+    })?;
+    value.truncate(length as usize);
+    Ok(value)
+}
+
+pub fn set_socket_option(socket: impl AsFd, level: i32, name: i32, value: &[u8]) -> io::Result<()> {
+    let length = value.len() as libc::socklen_t;
+    // SAFETY: the kernel reads at most `length` bytes.
+    check(unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, name, value.as_ptr().cast(), length) })
+        .map(drop)
+}
+
+fn check<T: Default + PartialOrd>(result: T) -> io::Result<T> {
+    if result < T::default() { Err(io::Error::last_os_error()) } else { Ok(result) }
+}

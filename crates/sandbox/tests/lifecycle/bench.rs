@@ -1,0 +1,124 @@
+//! A machine of the test's own, and short ways to run code on it.
+
+use model::{Ending, Invocation, Node, NodeConfig, Outcome, RequestId, Role, Runtime, Topology, Version};
+use sandbox::{Machine, Output, Sandbox, StartError};
+use serde_json::Value;
+use std::cell::RefCell;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+type Line = (Option<RequestId>, String);
+
+pub struct Bench {
+    pub machine: Machine,
+    pub dir: PathBuf,
+    pub printed: Rc<RefCell<Vec<Line>>>,
+}
+
+impl Bench {
+    pub fn run(test: impl AsyncFnOnce(&Bench)) {
+        let dir = tempfile::tempdir().unwrap();
+        Self::run_in(dir.path(), test);
+        sandbox::clean_up(dir.path()).unwrap();
+    }
+
+    pub fn run_in(dir: &Path, test: impl AsyncFnOnce(&Bench)) {
+        let machine = Machine::open(&config(dir)).unwrap();
+        let bench = Self { machine, dir: dir.into(), printed: Rc::default() };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        tokio::task::LocalSet::new().block_on(&runtime, test(&bench));
+    }
+
+    pub async fn start(&self, file: &str, source: &str) -> Sandbox {
+        self.try_start(file, source).await.unwrap()
+    }
+
+    pub async fn init_error(&self, file: &str, source: &str) -> String {
+        match self.try_start(file, source).await {
+            Err(StartError::Init(outcome)) => error_type(&outcome),
+            other => panic!("expected init to fail, not {:?}", other.map(drop)),
+        }
+    }
+
+    /// The handler is `app.handler`, and the file's name decides the runtime.
+    async fn try_start(&self, file: &str, source: &str) -> Result<Sandbox, StartError> {
+        let code = self.dir.join(RequestId::random().to_string());
+        fs::create_dir(&code).unwrap();
+        // A copy, because a program can't be run while another test's forked child holds it open for writing.
+        fs::write(self.dir.join("source"), source).unwrap();
+        std::process::Command::new("cp").arg(self.dir.join("source")).arg(code.join(file)).status().unwrap();
+        for path in [code.join(file), code.clone()] {
+            fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+        }
+        let runtime = match file.rsplit('.').next() {
+            Some("py") => Runtime::Python,
+            Some("js" | "mjs") => Runtime::Node,
+            _ => Runtime::Provided,
+        };
+        let (function_name, handler) = ("checkout".into(), "app.handler".into());
+        let version =
+            Version { runtime, function_name, handler, memory_mb: 128, tmp_mb: 16, ..Version::default() };
+        let printed = self.printed.clone();
+        let sink = Rc::new(move |output: Output| {
+            if let Output::Line { request_id, text } = output {
+                printed.borrow_mut().push((request_id, text.into()));
+            }
+        });
+        self.machine.start(&version, &code, sink).await
+    }
+}
+
+pub fn config(dir: &Path) -> NodeConfig {
+    let address = "127.0.0.1:1".parse().unwrap();
+    let (name, machine) = ("worker".into(), "here".into());
+    let node = Node {
+        name,
+        role: Role::Worker,
+        machine,
+        address,
+        peer_address: None,
+        metrics: address,
+        hosts: vec![],
+    };
+    let topology = Topology { region: "local-1".into(), partitions: 1, nodes: vec![node.clone()] };
+    NodeConfig {
+        node,
+        data_dir: dir.into(),
+        credentials_dir: dir.into(),
+        topology,
+        settings: Default::default(),
+    }
+}
+
+pub fn invocation(event: Value) -> Invocation {
+    Invocation { request_id: RequestId::random(), payload: event.to_string().into(), ..Invocation::default() }
+}
+
+pub async fn invoke(sandbox: &mut Sandbox, event: Value) -> Outcome {
+    sandbox.invoke(&invocation(event), sandbox::now() + PATIENCE).await
+}
+
+#[track_caller]
+pub fn result(outcome: &Outcome) -> Value {
+    assert_eq!(outcome.ending, Ending::Success, "{outcome:?}");
+    serde_json::from_slice(&outcome.payload).unwrap()
+}
+
+#[track_caller]
+pub fn error_type(outcome: &Outcome) -> String {
+    assert_eq!(outcome.ending, Ending::FunctionError, "{outcome:?}");
+    serde_json::from_slice::<Value>(&outcome.payload).unwrap()["errorType"].as_str().unwrap().into()
+}
+
+pub async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}

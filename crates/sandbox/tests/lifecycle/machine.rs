@@ -1,0 +1,141 @@
+//! Sandboxes end when they must, whatever becomes of their worker, and leave nothing behind.
+
+use crate::bench::{Bench, config, eventually, invoke, result};
+use rustix::process::{Signal, getpid, kill_process};
+use serde_json::json;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+pub fn trials() -> Vec<libtest_mimic::Trial> {
+    crate::trials![
+        destroying_a_sandbox_kills_its_children_and_removes_its_cgroup,
+        an_idle_sandbox_is_frozen_measured_and_woken,
+        a_sandbox_that_dies_while_idle_is_noticed,
+        the_switch_kills_all_and_then_lets_more_start,
+        the_switch_works_while_the_worker_is_stopped,
+        a_killed_worker_takes_its_sandboxes_and_cgroups_with_it,
+        a_second_worker_in_one_directory_is_refused,
+    ]
+}
+
+/// Starts a child that can be recognized from outside by the name in the event.
+const LEAVES_A_CHILD: &str = "import subprocess
+def handler(name, context):
+    subprocess.Popen([name, '600'], executable='sleep', start_new_session=True)";
+
+fn unique_name() -> String {
+    model::RequestId::random().to_string()
+}
+
+fn process_named(name: &str) -> Option<PathBuf> {
+    let mut processes = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+    processes
+        .find(|process| fs::read(process.join("cmdline")).is_ok_and(|line| line.starts_with(name.as_bytes())))
+}
+
+async fn cgroup_of(name: &str) -> PathBuf {
+    eventually("the child runs", || process_named(name).is_some()).await;
+    let memberships = fs::read_to_string(process_named(name).unwrap().join("cgroup")).unwrap();
+    let path = memberships.lines().find_map(|line| line.strip_prefix("0::/")).unwrap();
+    let mut candidates =
+        ["/sys/fs/cgroup/unified", "/sys/fs/cgroup"].iter().map(|root| Path::new(root).join(path));
+    candidates.find(|dir| dir.exists()).unwrap()
+}
+
+async fn with_a_child(bench: &Bench, name: &str) -> (sandbox::Sandbox, PathBuf) {
+    let mut sandbox = bench.start("app.py", LEAVES_A_CHILD).await;
+    result(&invoke(&mut sandbox, json!(name)).await);
+    (sandbox, cgroup_of(name).await)
+}
+
+fn is_frozen(cgroup: &Path) -> bool {
+    fs::read_to_string(cgroup.join("cgroup.events")).unwrap().contains("frozen 1")
+}
+
+async fn destroying_a_sandbox_kills_its_children_and_removes_its_cgroup(bench: &Bench) {
+    let name = unique_name();
+    let (sandbox, cgroup) = with_a_child(bench, &name).await;
+    eventually("it is frozen", || is_frozen(&cgroup)).await;
+    sandbox.destroy().await;
+    assert_eq!(process_named(&name), None);
+    eventually("the tenant's cgroup is gone", || !cgroup.parent().unwrap().exists()).await;
+}
+
+async fn an_idle_sandbox_is_frozen_measured_and_woken(bench: &Bench) {
+    let (mut sandbox, cgroup) = with_a_child(bench, &unique_name()).await;
+    for _ in 0..2 {
+        eventually("it is frozen", || is_frozen(&cgroup)).await;
+        result(&invoke(&mut sandbox, json!("another")).await);
+    }
+    assert!((1 << 20..128 << 20).contains(&sandbox.memory_bytes()));
+    let memory = bench.machine.memory();
+    assert!(memory.sandboxes > 1 << 20 && memory.available < memory.total, "{memory:?}");
+}
+
+async fn a_sandbox_that_dies_while_idle_is_noticed(bench: &Bench) {
+    let (mut sandbox, cgroup) = with_a_child(bench, &unique_name()).await;
+    fs::write(cgroup.join("cgroup.kill"), "1").unwrap();
+    eventually("it is unusable", || !sandbox.is_usable()).await;
+}
+
+async fn the_switch_kills_all_and_then_lets_more_start(bench: &Bench) {
+    let name = unique_name();
+    let (mut sandbox, cgroup) = with_a_child(bench, &name).await;
+    bench.machine.kill_all_at(Some(sandbox::now() + Duration::from_millis(500)));
+    bench.machine.kill_all_at(None);
+    eventually("it is frozen", || is_frozen(&cgroup)).await;
+    assert!(sandbox.is_usable());
+
+    bench.machine.kill_all_at(Some(sandbox::now()));
+    eventually("it is dead", || !sandbox.is_usable() && process_named(&name).is_none()).await;
+    with_a_child(bench, &name).await;
+}
+
+async fn the_switch_works_while_the_worker_is_stopped(bench: &Bench) {
+    let name = unique_name();
+    let (mut worker, _) = start_worker(bench, &name, "stop").await;
+    eventually("the child is dead", || process_named(&name).is_none()).await;
+    worker.kill().and_then(|()| worker.wait()).unwrap();
+    sandbox::clean_up(&bench.dir.join(name)).unwrap();
+}
+
+async fn a_killed_worker_takes_its_sandboxes_and_cgroups_with_it(bench: &Bench) {
+    let name = unique_name();
+    let (mut worker, cgroup) = start_worker(bench, &name, "wait").await;
+    worker.kill().and_then(|()| worker.wait()).unwrap();
+    let root = cgroup.ancestors().nth(2).unwrap();
+    eventually("all is gone", || process_named(&name).is_none() && !root.exists()).await;
+}
+
+async fn a_second_worker_in_one_directory_is_refused(bench: &Bench) {
+    let error = sandbox::Machine::open(&config(&bench.dir)).map(drop).unwrap_err();
+    assert!(format!("{error:#}").contains("another worker"));
+}
+
+/// Returns once the worker's sandbox has a child called `name`.
+async fn start_worker(bench: &Bench, name: &str, then: &str) -> (Child, PathBuf) {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    let mut worker =
+        command.args(["worker", name, then]).current_dir(&bench.dir).stdout(Stdio::piped()).spawn().unwrap();
+    let cgroup = BufReader::new(worker.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    (worker, cgroup.into())
+}
+
+pub fn enter_if_worker() {
+    let arguments: Vec<_> = std::env::args().collect();
+    let [_, role, name, then] = &arguments[..] else { return };
+    if role == "worker" {
+        Bench::run_in(Path::new(name), async |bench| {
+            let (_sandbox, cgroup) = with_a_child(bench, name).await;
+            println!("{}", cgroup.display());
+            if then == "stop" {
+                bench.machine.kill_all_at(Some(sandbox::now() + Duration::from_millis(500)));
+                kill_process(getpid(), Signal::STOP).unwrap();
+            }
+            std::future::pending().await
+        });
+    }
+}

@@ -1,0 +1,169 @@
+//! Handlers get what Lambda gives them, and fail as they would there.
+
+use crate::bench::{Bench, PATIENCE, error_type, invocation, invoke, result};
+use model::Invocation;
+use serde_json::json;
+use std::time::Duration;
+
+pub fn trials() -> Vec<libtest_mimic::Trial> {
+    crate::trials![
+        every_kind_of_handler_echoes_small_and_large_events,
+        handlers_see_their_context,
+        output_is_attributed_to_the_request_that_printed_it,
+        a_thrown_error_leaves_the_sandbox_usable,
+        a_run_that_does_not_finish_ends_the_sandbox,
+        a_failed_init_is_named_as_lambda_names_it,
+        a_run_is_stopped_at_its_end_and_never_begun_after_it,
+        a_runtime_that_exits_after_its_error_is_not_used_again,
+    ]
+}
+
+/// A custom runtime in Python, with `post(path, body)` and the next `event` and its `request`.
+fn custom_runtime(handling: &str) -> String {
+    format!(
+        "#!/usr/bin/env python3
+import http.client, os
+api = http.client.HTTPConnection(os.environ['AWS_LAMBDA_RUNTIME_API'])
+def post(path, body):
+    api.request('POST', '/2018-06-01/runtime/' + path, body)
+    api.getresponse().read()
+while True:
+    api.request('GET', '/2018-06-01/runtime/invocation/next')
+    response = api.getresponse()
+    event, request = response.read(), 'invocation/' + response.headers['Lambda-Runtime-Aws-Request-Id']
+    {handling}"
+    )
+}
+
+async fn every_kind_of_handler_echoes_small_and_large_events(bench: &Bench) {
+    let handlers = [
+        ("app.py", "def handler(event, context): return event"),
+        ("app.py", "async def handler(event, context): return event"),
+        ("app.js", "exports.handler = async (event) => event"),
+        ("app.js", "exports.handler = (event, context, done) => { setTimeout(() => done(null, event), 1) }"),
+        ("app.mjs", "await null; export const handler = async (event) => event"),
+        ("bootstrap", &custom_runtime("post(request + '/response', event)")),
+        ("bootstrap", &custom_runtime("post(request + '/response', iter([event[:3], event[3:]]))")),
+    ];
+    for (file, source) in handlers {
+        let mut sandbox = bench.start(file, source).await;
+        for event in [json!({"seat": "Ü-14"}), json!("x".repeat(6_000_000)), json!([1])] {
+            assert!(result(&invoke(&mut sandbox, event.clone()).await) == event, "{source}");
+            assert!(sandbox.is_usable());
+        }
+    }
+}
+
+async fn handlers_see_their_context(bench: &Bench) {
+    let python = "def handler(e, c): return [c.aws_request_id, c.invoked_function_arn, c.client_context.custom, \
+        0 < c.get_remaining_time_in_millis() <= 60000]";
+    let node = "exports.handler = async (e, c) => [c.awsRequestId, c.invokedFunctionArn, c.clientContext.custom, \
+        0 < c.getRemainingTimeInMillis() && c.getRemainingTimeInMillis() <= 60000]";
+    for (file, source) in [("app.py", python), ("app.js", node)] {
+        let client_context = Some("{\"custom\":\n7}".into());
+        let sent = Invocation { qualifier: Some("live".into()), client_context, ..invocation(json!({})) };
+        let outcome = bench.start(file, source).await.invoke(&sent, sandbox::now() + PATIENCE).await;
+        let arn = "arn:aws:lambda:local-1:000000000000:function:checkout:live";
+        assert_eq!(result(&outcome), json!([sent.request_id, arn, 7, true]));
+    }
+}
+
+async fn output_is_attributed_to_the_request_that_printed_it(bench: &Bench) {
+    let python = "print('init')\ndef handler(event, context): print(event, end='')";
+    let node = "console.log('init'); exports.handler = async (event) => console.error(event)";
+    for (file, source) in [("app.py", python), ("app.js", node)] {
+        let mut sandbox = bench.start(file, source).await;
+        let mut expected = vec![(None, "init".to_owned())];
+        for number in 0..200 {
+            let sent = Invocation { wants_log_tail: number == 9, ..invocation(json!(number)) };
+            if let Some(tail) = sandbox.invoke(&sent, sandbox::now() + PATIENCE).await.log_tail {
+                let id = sent.request_id;
+                assert!(
+                    tail.starts_with(format!("START RequestId: {id} Version: $LATEST\n9\nEND").as_bytes())
+                );
+            }
+            expected.push((Some(sent.request_id), number.to_string()));
+        }
+        assert_eq!(bench.printed.take(), expected);
+    }
+}
+
+async fn a_thrown_error_leaves_the_sandbox_usable(bench: &Bench) {
+    let cases = [
+        ("app.py", "def handler(e, c): raise KeyError('seat')", "KeyError"),
+        ("app.py", "def handler(e, c): return object()", "Runtime.MarshalError"),
+        ("app.js", "exports.handler = async () => { throw new RangeError('seat') }", "RangeError"),
+        ("app.js", "exports.handler = () => new Promise(() => {})", "Runtime.NodeJsExit"),
+        ("bootstrap", &custom_runtime(r#"post(request + '/error', '{"errorType": "SoldOut"}')"#), "SoldOut"),
+    ];
+    for (file, source, expected) in cases {
+        let mut sandbox = bench.start(file, source).await;
+        for _ in 0..2 {
+            assert_eq!(error_type(&invoke(&mut sandbox, json!({})).await), expected);
+            assert!(sandbox.is_usable());
+        }
+    }
+}
+
+async fn a_run_that_does_not_finish_ends_the_sandbox(bench: &Bench) {
+    let cases = [
+        ("app.py", "def handler(e, c): exit(0)", "Runtime.ExitError"),
+        ("app.py", "import os\ndef handler(e, c): os.kill(os.getpid(), 9)", "Runtime.ExitError"),
+        ("app.py", "def handler(e, c): return len(b'x' * 300_000_000)", "Runtime.OutOfMemory"),
+        ("app.py", "def handler(e, c): return 'x' * 7_000_000", "Function.ResponseSizeTooLarge"),
+        ("app.js", "exports.handler = async () => process.exit(3)", "Runtime.ExitError"),
+        (
+            "app.js",
+            "exports.handler = async () => { Promise.reject(1) }",
+            "Runtime.UnhandledPromiseRejection",
+        ),
+        ("bootstrap", &custom_runtime("exit(1)"), "Runtime.ExitError"),
+        (
+            "bootstrap",
+            &custom_runtime("post(request + '/response', 'x' * 7_000_000)"),
+            "Function.ResponseSizeTooLarge",
+        ),
+    ];
+    for (file, source, expected) in cases {
+        let mut sandbox = bench.start(file, source).await;
+        assert_eq!(error_type(&invoke(&mut sandbox, json!({})).await), expected, "{source}");
+        assert!(!sandbox.is_usable());
+        sandbox.destroy().await;
+    }
+}
+
+async fn a_failed_init_is_named_as_lambda_names_it(bench: &Bench) {
+    let cases = [
+        ("other.py", "", "Runtime.ImportModuleError"),
+        ("app.py", "", "Runtime.HandlerNotFound"),
+        ("app.py", "def (", "Runtime.UserCodeSyntaxError"),
+        ("app.py", "1 / 0", "ZeroDivisionError"),
+        ("other.js", "", "Runtime.ImportModuleError"),
+        ("app.js", "", "Runtime.HandlerNotFound"),
+        ("app.mjs", "export (", "Runtime.UserCodeSyntaxError"),
+        ("other", "", "Runtime.InvalidEntrypoint"),
+        ("bootstrap", "#!/bin/sh\nexit 1", "Runtime.ExitError"),
+    ];
+    for (file, source, expected) in cases {
+        assert_eq!(bench.init_error(file, source).await, expected, "{file}: {source}");
+    }
+}
+
+async fn a_run_is_stopped_at_its_end_and_never_begun_after_it(bench: &Bench) {
+    let mut sandbox = bench.start("app.py", "def handler(e, c):\n print(e)\n while e: pass").await;
+    let late = sandbox.invoke(&invocation(json!("late")), sandbox::now()).await;
+    assert_eq!(error_type(&late), "Sandbox.Timedout");
+    result(&invoke(&mut sandbox, json!(0)).await);
+    assert!(bench.printed.borrow().iter().all(|(_, line)| line == "0"));
+
+    let spinning = sandbox.invoke(&invocation(json!(1)), sandbox::now() + Duration::from_millis(300)).await;
+    assert_eq!(error_type(&spinning), "Sandbox.Timedout");
+    assert!(!sandbox.is_usable());
+}
+
+async fn a_runtime_that_exits_after_its_error_is_not_used_again(bench: &Bench) {
+    let panics = custom_runtime(r#"post(request + '/error', '{"errorType": "Panic"}'); exit(2)"#);
+    let mut sandbox = bench.start("bootstrap", &panics).await;
+    assert_eq!(error_type(&invoke(&mut sandbox, json!({})).await), "Panic");
+    assert!(!sandbox.is_usable());
+}

@@ -1,0 +1,194 @@
+// Runs a nodejs20.x function. README.md has the protocol.
+//
+// It waits for an event with a blocking read. That is the cheapest way, and it also holds back the function's
+// timers and callbacks between invokes, as Lambda's freezing does.
+"use strict";
+
+const fs = require("node:fs");
+const path = require("node:path");
+const { format } = require("node:util");
+
+const CHANNEL = 3;
+const [READY, RESULT, ERROR, FATAL] = [0, 1, 2, 3];
+const EVENT_HEADER_BYTES = 60;
+const inbox = Buffer.allocUnsafeSlow(16 * 1024);
+
+const FUNCTION_ARN = process.env.LANTERNFISH_FUNCTION_ARN;
+const FIXED_CONTEXT = {
+  functionName: process.env.AWS_LAMBDA_FUNCTION_NAME,
+  functionVersion: process.env.AWS_LAMBDA_FUNCTION_VERSION,
+  memoryLimitInMB: process.env.AWS_LAMBDA_FUNCTION_MEMORY_SIZE,
+  logGroupName: process.env.AWS_LAMBDA_LOG_GROUP_NAME,
+  logStreamName: process.env.AWS_LAMBDA_LOG_STREAM_NAME,
+};
+
+let current = { token: Buffer.alloc(8), trace: "" };
+let whenLoopEmpties = () => {};
+
+async function main() {
+  for (const method of ["log", "info", "debug", "warn", "error"]) {
+    console[method] = (...values) => writeAll(1, Buffer.from(format(...values) + "\n"));
+  }
+  process.on("uncaughtException", die);
+  process.on("unhandledRejection", (reason) => die(fault("UnhandledPromiseRejection", String(reason))));
+  process.on("beforeExit", () => whenLoopEmpties());
+
+  const handler = await loadHandler(process.env._HANDLER);
+  // The loop gets a turn before each reply, so that a stray rejection fails the invoke that caused it.
+  const replyAndGoOn = (kind, body) =>
+    setImmediate(() => {
+      reply(kind, body);
+      invoke(handler, readEvent(), replyAndGoOn);
+    });
+  replyAndGoOn(READY, "");
+}
+
+/** Calls `done` once, whether the handler returns a promise, calls back, throws, or does none of these. */
+function invoke(handler, event, done) {
+  if (event.trace !== current.trace) exportTrace(event.trace);
+  current = event;
+  let finished = false;
+  const finish = (kind, makeBody) => {
+    if (finished) return;
+    finished = true;
+    try {
+      done(kind, makeBody());
+    } catch (error) {
+      done(ERROR, report(fault("MarshalError", `Unable to stringify response body: ${error.message}`)));
+    }
+  };
+  const succeed = (result) => finish(RESULT, () => JSON.stringify(result) ?? "null");
+  const fail = (error) => finish(ERROR, () => report(error));
+  const settle = (error, result) => (error == null ? succeed(result) : fail(error));
+  const callback = (error, result) => {
+    if (finished) return;
+    if (error == null && context.callbackWaitsForEmptyEventLoop) whenLoopEmpties = () => succeed(result);
+    else settle(error, result);
+  };
+  const context = {
+    ...FIXED_CONTEXT,
+    awsRequestId: event.requestId,
+    invokedFunctionArn: FUNCTION_ARN + event.arnSuffix,
+    callbackWaitsForEmptyEventLoop: true,
+    getRemainingTimeInMillis: () => Math.max(0, event.deadlineMs - Date.now()),
+    done: settle,
+    succeed,
+    fail,
+  };
+  whenLoopEmpties = () => succeed(null);
+  try {
+    if (event.clientContext) context.clientContext = JSON.parse(event.clientContext);
+    const returned = handler(event.payload ? JSON.parse(event.payload) : {}, context, callback);
+    if (typeof returned?.then === "function") {
+      whenLoopEmpties = () => fail(fault("NodeJsExit", "The handler's promise can never be settled"));
+      returned.then(succeed, fail);
+    } else if (returned !== undefined && handler.length < 3) {
+      callback(null, returned);
+    }
+  } catch (error) {
+    fail(error);
+  }
+}
+
+/** X-Ray's libraries and OpenTelemetry's each look in a variable of their own. */
+function exportTrace(trace) {
+  delete process.env._X_AMZN_TRACE_ID;
+  delete process.env.TRACEPARENT;
+  if (trace) process.env[trace.includes("Root=") ? "_X_AMZN_TRACE_ID" : "TRACEPARENT"] = trace;
+}
+
+async function loadHandler(name) {
+  const [moduleName, ...properties] = path.basename(name).split(".");
+  if (properties.length === 0) {
+    throw fault("MalformedHandlerName", `Bad handler '${name}': it should look like 'module.function'`);
+  }
+  const exported = await loadModule(path.join(process.env.LAMBDA_TASK_ROOT, path.dirname(name), moduleName));
+  const handler = properties.reduce((object, property) => object?.[property], exported);
+  if (typeof handler !== "function") {
+    throw fault("HandlerNotFound", `${name} is undefined, not exported, or not a function`);
+  }
+  return handler;
+}
+
+async function loadModule(stem) {
+  const file = [".js", ".mjs", ".cjs"].map((extension) => stem + extension).find(fs.existsSync) ?? stem;
+  try {
+    try {
+      // `import` takes both kinds of module, but its loader is slow to start.
+      if (!file.endsWith(".mjs")) return require(file);
+    } catch (error) {
+      if (!["ERR_REQUIRE_ESM", "ERR_REQUIRE_ASYNC_MODULE"].includes(error?.code)) throw error;
+    }
+    return await import(file);
+  } catch (error) {
+    if (error instanceof SyntaxError) throw fault("UserCodeSyntaxError", String(error), error.stack);
+    if (/MODULE_NOT_FOUND$/.test(error?.code)) throw fault("ImportModuleError", String(error), error.stack);
+    throw error;
+  }
+}
+
+/** An error of the kind that Lambda names `Runtime.<name>`. */
+function fault(name, message, stack = `Runtime.${name}: ${message}`) {
+  return Object.assign(new Error(message), { name: `Runtime.${name}`, stack });
+}
+
+/** Logs an error, and returns it in Lambda's form. */
+function report(error) {
+  const body =
+    error instanceof Error
+      ? { errorType: error.name, errorMessage: error.message, trace: String(error.stack).split("\n") }
+      : { errorType: typeof error, errorMessage: format(error), trace: [] };
+  writeAll(2, Buffer.from(`ERROR ${body.trace.join("\n") || body.errorMessage}\n`));
+  return JSON.stringify(body);
+}
+
+function die(error) {
+  reply(FATAL, report(error));
+  process.exit(1);
+}
+
+function readEvent() {
+  let bytes = inbox;
+  let filled = 0;
+  const fillTo = (length) => {
+    while (filled < length) filled += fs.readSync(CHANNEL, bytes, filled, bytes.length - filled) || process.exit();
+  };
+  fillTo(EVENT_HEADER_BYTES);
+  const payloadStart = EVENT_HEADER_BYTES + bytes.readUInt32LE(0);
+  const end = payloadStart + bytes.readUInt32LE(4);
+  if (end > bytes.length) bytes = Buffer.concat([bytes], end);
+  fillTo(end);
+  const extras = bytes.toString("utf8", EVENT_HEADER_BYTES, payloadStart).split("\n");
+  return {
+    token: bytes.subarray(8, 16),
+    deadlineMs: bytes.readUIntLE(16, 6),
+    requestId: bytes.toString("latin1", 24, EVENT_HEADER_BYTES),
+    arnSuffix: extras[0],
+    trace: extras[1] ?? "",
+    clientContext: extras[2],
+    payload: bytes.toString("utf8", payloadStart, end),
+  };
+}
+
+function reply(kind, body) {
+  const length = Buffer.byteLength(body);
+  const bytes = Buffer.allocUnsafe(8 + length + 8);
+  bytes.writeUInt32LE(kind, 0);
+  bytes.writeUInt32LE(length, 4);
+  bytes.write(body, 8);
+  bytes.set(current.token, 8 + length);
+  writeAll(CHANNEL, bytes);
+}
+
+function writeAll(fd, bytes) {
+  for (let written = 0; written < bytes.length; ) {
+    try {
+      written += fs.writeSync(fd, bytes, written);
+    } catch (error) {
+      // The first use of `process.stdout` makes the pipe non-blocking.
+      if (error.code !== "EAGAIN") throw error;
+    }
+  }
+}
+
+main().catch(die);

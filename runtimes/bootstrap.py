@@ -1,0 +1,206 @@
+"""Runs a python3.11 function. README.md has the protocol.
+
+Every import here is paid for by every cold start, so those that only a failure needs are made late.
+"""
+
+import builtins
+import json
+import os
+import struct
+import sys
+import time
+from types import CoroutineType, SimpleNamespace
+
+CHANNEL = 3
+READY, RESULT, ERROR, FATAL = range(4)
+NO_TOKEN = bytes(8)
+EVENT_HEADER = struct.Struct("<II8sQ36s")
+REPLY_HEADER = struct.Struct("<II")
+
+
+def main():
+    prepare_interpreter()
+    try:
+        handler = load_handler(os.environ["_HANDLER"])
+    except Exception as error:
+        return reply(FATAL, report(error, ""), NO_TOKEN)
+    reply(READY, b"", NO_TOKEN)
+
+    read = open(CHANNEL, "rb", closefd=False).read
+    while header := read(EVENT_HEADER.size):
+        extras_length, payload_length, token, deadline_ms, request_id = EVENT_HEADER.unpack(header)
+        extras, payload = read(extras_length), read(payload_length)
+        request_id = LoggingSetup.request_id = request_id.decode()
+        try:
+            context = LambdaContext(request_id, deadline_ms, extras)
+            kind, body = RESULT, encode(handler(decode(payload), context))
+        except Exception as error:
+            kind, body = ERROR, report(error, request_id)
+        reply(kind, body, token)
+
+
+class LambdaContext:
+    function_name = os.environ["AWS_LAMBDA_FUNCTION_NAME"]
+    function_version = os.environ["AWS_LAMBDA_FUNCTION_VERSION"]
+    invoked_function_arn = os.environ["LANTERNFISH_FUNCTION_ARN"]
+    memory_limit_in_mb = os.environ["AWS_LAMBDA_FUNCTION_MEMORY_SIZE"]
+    log_group_name = os.environ["AWS_LAMBDA_LOG_GROUP_NAME"]
+    log_stream_name = os.environ["AWS_LAMBDA_LOG_STREAM_NAME"]
+    client_context = None
+    identity = SimpleNamespace(cognito_identity_id=None, cognito_identity_pool_id=None)
+    _exported_trace = ""
+
+    def __init__(self, request_id, deadline_ms, extras):
+        self.aws_request_id = request_id
+        self._deadline_ms = deadline_ms
+        trace = ""
+        if extras:
+            arn_suffix, trace, client_context = extras.decode().split("\n")
+            self.invoked_function_arn += arn_suffix
+            if client_context:
+                self.client_context = parse_client_context(client_context)
+        if trace != self._exported_trace:
+            LambdaContext._exported_trace = trace
+            export_trace(trace)
+
+    def get_remaining_time_in_millis(self):
+        return max(0, self._deadline_ms - int(time.time() * 1000))
+
+    def log(self, message):
+        sys.stdout.write(str(message))
+
+
+def parse_client_context(text):
+    fields = json.loads(text)
+    client = fields.get("client")
+    return SimpleNamespace(
+        custom=fields.get("custom"), env=fields.get("env"), client=client and SimpleNamespace(**client)
+    )
+
+
+def export_trace(trace):
+    """X-Ray's libraries and OpenTelemetry's each look in a variable of their own."""
+    for name in ("_X_AMZN_TRACE_ID", "TRACEPARENT"):
+        os.environ.pop(name, None)
+    if trace:
+        os.environ["_X_AMZN_TRACE_ID" if "Root=" in trace else "TRACEPARENT"] = trace
+
+
+class Fault(Exception):
+    """An error of the kind that Lambda names `Runtime.<name>`."""
+
+    def __init__(self, name, message):
+        super().__init__(message)
+        self.error_type = f"Runtime.{name}"
+
+
+def load_handler(name):
+    module_name, _, function_name = name.replace("/", ".").rpartition(".")
+    if not module_name:
+        raise Fault("MalformedHandlerName", f"Bad handler '{name}': it should look like 'module.function'")
+    try:
+        __import__(module_name)
+    except ImportError as error:
+        raise Fault("ImportModuleError", f"Unable to import module '{module_name}': {error}") from None
+    except SyntaxError as error:
+        raise Fault("UserCodeSyntaxError", f"Syntax error in module '{module_name}': {error}") from None
+    handler = getattr(sys.modules[module_name], function_name, None)
+    if not callable(handler):
+        raise Fault("HandlerNotFound", f"Handler '{function_name}' missing on module '{module_name}'")
+    return handler
+
+
+def decode(payload):
+    try:
+        return json.loads(payload) if payload else {}
+    except ValueError as error:
+        raise Fault("UnmarshalError", f"Unable to unmarshal input: {error}") from None
+
+
+def encode(result):
+    if isinstance(result, CoroutineType):
+        result = run_to_completion(result)
+    if isinstance(result, bytes):
+        return result
+    try:
+        return to_json(result).encode()
+    except (TypeError, ValueError) as error:
+        raise Fault("MarshalError", f"Unable to marshal response: {error}") from None
+
+
+def run_to_completion(coroutine):
+    """Every invoke gets the same loop, so that clients made in one still work in the next."""
+    import asyncio
+
+    return asyncio.get_event_loop_policy().get_event_loop().run_until_complete(coroutine)
+
+
+def decimal_as_number(value):
+    if type(value).__name__ == "Decimal":
+        return int(value) if value.is_finite() and value == int(value) else float(value)
+    raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
+
+
+to_json = json.JSONEncoder(default=decimal_as_number).encode
+
+
+def report(error, request_id):
+    """Logs an error, and returns it in Lambda's form."""
+    import traceback
+
+    error_type = error.error_type if isinstance(error, Fault) else type(error).__name__
+    frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename != __file__]
+    stack = traceback.format_list(frames)
+    trace = "Traceback (most recent call last):\n" + "".join(stack) if stack else ""
+    os.write(2, f"[ERROR] {error_type}: {error}\n{trace}".encode(errors="replace"))
+    body = {"errorMessage": str(error), "errorType": error_type, "requestId": request_id, "stackTrace": stack}
+    return to_json(body).encode()
+
+
+def reply(kind, body, token):
+    # The worker takes what was printed before the reply to be this invoke's.
+    for stream in (sys.__stdout__, sys.__stderr__):
+        if not stream.closed:
+            stream.flush()
+    message = REPLY_HEADER.pack(kind, len(body)) + body + token
+    while message:
+        message = message[os.write(CHANNEL, message) :]
+
+
+class LoggingSetup:
+    """Gives `logging` a handler, as Lambda does, but only once something imports it."""
+
+    request_id = ""
+
+    @classmethod
+    def find_spec(cls, name, path, target=None):
+        if name != "logging":
+            return None
+        spec = next(filter(None, (other.find_spec(name, path) for other in sys.meta_path if other is not cls)))
+        execute = spec.loader.exec_module
+        spec.loader.exec_module = lambda module: (execute(module), cls.configure(module))
+        return spec
+
+    @classmethod
+    def configure(cls, logging):
+        layout = "[%(levelname)s]\t%(asctime)s.%(msecs)03dZ\t%(aws_request_id)s\t%(message)s"
+        logging.basicConfig(stream=sys.stdout, format=layout, datefmt="%Y-%m-%dT%H:%M:%S")
+        logging.root.handlers[0].addFilter(cls.add_request_id)
+
+    @classmethod
+    def add_request_id(cls, record):
+        record.aws_request_id = cls.request_id
+        return True
+
+
+def prepare_interpreter():
+    os.set_inheritable(CHANNEL, False)
+    sys.path[0] = os.environ["LAMBDA_TASK_ROOT"]
+    sys.meta_path.insert(0, LoggingSetup)
+    sys.stdout.reconfigure(line_buffering=True)
+    # These come from the `site` module, which is skipped to save time.
+    builtins.exit = builtins.quit = sys.exit
+
+
+if __name__ == "__main__":
+    main()
