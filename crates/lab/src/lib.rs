@@ -6,6 +6,7 @@ pub mod check;
 pub mod clock;
 pub mod cluster;
 pub mod cpu;
+pub mod faults;
 pub mod functions;
 pub mod handlers;
 pub mod load;

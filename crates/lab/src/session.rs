@@ -47,9 +47,9 @@ pub struct Options {
     /// Keep the cluster's files and logs even if the run passes.
     #[arg(long)]
     pub keep: bool,
-    /// More arguments for `lanternfish up`.
-    #[arg(last = true)]
-    pub up: Vec<String>,
+    /// Change a setting of the cluster that the lab starts, as `lanternfish up --set` does.
+    #[arg(long, value_name = "NAME=VALUE")]
+    pub set: Vec<String>,
 }
 
 pub struct Lab {
@@ -80,7 +80,8 @@ pub struct Start(pub u64);
 
 impl Lab {
     /// `threads` is what the scenario's load needs, unless the options say otherwise.
-    pub async fn open(options: &Options, shape: Shape, threads: usize) -> Result<Self> {
+    pub async fn open(options: &Options, mut shape: Shape, threads: usize) -> Result<Self> {
+        shape.settings.extend(options.set.iter().cloned());
         let progress = Progress::default();
         let mut generators = Vec::new();
         if options.generators > 0 {
@@ -94,8 +95,9 @@ impl Lab {
         let cluster = match &options.cluster {
             Some(file) => Cluster::attach(file)?,
             None => {
-                let _bar = progress.counting(&format!("starting a cluster (seed {})", options.seed), 1);
-                Cluster::start(&shape, &options.up).await?
+                let cluster = Cluster::start(&shape).await?;
+                progress.say(&format!("The cluster serves. The seed is {}.", options.seed));
+                cluster
             }
         };
         Ok(Self {

@@ -1,0 +1,200 @@
+//! The cluster under test, driven through the `lanternfish` program and its API as an operator would.
+
+pub mod network;
+mod own;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use lease::message::{Condition, PartitionStatus};
+use model::{KeyPair, Role};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::{api::Api, clock, cpu};
+use network::Network;
+pub use own::{OwnCluster, Shape};
+
+const SERVING_PATIENCE_S: f64 = 120.0;
+
+pub struct Cluster {
+    pub api: Api,
+    pub operator: KeyPair,
+    /// Its `cluster.json`.
+    file: PathBuf,
+    /// Set if the lab started it, and so must stop it.
+    pub own: Option<OwnCluster>,
+}
+
+#[derive(Deserialize)]
+struct Manifest {
+    region: String,
+    endpoints: Vec<String>,
+    binary: PathBuf,
+    nodes: Vec<Node>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub machine: String,
+    pub metrics: String,
+    pub ready: String,
+    /// These two are known only for a node on this machine.
+    pub pid: Option<i32>,
+    pub data_dir: Option<PathBuf>,
+    /// What to give `lanternfish` as `--dir` for this node.
+    #[serde(skip)]
+    pub dir: PathBuf,
+}
+
+#[derive(Deserialize)]
+pub struct Partition {
+    pub epoch: u64,
+    pub owner: Option<String>,
+    pub live: Option<PartitionStatus>,
+}
+
+impl Cluster {
+    /// The operator's key must be beside the file.
+    pub fn attach(file: &Path) -> Result<Self> {
+        let Manifest { region, endpoints, .. } = read_json(file)?;
+        let host = |url: &String| {
+            url.strip_prefix("http://").map(str::to_owned).context("the lab needs http:// endpoints")
+        };
+        let api = Api::new(region, endpoints.iter().map(host).collect::<Result<_>>()?);
+        let operator = read_json(&file.with_file_name("operator.json"))?;
+        Ok(Self { api, operator, file: std::path::absolute(file)?, own: None })
+    }
+
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        let locate = |node: Node| match self.network() {
+            None => Ok(Node { dir: self.file.with_file_name(""), ..node }),
+            Some(_) => {
+                let dir = self.file.with_file_name("machines").join(node.machine);
+                let only = read_json::<Manifest>(&dir.join("cluster.json"))?.nodes.pop();
+                Ok(Node { dir, ..only.context("a machine has no node")? })
+            }
+        };
+        read_json::<Manifest>(&self.file)?.nodes.into_iter().map(locate).collect()
+    }
+
+    pub fn node(&self, name: &str) -> Result<Node> {
+        self.nodes()?
+            .into_iter()
+            .find(|node| node.name == name)
+            .with_context(|| format!("there is no {name}"))
+    }
+
+    pub fn with_role(&self, role: Role) -> Result<Vec<Node>> {
+        Ok(self.nodes()?.into_iter().filter(|node| node.role == role).collect())
+    }
+
+    /// The names of all nodes that have one of these roles.
+    pub fn names(&self, roles: &[Role]) -> Result<Vec<String>> {
+        Ok(self
+            .nodes()?
+            .into_iter()
+            .filter(|node| roles.contains(&node.role))
+            .map(|node| node.name)
+            .collect())
+    }
+
+    /// Whether every node is a process of this machine.
+    pub fn is_local(&self) -> Result<bool> {
+        Ok(self
+            .nodes()?
+            .iter()
+            .all(|node| node.pid.is_some() && node.data_dir.as_ref().is_some_and(|dir| dir.exists())))
+    }
+
+    pub fn network(&self) -> Option<&Network> {
+        self.own.as_ref()?.network.as_ref()
+    }
+
+    /// Runs `lanternfish ARGUMENTS` on a node's machine.
+    pub async fn lanternfish_on(&self, node: &Node, arguments: &str) -> Result<()> {
+        let program = read_json::<Manifest>(&self.file)?.binary;
+        let mut command = match self.network() {
+            Some(network) => network.command_on(&node.machine, program),
+            None => Command::new(program),
+        };
+        run(command.args(arguments.split_whitespace()).arg("--dir").arg(&node.dir)).await
+    }
+
+    pub async fn partitions(&self) -> Result<Vec<Partition>> {
+        let mut status = self.api.call(&self.operator, "GET", "/lanternfish/v1/status", Value::Null).await?;
+        Ok(serde_json::from_value(status["partitions"].take())?)
+    }
+
+    /// The name of the node that owns a partition.
+    pub async fn owner(&self, partition: usize) -> Result<String> {
+        self.partitions().await?.swap_remove(partition).owner.context("the partition has no owner")
+    }
+
+    /// Returns once every node is ready, and every worker's hosts take invokes.
+    pub async fn until_serving(&self) -> Result<()> {
+        let deadline_us = clock::now_us() + clock::micros(SERVING_PATIENCE_S);
+        loop {
+            match self.check_serving().await {
+                Err(_) if clock::now_us() < deadline_us => clock::sleep(0.1).await,
+                result => return result.context("the cluster does not serve"),
+            }
+        }
+    }
+
+    async fn check_serving(&self) -> Result<()> {
+        try_join_all(self.nodes()?.iter().map(|node| self.api.get(&node.ready))).await?;
+        for partition in self.partitions().await? {
+            let live =
+                partition.live.filter(|live| live.serving).context("a partition has no serving owner")?;
+            if let Some(host) = live.hosts.iter().find(|host| host.condition != Condition::Serving) {
+                bail!("host {} is {:?}", host.host, host.condition);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the workers, so that a figure is labelled truly even if the cluster is not the lab's own.
+    pub async fn is_simulated(&self) -> Result<bool> {
+        Ok(self.metric(Role::Worker, "lanternfish_simulated_sandboxes").await? > 0.0)
+    }
+
+    /// All CPU that the nodes and their sandboxes have used. Not a number unless they are all on this machine.
+    pub fn cpu_us(&self) -> Result<f64> {
+        let pids: Vec<i32> = self.nodes()?.iter().filter_map(|node| node.pid).collect();
+        Ok(if self.is_local()? { cpu::of_trees_us(&pids) } else { f64::NAN })
+    }
+
+    /// The sum of [`Self::metric_of`] over one role's nodes.
+    pub async fn metric(&self, role: Role, prefix: &str) -> Result<f64> {
+        let nodes = self.with_role(role)?;
+        Ok(try_join_all(nodes.iter().map(|node| self.metric_of(node, prefix))).await?.iter().sum())
+    }
+
+    /// The sum of every Prometheus series that starts with `prefix`.
+    pub async fn metric_of(&self, node: &Node, prefix: &str) -> Result<f64> {
+        let page = self.api.get(&node.metrics).await?;
+        let series = page.lines().filter(|line| line.starts_with(prefix));
+        Ok(series.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok()).sum())
+    }
+}
+
+fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(file)?)?);
+    read().with_context(|| format!("reading {}", file.display()))
+}
+
+async fn run(command: &mut Command) -> Result<()> {
+    let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
+    let output = output.with_context(|| format!("running {:?}", command.as_std().get_program()))?;
+    ensure!(output.status.success(), "{:?}: {}", command.as_std(), String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
