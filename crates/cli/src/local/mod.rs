@@ -146,6 +146,7 @@ fn default_file() -> ClusterFile {
         name: MACHINE.into(),
         address: "127.0.0.1".into(),
         port: MachineEntry::usual_port(),
+        hosts_per_worker: None,
         nodes: Role::ALL.into_iter().flat_map(|role| names(role, count(role))).collect(),
     };
     let (region, settings) = ("local-1".into(), toml::Table::new());

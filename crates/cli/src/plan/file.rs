@@ -34,6 +34,8 @@ pub struct MachineEntry {
     pub port: u16,
     /// Each is a role and a number, such as `worker-3`.
     pub nodes: Vec<String>,
+    /// For a machine that is larger or smaller than the rest.
+    pub hosts_per_worker: Option<u16>,
 }
 
 impl ClusterFile {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, ensure};
 use model::{HostId, HostSpec, Node, PartitionId, Role, Topology};
 
-use super::file::{ClusterFile, role_and_number};
+use super::file::{ClusterFile, MachineEntry, role_and_number};
 use super::ports::Ports;
 
 /// The hosts of `worker-3` are 3000, 3001 and so on, whichever other workers come and go.
@@ -39,7 +39,7 @@ pub fn lay_out(file: &ClusterFile, previous: Option<&Topology>, ports: Ports) ->
                     _ => beside(1),
                 },
                 peer_address: (role == Role::Etcd).then(|| beside(2)),
-                hosts: if role == Role::Worker { hosts_of(number, file)? } else { Vec::new() },
+                hosts: if role == Role::Worker { hosts_of(number, machine, file)? } else { Vec::new() },
             };
             nodes.push((number, node));
         }
@@ -53,8 +53,8 @@ pub fn lay_out(file: &ClusterFile, previous: Option<&Topology>, ports: Ports) ->
 }
 
 /// Deals hosts round the partitions, so that losing a worker costs every partition a little.
-fn hosts_of(worker: u16, file: &ClusterFile) -> Result<Vec<HostSpec>> {
-    let count = file.hosts_per_worker.unwrap_or(file.partitions);
+fn hosts_of(worker: u16, machine: &MachineEntry, file: &ClusterFile) -> Result<Vec<HostSpec>> {
+    let count = machine.hosts_per_worker.or(file.hosts_per_worker).unwrap_or(file.partitions);
     ensure!(file.partitions > 0, "a cluster needs a partition");
     ensure!((1..=HOST_IDS_PER_WORKER).contains(&count), "a worker has 1 to {HOST_IDS_PER_WORKER} hosts");
     let (worker, count) = (u32::from(worker), u32::from(count));
