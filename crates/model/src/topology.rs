@@ -114,6 +114,10 @@ pub struct Settings {
     pub keep_alive_s: u32,
     /// Private networks that functions may connect to, such as `10.20.0.0/16`.
     pub reachable_networks: Vec<ipnet::IpNet>,
+    /// The most memory that one worker's sandboxes may hold. Workers also evict when their machine runs short.
+    pub worker_memory_mb: Option<u64>,
+    /// The most disk that one worker uses for tenants' code.
+    pub code_cache_mb: u64,
     pub frontend_threads: usize,
     /// The requests and answers that one such thread holds at once. A tenant may have half.
     pub frontend_thread_memory_mb: usize,
@@ -133,6 +137,8 @@ impl Default for Settings {
             simulated_sandboxes: false,
             keep_alive_s: 600,
             reachable_networks: Vec::new(),
+            worker_memory_mb: None,
+            code_cache_mb: 10_240,
             frontend_threads: 2,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,

@@ -1,0 +1,57 @@
+//! All that the worker asks of sandboxes. Another kind of isolation, a microVM say, would plug in here.
+
+mod real;
+mod simulated;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use lease::Time;
+use lease::message::Refusal;
+use model::{Invocation, Outcome, Version};
+
+pub use real::Real;
+pub use simulated::Simulated;
+
+pub trait Backend: 'static {
+    type Sandbox: Sandbox;
+
+    /// Makes a sandbox and runs its init, keeping `stage` up to date. Dropping the future destroys it.
+    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Self::Sandbox, Failure>;
+
+    /// Has every sandbox killed at this time, even if this process is stopped. Replaces the last call.
+    fn kill_all_at(&self, time: Option<Time>);
+
+    /// How many bytes sandboxes must give up for the machine to be safe.
+    fn memory_shortfall(&self) -> u64;
+}
+
+/// Dropping one kills it.
+pub trait Sandbox: 'static {
+    /// Returns by `end`, and never hands over the payload after it.
+    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome;
+
+    /// False once it has died or been left in a doubtful state. Its code may be running even so.
+    fn is_usable(&self) -> bool;
+
+    fn memory_bytes(&self) -> u64;
+
+    /// Returns when all of its code is dead.
+    async fn destroy(self);
+}
+
+/// How far a start has come, which says who is to blame if time runs out.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Stage {
+    #[default]
+    FetchingCode,
+    Init,
+}
+
+/// Why an invoke never reached a handler.
+#[derive(Debug)]
+pub enum Failure {
+    /// The function's own doing, so another host would do no better.
+    Init(Outcome),
+    Refused(Refusal),
+}

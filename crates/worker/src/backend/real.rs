@@ -1,0 +1,104 @@
+//! Sandboxes as isolated Linux processes, with their code from the cache and their output sent to the store.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use lease::Time;
+use lease::message::Refusal;
+use model::{Invocation, LogLine, NodeConfig, Outcome, Version};
+use sandbox::{Machine, Output, StartError};
+use store::nats::{CodeStore, LogSink};
+
+use super::{Backend, Failure, Sandbox, Stage};
+use crate::code::{Cache, Unpacked};
+
+pub struct Real {
+    machine: Machine,
+    code: Rc<Cache<CodeStore>>,
+    logs: LogSink,
+    memory_limit: Option<u64>,
+}
+
+pub struct Process {
+    sandbox: sandbox::Sandbox,
+    _code: Rc<Unpacked>,
+}
+
+impl Real {
+    /// Returns once the sandboxes of this worker's last life are dead. It does not wait for the store.
+    pub fn open(config: &NodeConfig) -> Result<Self> {
+        let machine = Machine::open(config)?;
+        let cache_limit = config.settings.code_cache_mb << 20;
+        Ok(Self {
+            machine,
+            code: Cache::open(config.data_dir.join("code"), cache_limit, CodeStore::connect(config)?)?,
+            logs: LogSink::connect(config)?,
+            memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
+        })
+    }
+
+    fn log_for(&self, version: &Arc<Version>) -> Rc<dyn Fn(Output)> {
+        let (logs, version) = (self.logs.clone(), version.clone());
+        Rc::new(move |output| {
+            let (request_id, message) = match output {
+                Output::Line { request_id, text } => (request_id, text.to_owned()),
+                Output::Dropped { request_id, bytes } => {
+                    (request_id, format!("[lanternfish] {bytes} bytes were dropped: they were printed too fast"))
+                }
+            };
+            let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+            logs.push(version.tenant, &version.function_name, LogLine { unix_ms, request_id, message });
+        })
+    }
+}
+
+impl Backend for Real {
+    type Sandbox = Process;
+
+    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Process, Failure> {
+        let code = self.code.get(version.tenant, version.code).await;
+        let code = code.map_err(|_logged| Failure::Refused(Refusal::CodeUnavailable))?;
+        stage.set(Stage::Init);
+        match self.machine.start(version, code.path(), self.log_for(version)).await {
+            Ok(sandbox) => Ok(Process { sandbox, _code: code }),
+            Err(StartError::Init(outcome)) => Err(Failure::Init(outcome)),
+            Err(StartError::Platform(error)) => {
+                tracing::warn!("can't start a sandbox: {error:#}");
+                Err(Failure::Refused(Refusal::StartFailed))
+            }
+        }
+    }
+
+    fn kill_all_at(&self, time: Option<Time>) {
+        self.machine.kill_all_at(time.map(Into::into));
+    }
+
+    fn memory_shortfall(&self) -> u64 {
+        let memory = self.machine.memory();
+        // The reserve is for what running sandboxes may take before the next look.
+        let too_little_left = (memory.total / 10).saturating_sub(memory.available);
+        let over_the_limit = self.memory_limit.map_or(0, |limit| memory.sandboxes.saturating_sub(limit));
+        too_little_left.max(over_the_limit)
+    }
+}
+
+impl Sandbox for Process {
+    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
+        self.sandbox.invoke(invocation, end.into()).await
+    }
+
+    fn is_usable(&self) -> bool {
+        self.sandbox.is_usable()
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.sandbox.memory_bytes()
+    }
+
+    async fn destroy(self) {
+        self.sandbox.destroy().await;
+    }
+}

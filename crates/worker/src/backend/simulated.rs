@@ -1,0 +1,86 @@
+//! Timers in place of processes, for tests of scale. Whatever a function's code, its sandboxes behave as
+//! the lab's handlers do (see [`model::probe`]), and echo any other payload.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lease::Time;
+use model::probe::{self, Witness};
+use model::{Invocation, Outcome, Runtime, Version};
+use tokio::time::sleep;
+
+use super::{Backend, Failure, Sandbox, Stage};
+use crate::now;
+
+pub struct Simulated;
+
+pub struct Timer {
+    witness: Witness,
+    timeout_s: u32,
+    timed_out: bool,
+}
+
+impl Backend for Simulated {
+    type Sandbox = Timer;
+
+    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Timer, Failure> {
+        stage.set(Stage::Init);
+        sleep(start_time(version.runtime).mul_f64(rand::random_range(0.8..1.4))).await;
+        let stamp = version.environment.get(probe::STAMP_VARIABLE).and_then(|stamp| stamp.0.parse().ok());
+        let witness = Witness::new(stamp.unwrap_or(0), rand::random());
+        Ok(Timer { witness, timeout_s: version.timeout_s, timed_out: false })
+    }
+
+    /// Timers stop when their process does, and a run that wakes after its end has timed out.
+    fn kill_all_at(&self, _: Option<Time>) {}
+
+    fn memory_shortfall(&self) -> u64 {
+        0
+    }
+}
+
+/// The medians of real sandboxes, from `lanternfish-lab run cold`.
+fn start_time(runtime: Runtime) -> Duration {
+    Duration::from_millis(match runtime {
+        Runtime::Provided => 10,
+        Runtime::Python => 25,
+        Runtime::Node => 50,
+    })
+}
+
+impl Sandbox for Timer {
+    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
+        let request = serde_json::from_slice::<probe::Request>(&invocation.payload);
+        let Some(request) = request.ok().filter(|request| request.token != 0) else {
+            return Outcome::success(invocation.payload.clone());
+        };
+        let mut time = now();
+        if time < end {
+            let mut evidence = self.witness.begin(&request, time.0);
+            let wake = end.min(time + Duration::from_micros(request.sleep_us));
+            while time < wake {
+                sleep(wake - time).await;
+                time = now();
+            }
+            if time < end {
+                evidence.end_us = time.0;
+                let mut answer = Vec::with_capacity(256 + evidence.pad.len());
+                serde_json::to_writer(&mut answer, &evidence).expect("evidence is plain data");
+                return Outcome::success(answer.into());
+            }
+        }
+        self.timed_out = true;
+        Outcome::timed_out(invocation.request_id, self.timeout_s)
+    }
+
+    fn is_usable(&self) -> bool {
+        !self.timed_out
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        size_of::<Self>() as u64
+    }
+
+    async fn destroy(self) {}
+}

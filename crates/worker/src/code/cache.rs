@@ -1,0 +1,208 @@
+//! Unpacked code on this worker's disk. All of it can be fetched again, so nothing here is synced.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures::future::{FutureExt, LocalBoxFuture, Shared};
+use model::{Code, TenantId};
+use package::Package;
+use tokio::sync::Semaphore;
+use tokio::task::{spawn_blocking, spawn_local};
+use tokio::time::Instant;
+
+/// How much of zips may be in memory at once, on their way to the disk.
+const LOADING_KB: u32 = 512 << 10;
+
+/// Two tenants never share an entry, even for the same bytes: they would share its pages in memory.
+pub struct Cache<S> {
+    source: S,
+    root: PathBuf,
+    limit_bytes: u64,
+    /// By [`name`].
+    entries: RefCell<HashMap<String, Entry>>,
+    used_bytes: Cell<u64>,
+    loading: Semaphore,
+}
+
+/// Where zips come from when they are not on the disk.
+pub trait Source: 'static {
+    /// The zip, checked against its hash.
+    async fn fetch(&self, tenant: TenantId, code: Code) -> Result<Bytes>;
+}
+
+/// A folder of code, which stays for as long as this is held.
+#[derive(Debug)]
+pub struct Unpacked {
+    path: PathBuf,
+}
+
+impl Unpacked {
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+struct Entry {
+    state: State,
+    bytes: u64,
+    last_used: Instant,
+}
+
+enum State {
+    /// Left by an earlier run. Power may have failed since, so only a zip is kept, which its hash vouches for.
+    Zipped,
+    Loading(Load),
+    Ready(Rc<Unpacked>),
+}
+
+type Load = Shared<LocalBoxFuture<'static, Result<Rc<Unpacked>, Rc<anyhow::Error>>>>;
+
+impl<S: Source> Cache<S> {
+    pub fn open(root: PathBuf, limit_bytes: u64, source: S) -> Result<Rc<Self>> {
+        fs::create_dir_all(&root)?;
+        let mut entries = HashMap::new();
+        for file in fs::read_dir(&root)? {
+            let file = file?;
+            match file.file_name().to_str().and_then(|name| name.strip_suffix(".zip")) {
+                Some(name) => {
+                    let bytes = file.metadata()?.len();
+                    entries.insert(name.to_owned(), Entry { state: State::Zipped, bytes, last_used: Instant::now() });
+                }
+                None => remove_later(file.path()),
+            }
+        }
+        Ok(Rc::new(Self {
+            source,
+            root,
+            limit_bytes,
+            used_bytes: entries.values().map(|entry| entry.bytes).sum::<u64>().into(),
+            entries: entries.into(),
+            loading: Semaphore::new(LOADING_KB as usize),
+        }))
+    }
+
+    /// However many ask at once, the code is fetched once. The fetch goes on if they all give up.
+    pub async fn get(self: &Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>> {
+        let load = {
+            let mut entries = self.entries.borrow_mut();
+            let unknown = || Entry { state: State::Zipped, bytes: 0, last_used: Instant::now() };
+            let entry = entries.entry(name(tenant, code)).or_insert_with(unknown);
+            entry.last_used = Instant::now();
+            match &entry.state {
+                State::Ready(unpacked) => return Ok(unpacked.clone()),
+                State::Loading(load) => load.clone(),
+                State::Zipped => {
+                    let load = self.clone().load(tenant, code).boxed_local().shared();
+                    spawn_local(load.clone());
+                    entry.state = State::Loading(load.clone());
+                    load
+                }
+            }
+        };
+        load.await.map_err(|error| anyhow!("{error:#}"))
+    }
+
+    async fn load(self: Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>, Rc<anyhow::Error>> {
+        let name = name(tenant, code);
+        // Never the name of a folder that is still being removed.
+        let path = self.root.join(format!("{name}.{:08x}", rand::random::<u32>()));
+        if let Err(error) = self.fill(&name, tenant, code, path.clone()).await {
+            tracing::warn!(%tenant, hash = %code.hash, "can't load code: {error:#}");
+            remove_later(path);
+            self.forget(&name);
+            return Err(error.into());
+        }
+        let unpacked = Rc::new(Unpacked { path });
+        self.change(&name, |entry| entry.state = State::Ready(unpacked.clone()));
+        Ok(unpacked)
+    }
+
+    async fn fill(&self, name: &str, tenant: TenantId, code: Code, folder: PathBuf) -> Result<()> {
+        let _room = self.loading.acquire_many(LOADING_KB.min((code.zip_bytes >> 10) as u32 + 1024)).await?;
+        let zip_path = self.zip_path(name);
+        let kept = spawn_blocking({
+            let zip_path = zip_path.clone();
+            move || fs::read(zip_path).ok().filter(|zip| package::hash(zip) == code.hash)
+        });
+        let (zip, is_kept) = match kept.await? {
+            Some(zip) => (zip.into(), true),
+            None => (self.source.fetch(tenant, code).await.context("fetching")?, false),
+        };
+        let package = spawn_blocking({
+            let zip = zip.clone();
+            move || Package::open(zip)
+        });
+        let package = package.await??;
+        self.reserve(name, code.zip_bytes + package.unpacked_bytes())?;
+        let unpack = spawn_blocking(move || package.unpack(&folder));
+        let keep = spawn_blocking(move || if is_kept { Ok(()) } else { write_private(&zip_path, &zip) });
+        let (unpacked, kept) = tokio::join!(unpack, keep);
+        unpacked??;
+        Ok(kept??)
+    }
+
+    /// Charges an entry for its size, and evicts what has gone unused for longest until all fits.
+    fn reserve(&self, name: &str, bytes: u64) -> Result<()> {
+        self.change(name, |entry| {
+            self.used_bytes.set(self.used_bytes.get() - entry.bytes + bytes);
+            entry.bytes = bytes;
+        });
+        while self.used_bytes.get() > self.limit_bytes
+            && let Some(oldest) = self.oldest_unused()
+        {
+            self.forget(&oldest);
+        }
+        metrics::gauge!("lanternfish_code_cache_bytes").set(self.used_bytes.get() as f64);
+        ensure!(self.used_bytes.get() <= self.limit_bytes, "code in use fills the cache; raise code_cache_mb");
+        Ok(())
+    }
+
+    fn oldest_unused(&self) -> Option<String> {
+        let entries = self.entries.borrow();
+        let unused = entries.iter().filter(|(_, entry)| match &entry.state {
+            State::Zipped => true,
+            State::Loading(_) => false,
+            State::Ready(unpacked) => Rc::strong_count(unpacked) == 1,
+        });
+        unused.min_by_key(|(_, entry)| entry.last_used).map(|(name, _)| name.clone())
+    }
+
+    fn forget(&self, name: &str) {
+        let Some(entry) = self.entries.borrow_mut().remove(name) else { return };
+        self.used_bytes.set(self.used_bytes.get() - entry.bytes);
+        remove_later(self.zip_path(name));
+        if let State::Ready(unpacked) = entry.state {
+            remove_later(unpacked.path.clone());
+        }
+    }
+
+    fn change(&self, name: &str, change: impl FnOnce(&mut Entry)) {
+        change(self.entries.borrow_mut().get_mut(name).expect("an entry is not evicted while it loads"));
+    }
+
+    fn zip_path(&self, name: &str) -> PathBuf {
+        self.root.join(format!("{name}.zip"))
+    }
+}
+
+fn name(tenant: TenantId, code: Code) -> String {
+    format!("{tenant}-{}", code.hash)
+}
+
+fn write_private(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?.write_all(bytes)
+}
+
+fn remove_later(path: PathBuf) {
+    spawn_blocking(move || fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)));
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,110 @@
+use std::io::Cursor;
+
+use futures::future::join_all;
+use tempfile::TempDir;
+use tokio::task::LocalSet;
+
+use super::*;
+
+const TENANT: TenantId = TenantId(1);
+const ROOMY: u64 = 1 << 30;
+
+/// Has nothing once `zips` is cleared, like a store that is down.
+#[derive(Default)]
+struct Store {
+    zips: RefCell<HashMap<Code, Bytes>>,
+    fetches: Cell<u32>,
+}
+
+impl Store {
+    fn upload(&self, content: &str) -> Code {
+        let mut zip = zip::ZipWriter::new(Cursor::new(Vec::new()));
+        zip.start_file("app.py", zip::write::SimpleFileOptions::default()).unwrap();
+        zip.write_all(content.as_bytes()).unwrap();
+        let zip = zip.finish().unwrap().into_inner();
+        let code = Code { hash: package::hash(&zip), zip_bytes: zip.len() as u64 };
+        self.zips.borrow_mut().insert(code, zip.into());
+        code
+    }
+}
+
+impl Source for Rc<Store> {
+    async fn fetch(&self, _: TenantId, code: Code) -> Result<Bytes> {
+        self.fetches.set(self.fetches.get() + 1);
+        self.zips.borrow().get(&code).cloned().context("the store is down")
+    }
+}
+
+#[derive(Clone)]
+struct Worker {
+    disk: Rc<TempDir>,
+    store: Rc<Store>,
+}
+
+impl Worker {
+    fn start(&self, limit_bytes: u64) -> Rc<Cache<Rc<Store>>> {
+        Cache::open(self.disk.path().into(), limit_bytes, self.store.clone()).unwrap()
+    }
+}
+
+async fn with_worker(test: impl AsyncFnOnce(Worker)) {
+    let worker = Worker { disk: tempfile::tempdir().unwrap().into(), store: Rc::default() };
+    LocalSet::new().run_until(test(worker)).await;
+}
+
+fn content(code: &Unpacked) -> String {
+    fs::read_to_string(code.path().join("app.py")).unwrap()
+}
+
+#[tokio::test]
+async fn a_stampede_fetches_once_but_tenants_never_share() {
+    with_worker(async |worker| {
+        let (cache, code) = (worker.start(ROOMY), worker.store.upload("checkout"));
+
+        let ours = join_all((0..100).map(|_| cache.get(TENANT, code))).await;
+        assert!(ours.iter().all(|code| content(code.as_ref().unwrap()) == "checkout"));
+        assert_eq!(worker.store.fetches.get(), 1);
+
+        let theirs = cache.get(TenantId(2), code).await.unwrap();
+        assert_ne!(theirs.path(), ours[0].as_ref().unwrap().path());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restarted_worker_needs_no_store_and_trusts_only_the_hash() {
+    with_worker(async |worker| {
+        let (sound, damaged) = (worker.store.upload("sound"), worker.store.upload("damaged"));
+        let cache = worker.start(ROOMY);
+        let unpacked = cache.get(TENANT, sound).await.unwrap();
+        cache.get(TENANT, damaged).await.unwrap();
+        fs::write(unpacked.path().join("app.py"), "lost in a power cut").unwrap();
+        fs::write(cache.zip_path(&name(TENANT, damaged)), &worker.store.zips.take()[&sound]).unwrap();
+
+        let cache = worker.start(ROOMY);
+
+        assert_eq!(content(&cache.get(TENANT, sound).await.unwrap()), "sound");
+        assert!(cache.get(TENANT, damaged).await.is_err());
+        worker.store.upload("damaged");
+        assert_eq!(content(&cache.get(TENANT, damaged).await.unwrap()), "damaged");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn only_code_that_no_sandbox_uses_makes_way() {
+    with_worker(async |worker| {
+        let room_for_two = 20_000;
+        let cache = worker.start(room_for_two);
+        let [first, second, third] = ["1", "2", "3"].map(|content| worker.store.upload(content));
+        let oldest = cache.get(TENANT, first).await.unwrap();
+        let newer = cache.get(TENANT, second).await.unwrap();
+        assert!(cache.get(TENANT, third).await.is_err());
+
+        drop(newer);
+
+        assert_eq!(content(&cache.get(TENANT, third).await.unwrap()), "3");
+        assert_eq!(content(&oldest), "1");
+    })
+    .await;
+}

@@ -1,0 +1,59 @@
+//! The worker role: it runs sandboxes for one or many logical hosts, on one event loop.
+//!
+//! [`lease::Host`] makes every decision about a lease, and this crate carries it out. An invoke arrives in
+//! `links`, is seen through by `run`, and reaches its sandbox by way of a `backend`.
+
+mod backend;
+mod code;
+mod guard;
+mod hosts;
+mod links;
+mod run;
+mod seat;
+mod upkeep;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use anyhow::Result;
+use model::{Node, NodeConfig, Settings};
+
+use backend::{Backend, Real, Simulated};
+use guard::Guard;
+use hosts::Hosts;
+
+/// Serves until it fails. Must be called inside a [`tokio::task::LocalSet`].
+pub async fn run(config: NodeConfig) -> Result<()> {
+    let identity = wire::Identity::load(&config)?;
+    // Bound first: a second worker of the same name must fail before it clears away the first's sandboxes.
+    let listener = wire::Listener::bind(&identity, config.node.address)?;
+    let NodeConfig { node, settings, .. } = &config;
+    if settings.simulated_sandboxes {
+        links::serve(Worker::new(node, settings, Simulated), &config, &identity, listener).await
+    } else {
+        links::serve(Worker::new(node, settings, Real::open(&config)?), &config, &identity, listener).await
+    }
+}
+
+struct Worker<B: Backend> {
+    backend: B,
+    hosts: Hosts<B::Sandbox>,
+    guard: Guard,
+    /// False while memory is short and no idle sandbox is left to evict.
+    has_room: Cell<bool>,
+}
+
+impl<B: Backend> Worker<B> {
+    fn new(node: &Node, settings: &Settings, backend: B) -> Rc<Self> {
+        let hosts = Hosts::new(node, settings.sandboxes_per_host);
+        Rc::new(Self { backend, hosts, guard: Guard::default(), has_room: Cell::new(true) })
+    }
+}
+
+/// The clock that leases end on.
+fn now() -> lease::Time {
+    sandbox::now().into()
+}
+
+#[cfg(test)]
+mod tests;

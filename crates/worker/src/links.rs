@@ -1,0 +1,89 @@
+//! The worker's sockets: a link to every placement node, and a listener for those who bring invokes.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use lease::message::{Errand, FromWorker, Reply, ToHost};
+use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
+use model::{NodeConfig, PlacementId, Role};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use wire::{Identity, Limits, Listener, Receiver, Sender, Stream};
+
+use crate::Worker;
+use crate::backend::Backend;
+
+const PLACEMENT_LINK: Limits = Limits { max_buffered_bytes: 64 << 20, silence: PLACEMENT_LINK_SILENCE };
+const CALLER_LINK: Limits = Limits { max_buffered_bytes: 128 << 20, silence: WORKER_LINK_SILENCE };
+/// Large results leave this much of a caller's link to small ones.
+const KEPT_FOR_SMALL_REPLIES: usize = CALLER_LINK.max_buffered_bytes / 2;
+const SMALL_REPLY_BYTES: usize = 64 << 10;
+
+pub async fn serve<B: Backend>(
+    worker: Rc<Worker<B>>,
+    config: &NodeConfig,
+    identity: &Identity,
+    mut listener: Listener,
+) -> Result<()> {
+    for (id, address) in (0..).map(PlacementId).zip(config.topology.addresses(Role::Placement)) {
+        let (worker, identity) = (worker.clone(), identity.clone());
+        let hello = FromWorker::Hello(config.node.hosts.clone());
+        spawn_local(async move {
+            let session = async |sender, receiver| follow(&worker, id, &hello, sender, receiver).await;
+            wire::keep_linked(&identity, address, PLACEMENT_LINK, session).await
+        });
+    }
+    worker.start_upkeep();
+    metrics::gauge!(model::READY_GAUGE).set(1);
+    loop {
+        if let (Role::Frontend | Role::Dispatcher, stream) = listener.accept().await {
+            spawn_local(serve_caller(worker.clone(), stream));
+        }
+    }
+}
+
+async fn follow<B: Backend>(
+    worker: &Worker<B>,
+    placement: PlacementId,
+    hello: &FromWorker,
+    sender: Sender<FromWorker>,
+    mut receiver: Receiver<ToHost>,
+) {
+    sender.send(hello);
+    worker.hosts.link_made(placement, Box::new(move |message| sender.send(message)));
+    let error = loop {
+        match receiver.recv().await {
+            Ok(message) => worker.hosts.handle(placement, message),
+            Err(error) => break error,
+        }
+    };
+    tracing::info!(%placement, %error, "lost the link to a placement node");
+    worker.hosts.link_lost(placement);
+}
+
+/// Runs go on if the link breaks: killing a checkout half way helps nobody.
+async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
+    let (sender, mut receiver) = wire::link::<Reply, Errand>(stream, CALLER_LINK);
+    while let Ok(errand) = receiver.recv().await {
+        match errand {
+            Errand::Offer => sender.send(&Reply::Ready),
+            Errand::Run(run) => {
+                let (reply, sender) = (worker.begin(run), sender.clone());
+                spawn_local(async move { send_reply(&sender, reply.await).await });
+            }
+        }
+    }
+}
+
+/// A large result waits for room rather than overflow the link, which would fail every run on it.
+async fn send_reply(sender: &Sender<Reply>, reply: Reply) {
+    if let Reply::Done(_, outcome) = &reply
+        && outcome.payload.len() > SMALL_REPLY_BYTES
+    {
+        while sender.room() < outcome.payload.len() + KEPT_FOR_SMALL_REPLIES && !sender.is_closed() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    sender.send_bulky(&reply);
+}

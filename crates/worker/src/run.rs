@@ -1,0 +1,104 @@
+//! One invoke, from its lease to its reply.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use lease::Time;
+use lease::message::{Refusal, Reply, Run};
+use model::Outcome;
+use tokio::time::timeout;
+
+use crate::backend::{Backend, Failure, Sandbox, Stage};
+use crate::seat::{Occupant, Start};
+use crate::{Worker, now};
+
+/// If a start is still waiting on us this near the deadline, the invoke is refused while the caller is
+/// still listening. It can then say that nothing ran, where otherwise it would not know.
+const LAST_CALL: Duration = Duration::from_millis(200);
+
+impl<B: Backend> Worker<B> {
+    /// Judges the lease at once, in the order of arrival. The future does the rest, and must be run to its end.
+    pub fn begin(self: &Rc<Self>, run: Box<Run>) -> impl Future<Output = Reply> + use<B> {
+        let arrived = now();
+        let admitted = self.hosts.admit(&run.lease, run.start.is_some(), arrived);
+        let deadline = run.lease.end.min(arrived + run.budget);
+        let worker = self.clone();
+        async move {
+            let result = match admitted {
+                Ok(mut seat) => {
+                    let result = worker.run_in(&mut seat, &run, deadline).await;
+                    worker.hosts.finish(&run.lease, seat);
+                    result
+                }
+                Err(refusal) => Err(Failure::Refused(refusal)),
+            };
+            match result {
+                Ok(outcome) | Err(Failure::Init(outcome)) => Reply::Done(run.ticket, outcome),
+                Err(Failure::Refused(refusal)) => {
+                    metrics::counter!("lanternfish_leases_refused_total", "reason" => format!("{refusal:?}"))
+                        .increment(1);
+                    Reply::Refused(run.ticket, refusal)
+                }
+            }
+        }
+    }
+
+    /// When this returns, the code has answered, is dead, or was never given the payload.
+    async fn run_in(
+        self: &Rc<Self>,
+        seat: &mut Option<Occupant<B::Sandbox>>,
+        run: &Run,
+        deadline: Time,
+    ) -> Result<Outcome, Failure> {
+        let mut sandbox = match (seat.take().and_then(Occupant::if_usable), &run.start) {
+            (Some(Occupant::Ready(sandbox)), _) => sandbox,
+            // Boxed, so that warm invokes don't carry the size of a cold one's state.
+            (Some(Occupant::Starting(start)), _) => Box::pin(wait_for(start, seat, run, deadline)).await?,
+            (None, Some(_)) if !self.has_room.get() => return Err(Failure::Refused(Refusal::NoRoom)),
+            (None, Some(version)) => {
+                let start = Start::begin(self.clone(), version.clone());
+                Box::pin(wait_for(start, seat, run, deadline)).await?
+            }
+            (None, None) => return Err(Failure::Refused(Refusal::Gone)),
+        };
+
+        // The order matters. Were we stopped between reading the clock and handing over the payload, only a
+        // guard that was already set would end the run in time.
+        let _watch = self.guard.watch(run.lease.end, &self.backend);
+        if now() >= deadline {
+            *seat = Some(Occupant::Ready(sandbox));
+            return Err(Failure::Refused(Refusal::Expired));
+        }
+        let outcome = sandbox.invoke(&run.invocation, deadline).await;
+
+        if sandbox.is_usable() {
+            *seat = Some(Occupant::Ready(sandbox));
+        } else {
+            Box::pin(sandbox.destroy()).await;
+        }
+        Ok(outcome)
+    }
+}
+
+/// An init that is still going at the deadline is left in the seat, for the next invoke.
+async fn wait_for<S: Sandbox>(
+    mut start: Start<S>,
+    seat: &mut Option<Occupant<S>>,
+    run: &Run,
+    deadline: Time,
+) -> Result<S, Failure> {
+    let left = deadline - now();
+    if let Ok(result) = timeout(left - LAST_CALL.min(left / 4), start.done()).await {
+        return result;
+    }
+    match start.stage() {
+        Stage::FetchingCode => return Err(Failure::Refused(Refusal::CodeUnavailable)),
+        Stage::Init => {}
+    }
+    if let Ok(result) = timeout(deadline - now(), start.done()).await {
+        return result;
+    }
+    let timed_out = Outcome::timed_out(run.invocation.request_id, start.timeout_s);
+    *seat = Some(Occupant::Starting(start));
+    Err(Failure::Init(timed_out))
+}
