@@ -87,6 +87,7 @@ struct NodeIn {
 }
 
 fn main() -> ExitCode {
+    sandbox::enter_if_helper();
     match run(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         // Whoever read our output, `head` perhaps, has seen enough.

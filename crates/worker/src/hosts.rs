@@ -114,7 +114,11 @@ impl<S: Sandbox> Hosts<S> {
         })?
     }
 
-    fn on_host<T>(&self, id: HostId, step: impl FnOnce(&mut Host<S>, &mut Vec<HostEffect>) -> T) -> Option<T> {
+    fn on_host<T>(
+        &self,
+        id: HostId,
+        step: impl FnOnce(&mut Host<S>, &mut Vec<HostEffect>) -> T,
+    ) -> Option<T> {
         let State { hosts, placements, effects } = &mut *self.0.borrow_mut();
         let host = hosts.get_mut(&id)?;
         let result = step(host, effects);

@@ -28,6 +28,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     // Bound first: a second worker of the same name must fail before it clears away the first's sandboxes.
     let listener = wire::Listener::bind(&identity, config.node.address)?;
     let NodeConfig { node, settings, .. } = &config;
+    metrics::gauge!("lanternfish_simulated_sandboxes").set(u8::from(settings.simulated_sandboxes));
     if settings.simulated_sandboxes {
         links::serve(Worker::new(node, settings, Simulated), &config, &identity, listener).await
     } else {
@@ -52,7 +53,7 @@ impl<B: Backend> Worker<B> {
 
 /// The clock that leases end on.
 fn now() -> lease::Time {
-    sandbox::now().into()
+    wire::since_boot().into()
 }
 
 #[cfg(test)]

@@ -29,7 +29,7 @@ pub struct Start<S> {
 impl<S: Sandbox> Occupant<S> {
     /// `None` if the sandbox has died or its start has failed.
     pub fn if_usable(self) -> Option<Self> {
-        let sandbox = match self {
+        let mut sandbox = match self {
             Self::Ready(sandbox) => sandbox,
             Self::Starting(mut start) => match tokio::task::unconstrained(start.done()).now_or_never() {
                 Some(result) => result.ok()?,
@@ -49,7 +49,9 @@ impl<S: Sandbox> Start<S> {
             let result = worker.backend.start(&version, &progress).await;
             let labels = [("runtime", version.runtime.name())];
             match result {
-                Ok(_) => metrics::histogram!("lanternfish_sandbox_start_seconds", &labels).record(began.elapsed()),
+                Ok(_) => {
+                    metrics::histogram!("lanternfish_sandbox_start_seconds", &labels).record(began.elapsed())
+                }
                 Err(_) => metrics::counter!("lanternfish_sandbox_start_failures_total", &labels).increment(1),
             }
             result

@@ -118,13 +118,21 @@ impl Rig {
         };
         let payload = serde_json::to_vec(&request).unwrap().into();
         let start = Some(Arc::new(Version { id: lease.version, timeout_s: 1, ..Version::default() }));
-        Box::new(Run { ticket: 0, lease, start, budget, invocation: Invocation { payload, ..Default::default() } })
+        Box::new(Run {
+            ticket: 0,
+            lease,
+            start,
+            budget,
+            invocation: Invocation { payload, ..Default::default() },
+        })
     }
 
     /// Says which sandbox answered.
     async fn invoke(&self, seat: SeatNumber, version: u64) -> u64 {
         match self.worker.begin(self.lease(seat, version, Duration::ZERO, AMPLE)).await {
-            Reply::Done(_, outcome) => serde_json::from_slice::<probe::Evidence>(&outcome.payload).unwrap().sandbox,
+            Reply::Done(_, outcome) => {
+                serde_json::from_slice::<probe::Evidence>(&outcome.payload).unwrap().sandbox
+            }
             other => panic!("{other:?}"),
         }
     }

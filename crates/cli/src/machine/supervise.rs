@@ -61,7 +61,8 @@ impl Machine {
                 );
             }
         }
-        Ok(())
+        let workers = nodes.iter().filter(|node| node.role == Role::Worker);
+        workers.filter_map(|worker| worker.data_dir.as_deref()).try_for_each(sandbox::clean_up)
     }
 
     /// This machine's nodes as they are configured now, with the processes last started for them.

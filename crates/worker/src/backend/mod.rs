@@ -32,7 +32,7 @@ pub trait Sandbox: 'static {
     async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome;
 
     /// False once it has died or been left in a doubtful state. Its code may be running even so.
-    fn is_usable(&self) -> bool;
+    fn is_usable(&mut self) -> bool;
 
     fn memory_bytes(&self) -> u64;
 

@@ -45,9 +45,10 @@ impl Real {
         Rc::new(move |output| {
             let (request_id, message) = match output {
                 Output::Line { request_id, text } => (request_id, text.to_owned()),
-                Output::Dropped { request_id, bytes } => {
-                    (request_id, format!("[lanternfish] {bytes} bytes were dropped: they were printed too fast"))
-                }
+                Output::Dropped { request_id, bytes } => (
+                    request_id,
+                    format!("[lanternfish] {bytes} bytes were dropped: they were printed too fast"),
+                ),
             };
             let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
             logs.push(version.tenant, &version.function_name, LogLine { unix_ms, request_id, message });
@@ -90,7 +91,7 @@ impl Sandbox for Process {
         self.sandbox.invoke(invocation, end.into()).await
     }
 
-    fn is_usable(&self) -> bool {
+    fn is_usable(&mut self) -> bool {
         self.sandbox.is_usable()
     }
 

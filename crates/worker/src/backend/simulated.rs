@@ -74,7 +74,7 @@ impl Sandbox for Timer {
         Outcome::timed_out(invocation.request_id, self.timeout_s)
     }
 
-    fn is_usable(&self) -> bool {
+    fn is_usable(&mut self) -> bool {
         !self.timed_out
     }
 

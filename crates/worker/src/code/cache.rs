@@ -73,7 +73,10 @@ impl<S: Source> Cache<S> {
             match file.file_name().to_str().and_then(|name| name.strip_suffix(".zip")) {
                 Some(name) => {
                     let bytes = file.metadata()?.len();
-                    entries.insert(name.to_owned(), Entry { state: State::Zipped, bytes, last_used: Instant::now() });
+                    entries.insert(
+                        name.to_owned(),
+                        Entry { state: State::Zipped, bytes, last_used: Instant::now() },
+                    );
                 }
                 None => remove_later(file.path()),
             }
@@ -160,7 +163,10 @@ impl<S: Source> Cache<S> {
             self.forget(&oldest);
         }
         metrics::gauge!("lanternfish_code_cache_bytes").set(self.used_bytes.get() as f64);
-        ensure!(self.used_bytes.get() <= self.limit_bytes, "code in use fills the cache; raise code_cache_mb");
+        ensure!(
+            self.used_bytes.get() <= self.limit_bytes,
+            "code in use fills the cache; raise code_cache_mb"
+        );
         Ok(())
     }
 
