@@ -32,6 +32,7 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
         Role::Etcd => become_engine("etcd", store::gate::wait(&config)).await,
         Role::Nats => become_engine("nats-server", nats_arguments(&config)).await,
         Role::Frontend => frontend::run(config).await,
+        Role::Placement => placement::run(config).await,
         Role::Worker => worker::run(config).await,
         _ => anyhow::bail!("this build has no {} role", node.role),
     }
