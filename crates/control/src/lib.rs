@@ -11,6 +11,7 @@ mod lambda;
 mod operator;
 mod owners;
 mod request;
+mod sts;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -19,7 +20,7 @@ use std::time::{Duration, SystemTime};
 use axum::extract::{MatchedPath, Request};
 use axum::middleware::{self, Next};
 use axum::{Router, response::Response};
-use model::{Catalog, NodeConfig, Revision, Topology};
+use model::{Catalog, NodeConfig, Revision, Role, Topology};
 use store::nats::CodeStore;
 use store::{Change, Etcd, Mirror};
 use tokio::sync::Semaphore;
@@ -42,6 +43,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         desks: caller::Desks::default(),
         uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
         tenants_dealt: AtomicUsize::new(rand::random::<u16>().into()),
+        url_base: url_base(&config),
         topology: config.topology,
     });
     keys::enter_operator_key(&control, &config.credentials_dir).await?;
@@ -61,6 +63,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
 
 struct Control {
     topology: Topology,
+    url_base: String,
     etcd: Etcd,
     mirror: Mirror,
     code: CodeStore,
@@ -96,6 +99,13 @@ impl Control {
         let committed = self.etcd.commit(change).await;
         committed.map_err(|cause| Error::unavailable("The change may or may not have been saved", &cause))
     }
+}
+
+fn url_base(config: &NodeConfig) -> String {
+    config.settings.function_url_base.clone().unwrap_or_else(|| {
+        let port = config.topology.addresses(Role::Frontend).first().map_or(80, |address| address.port());
+        format!("http://localhost:{port}")
+    })
 }
 
 async fn observe(request: Request, next: Next) -> Response {

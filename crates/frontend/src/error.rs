@@ -88,6 +88,10 @@ impl ApiError {
         }
     }
 
+    pub fn count(&self) {
+        metrics::counter!("lanternfish_frontend_errors_total", "type" => self.kind).increment(1);
+    }
+
     pub fn into_response(self) -> Response<Bytes> {
         let mut body = json!({ "Type": if self.status.is_server_error() { "Service" } else { "User" } });
         // The API's model spells it differently from one error to the next.

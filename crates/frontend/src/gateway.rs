@@ -20,6 +20,7 @@ use crate::error::ApiError;
 use crate::invoke::{self, Invokes};
 use crate::proxy::Proxy;
 use crate::route::Route;
+use crate::url::{self, Urls};
 
 pub const REQUEST_ID: HeaderName = HeaderName::from_static("x-amzn-requestid");
 
@@ -74,7 +75,7 @@ impl Gateway {
             },
         };
         let mut response = answer.unwrap_or_else(|error| {
-            metrics::counter!("lanternfish_frontend_errors_total", "type" => error.kind).increment(1);
+            error.count();
             tracing::debug!(%request_id, peer = %connection.peer, ?error, "refused a request");
             error.into_response()
         });
@@ -82,6 +83,7 @@ impl Gateway {
         if charge.set(OVERHEAD_BYTES + length) == Standing::FarOver && length > OVERHEAD_BYTES {
             metrics::counter!("lanternfish_frontend_shed_total", "what" => "answer").increment(1);
             response = match Route::of(&request.method, &request.uri) {
+                _ if url::Address::of(&request).is_some() => url::failed(),
                 Route::Manage { .. } => ApiError::over_budget().into_response(),
                 _ => invoke::result_dropped(response),
             };
@@ -99,6 +101,10 @@ impl Gateway {
     ) -> Result<Response<Bytes>, ApiError> {
         if self.requires_tls && !upload.connection.encrypted.get() {
             return Err(ApiError::denied("This endpoint serves only HTTPS."));
+        }
+        if let Some(address) = url::Address::of(request) {
+            let urls = Urls { directory: &self.directory, keys: &self.keys, invokes: &self.invokes };
+            return Box::pin(urls.serve(address, request, request_id, upload)).await;
         }
         let route = Route::of(&request.method, &request.uri);
         let (caller, body) =

@@ -15,6 +15,7 @@ use model::{
     Version, VersionNumber,
 };
 use serde::de::IgnoredAny;
+use tokio::task::JoinError;
 
 use crate::directory::Directory;
 use crate::error::{ApiError, JSON};
@@ -31,8 +32,8 @@ const LOG_RESULT: HeaderName = HeaderName::from_static("x-amz-log-result");
 
 const CLIENT_CONTEXT_BYTES: usize = 3583;
 const TRACE_BYTES: usize = 512;
-/// A larger payload is checked on another thread, so that it does not hold up this one's invokes.
-const CHECKED_IN_PLACE_BYTES: usize = 128 << 10;
+/// A larger payload is worked on by another thread, so that it does not hold up this one's invokes.
+const IN_PLACE_BYTES: usize = 128 << 10;
 /// Assumed until the owner answers, for a function that is too new for this node to know.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -166,8 +167,17 @@ async fn json_payload(body: Bytes) -> Result<Bytes, ApiError> {
     };
     match body.len() {
         0 => Ok(Bytes::from_static(b"{}")),
-        1..=CHECKED_IN_PLACE_BYTES => check(body),
-        _ => tokio::task::spawn_blocking(move || check(body)).await.map_err(ApiError::unavailable)?,
+        _ => off_thread_if_large(body, check).await.map_err(ApiError::unavailable)?,
+    }
+}
+
+pub async fn off_thread_if_large<T: Send + 'static>(
+    bytes: Bytes,
+    work: impl FnOnce(Bytes) -> T + Send + 'static,
+) -> Result<T, JoinError> {
+    match bytes.len() {
+        0..=IN_PLACE_BYTES => Ok(work(bytes)),
+        _ => tokio::task::spawn_blocking(move || work(bytes)).await,
     }
 }
 
@@ -186,7 +196,7 @@ fn client_context(header: &HeaderValue) -> Result<String, ApiError> {
     })
 }
 
-fn trace(headers: &HeaderMap) -> Option<String> {
+pub fn trace(headers: &HeaderMap) -> Option<String> {
     let header = headers.get(TRACEPARENT).or_else(|| headers.get(TRACE_ID))?;
     header.to_str().ok().filter(|trace| trace.len() <= TRACE_BYTES).map(str::to_owned)
 }

@@ -18,6 +18,7 @@ mod proxy;
 pub mod route;
 mod server;
 mod tls;
+mod url;
 
 use std::rc::Rc;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! Functions, their immutable versions, and the aliases that point at them.
 
-use crate::{CodeHash, FunctionId, Secret, TenantId, VersionId};
+use crate::{CodeHash, FunctionId, FunctionUrl, Secret, TenantId, VersionId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
@@ -15,6 +15,9 @@ pub struct Function {
     pub last_published: u32,
     pub aliases: BTreeMap<String, Alias>,
     pub tags: BTreeMap<String, String>,
+    /// In the order of their aliases.
+    #[serde(default)]
+    pub urls: Vec<FunctionUrl>,
 }
 
 impl Function {

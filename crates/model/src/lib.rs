@@ -12,6 +12,7 @@ mod log;
 pub mod probe;
 mod tenant;
 mod topology;
+mod url;
 
 pub use arn::*;
 pub use catalog::*;
@@ -22,3 +23,4 @@ pub use invoke::*;
 pub use log::*;
 pub use tenant::*;
 pub use topology::*;
+pub use url::*;

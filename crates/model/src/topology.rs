@@ -125,6 +125,9 @@ pub struct Settings {
     pub frontend_thread_connections: usize,
     /// Refuse plain HTTP. TLS is served either way, on the same port.
     pub frontend_requires_tls: bool,
+    /// Such as `https://example.net`, with `*.lambda-url.example.net` leading to the front-ends.
+    /// By default function URLs are under `localhost`, which works only on the front-end's own machine.
+    pub function_url_base: Option<String>,
     pub log_retention_hours: u32,
     /// The disk that logs may take on each store. Beyond it the oldest go.
     pub log_store_mb: u64,
@@ -143,6 +146,7 @@ impl Default for Settings {
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,
             frontend_requires_tls: false,
+            function_url_base: None,
             log_retention_hours: 7 * 24,
             log_store_mb: 4096,
         }

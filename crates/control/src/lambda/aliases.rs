@@ -86,6 +86,7 @@ async fn update(
 async fn delete(named: Named, Path(InPath { alias: name }): Path<InPath>) -> Result<StatusCode> {
     let edit = |function: &mut Function| {
         function.aliases.remove(&name);
+        function.urls.retain(|url| url.alias.as_ref() != Some(&name));
         Ok(StatusCode::NO_CONTENT)
     };
     named.edit(edit).await

@@ -7,6 +7,7 @@ mod functions;
 mod named;
 mod tags;
 mod upload;
+mod urls;
 mod versions;
 
 use axum::Json;
@@ -22,6 +23,7 @@ pub fn routes() -> Routes {
         .merge(aliases::routes())
         .merge(functions::routes())
         .merge(tags::routes())
+        .merge(urls::routes())
         .merge(versions::routes())
 }
 

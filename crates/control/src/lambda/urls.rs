@@ -1,0 +1,177 @@
+//! Function URLs' settings. Front-ends serve the URLs themselves.
+
+use axum::routing::{get, post};
+use axum::{Json, http::StatusCode};
+use model::{Cors, Function, FunctionUrl, Qualifier};
+use rand::distr::{Alphanumeric, SampleString};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Created, Reply, created, named::Named};
+use crate::error::{Error, Result};
+use crate::request::{Body, Paging, Query, in_range};
+use crate::{Routes, timestamp, unix_ms};
+
+/// They go into the headers of answers.
+const CORS_BYTES: usize = 4096;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/2021-10-31/functions/{function}/url", get(read).post(create).put(update).delete(delete))
+        .route("/2021-10-31/functions/{function}/urls", get(list))
+        .route("/2015-03-31/functions/{function}/policy", post(add_permission))
+}
+
+/// What is left out stays as it is.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Request {
+    auth_type: Option<String>,
+    cors: Option<Cors>,
+    invoke_mode: Option<String>,
+}
+
+async fn create(named: Named, Body(request): Body<Request>) -> Created {
+    if request.auth_type.is_none() {
+        return Err(Error::malformed("authType", "not be null"));
+    }
+    let random = Alphanumeric.sample_string(&mut rand::rng(), 20).to_lowercase();
+    let mut url = FunctionUrl {
+        id: format!("{}{random}", named.caller.id),
+        alias: alias(&named)?,
+        created_unix_ms: unix_ms(),
+        ..FunctionUrl::default()
+    };
+    request.apply(&mut url)?;
+    let edit = |function: &mut Function| {
+        named.version_in(function)?;
+        if position(&named, function).is_ok() {
+            return Err(Error::conflict(format!("{} has a URL already", named.arn())));
+        }
+        function.urls.push(url.clone());
+        function.urls.sort_by(|a, b| a.alias.cmp(&b.alias));
+        created(describe_new(&named, &url))
+    };
+    named.edit(edit).await
+}
+
+async fn read(named: Named) -> Reply {
+    let function = named.read().await?;
+    Ok(Json(describe(&named, &function.urls[position(&named, &function)?])))
+}
+
+async fn update(named: Named, Body(request): Body<Request>) -> Reply {
+    let edit = |function: &mut Function| {
+        let position = position(&named, function)?;
+        request.apply(&mut function.urls[position])?;
+        Ok(Json(describe(&named, &function.urls[position])))
+    };
+    named.edit(edit).await
+}
+
+async fn delete(named: Named) -> Result<StatusCode> {
+    named.edit(|function| Ok(function.urls.remove(position(&named, function)?))).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn list(named: Named, Query(paging): Query<Paging>) -> Reply {
+    let function = named.read().await?;
+    let urls =
+        function.urls.iter().map(|url| (format!(":{}", url.alias.as_deref().unwrap_or_default()), url));
+    paging.page("FunctionUrlConfigs", urls, |url| describe(&named, url)).map(Json)
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Permission {
+    statement_id: String,
+    action: String,
+    principal: String,
+    function_url_auth_type: Option<String>,
+    #[serde(default)]
+    invoked_via_function_url: bool,
+}
+
+/// We have no policies: `AuthType` alone opens a URL. Lambda wants a permission too, so Terraform and
+/// every guide add one. It is accepted when it says no more than what is so already.
+async fn add_permission(named: Named, Body(permission): Body<Permission>) -> Created {
+    let function = named.read().await?;
+    let is_public = position(&named, &function).is_ok_and(|position| function.urls[position].is_public);
+    let is_for_url =
+        permission.function_url_auth_type.as_deref() == Some("NONE") || permission.invoked_via_function_url;
+    if !(is_public && is_for_url && permission.principal == "*") {
+        return Err(Error::invalid(
+            "Policies are not supported. The only permission accepted is for everyone to call a function URL \
+             whose AuthType is NONE.",
+        ));
+    }
+    let statement = json!({
+        "Sid": permission.statement_id,
+        "Effect": "Allow",
+        "Principal": "*",
+        "Action": permission.action,
+        "Resource": named.arn(),
+    });
+    created(json!({ "Statement": statement.to_string() }))
+}
+
+impl Request {
+    fn apply(&self, url: &mut FunctionUrl) -> Result<()> {
+        url.is_public = match self.auth_type.as_deref() {
+            None => url.is_public,
+            Some("NONE") => true,
+            Some("AWS_IAM") => false,
+            Some(_) => return Err(Error::malformed("authType", "be NONE or AWS_IAM")),
+        };
+        if self.invoke_mode.as_ref().is_some_and(|mode| mode != "BUFFERED") {
+            return Err(Error::invalid("Response streaming is not supported; use InvokeMode BUFFERED"));
+        }
+        if let Some(cors) = &self.cors {
+            in_range("cors.maxAge", cors.max_age, 0..=86_400)?;
+            let text = json!(cors).to_string();
+            if text.len() > CORS_BYTES || text.contains(|letter: char| letter == '\\' || !letter.is_ascii()) {
+                return Err(Error::invalid(format!(
+                    "Cors must be plain ASCII, at most {CORS_BYTES} bytes in all"
+                )));
+            }
+            url.cors = Some(cors.clone()).filter(|cors| *cors != Cors::default());
+        }
+        url.modified_unix_ms = unix_ms();
+        Ok(())
+    }
+}
+
+fn alias(named: &Named) -> Result<Option<String>> {
+    match named.qualifier.clone() {
+        None | Some(Qualifier::LATEST) => Ok(None),
+        Some(Qualifier::Alias(name)) => Ok(Some(name)),
+        Some(Qualifier::Version(_)) => Err(Error::malformed("qualifier", "be an alias, not a version")),
+    }
+}
+
+fn position(named: &Named, function: &Function) -> Result<usize> {
+    let alias = alias(named)?;
+    let position = function.urls.iter().position(|url| url.alias == alias);
+    position.ok_or_else(|| Error::not_found(format!("{} has no URL", named.arn())))
+}
+
+fn describe(named: &Named, url: &FunctionUrl) -> Value {
+    let mut described = describe_new(named, url);
+    described["LastModifiedTime"] = timestamp(url.modified_unix_ms).into();
+    described
+}
+
+fn describe_new(named: &Named, url: &FunctionUrl) -> Value {
+    let caller = &named.caller;
+    let mut described = json!({
+        "FunctionUrl": url.address(&caller.control.url_base),
+        "FunctionArn": model::function_arn(caller.region(), caller.id, &named.name, url.alias.as_ref()),
+        "AuthType": if url.is_public { "NONE" } else { "AWS_IAM" },
+        "InvokeMode": "BUFFERED",
+        "CreationTime": timestamp(url.created_unix_ms),
+    });
+    if let Some(cors) = &url.cors {
+        described["Cors"] = json!(cors);
+    }
+    described
+}

@@ -1,0 +1,58 @@
+//! The headers that let other sites' pages call a function URL.
+
+use bytes::Bytes;
+use http::header::*;
+use http::request::Parts;
+use http::{Method, Response};
+use model::Cors;
+
+/// The answer to a browser that asks before it sends, if this request is one. The function is not run.
+pub fn preflight(cors: &Cors, request: &Parts) -> Option<Response<Bytes>> {
+    let method =
+        request.headers.get(ACCESS_CONTROL_REQUEST_METHOD).filter(|_| request.method == Method::OPTIONS)?;
+    let mut response = Response::default();
+    if allows(&cors.allow_methods, method) {
+        let headers = response.headers_mut();
+        mark(cors, request, headers);
+        // Browsers take a wildcard literally when there are credentials, so what was asked is named.
+        headers.insert(ACCESS_CONTROL_ALLOW_METHODS, method.clone());
+        match request.headers.get(ACCESS_CONTROL_REQUEST_HEADERS) {
+            Some(asked) if cors.allow_headers.iter().any(|name| name == "*") => {
+                headers.insert(ACCESS_CONTROL_ALLOW_HEADERS, asked.clone());
+            }
+            _ => list(headers, ACCESS_CONTROL_ALLOW_HEADERS, &cors.allow_headers),
+        }
+        headers.insert(ACCESS_CONTROL_MAX_AGE, cors.max_age.into());
+    }
+    Some(response)
+}
+
+/// Adds to an answer what lets the asking page read it, if its origin is allowed.
+pub fn mark(cors: &Cors, request: &Parts, headers: &mut HeaderMap) {
+    headers.append(VARY, HeaderValue::from_static("Origin"));
+    let Some(origin) = request.headers.get(ORIGIN).filter(|origin| allows(&cors.allow_origins, origin))
+    else {
+        return;
+    };
+    headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
+    if cors.allow_credentials {
+        headers.insert(ACCESS_CONTROL_ALLOW_CREDENTIALS, HeaderValue::from_static("true"));
+    }
+    list(headers, ACCESS_CONTROL_EXPOSE_HEADERS, &cors.expose_headers);
+}
+
+/// `*` allows anything, and so does a pattern such as `https://*` within its scheme.
+fn allows(allowed: &[String], value: &HeaderValue) -> bool {
+    allowed.iter().any(|pattern| match pattern.strip_suffix('*') {
+        Some(start @ ("" | "http://" | "https://")) => value.as_bytes().starts_with(start.as_bytes()),
+        _ => value.as_bytes().eq_ignore_ascii_case(pattern.as_bytes()),
+    })
+}
+
+fn list(headers: &mut HeaderMap, name: HeaderName, items: &[String]) {
+    if !items.is_empty()
+        && let Ok(value) = items.join(",").try_into()
+    {
+        headers.insert(name, value);
+    }
+}

@@ -1,0 +1,159 @@
+//! Function URLs: plain HTTP outside, an ordinary invoke inside.
+
+mod cors;
+mod event;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use http::request::Parts;
+use http::{Response, StatusCode, header::HOST};
+use model::{
+    Account, Catalog, Cors, Ending, FunctionUrl, Invocation, Qualifier, RequestId, Target, TenantId, limits,
+};
+
+use crate::auth::{Caller, Keys};
+use crate::body::Upload;
+use crate::budget::{Holder, Standing};
+use crate::directory::Directory;
+use crate::error::ApiError;
+use crate::invoke::{self, Invokes, off_thread_if_large};
+
+/// The URL that a request's host names, which may not exist.
+#[derive(Clone, Copy)]
+pub struct Address<'a> {
+    host: &'a str,
+    tenant: TenantId,
+    id: &'a str,
+}
+
+impl<'a> Address<'a> {
+    pub fn of(request: &'a Parts) -> Option<Self> {
+        let host = request.uri.host().or_else(|| request.headers.get(HOST)?.to_str().ok())?;
+        FunctionUrl::in_host(host).map(|(tenant, id)| Self { host, tenant, id })
+    }
+
+    fn find(self, catalog: &Catalog) -> Option<Found> {
+        let account = catalog.accounts.get(&self.tenant)?;
+        let (function, url) = account
+            .functions
+            .values()
+            .find_map(|function| Some((function, function.urls.iter().find(|url| url.id == self.id)?)))?;
+        let qualifier = url.alias.clone().map(Qualifier::Alias);
+        Some(Found {
+            account: account.clone(),
+            target: Target { tenant: self.tenant, function: function.name.clone(), qualifier },
+            is_public: url.is_public,
+            cors: url.cors.clone(),
+        })
+    }
+}
+
+struct Found {
+    account: Arc<Account>,
+    target: Target,
+    is_public: bool,
+    cors: Option<Cors>,
+}
+
+/// The parts of a gateway that serving a URL needs.
+pub struct Urls<'a> {
+    pub directory: &'a Directory,
+    pub keys: &'a Keys,
+    pub invokes: &'a Invokes,
+}
+
+impl Urls<'_> {
+    pub async fn serve(
+        &self,
+        address: Address<'_>,
+        request: &Parts,
+        request_id: RequestId,
+        upload: &mut Upload<'_>,
+    ) -> Result<Response<Bytes>, ApiError> {
+        let url = match address.find(&self.directory.catalog()) {
+            Some(url) => url,
+            None => {
+                let unsure =
+                    || ApiError::unavailable("This URL is new or wrong, and can't be looked up just now.");
+                let catalog = self.directory.caught_up().await.ok_or_else(unsure)?;
+                address.find(&catalog).ok_or_else(no_such_url)?
+            }
+        };
+        if let Some(answer) = url.cors.as_ref().and_then(|cors| cors::preflight(cors, request)) {
+            return Ok(answer);
+        }
+        // Refusals get the CORS headers too, or a page could not tell a 429 from a broken network.
+        let mut response = match self.call(&url, address, request, request_id, upload).await {
+            Ok(response) => response,
+            Err(error) => {
+                upload.discard().await;
+                error.count();
+                error.into_response()
+            }
+        };
+        if let Some(cors) = &url.cors {
+            cors::mark(cors, request, response.headers_mut());
+        }
+        Ok(response)
+    }
+
+    async fn call(
+        &self,
+        url: &Found,
+        address: Address<'_>,
+        request: &Parts,
+        request_id: RequestId,
+        upload: &mut Upload<'_>,
+    ) -> Result<Response<Bytes>, ApiError> {
+        let limit = limits::SYNC_REQUEST_BYTES;
+        let body = match url.is_public {
+            true => upload.read(limit).await?.0,
+            false => match self.keys.authenticate(self.directory, request, upload, limit).await? {
+                (Caller::Tenant(account), body) if account.tenant.id == address.tenant => body,
+                _ => return Err(ApiError::denied("This URL needs a key of the account that it belongs to.")),
+            },
+        };
+        let holder = Holder::Known(model::Principal::Tenant(address.tenant));
+        if upload.charge.hand_to(holder) > Standing::Fair {
+            return Err(ApiError::over_budget());
+        }
+        let _running = upload.connection.run_for(holder);
+
+        let arrived = Instant::now();
+        let event = event::describe(request, address, upload.connection.peer, request_id, url.is_public);
+        let content_type = request.headers.get(http::header::CONTENT_TYPE).cloned();
+        let payload =
+            off_thread_if_large(body, move |body| event::with_body(event, content_type, &body)).await;
+        let payload = payload.map_err(ApiError::unavailable)?;
+        if payload.len() > limit {
+            return Err(ApiError::too_large(limit));
+        }
+        let invocation = Invocation {
+            request_id,
+            qualifier: url.target.qualifier.clone(),
+            trace: invoke::trace(&request.headers),
+            payload,
+            ..Invocation::default()
+        };
+        let answer = self.invokes.run(&url.account, &url.target, invocation, arrived).await;
+        let outcome = answer.map_err(|error| ApiError::not_run(error, || address.host.to_owned()))?.outcome;
+        let response = match outcome.ending {
+            Ending::Success => off_thread_if_large(outcome.payload, event::response).await.ok().flatten(),
+            Ending::FunctionError | Ending::PlatformError => None,
+        };
+        Ok(response.unwrap_or_else(failed))
+    }
+}
+
+/// The function ran, or may have. How it failed is for its logs and not for strangers.
+pub fn failed() -> Response<Bytes> {
+    let mut response = Response::new(Bytes::from_static(b"Internal Server Error"));
+    *response.status_mut() = StatusCode::BAD_GATEWAY;
+    response
+}
+
+fn no_such_url() -> ApiError {
+    ApiError::not_found("No function has this URL.")
+}
