@@ -19,6 +19,7 @@ pub struct Api {
     /// Any of them will do.
     endpoints: Vec<String>,
     signer: sigv4::Signer,
+    pub access_key_id: String,
 }
 
 /// An error that the cluster answered with.
@@ -30,10 +31,22 @@ pub struct Refusal {
     pub message: String,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("can't reach {endpoint}: {cause}. Is the cluster up?")]
+pub struct Unreachable {
+    endpoint: String,
+    cause: String,
+}
+
 impl Api {
     pub fn new(endpoints: Vec<String>, region: &str, key: &KeyPair) -> Result<Self> {
         let http = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(2)).build()?;
-        Ok(Self { http, endpoints, signer: sigv4::Signer::new(key, region) })
+        Ok(Self {
+            http,
+            endpoints,
+            signer: sigv4::Signer::new(key, region),
+            access_key_id: key.access_key_id.clone(),
+        })
     }
 
     /// The tenant that the AWS CLI would be.
@@ -61,6 +74,10 @@ impl Api {
         decode(self.send(Request::get(path).body(Bytes::new())?).await?.body())
     }
 
+    pub async fn delete(&self, path: &str) -> Result<()> {
+        self.send(Request::delete(path).body(Bytes::new())?).await.map(drop)
+    }
+
     pub async fn call<T: DeserializeOwned>(
         &self,
         method: Method,
@@ -86,7 +103,7 @@ impl Api {
                 Ok(answer) => return accept(answer).await,
                 Err(error) if error.is_connect() || is_read => {
                     let cause = anyhow!(error).root_cause().to_string();
-                    failure = anyhow!("can't reach {endpoint}: {cause}. Is the cluster up?");
+                    failure = Unreachable { endpoint: endpoint.clone(), cause }.into();
                 }
                 Err(error) => {
                     return Err(error).context("no answer came, so the call may or may not have worked");

@@ -1,7 +1,9 @@
 //! The `lanternfish` program. It wires the other crates together and decides nothing itself.
 
 mod api;
+mod exit;
 mod files;
+mod keys;
 mod local;
 mod machine;
 mod node;
@@ -10,13 +12,13 @@ mod plan;
 mod table;
 mod tenant;
 
-use std::io;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Result;
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, CommandFactory, Parser, Subcommand};
 
 use crate::machine::Machine;
 
@@ -25,16 +27,21 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Lanternfish Functions: a serverless platform that speaks AWS Lambda's API
 #[derive(Parser)]
-#[command(name = "lanternfish", version)]
+#[command(name = "lanternfish", version, after_help = exit::HELP)]
 enum Command {
     /// Start, or start again, a whole cluster on this machine
     #[command(after_help = "Example:\n  lanternfish up --detach --workers 8")]
     Up(local::Up),
     /// Stop every node that runs from a folder
     Down(Folder),
+    #[command(flatten)]
+    Function(tenant::FunctionCommand),
     /// Print what a function's handler printed
     #[command(after_help = "Example:\n  lanternfish logs checkout --json")]
     Logs(tenant::Logs),
+    /// Manage access keys
+    #[command(subcommand)]
+    Key(keys::KeyCommand),
     /// Show the nodes, the partitions and their hosts
     Status(operator::StatusCommand),
     /// Manage tenants
@@ -49,6 +56,9 @@ enum Command {
     /// Act on one node of this machine
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Print a script that makes a shell complete these commands
+    #[command(after_help = "Example:\n  source <(lanternfish completions bash)")]
+    Completions { shell: clap_complete::Shell },
 }
 
 #[derive(Subcommand)]
@@ -96,7 +106,9 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            let (code, advice) = exit::judge(&error);
+            advice.inspect(|advice| eprintln!("{advice}"));
+            code.into()
         }
     }
 }
@@ -113,6 +125,8 @@ async fn dispatch(command: Command) -> Result<()> {
     match command {
         Command::Up(up) => up.run().await,
         Command::Down(folder) => folder.machine()?.stop(|_| true),
+        Command::Function(command) => command.run().await,
+        Command::Key(command) => command.run().await,
         Command::Logs(logs) => logs.run().await,
         Command::Status(status) => status.run().await,
         Command::Tenant(command) => command.run().await,
@@ -120,6 +134,11 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Machine(MachineCommand::Bootstrap(folder)) => folder.machine()?.bootstrap(),
         Command::Machine(MachineCommand::Start(folder)) => folder.machine()?.start(|_| true).map(drop),
         Command::Node(command) => command.run().await,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "lanternfish", &mut script);
+            Ok(io::stdout().write_all(&script)?)
+        }
     }
 }
 

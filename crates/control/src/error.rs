@@ -59,7 +59,7 @@ impl Error {
     /// The cause names our machines, so it goes to the log and not to the caller.
     pub fn unavailable(message: &str, cause: &anyhow::Error) -> Self {
         tracing::warn!("{message}: {cause:#}");
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "ServiceException", format!("{message}. Retry later."))
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "ServiceException", message)
     }
 }
 

@@ -104,7 +104,12 @@ impl Holder {
                 let account = tenant.account_in(catalog)?;
                 Change::account(catalog.revision, account, account)
             }
-            None => Change::operator(catalog.revision),
+            None => {
+                // The key may find its way into a control node's `operator.json`.
+                let mut change = Change::operator(catalog.revision);
+                change.mark_entered(id);
+                change
+            }
         };
         change.set_access_key(id, key);
         Ok(change)

@@ -19,13 +19,14 @@ use std::time::{Duration, SystemTime};
 
 use axum::extract::{MatchedPath, Request};
 use axum::middleware::{self, Next};
-use axum::{Router, response::Response};
+use axum::{Router, response::Response, routing::post};
 use model::{Catalog, NodeConfig, Revision, Role, Topology};
 use store::nats::CodeStore;
 use store::{Change, Etcd, Mirror};
 use tokio::sync::Semaphore;
 use tracing::Instrument;
 
+use crate::caller::Caller;
 use crate::error::{Error, Result};
 
 /// How often a change is worked out anew after losing a race to another node's.
@@ -52,6 +53,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         .merge(lambda::routes())
         .merge(keys::routes())
         .merge(operator::routes())
+        .route("/", post(other_services))
         .fallback(error::unsupported)
         .method_not_allowed_fallback(error::unsupported)
         .layer(middleware::from_fn(observe))
@@ -79,7 +81,10 @@ impl Control {
     /// With every change that any node has acknowledged.
     async fn catalog(&self) -> Result<Arc<Catalog>> {
         self.mirror.catch_up().await.map_err(|cause| {
-            Error::unavailable("The configuration store is out of reach and nothing was changed", &cause)
+            Error::unavailable(
+                "The configuration store is out of reach and nothing was changed; retry later",
+                &cause,
+            )
         })
     }
 
@@ -97,7 +102,19 @@ impl Control {
 
     async fn commit(&self, change: Change) -> Result<Option<Revision>> {
         let committed = self.etcd.commit(change).await;
-        committed.map_err(|cause| Error::unavailable("The change may or may not have been saved", &cause))
+        committed.map_err(|cause| {
+            Error::unavailable("The change may or may not have been saved; read it back", &cause)
+        })
+    }
+}
+
+/// The services that are not Lambda share one path.
+async fn other_services(caller: Caller, request: Request) -> Result<Response> {
+    let (request, body) = request.into_parts();
+    let body = request::read(body, request::BODY_BYTES).await?;
+    match request.headers.get("x-amz-target") {
+        None => Ok(sts::serve(&caller, &request.headers, &body)),
+        Some(_) => Err(error::unsupported(request.method, request.uri).await),
     }
 }
 

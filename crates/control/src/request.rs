@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::error::{Error, Result};
 
-const BODY_BYTES: usize = 256 << 10;
+pub const BODY_BYTES: usize = 256 << 10;
 const PAGE: usize = 50;
 
 /// A small JSON body. An empty one stands for `{}`.

@@ -102,6 +102,9 @@ impl Runtime {
 pub struct Alias {
     pub version: VersionNumber,
     pub canary: Option<Canary>,
+    /// The versions that it had before, newest last, for rolling back.
+    #[serde(default)]
+    pub history: Vec<VersionNumber>,
     pub description: String,
     pub revision_id: String,
 }

@@ -70,6 +70,11 @@ impl Change {
         change
     }
 
+    /// Makes [`Self::enter_key_once`] pass over this key.
+    pub fn mark_entered(&mut self, id: &str) {
+        self.put(Key::Entered(id), &());
+    }
+
     /// `None` revokes.
     pub fn set_access_key(&mut self, id: &str, key: Option<&AccessKey>) {
         self.set(Key::Access(id), key);

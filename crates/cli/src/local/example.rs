@@ -15,7 +15,7 @@ use crate::api::{self, Api, Refusal};
 use crate::machine::Manifest;
 use crate::{files, operator};
 
-const HANDLER: &str = include_str!("../../../../examples/hello/handler.py");
+const HANDLER: &str = include_str!("../../templates/handler.py");
 
 /// Makes whichever of the two is missing, and prints how to invoke the function.
 pub async fn offer(dir: &Path, cluster: &Manifest) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use axum::{Json, http::StatusCode, routing::get};
+use axum::{Json, http::StatusCode, routing::get, routing::post};
 use model::{Alias, Canary, Function, Qualifier, VersionNumber};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -13,11 +13,13 @@ use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Path, Query, in_range, no_longer_than, plain_name};
 
 const MOST_ALIASES: usize = 200;
+const MOST_HISTORY: usize = 20;
 
 pub fn routes() -> Routes {
     Routes::new()
         .route("/2015-03-31/functions/{function}/aliases", get(list).post(create))
         .route("/2015-03-31/functions/{function}/aliases/{alias}", get(read).put(update).delete(delete))
+        .route("/lanternfish/v1/functions/{function}/aliases/{alias}/rollback", post(roll_back))
 }
 
 /// What is left out stays as it is.
@@ -75,7 +77,30 @@ async fn update(
     let edit = |function: &mut Function| {
         let old = find(&named, function, &name)?;
         check_revision_id(&request.revision_id, &old.revision_id)?;
-        let alias = request.apply(&named, function, old.clone())?;
+        let mut alias = request.apply(&named, function, old.clone())?;
+        if alias.version != old.version {
+            alias.history.push(old.version);
+            alias.history.drain(..alias.history.len().saturating_sub(MOST_HISTORY));
+        }
+        function.aliases.insert(name.clone(), alias);
+        Ok(Json(describe(&named, &name, &function.aliases[&name])))
+    };
+    named.edit(edit).await
+}
+
+/// Ours. It goes by the alias's history, since the version numbered one lower may be the very one that
+/// was rolled back last time.
+async fn roll_back(named: Named, Path(InPath { alias: name }): Path<InPath>) -> Reply {
+    let edit = |function: &mut Function| {
+        let mut alias = Alias { revision_id: new_revision_id(), ..find(&named, function, &name)?.clone() };
+        if alias.canary.take().is_none() {
+            let current = alias.version;
+            let earlier = std::iter::from_fn(|| alias.history.pop())
+                .find(|earlier| *earlier != current && function.version(*earlier).is_some());
+            alias.version = earlier.ok_or_else(|| {
+                Error::conflict(format!("The alias {name} has no earlier version; point it at one by number"))
+            })?;
+        }
         function.aliases.insert(name.clone(), alias);
         Ok(Json(describe(&named, &name, &function.aliases[&name])))
     };

@@ -76,7 +76,7 @@ impl Zip {
         };
         edit(&mut model::Account::clone(&*caller.account().await?))?;
         caller.control.code.put(caller.id, self.bytes).await.map_err(|cause| {
-            Error::unavailable("The code could not be stored and nothing was changed", &cause)
+            Error::unavailable("The code could not be stored and nothing was changed; retry later", &cause)
         })?;
         caller.edit(edit).await
     }

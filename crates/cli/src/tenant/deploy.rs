@@ -1,0 +1,112 @@
+//! `lanternfish deploy`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use clap::Args;
+use http::Method;
+use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::{Value, json};
+
+use super::lambda::{self, Alias, Configuration, FUNCTIONS, if_found};
+use super::project::{Access, Project};
+use super::{Output, pack};
+use crate::api::Api;
+
+#[derive(Args)]
+pub struct Deploy {
+    /// Holds lanternfish.toml
+    #[arg(default_value = ".")]
+    folder: PathBuf,
+    /// Move this alias, not the one in lanternfish.toml
+    #[arg(long, value_parser = lambda::plain_name)]
+    alias: Option<String>,
+    /// Give the new version only this share of the alias's invokes
+    #[arg(long, value_name = "PERCENT", value_parser = lambda::percent)]
+    canary: Option<f64>,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Deploy {
+    pub async fn run(self) -> Result<()> {
+        let project = Project::read(&self.folder)?;
+        let api = Api::from_environment()?;
+        let (name, alias) = (&project.name, self.alias.as_ref().unwrap_or(&project.alias));
+        let progress = ProgressBar::new_spinner()
+            .with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?)
+            .with_finish(ProgressFinish::AndClear);
+        progress.enable_steady_tick(Duration::from_millis(100));
+
+        let zip = pack::pack(&self.folder, project.runtime, &progress)?;
+        let size = HumanBytes(zip.len() as u64);
+        progress.set_message(format!("Uploading {size}"));
+        let latest = upload(&api, &project, &zip).await?;
+        progress.set_message("Publishing");
+        let expected = json!({ "RevisionId": latest.revision_id });
+        let published: Configuration =
+            api.call(Method::POST, &format!("{FUNCTIONS}/{name}/versions"), &expected).await?;
+        progress.set_message(format!("Moving {alias}"));
+        let moved = Alias::point(&api, name, alias, &published.version, self.canary).await?;
+        let url = match project.url {
+            Some(access) => Some(open_url(&api, name, alias, access).await?),
+            None => if_found(api.get(&url_path(name, alias)).await)?,
+        };
+        progress.finish_and_clear();
+
+        let url = url.as_ref().and_then(|url: &Value| url["FunctionUrl"].as_str());
+        let version = &published.version;
+        let summary = json!({ "function": name, "version": version, "alias": alias, "zip_bytes": zip.len(), "url": url });
+        self.output.print(&summary, || {
+            println!("Deployed version {version} ({size}). {name}:{alias} runs {}.", moved.route());
+            url.inspect(|url| println!("{url}"));
+        })
+    }
+}
+
+/// Makes `$LATEST` what the project says. Each step names the revision that the last one left, so two
+/// deploys at once can't publish one's code with the other's settings.
+async fn upload(api: &Api, project: &Project, zip: &[u8]) -> Result<Configuration> {
+    let function = format!("{FUNCTIONS}/{}", project.name);
+    let mut settings = json!({
+        "Runtime": project.runtime,
+        "Handler": project.handler,
+        "Timeout": project.timeout_s,
+        "MemorySize": project.memory_mb,
+        "Layers": project.layers,
+        "Environment": { "Variables": project.environment },
+    });
+    let mut code = json!({ "ZipFile": BASE64_STANDARD.encode(zip) });
+    let Some(old) = if_found::<Configuration>(api.get(&format!("{function}/configuration")).await)? else {
+        settings["FunctionName"] = json!(project.name);
+        settings["Role"] = json!("arn:aws:iam::000000000000:role/lanternfish");
+        settings["Code"] = code;
+        return api.call(Method::POST, FUNCTIONS, &settings).await;
+    };
+    settings["RevisionId"] = json!(old.revision_id);
+    let configured: Configuration =
+        api.call(Method::PUT, &format!("{function}/configuration"), &settings).await?;
+    if configured.code_sha256 == BASE64_STANDARD.encode(package::hash(zip).0) {
+        return Ok(configured);
+    }
+    code["RevisionId"] = json!(configured.revision_id);
+    api.call(Method::PUT, &format!("{function}/code"), &code).await
+}
+
+async fn open_url(api: &Api, function: &str, alias: &str, access: Access) -> Result<Value> {
+    let settings = match access {
+        Access::Public => json!({ "AuthType": "NONE" }),
+        Access::Signed => json!({ "AuthType": "AWS_IAM" }),
+    };
+    let path = url_path(function, alias);
+    match if_found(api.call(Method::PUT, &path, &settings).await)? {
+        Some(url) => Ok(url),
+        None => api.call(Method::POST, &path, &settings).await,
+    }
+}
+
+fn url_path(function: &str, alias: &str) -> String {
+    format!("/2021-10-31/functions/{function}/url?Qualifier={alias}")
+}

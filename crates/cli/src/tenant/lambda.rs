@@ -1,0 +1,159 @@
+//! The little of Lambda's API that several commands share.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+use http::Method;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::project::{PROJECT_FILE, Project};
+use crate::api::{Api, Refusal};
+
+pub const FUNCTIONS: &str = "/2015-03-31/functions";
+
+/// `NAME` or `NAME:QUALIFIER`.
+#[derive(Clone)]
+pub struct Target {
+    pub function: String,
+    pub qualifier: Option<String>,
+}
+
+impl Target {
+    /// In a project's folder, a command that names no function means that project's alias.
+    pub fn or_project(given: Option<Self>) -> Result<Self> {
+        if let Some(target) = given {
+            return Ok(target);
+        }
+        anyhow::ensure!(
+            Path::new(PROJECT_FILE).exists(),
+            "name a function, or run this beside a {PROJECT_FILE}"
+        );
+        let project = Project::read(Path::new("."))?;
+        Ok(Self { function: project.name, qualifier: Some(project.alias) })
+    }
+
+    pub fn alias(&self) -> Result<&str> {
+        self.qualifier.as_deref().with_context(|| format!("name the alias too, as in {}:live", self.function))
+    }
+}
+
+impl FromStr for Target {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let named = model::FunctionName::parse(text).filter(|named| named.tenant.is_none());
+        let named = named.ok_or("expected NAME, NAME:ALIAS or NAME:VERSION")?;
+        Ok(Self { function: named.name.into(), qualifier: named.qualifier.map(|it| it.to_string()) })
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.function)?;
+        self.qualifier.iter().try_for_each(|qualifier| write!(f, ":{qualifier}"))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all(deserialize = "PascalCase"))]
+pub struct Configuration {
+    pub function_name: String,
+    pub version: String,
+    pub runtime: String,
+    pub memory_size: u32,
+    pub timeout: u32,
+    pub code_size: u64,
+    pub code_sha256: String,
+    pub last_modified: String,
+    pub revision_id: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all(deserialize = "PascalCase"))]
+pub struct Alias {
+    pub name: String,
+    pub function_version: String,
+    #[serde(default, rename = "weights", alias = "RoutingConfig", deserialize_with = "weights")]
+    pub additional_weights: BTreeMap<String, f64>,
+    revision_id: String,
+}
+
+impl Alias {
+    /// Creates or moves an alias. With a `share`, the version that it has keeps the rest.
+    pub async fn point(
+        api: &Api,
+        function: &str,
+        name: &str,
+        version: &str,
+        share: Option<f64>,
+    ) -> Result<Self> {
+        let aliases = format!("{FUNCTIONS}/{function}/aliases");
+        let path = format!("{aliases}/{name}");
+        let Some(old) = if_found::<Self>(api.get(&path).await)? else {
+            return api
+                .call(Method::POST, &aliases, &json!({ "Name": name, "FunctionVersion": version }))
+                .await;
+        };
+        let (main, weights) = match share.filter(|_| old.function_version != version) {
+            Some(share) => (&*old.function_version, json!({ version: share })),
+            None => (version, json!({})),
+        };
+        let routing = json!({ "AdditionalVersionWeights": weights });
+        let moved =
+            json!({ "FunctionVersion": main, "RoutingConfig": routing, "RevisionId": old.revision_id });
+        api.call(Method::PUT, &path, &moved).await
+    }
+
+    /// Such as "version 3, and version 4 for 10% of invokes".
+    pub fn route(&self) -> String {
+        let canary = |(version, share): (_, &f64)| {
+            format!(", and version {version} for {}% of invokes", (share * 1e6).round() / 1e4)
+        };
+        let canaries: String = self.additional_weights.iter().map(canary).collect();
+        format!("version {}{canaries}", self.function_version)
+    }
+}
+
+fn weights<'de, D: serde::Deserializer<'de>>(routing: D) -> Result<BTreeMap<String, f64>, D::Error> {
+    let mut routing = BTreeMap::<String, _>::deserialize(routing)?;
+    Ok(routing.remove("AdditionalVersionWeights").unwrap_or_default())
+}
+
+/// The items in `field` of every page.
+pub async fn all_pages<T: DeserializeOwned>(api: &Api, path: &str, field: &str) -> Result<Vec<T>> {
+    let (mut items, mut query) = (Vec::new(), String::new());
+    loop {
+        let mut page: Value = api.get(&format!("{path}{query}")).await?;
+        items.extend(serde_json::from_value::<Vec<T>>(page[field].take())?);
+        let Some(marker) = page["NextMarker"].as_str() else { return Ok(items) };
+        query = format!("?{}", serde_urlencoded::to_string([("Marker", marker)])?);
+    }
+}
+
+pub fn if_found<T>(answer: Result<T>) -> Result<Option<T>> {
+    match answer {
+        Err(error)
+            if error
+                .downcast_ref()
+                .is_some_and(|Refusal { kind, .. }| kind == "ResourceNotFoundException") =>
+        {
+            Ok(None)
+        }
+        answer => answer.map(Some),
+    }
+}
+
+pub fn plain_name(text: &str) -> Result<String, &'static str> {
+    model::is_name(text, 128).then(|| text.into()).ok_or("expected letters, digits, - and _")
+}
+
+/// As a fraction.
+pub fn percent(text: &str) -> Result<f64, &'static str> {
+    let number = text.trim_end_matches('%').parse().ok().filter(|number| (0.0..=100.0).contains(number));
+    number.map(|number: f64| number / 100.0).ok_or("expected a number from 0 to 100")
+}

@@ -1,0 +1,183 @@
+//! The small commands: `list`, `alias`, `rollback`, `limit` and `delete`.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use http::Method;
+use indicatif::HumanBytes;
+use serde_json::{Value, json};
+
+use super::Output;
+use super::lambda::{self, Alias, Configuration, FUNCTIONS, Target, all_pages};
+use crate::api::Api;
+use crate::table;
+
+#[derive(Args)]
+pub struct List {
+    /// List this function's versions and aliases
+    #[arg(value_parser = lambda::plain_name)]
+    function: Option<String>,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl List {
+    pub async fn run(self) -> Result<()> {
+        let api = Api::from_environment()?;
+        let Some(name) = self.function else {
+            let functions: Vec<Configuration> = all_pages(&api, FUNCTIONS, "Functions").await?;
+            return self.output.print(&functions, || match functions.is_empty() {
+                true => eprintln!("There are no functions yet; `lanternfish init` starts one."),
+                false => print_versions("FUNCTION", functions.iter().map(|it| (&it.function_name, it))),
+            });
+        };
+        let versions: Vec<Configuration> =
+            all_pages(&api, &format!("{FUNCTIONS}/{name}/versions"), "Versions").await?;
+        let aliases: Vec<Alias> = all_pages(&api, &format!("{FUNCTIONS}/{name}/aliases"), "Aliases").await?;
+        self.output.print(&json!({ "versions": versions, "aliases": aliases }), || {
+            print_versions("VERSION", versions.iter().map(|it| (&it.version, it)));
+            if !aliases.is_empty() {
+                println!();
+                table::print(
+                    ["ALIAS", "RUNS"],
+                    aliases.iter().map(|alias| [alias.name.clone(), alias.route()]),
+                );
+            }
+        })
+    }
+}
+
+fn print_versions<'a>(heading: &str, rows: impl Iterator<Item = (&'a String, &'a Configuration)>) {
+    let row = |(name, version): (&String, &Configuration)| {
+        [
+            name.clone(),
+            version.runtime.clone(),
+            format!("{} MB", version.memory_size),
+            format!("{} s", version.timeout),
+            HumanBytes(version.code_size).to_string(),
+            version.last_modified.chars().take("2027-01-01T09:30:00".len()).collect(),
+        ]
+    };
+    table::print([heading, "RUNTIME", "MEMORY", "TIMEOUT", "CODE", "CHANGED (UTC)"], rows.map(row));
+}
+
+#[derive(Args)]
+pub struct SetAlias {
+    #[arg(value_name = "FUNCTION:ALIAS")]
+    target: Target,
+    /// A version's number
+    version: u32,
+    /// Give the version only this share of the alias's invokes
+    #[arg(long, value_name = "PERCENT", value_parser = lambda::percent)]
+    canary: Option<f64>,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl SetAlias {
+    pub async fn run(self) -> Result<()> {
+        let Self { target, version, canary, output } = self;
+        let api = Api::from_environment()?;
+        let alias =
+            Alias::point(&api, &target.function, target.alias()?, &version.to_string(), canary).await?;
+        output.print(&alias, || println!("{target} runs {}.", alias.route()))
+    }
+}
+
+#[derive(Args)]
+pub struct Rollback {
+    /// By default, the alias in ./lanternfish.toml
+    #[arg(value_name = "FUNCTION:ALIAS")]
+    target: Option<Target>,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Rollback {
+    pub async fn run(self) -> Result<()> {
+        let target = Target::or_project(self.target)?;
+        let path =
+            format!("/lanternfish/v1/functions/{}/aliases/{}/rollback", target.function, target.alias()?);
+        let alias: Alias = Api::from_environment()?.call(Method::POST, &path, &json!({})).await?;
+        self.output.print(&alias, || println!("{target} runs {} again.", alias.route()))
+    }
+}
+
+#[derive(Args)]
+pub struct Limit {
+    /// Without one, show the account's limit
+    #[arg(value_parser = lambda::plain_name)]
+    function: Option<String>,
+    /// Reserve this many concurrent runs, and allow no more. 0 switches the function off
+    runs: Option<u32>,
+    /// Let the function share the account's unreserved runs again
+    #[arg(long, requires = "function", conflicts_with = "runs")]
+    remove: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Limit {
+    pub async fn run(self) -> Result<()> {
+        const RESERVED: &str = "ReservedConcurrentExecutions";
+        let api = Api::from_environment()?;
+        let mut reserved = Value::Null;
+        if let Some(function) = &self.function {
+            let path = |date| format!("/{date}/functions/{function}/concurrency");
+            let mut answer: Value = match self.runs {
+                Some(runs) => api.call(Method::PUT, &path("2017-10-31"), &json!({ RESERVED: runs })).await?,
+                None if self.remove => api.delete(&path("2017-10-31")).await.map(|()| Value::Null)?,
+                None => api.get(&path("2019-09-30")).await?,
+            };
+            reserved = answer[RESERVED].take();
+        }
+        let settings: Value = api.get("/2016-08-19/account-settings").await?;
+        let limits = &settings["AccountLimit"];
+        let (total, free) = (&limits["ConcurrentExecutions"], &limits["UnreservedConcurrentExecutions"]);
+        self.output.print(&json!({ "reserved": reserved, "account": total, "unreserved": free }), || {
+            match (&self.function, reserved.as_u64()) {
+                (Some(function), Some(runs)) => {
+                    println!("{function} has {runs} concurrent runs of its own, and no more.")
+                }
+                (Some(function), None) => println!("{function} shares the account's unreserved runs."),
+                (None, _) => {}
+            }
+            println!("The account has {total} concurrent runs, of which {free} are unreserved.");
+        })
+    }
+}
+
+#[derive(Args)]
+pub struct Delete {
+    /// NAME for the function with all that it has; NAME:ALIAS or NAME:VERSION for only that
+    target: Target,
+    /// Don't ask first
+    #[arg(long, short)]
+    yes: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Delete {
+    pub async fn run(self) -> Result<()> {
+        let Self { target, yes, output } = self;
+        let api = Api::from_environment()?;
+        // Lambda deletes a missing alias or version without complaint, which would hide a typing error.
+        api.get::<Value>(&format!("{FUNCTIONS}/{target}")).await?;
+        if !yes {
+            ensure!(io::stdin().is_terminal(), "this can't be undone; add --yes to delete {target}");
+            eprint!("Delete {target}? This can't be undone. [y/N] ");
+            let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+            ensure!(answer.starts_with(['y', 'Y']), "nothing was deleted");
+        }
+        let path = match target.qualifier.as_deref().map(model::Qualifier::from) {
+            Some(model::Qualifier::Alias(alias)) => {
+                format!("{FUNCTIONS}/{}/aliases/{alias}", target.function)
+            }
+            _ => format!("{FUNCTIONS}/{target}"),
+        };
+        api.delete(&path).await?;
+        output.print(&json!({ "deleted": target.to_string() }), || println!("Deleted {target}."))
+    }
+}

@@ -1,0 +1,154 @@
+//! From a project's folder to a zip. The same sources give the same bytes, so a deploy that changes
+//! nothing publishes nothing.
+
+use std::fs::{self, File};
+use std::io::{self, Cursor};
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use ignore::WalkBuilder;
+use indicatif::ProgressBar;
+use model::{Runtime, limits};
+use serde_json::Value;
+use zip::{DateTime, ZipWriter, write::SimpleFileOptions};
+
+use super::project::PROJECT_FILE;
+
+/// Like `.gitignore`, which is not read, because it often lists the build's output.
+const IGNORE_FILE: &str = ".lanternfishignore";
+/// Beside hidden files. Dependencies are installed afresh, for the sandbox's platform.
+const LEFT_OUT: [&str; 4] = [PROJECT_FILE, "node_modules", "__pycache__", "venv"];
+
+pub fn pack(folder: &Path, runtime: Runtime, progress: &ProgressBar) -> Result<Vec<u8>> {
+    let stage = tempfile::tempdir()?;
+    let stage = stage.path();
+    match runtime {
+        Runtime::Provided if folder.join("go.mod").exists() => build_go(folder, stage, progress)?,
+        Runtime::Provided if folder.join("Cargo.toml").exists() => build_rust(folder, stage, progress)?,
+        Runtime::Provided => {
+            ensure!(
+                folder.join("bootstrap").exists(),
+                "the folder needs go.mod, Cargo.toml or a program named bootstrap"
+            );
+            copy_sources(folder, stage)?;
+        }
+        Runtime::Python => {
+            install_python(folder, stage, progress)?;
+            copy_sources(folder, stage)?;
+        }
+        Runtime::Node => {
+            copy_sources(folder, stage)?;
+            install_node(stage, progress)?;
+        }
+    }
+    progress.set_message("Packing");
+    let zip = zip(stage)?;
+    let (size, most) = (zip.len() >> 20, limits::ZIP_BYTES >> 20);
+    ensure!(
+        zip.len() as u64 <= limits::ZIP_BYTES,
+        "the zip has {size} MiB and may have {most}; list what isn't needed in {IGNORE_FILE}, or use a layer"
+    );
+    Ok(zip)
+}
+
+fn copy_sources(folder: &Path, stage: &Path) -> Result<()> {
+    let sources = WalkBuilder::new(folder)
+        .standard_filters(false)
+        .hidden(true)
+        .follow_links(true)
+        .add_custom_ignore_filename(IGNORE_FILE)
+        .filter_entry(|entry| !LEFT_OUT.iter().any(|name| entry.file_name() == *name))
+        .build();
+    for source in sources {
+        let source = source?.into_path();
+        let copy = stage.join(source.strip_prefix(folder)?);
+        let copied =
+            if source.is_dir() { fs::create_dir_all(copy) } else { fs::copy(&source, copy).map(drop) };
+        copied.with_context(|| format!("reading {}", source.display()))?;
+    }
+    Ok(())
+}
+
+fn install_python(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
+    if !folder.join("requirements.txt").exists() {
+        return Ok(());
+    }
+    progress.set_message("Installing requirements.txt");
+    let mut pip = Command::new("python3");
+    pip.args(["-m", "pip", "install", "--requirement=requirements.txt", "--no-compile", "--target"])
+        .arg(stage);
+    // Wheels for the sandbox's Python, whatever this machine's is.
+    pip.args(["--python-version=3.11", "--implementation=cp", "--only-binary=:all:"]);
+    for glibc in ["_2_28", "_2_17", "2014"] {
+        pip.arg(format!("--platform=manylinux{glibc}_{}", std::env::consts::ARCH));
+    }
+    run(pip.current_dir(folder)).context("a package that has no wheel must be copied into the folder")?;
+    Ok(())
+}
+
+fn install_node(stage: &Path, progress: &ProgressBar) -> Result<()> {
+    if stage.join("package.json").exists() {
+        progress.set_message("Installing package.json");
+        let verb = if stage.join("package-lock.json").exists() { "ci" } else { "install" };
+        let flags =
+            ["--omit=dev", "--install-links", "--no-bin-links", "--no-audit", "--no-fund", "--no-save"];
+        run(Command::new("npm").arg(verb).args(flags).current_dir(stage))?;
+        // It names the stage, which differs every time.
+        _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
+    }
+    Ok(())
+}
+
+fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
+    progress.set_message("Building with go");
+    if !folder.join("go.sum").exists() {
+        run(Command::new("go").args(["mod", "tidy"]).current_dir(folder))?;
+    }
+    let mut go = Command::new("go");
+    go.args(["build", "-trimpath", "-buildvcs=false", "-ldflags=-s", "-tags=lambda.norpc", "-o"]);
+    run(go.arg(stage.join("bootstrap")).envs([("GOOS", "linux"), ("CGO_ENABLED", "0")]).current_dir(folder))?;
+    Ok(())
+}
+
+fn build_rust(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
+    progress.set_message("Building with cargo");
+    let mut cargo = Command::new("cargo");
+    // Static, as the workers' C library may be older than this machine's.
+    cargo.args([
+        "rustc",
+        "--release",
+        "--message-format=json-render-diagnostics",
+        "--",
+        "-Ctarget-feature=+crt-static",
+    ]);
+    let messages = run(cargo.current_dir(folder))?;
+    let executable =
+        |line| Some(serde_json::from_str::<Value>(line).ok()?["executable"].as_str()?.to_owned());
+    let program = messages.lines().rev().find_map(executable).context("cargo built no program")?;
+    fs::copy(program, stage.join("bootstrap"))?;
+    Ok(())
+}
+
+/// Quiet unless it fails.
+fn run(command: &mut Command) -> Result<String> {
+    let program = command.get_program().display().to_string();
+    let done = command.output().with_context(|| format!("running {program}; is it installed?"))?;
+    ensure!(done.status.success(), "{program} failed:\n{}", String::from_utf8_lossy(&done.stderr).trim_end());
+    Ok(String::from_utf8_lossy(&done.stdout).into())
+}
+
+fn zip(stage: &Path) -> Result<Vec<u8>> {
+    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    let options = SimpleFileOptions::default().last_modified_time(DateTime::DEFAULT).unix_permissions(0o755);
+    for entry in
+        WalkBuilder::new(stage).standard_filters(false).follow_links(true).sort_by_file_name(Ord::cmp).build()
+    {
+        let path = entry?.into_path();
+        if path.is_file() {
+            zip.start_file(path.strip_prefix(stage)?.to_string_lossy(), options)?;
+            io::copy(&mut File::open(path)?, &mut zip)?;
+        }
+    }
+    Ok(zip.finish()?.into_inner())
+}
