@@ -1,6 +1,6 @@
 //! Deploying and changing functions, with every change noted in the record.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::{StreamExt, TryStreamExt};
 use model::{KeyPair, probe::STAMP_VARIABLE};
@@ -34,6 +34,13 @@ pub struct Spec {
 pub enum Limit {
     Tenant(u32),
     Reserved(u32),
+}
+
+impl Limit {
+    pub fn runs(self) -> u32 {
+        let (Self::Tenant(runs) | Self::Reserved(runs)) = self;
+        runs
+    }
 }
 
 impl Spec {
@@ -110,6 +117,8 @@ impl Lab {
         self.manage(function, "PUT", "/configuration", json!({ "Environment": environment(stamp) })).await?;
         let published =
             self.manage(function, "PUT", "/code", json!({ "ZipFile": zip, "Publish": true })).await?;
+        // An earlier change that ended in an error may have taken effect between these two.
+        ensure!(published["Environment"] == environment(stamp), "the version has another's environment");
         Ok(Version {
             number: published["Version"].as_str().context("no version was published")?.into(),
             stamp,

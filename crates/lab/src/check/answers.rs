@@ -26,23 +26,30 @@ fn genuine(entry: &Entry) -> Option<Violation> {
 }
 
 fn routed(record: &Record, entry: &Entry) -> Option<Violation> {
-    let seen = match entry.outcome {
-        Outcome::Success => Some(entry.run.stamp),
-        Outcome::NotFound => None,
-        _ => return None,
-    };
-    let route = &record.function(entry).route;
-    if route.possible(record.span(entry)).any(|possible| possible == seen) {
-        return None;
-    }
-    Some(match route.replaced_us(seen, entry.sent_us()) {
-        Some(at_us) => {
-            let late_us = entry.sent_us().saturating_sub(at_us);
+    let seen = misrouted(record, entry)?;
+    Some(match staleness_us(record, entry) {
+        Some(late_us) => {
             Broken::StaleRoute.by(entry, format!("sent {late_us} µs after the change was acknowledged"))
         }
         None if seen.is_none() => Broken::StaleRoute.by(entry, "the function exists"),
         None => Broken::ForeignCode.by(entry, "the function had no such version"),
     })
+}
+
+/// If an invoke missed an acknowledged change, how long after the acknowledgement it was sent.
+pub fn staleness_us(record: &Record, entry: &Entry) -> Option<u64> {
+    let replaced_us = record.function(entry).route.replaced_us(misrouted(record, entry)?, entry.sent_us())?;
+    Some(entry.sent_us().saturating_sub(replaced_us))
+}
+
+/// Where the invoke went, if it should not have.
+fn misrouted(record: &Record, entry: &Entry) -> Option<Option<u32>> {
+    let seen = match entry.outcome {
+        Outcome::Success => Some(entry.run.stamp),
+        Outcome::NotFound => None,
+        _ => return None,
+    };
+    record.function(entry).route.possible(record.span(entry)).all(|possible| possible != seen).then_some(seen)
 }
 
 fn timely(record: &Record, entry: &Entry) -> Option<Violation> {

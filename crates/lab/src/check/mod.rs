@@ -11,6 +11,7 @@ mod tests;
 use rayon::prelude::*;
 
 use crate::record::{Entry, Record};
+pub use answers::staleness_us;
 pub use limits::certain_runs;
 
 #[derive(Debug)]

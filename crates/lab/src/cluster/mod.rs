@@ -187,6 +187,14 @@ impl Cluster {
     }
 }
 
+impl Node {
+    /// The IDs that a worker's hosts can have: those of `worker-3` are 3000, 3001 and so on.
+    pub fn hosts(&self) -> std::ops::Range<u32> {
+        let number = self.name.strip_prefix("worker-").and_then(|number| number.parse::<u32>().ok());
+        number.map_or(0..0, |number| 1000 * number..1000 * (number + 1))
+    }
+}
+
 fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T> {
     let read = || anyhow::Ok(serde_json::from_slice(&fs::read(file)?)?);
     read().with_context(|| format!("reading {}", file.display()))

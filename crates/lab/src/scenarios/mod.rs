@@ -1,13 +1,17 @@
 //! Each scenario opens a [`Lab`](crate::session::Lab), deploys, drives load, reports figures, and hands the lab back to be checked.
 
+mod alias;
+mod chaos;
 mod cold;
+mod failover;
 mod onsale;
+mod stale_host;
 mod warm;
 
 use anyhow::Result;
 use clap::ValueEnum;
 
-use crate::{report::Report, session::Options};
+use crate::{cluster::Shape, report::Report, session::Options};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Scenario {
@@ -17,6 +21,14 @@ pub enum Scenario {
     Cold,
     /// A checkout goes from idle to 20,000 concurrent runs in ten seconds, among other tenants.
     Onsale,
+    /// A partition with 30,000 live leases loses its owner, in many ways.
+    Failover,
+    /// Busy hosts die, pause, slow down and are cut off.
+    StaleHost,
+    /// Aliases move, limits fall and functions go, while the news can't get everywhere.
+    Alias,
+    /// Random faults of every role, under load and changes.
+    Chaos,
 }
 
 impl Scenario {
@@ -25,6 +37,10 @@ impl Scenario {
             Self::Warm => warm::run(options).await?,
             Self::Cold => cold::run(options).await?,
             Self::Onsale => onsale::run(options).await?,
+            Self::Failover => failover::run(options).await?,
+            Self::StaleHost => stale_host::run(options).await?,
+            Self::Alias => alias::run(options).await?,
+            Self::Chaos => chaos::run(options).await?,
         };
         Ok(lab.close(self.to_possible_value().expect("none is hidden").get_name().into()))
     }
@@ -33,4 +49,20 @@ impl Scenario {
 /// `full` at this scale, but at least `least`.
 fn scaled(full: usize, scale: f64, least: usize) -> usize {
     ((full as f64 * scale).round() as usize).max(least)
+}
+
+/// One partition of at least this many simulated hosts. The last workers have one each, to fail alone.
+fn cell(hosts: usize, lone_hosts: usize) -> Shape {
+    let rest = hosts - lone_hosts;
+    let hosts_per_worker = rest.div_ceil(13);
+    Shape {
+        simulated: true,
+        separate_machines: true,
+        frontend_threads: hosts.div_ceil(75),
+        dispatchers: 0,
+        workers: rest.div_ceil(hosts_per_worker),
+        hosts_per_worker,
+        lone_hosts,
+        ..Shape::default()
+    }
 }

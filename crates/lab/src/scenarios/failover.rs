@@ -1,0 +1,240 @@
+//! A full partition loses its owner under load, in every way that we can think of.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result};
+use model::Role;
+
+use super::{cell, scaled};
+use crate::{
+    faults::{Fault, Injected},
+    functions::{Function, Limit, Spec},
+    handlers::Runtime,
+    load::{Call, Load, Pace, Spread, Stream},
+    record::Entry,
+    session::{Invokes, Lab, Options},
+    stats, traces,
+};
+
+// At scale 1. The sale's runs last a second, and the others' about 0.25 s: 30,000 live leases in all.
+const HOSTS: usize = 300;
+const SALE: usize = 20_000;
+const OTHERS: usize = 2_000;
+const OTHERS_PER_S: usize = 40_000;
+/// Idle sandboxes that bring the cell to 120,000.
+const SLEEPERS: usize = 90_000;
+const SLEEPERS_PER_FUNCTION: usize = 100;
+const SMALL_POOLS: usize = 1_000;
+
+const FAULT_S: f64 = 3.0;
+/// Hosts grow more patient after takeovers less than 5 s apart.
+const CASE_S: f64 = 8.0;
+const CASES: [Case; 7] = [
+    Case::Killed,
+    Case::Paused,
+    Case::CutOff,
+    Case::Unheard,
+    Case::Deaf,
+    Case::WithEtcdLeader,
+    Case::Starved,
+];
+
+#[derive(Clone, Copy)]
+enum Case {
+    Killed,
+    Paused,
+    CutOff,
+    /// It hears everyone, and nobody hears it.
+    Unheard,
+    Deaf,
+    /// Both fall silent, as their machine would.
+    WithEtcdLeader,
+    /// Every placement node is short of CPU, so that no takeover can help.
+    Starved,
+}
+
+pub async fn run(options: &Options) -> Result<Lab> {
+    let scale = options.scale.unwrap_or(1.0);
+    let mut shape = cell(scaled(HOSTS, scale, 8), 1);
+    // With seats to spare, no sandbox has a reason to go.
+    shape.settings.push("sandboxes_per_host=500".into());
+    let lab = Lab::open(options, shape, scaled(4, scale, 1)).await?;
+    let spec = Spec { partition: Some(0), ..Spec::new(Runtime::Native) };
+
+    let sleepers = lab.deploy_all(vec![spec; scaled(SLEEPERS / SLEEPERS_PER_FUNCTION, scale, 1)]).await?;
+    let asleep = roll_call(&lab, &sleepers).await?;
+    lose_owners(&lab, spec, scale).await?;
+    lab.report("warm_sandboxes_lost", asleep.difference(&roll_call(&lab, &sleepers).await?).count() as f64);
+    lose_owner_and_host(&lab, spec, scale).await?;
+    Ok(lab)
+}
+
+/// Makes each function run in many sandboxes at once, and says which.
+async fn roll_call(lab: &Lab, functions: &[Function]) -> Result<HashSet<u64>> {
+    let calls = functions
+        .iter()
+        .flat_map(|function| vec![Call::to(function).lasting(Spread::fixed(2.0)); SLEEPERS_PER_FUNCTION]);
+    let invokes =
+        lab.drive("roll call", Stream::new(Pace::Sweep { clients: 30_000, pause_s: 0.0 }, calls)).await?;
+    Ok(invokes.all().filter(|entry| entry.succeeded()).map(|entry| entry.run.sandbox).collect())
+}
+
+async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
+    let roomy = Spec { limit: Limit::Tenant(50_000), ..spec };
+    let (checkout, others) =
+        (lab.deploy(roomy).await?, lab.deploy_all(vec![roomy; scaled(OTHERS, scale, 5)]).await?);
+    let fault_s = |index: usize| CASE_S * (index + 1) as f64;
+    let rising = |per_s: usize| {
+        let per_s = scaled(per_s, scale, 50) as f64;
+        Pace::Open(vec![(0.0, 0.0), (CASE_S / 2.0, per_s), (fault_s(CASES.len()), per_s)])
+    };
+    let load = Load::of([
+        Stream::new(rising(SALE), [Call::to(&checkout).lasting(Spread::with_mean(1.0, 0.5, 4.0))]),
+        Stream::new(rising(OTHERS_PER_S), traces::skewed_calls(&others, 4.0, &mut *lab.rng())),
+    ]);
+
+    let (invokes, struck) = lab
+        .drive_while("losing owners", load, async |start| {
+            let mut struck = Vec::new();
+            for (index, case) in CASES.into_iter().enumerate() {
+                start.at(fault_s(index) - 0.5).await;
+                let before = lab.cluster.partitions().await?.swap_remove(0);
+                let faults = case.faults(lab, before.owner.context("no owner")?).await?;
+                if !lab.can_inject(&faults[0])? {
+                    continue;
+                }
+                if let (Some(live), 0) = (before.live, index) {
+                    lab.report("hosts", live.hosts.len() as f64);
+                    lab.report("resident", live.hosts.iter().map(|host| f64::from(host.resident)).sum());
+                    lab.report("live_leases", live.hosts.iter().map(|host| f64::from(host.running)).sum());
+                }
+                start.at(fault_s(index)).await;
+                let faults = lab.inject_all(faults).await?;
+                struck.push((case, moment(&faults), fault_s(index)));
+                crate::clock::sleep(FAULT_S).await;
+                lab.heal_all(faults).await?;
+                start.at(fault_s(index + 1) - 1.0).await;
+                lab.cluster.until_serving().await?;
+                lab.report_case(
+                    case.name(),
+                    "takeovers",
+                    (lab.cluster.partitions().await?[0].epoch - before.epoch) as f64,
+                );
+            }
+            Ok(struck)
+        })
+        .await?;
+
+    for (case, moment, at_s) in struck {
+        match case {
+            Case::Starved => {}
+            Case::WithEtcdLeader => lab.report("with_etcd_leader_gap_ms", gap_ms(&invokes, moment)),
+            _ => lab.report_case(case.name(), "gap_ms", gap_ms(&invokes, moment)),
+        }
+        // The window opens early enough to hold the invokes that were running at the fault.
+        let theirs = invokes.due(at_s - 4.0..at_s + CASE_S - 4.0);
+        lab.report_case(
+            case.name(),
+            "failed",
+            theirs.clone().filter(|entry| !entry.succeeded()).count() as f64,
+        );
+        lab.report(&format!("{}_longest_wait_ms", case.name()), stats::added_ms(theirs).percentile(100.0));
+    }
+    Ok(())
+}
+
+/// The successor can't know what the silent host runs, and must charge every pool the most that it might.
+async fn lose_owner_and_host(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
+    let limit = scaled(SALE, scale, 100);
+    let checkout = lab.deploy(Spec { limit: Limit::Reserved(limit as u32), ..spec }).await?;
+    let small = lab
+        .deploy_all(vec![Spec { limit: Limit::Reserved(1), ..spec }; scaled(SMALL_POOLS, scale, 20)])
+        .await?;
+    let (fault_s, rush_s, heal_s) = (4.0, 7.0, 10.0);
+    let all_at_once =
+        |calls: Vec<Call>| Stream::new(Pace::Sweep { clients: calls.len(), pause_s: 0.0 }, calls);
+    let each_small = all_at_once(small.iter().map(Call::to).collect());
+    let buyer = |run_s| Call::to(&checkout).lasting(Spread::fixed(run_s));
+    let load = Load::of([
+        Stream::steady(0.9 * limit as f64, fault_s + 1.0, [buyer(1.0)]),
+        each_small.clone().after(1.0),
+        each_small.clone().after(fault_s + 1.5),
+        all_at_once(vec![buyer(4.0); limit]).after(rush_s),
+        each_small.after(heal_s + 2.0),
+    ]);
+
+    let (invokes, moment) = lab
+        .drive_while("losing an owner and a host", load, async |start| {
+            let host = lab.cluster.names(&[Role::Worker])?.pop().context("no worker")?;
+            let faults = [Fault::Pause(host), Fault::Pause(lab.cluster.owner(0).await?)];
+            start.at(fault_s).await;
+            let faults = lab.inject_all(faults).await?;
+            let moment = moment(&faults);
+            start.at(heal_s).await;
+            lab.heal_all(faults).await?;
+            Ok(moment)
+        })
+        .await?;
+
+    let failed = |entry: &Entry| !entry.succeeded();
+    let is_buyer = |entry: &&Entry| entry.function == checkout.index;
+    let small = |seconds| invokes.due(seconds).filter(|entry| !is_buyer(entry));
+    let held_up = |entry: &Entry| entry.added_ms() > 900.0;
+    lab.report("silent_host_gap_ms", gap_ms(&invokes, moment));
+    let rush = invokes.due(rush_s..heal_s).filter(is_buyer);
+    lab.report("silent_host_usable_share", stats::peak_concurrency(rush) / limit as f64);
+    lab.report("small_pools_blocked_share", stats::share(small(fault_s..heal_s), held_up));
+    lab.report("small_pools_blocked_after_share", stats::share(small(heal_s..heal_s + 60.0), failed));
+    Ok(())
+}
+
+/// From when the first fault was asked for until the last had surely taken hold.
+fn moment(faults: &[Injected]) -> (u64, u64) {
+    faults
+        .iter()
+        .fold((u64::MAX, 0), |(asked, done), fault| (asked.min(fault.asked_us), done.max(fault.done_us)))
+}
+
+/// From the fault until an invoke that was sent after it had surely begun to run.
+fn gap_ms(invokes: &Invokes, (asked_us, done_us): (u64, u64)) -> f64 {
+    // A signal takes a moment to reach a busy process, and what is granted meanwhile must not count.
+    let later = invokes.all().filter(|entry| entry.succeeded() && entry.sent_us() > done_us + 10_000);
+    let resumed_us = later.map(|entry| entry.answered_us() - u64::from(entry.run.took_us)).min();
+    resumed_us.map_or(f64::INFINITY, |resumed_us| (resumed_us - asked_us) as f64 / 1e3)
+}
+
+impl Case {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Killed => "killed",
+            Self::Paused => "paused",
+            Self::CutOff => "cut_off",
+            Self::Unheard => "unheard",
+            Self::Deaf => "deaf",
+            Self::WithEtcdLeader => "with_etcd_leader",
+            Self::Starved => "starved",
+        }
+    }
+
+    async fn faults(self, lab: &Lab, owner: String) -> Result<Vec<Fault>> {
+        let everyone = lab.cluster.names(&Role::ALL)?;
+        Ok(match self {
+            Self::Killed => vec![Fault::Kill(owner)],
+            Self::Paused => vec![Fault::Pause(owner)],
+            Self::CutOff => vec![Fault::cut(&[owner], &everyone)],
+            Self::Unheard => vec![Fault::cut_one_way(&[owner], &everyone)],
+            Self::Deaf => vec![Fault::cut_one_way(&everyone, &[owner])],
+            Self::WithEtcdLeader => vec![Fault::Pause(owner), Fault::Pause(etcd_leader(lab).await?)],
+            Self::Starved => vec![Fault::Starve(lab.cluster.names(&[Role::Placement])?)],
+        })
+    }
+}
+
+async fn etcd_leader(lab: &Lab) -> Result<String> {
+    for node in lab.cluster.with_role(Role::Etcd)? {
+        if lab.cluster.metric_of(&node, "etcd_server_is_leader").await? > 0.0 {
+            return Ok(node.name);
+        }
+    }
+    anyhow::bail!("etcd has no leader")
+}
