@@ -51,7 +51,7 @@ impl Server {
         let temporary =
             ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path .;"));
         let config = format!(
-            "daemon off; pid pid; error_log stderr; worker_processes {workers};
+            "daemon off; pid pid; error_log stderr emerg; worker_processes {workers};
              events {{ worker_connections 4096; }}
              http {{
                  access_log off; keepalive_requests 100000000; {} {upstream}
