@@ -176,7 +176,9 @@ class LoggingSetup:
     def find_spec(cls, name, path, target=None):
         if name != "logging":
             return None
-        spec = next(filter(None, (other.find_spec(name, path) for other in sys.meta_path if other is not cls)))
+        spec = next(
+            filter(None, (other.find_spec(name, path) for other in sys.meta_path if other is not cls))
+        )
         execute = spec.loader.exec_module
         spec.loader.exec_module = lambda module: (execute(module), cls.configure(module))
         return spec

@@ -42,6 +42,9 @@ enum Command {
     /// Manage access keys
     #[command(subcommand)]
     Key(keys::KeyCommand),
+    /// See to the asynchronous invokes that failed for good
+    #[command(after_help = "Example:\n  lanternfish events list")]
+    Events(tenant::Events),
     /// Show the nodes, the partitions and their hosts
     Status(operator::StatusCommand),
     /// Manage tenants
@@ -128,6 +131,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Function(command) => command.run().await,
         Command::Key(command) => command.run().await,
         Command::Logs(logs) => logs.run().await,
+        Command::Events(events) => events.run().await,
         Command::Status(status) => status.run().await,
         Command::Tenant(command) => command.run().await,
         Command::Configure(configure) => configure.run(),

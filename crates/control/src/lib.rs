@@ -5,9 +5,11 @@
 //! once the owner of the tenant's partition has applied it: see [`caller::Caller::edit`].
 
 mod caller;
+mod dead_letters;
 mod error;
 mod keys;
 mod lambda;
+mod logs;
 mod operator;
 mod owners;
 mod request;
@@ -21,7 +23,7 @@ use axum::extract::{MatchedPath, Request};
 use axum::middleware::{self, Next};
 use axum::{Router, response::Response, routing::post};
 use model::{Catalog, NodeConfig, Revision, Role, Topology};
-use store::nats::CodeStore;
+use store::nats::{CodeStore, LogReader, events::Bus};
 use store::{Change, Etcd, Mirror};
 use tokio::sync::Semaphore;
 use tracing::Instrument;
@@ -39,6 +41,8 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let control = Arc::new(Control {
         owners: owners::Owners::link(&config.topology, &identity),
         code: CodeStore::connect(&config)?,
+        logs: LogReader::connect(&config)?,
+        dispatchers: Bus::connect(&config)?,
         etcd: Etcd::connect(&config).await?,
         mirror: Mirror::start(&config).await?,
         desks: caller::Desks::default(),
@@ -51,7 +55,9 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
 
     let routes = Router::new()
         .merge(lambda::routes())
+        .merge(dead_letters::routes())
         .merge(keys::routes())
+        .merge(logs::routes())
         .merge(operator::routes())
         .route("/", post(other_services))
         .fallback(error::unsupported)
@@ -69,6 +75,8 @@ struct Control {
     etcd: Etcd,
     mirror: Mirror,
     code: CodeStore,
+    logs: LogReader,
+    dispatchers: Bus,
     owners: owners::Owners,
     desks: caller::Desks,
     uploads: Arc<Semaphore>,
@@ -114,6 +122,9 @@ async fn other_services(caller: Caller, request: Request) -> Result<Response> {
     let body = request::read(body, request::BODY_BYTES).await?;
     match request.headers.get("x-amz-target") {
         None => Ok(sts::serve(&caller, &request.headers, &body)),
+        Some(target) if target == "Logs_20140328.FilterLogEvents" => {
+            logs::filter_log_events(&caller, &body).await
+        }
         Some(_) => Err(error::unsupported(request.method, request.uri).await),
     }
 }

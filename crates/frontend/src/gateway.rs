@@ -9,6 +9,7 @@ use http::{HeaderName, HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
 use model::{NodeConfig, RequestId};
 use store::Mirror;
+use store::nats::events::EventQueue;
 use tokio_rustls::TlsAcceptor;
 
 use crate::auth::{Caller, Keys};
@@ -36,7 +37,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(config: &NodeConfig, mirror: Mirror) -> anyhow::Result<Self> {
+    pub fn new(config: &NodeConfig, mirror: Mirror, events: EventQueue) -> anyhow::Result<Self> {
         let identity = wire::Identity::load(config)?;
         Ok(Self {
             tls: crate::tls::acceptor(&config.credentials_dir)?,
@@ -44,7 +45,7 @@ impl Gateway {
             budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
-            invokes: Invokes::new(config, &identity),
+            invokes: Invokes::new(config, &identity, events),
             proxy: Proxy::new(config, &identity),
         })
     }

@@ -11,10 +11,11 @@ use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use invoker::Invoker;
 use metrics::Counter;
 use model::{
-    Account, Answer, Ending, Invocation, InvokeError, NodeConfig, Outcome, Qualifier, RequestId, Target,
-    Version, VersionNumber,
+    Account, Answer, Ending, Event, Invocation, InvokeError, NodeConfig, Outcome, Qualifier, RequestId,
+    Target, Version, VersionNumber, limits,
 };
 use serde::de::IgnoredAny;
+use store::nats::events::{AcceptError, EventQueue};
 use tokio::task::JoinError;
 
 use crate::directory::Directory;
@@ -40,17 +41,19 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Invokes {
     region: String,
     invoker: Invoker,
+    events: EventQueue,
     successes: Counter,
     function_errors: Counter,
     platform_errors: Counter,
 }
 
 impl Invokes {
-    pub fn new(config: &NodeConfig, identity: &wire::Identity) -> Self {
+    pub fn new(config: &NodeConfig, identity: &wire::Identity, events: EventQueue) -> Self {
         let ended = |ending| metrics::counter!("lanternfish_frontend_invokes_total", "ending" => ending);
         Self {
             region: config.topology.region.clone(),
             invoker: Invoker::new(config, identity),
+            events,
             successes: ended("success"),
             function_errors: ended("function_error"),
             platform_errors: ended("platform_error"),
@@ -81,9 +84,11 @@ impl Invokes {
             None | Some(b"RequestResponse") => {
                 self.run(&account, &target, invocation, arrived).await.map(respond).map_err(not_run)
             }
+            // Boxed, so as not to enlarge the future of every synchronous invoke.
+            Some(b"Event") => Box::pin(self.enqueue(directory, &account, &target, invocation)).await,
             Some(b"DryRun") => dry_run(directory, &target, request_id).await.map_err(not_run),
             Some(_) => {
-                Err(ApiError::validation("invocationType", "Member must be RequestResponse or DryRun"))
+                Err(ApiError::validation("invocationType", "Member must be Event, RequestResponse or DryRun"))
             }
         }
     }
@@ -106,6 +111,32 @@ impl Invokes {
             Ending::PlatformError => self.platform_errors.increment(1),
         }
         Ok(answer)
+    }
+
+    async fn enqueue(
+        &self,
+        directory: &Directory,
+        account: &Account,
+        target: &Target,
+        Invocation { request_id: id, trace, payload, .. }: Invocation,
+    ) -> Result<Response<Bytes>, ApiError> {
+        if payload.len() > limits::ASYNC_REQUEST_BYTES {
+            return Err(ApiError::too_large(limits::ASYNC_REQUEST_BYTES));
+        }
+        if version(account, target, id).is_none() {
+            dry_run(directory, target, id)
+                .await
+                .map_err(|error| ApiError::not_run(error, || self.arn(target)))?;
+        }
+        let accepted_unix_ms = store::nats::unix_ms();
+        let event = Event { id, target: target.clone(), accepted_unix_ms, trace, hops: 0, payload };
+        self.events.accept(event).await.map_err(|error| match error {
+            AcceptError::BacklogFull => ApiError::throttled("CallerRateLimitExceeded", error),
+            AcceptError::Busy | AcceptError::NotStored => ApiError::unavailable(error),
+        })?;
+        let mut response = Response::default();
+        *response.status_mut() = StatusCode::ACCEPTED;
+        Ok(response)
     }
 
     fn arn(&self, Target { tenant, function, qualifier }: &Target) -> String {

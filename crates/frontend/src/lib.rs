@@ -28,6 +28,7 @@ use anyhow::{Context, anyhow};
 use model::{NodeConfig, Role};
 use rustix::process::{Resource, getrlimit};
 use store::Mirror;
+use store::nats::events::EventQueue;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
@@ -41,6 +42,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let count = config.settings.frontend_threads.max(1);
     let most_connections = connections_per_thread(&config, count);
     let mirror = Mirror::start(&config).await?;
+    let events = EventQueue::connect(&config)?;
     let listener = wire::listen(config.node.address)?;
 
     let (report, mut reports) = mpsc::channel(count);
@@ -48,11 +50,12 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     for index in 0..count {
         let (handover, arrivals) = mpsc::channel(HANDOVER_QUEUE);
         threads.push(Thread { handover, load: Arc::default() });
-        let (config, mirror, report) = (config.clone(), mirror.clone(), report.clone());
+        let (config, mirror, events, report) =
+            (config.clone(), mirror.clone(), events.clone(), report.clone());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name(format!("serve-{index}")).spawn(move || {
             tokio::task::LocalSet::new().block_on(&runtime, async {
-                match Gateway::new(&config, mirror) {
+                match Gateway::new(&config, mirror, events) {
                     Ok(gateway) => {
                         let _ = report.send(Ok(())).await;
                         server::serve(Rc::new(gateway), arrivals, most_connections).await;

@@ -1,6 +1,6 @@
 //! Functions, their immutable versions, and the aliases that point at them.
 
-use crate::{CodeHash, FunctionId, FunctionUrl, Secret, TenantId, VersionId};
+use crate::{CodeHash, EventPolicy, FunctionId, FunctionUrl, Secret, TenantId, VersionId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
@@ -18,6 +18,9 @@ pub struct Function {
     /// In the order of their aliases.
     #[serde(default)]
     pub urls: Vec<FunctionUrl>,
+    /// By qualifier.
+    #[serde(default)]
+    pub event_policies: BTreeMap<String, EventPolicy>,
 }
 
 impl Function {

@@ -128,6 +128,13 @@ pub struct Settings {
     /// Such as `https://example.net`, with `*.lambda-url.example.net` leading to the front-ends.
     /// By default function URLs are under `localhost`, which works only on the front-end's own machine.
     pub function_url_base: Option<String>,
+    /// The most that one tenant may have in queued events and dead letters. Each counts 1 KiB more
+    /// than its payload.
+    pub event_backlog_mb: u64,
+    /// How fast one tenant's events are started, so that a backlog can't crowd out other work.
+    pub events_per_tenant_per_s: u32,
+    /// The wait before an event's first retry. The second waits twice as long.
+    pub event_retry_ms: u64,
     pub log_retention_hours: u32,
     /// The disk that logs may take on each store. Beyond it the oldest go.
     pub log_store_mb: u64,
@@ -147,6 +154,9 @@ impl Default for Settings {
             frontend_thread_connections: 20_000,
             frontend_requires_tls: false,
             function_url_base: None,
+            event_backlog_mb: 4096,
+            events_per_tenant_per_s: 5000,
+            event_retry_ms: 60_000,
             log_retention_hours: 7 * 24,
             log_store_mb: 4096,
         }

@@ -139,7 +139,6 @@ fn default_file() -> ClusterFile {
     let count = |role| match role {
         Role::Etcd | Role::Nats => 3,
         Role::Worker => 4,
-        Role::Dispatcher => 0,
         _ => 2,
     };
     let machine = MachineEntry {

@@ -29,12 +29,12 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
     }
     match node.role {
         Role::Control => control::run(config).await,
+        Role::Dispatcher => dispatcher::run(config).await,
         Role::Etcd => become_engine("etcd", store::gate::wait(&config)).await,
         Role::Nats => become_engine("nats-server", nats_arguments(&config)).await,
         Role::Frontend => frontend::run(config).await,
         Role::Placement => placement::run(config).await,
         Role::Worker => worker::run(config).await,
-        _ => anyhow::bail!("this build has no {} role", node.role),
     }
 }
 

@@ -73,7 +73,6 @@ fn check(topology: &Topology) -> Result<()> {
         let count = topology.with_role(role).count();
         match role {
             Role::Etcd | Role::Nats => ensure!(count == 3, "a cluster has three {role} nodes, not {count}"),
-            Role::Dispatcher => {}
             _ => ensure!(count > 0, "a cluster needs a {role} node"),
         }
     }

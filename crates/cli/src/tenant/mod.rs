@@ -1,6 +1,7 @@
 //! What a tenant asks of a cluster, with the key in its environment.
 
 mod deploy;
+mod events;
 mod invoke;
 mod lambda;
 mod logs;
@@ -12,6 +13,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde::Serialize;
 
+pub use self::events::Events;
 pub use self::invoke::FunctionFailed;
 pub use self::lambda::plain_name;
 pub use self::logs::Logs;

@@ -110,8 +110,10 @@ async fn roll_back(named: Named, Path(InPath { alias: name }): Path<InPath>) -> 
 /// As on Lambda, deleting an alias that isn't there succeeds.
 async fn delete(named: Named, Path(InPath { alias: name }): Path<InPath>) -> Result<StatusCode> {
     let edit = |function: &mut Function| {
-        function.aliases.remove(&name);
         function.urls.retain(|url| url.alias.as_ref() != Some(&name));
+        if function.aliases.remove(&name).is_some() {
+            function.event_policies.remove(&name);
+        }
         Ok(StatusCode::NO_CONTENT)
     };
     named.edit(edit).await

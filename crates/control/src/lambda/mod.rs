@@ -3,6 +3,7 @@
 mod account;
 mod aliases;
 mod configuration;
+mod event_policies;
 mod functions;
 mod named;
 mod tags;
@@ -21,6 +22,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .merge(account::routes())
         .merge(aliases::routes())
+        .merge(event_policies::routes())
         .merge(functions::routes())
         .merge(tags::routes())
         .merge(urls::routes())

@@ -79,6 +79,7 @@ pub fn delete(function: &mut Function, number: VersionNumber) -> Result<()> {
         )));
     }
     function.published.remove(&published);
+    function.event_policies.remove(&number.to_string());
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use super::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, stream::FuturesUnordered};
 use model::{Code, CodeHash, NodeConfig, TenantId};
 use std::time::Duration;
 
@@ -87,7 +87,7 @@ impl Blob {
     pub async fn write(self, session: &Session, zip: &Bytes) -> Result<()> {
         let write = |index: usize| {
             let chunk = zip.slice(index * CHUNK_BYTES..zip.len().min((index + 1) * CHUNK_BYTES));
-            session.append(self.subject(index), chunk)
+            session.append(self.subject(index), chunk).map_ok(drop)
         };
         stream::iter(0..self.chunks()).map(write).buffered(CHUNKS_IN_FLIGHT).try_collect().await
     }

@@ -1,5 +1,6 @@
 //! How a server is set up: its file, who may do what on it, and its streams.
 
+use super::events::Shard;
 use model::{NodeConfig, Role};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -8,11 +9,7 @@ const CLIENTS: [Role; 4] = [Role::Control, Role::Worker, Role::Frontend, Role::D
 
 /// The text of `nats-server`'s configuration file. Clients are known by the role in their certificate.
 pub fn server_config(config: &NodeConfig) -> String {
-    let user = |role: Role| {
-        let (publish, subscribe) = permissions(role);
-        let permissions = json!({ "publish": publish, "subscribe": subscribe });
-        json!({ "user": wire::role_hostname(role), "permissions": permissions })
-    };
+    let user = |role| json!({ "user": wire::role_hostname(role), "permissions": permissions(role) });
     let file = json!({
         "server_name": config.node.name,
         "listen": config.node.address,
@@ -25,7 +22,12 @@ pub fn server_config(config: &NodeConfig) -> String {
             "verify_and_map": true,
         },
         "authorization": { "users": CLIENTS.map(user) },
-        "jetstream": { "store_dir": config.data_dir, "sync_interval": "always" },
+        "jetstream": {
+            "store_dir": config.data_dir,
+            "sync_interval": "always",
+            // The default is a share of what is free at each start, so a fuller disk would refuse streams.
+            "max_file_store": 1_u64 << 50,
+        },
     });
     // NATS's own format is a superset of JSON.
     format!("{file:#}\n")
@@ -33,14 +35,20 @@ pub fn server_config(config: &NodeConfig) -> String {
 
 /// The subjects that a role may publish and subscribe to. Workers run tenants' code, so they get the
 /// least: they fetch code whose hash they were told, and add to the logs.
-fn permissions(role: Role) -> (Vec<String>, Vec<String>) {
+fn permissions(role: Role) -> Value {
     let publish: &[&str] = match role {
         Role::Worker => &["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>"],
-        Role::Control => &["$JS.API.>", "code.>", "log.>"],
-        _ => &["$JS.API.STREAM.CREATE.*"],
+        Role::Control => &["$JS.API.>", "code.>", "dispatcher.inquiry.*"],
+        Role::Dispatcher => &["$JS.API.>", "event.*", "dispatcher.heartbeat", "inbox.control.>"],
+        _ => &["$JS.API.STREAM.CREATE.*", "event.*"],
     };
-    let publish = publish.iter().map(|&subject| subject.to_owned()).collect();
-    (publish, vec![format!("{}.>", inbox_prefix(role))])
+    let subscribe: &[&str] = match role {
+        Role::Dispatcher => &["stored.*", "dispatcher.>"],
+        Role::Frontend => &["dispatcher.heartbeat"],
+        _ => &[],
+    };
+    let own_inbox = format!("{}.>", inbox_prefix(role));
+    json!({ "publish": publish, "subscribe": ([subscribe, &[&own_inbox]].concat()) })
 }
 
 pub(super) fn inbox_prefix(role: Role) -> String {
@@ -67,6 +75,7 @@ pub(super) fn streams(config: &NodeConfig) -> Vec<Value> {
     });
     match config.node.role {
         Role::Control => vec![code, logs],
+        Role::Frontend | Role::Dispatcher => Shard::all().map(Shard::stream_config).collect(),
         _ => Vec::new(),
     }
 }

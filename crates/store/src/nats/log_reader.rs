@@ -1,6 +1,7 @@
 //! Reading a function's log back, a page at a time, from the union of the servers.
 
 use super::{
+    LogPattern,
     log_sink::{Batch, WRITE_PATIENCE},
     servers::{Server, Servers, within},
     session::Start,
@@ -35,8 +36,7 @@ pub struct LogQuery {
     pub from_ms: Option<u64>,
     pub until_ms: Option<u64>,
     pub request_id: Option<RequestId>,
-    /// A line must contain all of these.
-    pub terms: Vec<String>,
+    pub pattern: LogPattern,
     /// The most lines in a page.
     pub limit: Option<usize>,
     pub after: Option<LogCursor>,
@@ -72,8 +72,7 @@ impl LogReader {
     /// Needs a majority of the servers, since any other set could lack lines.
     pub async fn read(&self, query: &LogQuery) -> Result<LogPage> {
         // Anything else could be a wildcard, or not a subject at all.
-        let plain = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
-        ensure!(!query.function.is_empty() && query.function.chars().all(plain), "not a function's name");
+        ensure!(model::is_name(&query.function, 64), "not a function's name");
 
         let scan = |server| within(READ_PATIENCE, scan(server, query));
         let mut scans: FuturesUnordered<_> = self.servers.iter().map(scan).collect();
@@ -135,7 +134,7 @@ impl LogQuery {
     fn matches(&self, line: &LogLine) -> bool {
         (self.from_ms.unwrap_or(0)..=self.until_ms.unwrap_or(u64::MAX)).contains(&line.unix_ms)
             && self.request_id.is_none_or(|id| line.request_id == Some(id))
-            && self.terms.iter().all(|term| line.message.contains(term))
+            && self.pattern.matches(&line.message)
     }
 }
 

@@ -162,7 +162,7 @@ async fn store(servers: &Servers, subject: &str, mut batch: Batch) {
         let subject = format!("{subject}.{}", payload.len().next_power_of_two());
         let write = |&index: &usize| {
             let (session, subject, payload) = (servers[index].current()?, subject.clone(), payload.clone());
-            let write = async move { session.append(subject, payload).await.map(|()| index) };
+            let write = async move { session.append(subject, payload).await.map(|_| index) };
             Some(spawn(within(WRITE_PATIENCE, write)))
         };
         let mut writes: FuturesUnordered<_> = lacking.iter().filter_map(write).collect();

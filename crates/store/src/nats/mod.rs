@@ -7,6 +7,8 @@
 
 mod code;
 mod config;
+pub mod events;
+mod log_pattern;
 mod log_reader;
 mod log_sink;
 mod servers;
@@ -14,6 +16,7 @@ mod session;
 
 pub use code::CodeStore;
 pub use config::server_config;
+pub use log_pattern::LogPattern;
 pub use log_reader::{LogCursor, LogPage, LogQuery, LogReader, StoredLine};
 pub use log_sink::LogSink;
 

@@ -41,6 +41,11 @@ impl Servers {
         self.len() / 2 + 1
     }
 
+    pub async fn majority_up(&self) {
+        let sessions: FuturesUnordered<_> = self.iter().map(Server::session).collect();
+        sessions.take(self.majority()).count().await;
+    }
+
     /// Writes to every server, and returns once a majority is done. The others go on meanwhile.
     pub async fn write<F>(&self, patience: Duration, write: impl Fn(Server) -> F) -> Result<()>
     where

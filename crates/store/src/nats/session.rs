@@ -41,6 +41,8 @@ struct Refusal {
 }
 
 const STREAM_DIFFERS: u32 = 10058;
+/// The server counts nanoseconds in 63 bits.
+const YEAR_2200_MS: u64 = 7_258_118_400_000;
 
 impl Session {
     pub async fn open(address: SocketAddr, login: &Login) -> Result<Self> {
@@ -85,9 +87,17 @@ impl Session {
         let _ = self.open.clone().wait_for(|open| !open).await;
     }
 
-    /// Returns once the stream that listens on `subject` has stored the message.
-    pub async fn append(&self, subject: String, payload: Bytes) -> Result<()> {
-        parse::<serde::de::IgnoredAny>(&self.client.request(subject, payload).await?.payload).map(drop)
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns the message's sequence number once the stream that listens on `subject` has stored it.
+    pub async fn append(&self, subject: String, payload: Bytes) -> Result<u64> {
+        #[derive(Deserialize)]
+        struct Confirmation {
+            seq: u64,
+        }
+        Ok(parse::<Confirmation>(&self.client.request(subject, payload).await?.payload)?.seq)
     }
 
     pub async fn api<T: DeserializeOwned>(&self, call: &str, request: &Value) -> Result<T> {
@@ -111,13 +121,20 @@ impl Session {
         Ok(stored(reply.await?)?.map(|stored| stored.payload))
     }
 
+    pub async fn at(&self, stream: &str, sequence: u64) -> Result<Option<Bytes>> {
+        let request = json!({ "seq": sequence }).to_string();
+        let reply = self.client.request(format!("$JS.API.DIRECT.GET.{stream}"), request.into());
+        Ok(stored(reply.await?)?.map(|stored| stored.payload))
+    }
+
     /// The next megabyte or so of the messages that match `filter`. None means that there are no more.
     pub async fn read(&self, stream: &str, filter: &str, from: Start) -> Result<Vec<Stored>> {
         let mut request = json!({ "next_by_subj": filter, "batch": 1024, "max_bytes": 1 << 20 });
         match from {
             Start::Sequence(sequence) => request["seq"] = sequence.into(),
             Start::UnixMs(time) => {
-                request["start_time"] = jiff::Timestamp::from_millisecond(time as i64)?.to_string().into();
+                request["start_time"] =
+                    jiff::Timestamp::from_millisecond(time.min(YEAR_2200_MS) as i64)?.to_string().into();
             }
         }
         let inbox = self.client.new_inbox();

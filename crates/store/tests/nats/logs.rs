@@ -62,7 +62,7 @@ async fn lines_are_found_by_time_request_and_text_and_only_by_their_tenant() {
         (LogQuery { from_ms: Some(late.unix_ms), ..checkout() }, vec![late.clone()]),
         (LogQuery { until_ms: Some(early.unix_ms), ..checkout() }, vec![early.clone()]),
         (LogQuery { request_id: late.request_id, ..checkout() }, vec![late.clone()]),
-        (LogQuery { terms: vec!["doors".into()], ..checkout() }, vec![early.clone()]),
+        (LogQuery { pattern: "doors".parse().unwrap(), ..checkout() }, vec![early.clone()]),
         (LogQuery { tenant: TenantId(2), ..checkout() }, vec![]),
     ] {
         assert_eq!(read_all(&reader, query).await.unwrap(), expected);

@@ -1,0 +1,39 @@
+//! A tenant's dead letters. The dispatcher that holds the tenant's shard does the work.
+
+use axum::Json;
+use axum::routing::{get, post};
+use model::{DeadLetter, DeadLetterAction, DeadLetterFilter, DeadLetterPage, RequestId};
+use store::nats::events::Inquiry;
+
+use crate::Routes;
+use crate::caller::Caller;
+use crate::error::{Error, Result};
+use crate::request::{Body, Path, Query};
+
+pub fn routes() -> Routes {
+    let list = |caller, Query(filter)| ask(caller, DeadLetterAction::List, filter);
+    let change = |action| post(move |caller, Body(filter)| ask(caller, action, filter));
+    Routes::new()
+        .route("/lanternfish/v1/dead-letters", get(list))
+        .route("/lanternfish/v1/dead-letters/{id}", get(show))
+        .route("/lanternfish/v1/dead-letters/redrive", change(DeadLetterAction::Redrive))
+        .route("/lanternfish/v1/dead-letters/purge", change(DeadLetterAction::Purge))
+}
+
+async fn show(caller: Caller, Path(id): Path<RequestId>) -> Result<Json<DeadLetter>> {
+    let filter = DeadLetterFilter { id: Some(id), ..DeadLetterFilter::default() };
+    let Json(mut page) = ask(caller, DeadLetterAction::Show, filter).await?;
+    page.dead_letters
+        .pop()
+        .map(Json)
+        .ok_or_else(|| Error::not_found(format!("No dead letter has the ID {id}")))
+}
+
+async fn ask(
+    caller: Caller,
+    action: DeadLetterAction,
+    filter: DeadLetterFilter,
+) -> Result<Json<DeadLetterPage>> {
+    let page = caller.control.dispatchers.inquire(&Inquiry { tenant: caller.id, action, filter }).await;
+    page.map(Json).map_err(|cause| Error::unavailable("The event queue could not confirm this call", &cause))
+}

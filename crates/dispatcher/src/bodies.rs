@@ -1,0 +1,82 @@
+//! Events' payloads. Most run moments after they are read, and come from memory; a backlog's are
+//! fetched again from whichever replica has them.
+
+use crate::desk::Desk;
+use model::Event;
+use rand::seq::SliceRandom;
+use std::{
+    cell::RefCell,
+    collections::{HashMap, VecDeque},
+    rc::Rc,
+};
+use store::nats::events::{BatchId, Record};
+use tokio::sync::Mutex;
+
+const CACHE_WEIGHT: u64 = 32 << 20;
+const FETCHES_AT_ONCE: usize = 32;
+
+/// A batch's events, by index.
+pub type Body = Rc<[(u16, Event)]>;
+
+#[derive(Default)]
+pub struct Bodies {
+    cache: RefCell<Cache>,
+    /// All who want one batch queue at the same lock, so it is fetched once.
+    fetching: [Mutex<()>; FETCHES_AT_ONCE],
+}
+
+#[derive(Default)]
+struct Cache {
+    batches: HashMap<BatchId, Body>,
+    oldest_first: VecDeque<(BatchId, u64)>,
+    weight: u64,
+}
+
+impl Bodies {
+    pub fn remember(&self, record: Record) {
+        let Record::Batch(batch, events) = record else { return };
+        let cache = &mut *self.cache.borrow_mut();
+        if cache.batches.contains_key(&batch) {
+            return;
+        }
+        let weight = events.iter().map(|(.., event)| event.weight()).sum();
+        while cache.weight + weight > CACHE_WEIGHT
+            && let Some((oldest, weight)) = cache.oldest_first.pop_front()
+        {
+            cache.batches.remove(&oldest);
+            cache.weight -= weight;
+        }
+        cache.batches.insert(batch, events.into_iter().map(|(index, _, event)| (index, event)).collect());
+        cache.oldest_first.push_back((batch, weight));
+        cache.weight += weight;
+    }
+
+    fn cached(&self, batch: BatchId) -> Option<Body> {
+        self.cache.borrow().batches.get(&batch).cloned()
+    }
+}
+
+/// `None` if no server that is up can give it.
+pub async fn body(desk: &Desk, batch: BatchId) -> Option<Body> {
+    let bodies = &desk.bodies;
+    if let Some(body) = bodies.cached(batch) {
+        return Some(body);
+    }
+    let _alone = bodies.fetching[batch.number as usize % FETCHES_AT_ONCE].lock().await;
+    let mut copies = desk.ledger.borrow().copies(batch);
+    copies.shuffle(&mut rand::rng());
+    for (server, position) in copies {
+        if bodies.cached(batch).is_some() {
+            break;
+        }
+        let Some(replica) = desk.replica(server) else { continue };
+        let Ok(records) = replica.fetch(position).await else { continue };
+        records.into_iter().for_each(|record| bodies.remember(record));
+        if bodies.cached(batch).is_none()
+            && let Some(view) = desk.ledger.borrow_mut().view(server)
+        {
+            view.lost(batch, position);
+        }
+    }
+    bodies.cached(batch)
+}

@@ -1,0 +1,129 @@
+//! Which dispatcher holds which shard. They agree by heartbeats alone, with no lock and no etcd: a
+//! moment's disagreement costs only a repeated run or a short wait.
+
+use crate::attempt::LONG_RUN;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+use store::nats::events::Shard;
+
+pub const HEARTBEAT: Duration = Duration::from_millis(100);
+/// A dispatcher that has not heard itself for this long stops, a little before the others give up on it.
+pub const LAPSE: Duration = Duration::from_millis(1000);
+const SILENCE: Duration = Duration::from_millis(1500);
+/// How long a newcomer listens before it believes that a shard is free.
+const LISTENING: Duration = Duration::from_millis(500);
+
+pub struct Claims {
+    me: String,
+    /// Every live dispatcher, this one included: when it was last heard, and what it claimed.
+    live: BTreeMap<String, (Instant, Vec<Shard>)>,
+    listening_since: Option<Instant>,
+    reviewed: Option<Instant>,
+    stances: BTreeMap<Shard, Stance>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stance {
+    Away,
+    Holding,
+    /// Starts nothing, but keeps the claim until the log tells of every run: as finished, or as long.
+    LeavingAt(Instant),
+}
+
+impl Claims {
+    pub fn new(me: String) -> Self {
+        Self { me, live: BTreeMap::new(), listening_since: None, reviewed: None, stances: BTreeMap::new() }
+    }
+
+    pub fn stance(&self, shard: Shard) -> Stance {
+        self.stances.get(&shard).copied().unwrap_or(Stance::Away)
+    }
+
+    pub fn takes_part(&self, now: Instant) -> bool {
+        self.listening_since.is_some_and(|since| now >= since + LISTENING)
+    }
+
+    pub fn heard(&mut self, name: String, shards: Vec<Shard>, now: Instant) {
+        if name == self.me {
+            self.listening_since.get_or_insert(now);
+        }
+        self.live.insert(name, (now, shards));
+    }
+
+    /// Gives everything up, and starts again as a newcomer.
+    pub fn lapse(&mut self) {
+        self.listening_since = None;
+        self.stances.clear();
+    }
+
+    pub fn review(&mut self, now: Instant) {
+        let was_paused = self.reviewed.replace(now).is_some_and(|last| now > last + LAPSE);
+        if was_paused || self.live.get(&self.me).is_none_or(|(heard, _)| now > *heard + LAPSE) {
+            self.lapse();
+        }
+        self.live.retain(|_, (heard, _)| now < *heard + SILENCE);
+        if self.takes_part(now) {
+            self.stances = Shard::all().map(|shard| (shard, self.next_stance(shard, now))).collect();
+        }
+    }
+
+    fn next_stance(&self, shard: Shard, now: Instant) -> Stance {
+        let mine = self.live.keys().nth(shard.index() % self.live.len()) == Some(&self.me);
+        let taken = self.live.iter().any(|(name, (_, shards))| *name != self.me && shards.contains(&shard));
+        match self.stance(shard) {
+            Stance::Away if taken => Stance::Away,
+            _ if mine => Stance::Holding,
+            Stance::Holding => Stance::LeavingAt(now + LONG_RUN + HEARTBEAT),
+            leaving @ Stance::LeavingAt(end) if now < end => leaving,
+            _ => Stance::Away,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Pair {
+        now: Instant,
+        dispatchers: [Claims; 2],
+    }
+
+    impl Pair {
+        /// Lets some of them run for three seconds, and says how many shards each of those then holds.
+        fn run(&mut self, running: &[usize]) -> Vec<usize> {
+            let with = |claims: &Claims, wanted: fn(Stance) -> bool| -> Vec<_> {
+                Shard::all().filter(|&shard| wanted(claims.stance(shard))).collect()
+            };
+            let mut held = Vec::new();
+            for _ in 0..30 {
+                self.now += HEARTBEAT;
+                held.clear();
+                for &speaker in running {
+                    let claims = &mut self.dispatchers[speaker];
+                    claims.review(self.now);
+                    held.push(with(claims, |stance| stance == Stance::Holding));
+                    let (name, claimed) = (claims.me.clone(), with(claims, |stance| stance != Stance::Away));
+                    for &hearer in running {
+                        self.dispatchers[hearer].heard(name.clone(), claimed.clone(), self.now);
+                    }
+                }
+                let all = held.concat();
+                assert!(Shard::all().all(|shard| all.iter().filter(|&&held| held == shard).count() <= 1));
+            }
+            held.iter().map(Vec::len).collect()
+        }
+    }
+
+    #[test]
+    fn shards_follow_the_living_and_are_never_held_twice() {
+        let mut pair = Pair { now: Instant::now(), dispatchers: ["a", "b"].map(|me| Claims::new(me.into())) };
+
+        assert_eq!(pair.run(&[0]), [8]);
+        assert_eq!(pair.run(&[0, 1]), [4, 4]);
+        assert_eq!(pair.run(&[1]), [8], "the first is paused");
+        assert_eq!(pair.run(&[0, 1]), [4, 4], "and wakes");
+    }
+}

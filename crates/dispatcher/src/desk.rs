@@ -1,0 +1,195 @@
+//! All that a dispatcher has for one shard, and the loop that starts the shard's events.
+
+use crate::{
+    Services, attempt,
+    bodies::Bodies,
+    dead_letters, keeper,
+    ledger::Ledger,
+    policy,
+    schedule::{Schedule, Turn},
+};
+use futures::future::join_all;
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+    time::{Duration, Instant},
+};
+use store::nats::{
+    events::{Replica, Shard, Slot},
+    unix_ms,
+};
+use tokio::{sync::Notify, task::spawn_local, time::timeout};
+
+/// How much one shard does before it lets the others, and the heartbeats, have the thread.
+const STARTS_AT_ONCE: usize = 64;
+const ARRIVALS_AT_ONCE: usize = 4096;
+const IDLE_WAKE: Duration = Duration::from_millis(250);
+/// How long after its last run a desk that was given up stays open, to write its notes.
+const LINGER: Duration = Duration::from_secs(2);
+
+pub struct Desk {
+    pub shard: Shard,
+    pub services: Rc<Services>,
+    pub ledger: RefCell<Ledger>,
+    pub bodies: Bodies,
+    schedule: RefCell<Schedule>,
+    /// Events that are not in the schedule yet, by when they are due, in Unix milliseconds.
+    later: RefCell<BTreeSet<(u64, Slot)>>,
+    replicas: RefCell<Vec<Option<Replica>>>,
+    works_until: Cell<Instant>,
+    closed: Cell<bool>,
+    stirred: Notify,
+}
+
+impl Desk {
+    pub fn open(shard: Shard, services: Rc<Services>) -> Rc<Self> {
+        let servers = services.replicas.names().len();
+        let desk = Rc::new(Self {
+            shard,
+            ledger: RefCell::new(Ledger::new(servers)),
+            bodies: Bodies::default(),
+            schedule: RefCell::new(Schedule::new(services.config.settings.events_per_tenant_per_s)),
+            later: RefCell::default(),
+            replicas: RefCell::new(vec![None; servers]),
+            works_until: Cell::new(Instant::now()),
+            closed: Cell::new(false),
+            stirred: Notify::new(),
+            services,
+        });
+        spawn_local(desk.clone().serve(servers));
+        desk
+    }
+
+    /// A time and not a flag, so that a dispatcher that wakes from a pause starts nothing.
+    pub fn work_until(&self, time: Instant) {
+        self.works_until.set(time);
+        self.stir();
+    }
+
+    pub fn is_working(&self) -> bool {
+        Instant::now() < self.works_until.get()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.get()
+    }
+
+    /// Call it after any change that may let an event start.
+    pub fn stir(&self) {
+        self.stirred.notify_one();
+    }
+
+    pub fn run_at(&self, slot: Slot, unix_ms: u64) {
+        self.later.borrow_mut().insert((unix_ms, slot));
+    }
+
+    pub fn replica(&self, server: usize) -> Option<Replica> {
+        self.replicas.borrow()[server].clone()
+    }
+
+    pub fn set_replica(&self, server: usize, replica: Option<Replica>) {
+        match replica {
+            Some(_) => self.ledger.borrow_mut().connected(server),
+            None => self.ledger.borrow_mut().disconnected(server),
+        }
+        self.replicas.borrow_mut()[server] = replica;
+    }
+
+    async fn serve(self: Rc<Self>, servers: usize) {
+        tracing::info!(shard = self.shard.index(), "taking a shard of the event queue");
+        tokio::select! {
+            () = self.start_events() => {}
+            () = self.report(servers) => {}
+            () = dead_letters::answer_inquiries(&self) => {}
+            _ = join_all((0..servers).map(|server| keeper::keep(&self, server))) => {}
+        }
+        self.closed.set(true);
+        self.set_gauges(0, 0, 0);
+        tracing::info!(shard = self.shard.index(), "gave up a shard of the event queue");
+    }
+
+    /// Returns once the shard has been given up and its last run is over.
+    async fn start_events(self: &Rc<Self>) {
+        let mut last_busy = Instant::now();
+        while last_busy.elapsed() < LINGER || self.is_working() || self.schedule.borrow().has_runs() {
+            let mut wait = IDLE_WAKE;
+            if self.is_working() {
+                wait = self.schedule_due().min(self.start_some());
+            }
+            if self.is_working() || self.schedule.borrow().has_runs() {
+                last_busy = Instant::now();
+            }
+            if wait.is_zero() {
+                tokio::task::yield_now().await;
+            } else {
+                let _ = timeout(wait, self.stirred.notified()).await;
+            }
+        }
+    }
+
+    /// Moves the events whose time has come into the schedule, and says how long until the next.
+    fn schedule_due(&self) -> Duration {
+        let (mut ledger, mut later) = (self.ledger.borrow_mut(), self.later.borrow_mut());
+        let (now, now_ms) = (Instant::now(), unix_ms());
+        let mut due = ledger.take_to_schedule();
+        for _ in 0..ARRIVALS_AT_ONCE {
+            let Some(&(_, slot)) = later.first().filter(|(time, _)| *time <= now_ms) else { break };
+            later.pop_first();
+            due.push(slot);
+        }
+        for (slot, event) in due.into_iter().filter_map(|slot| Some((slot, ledger.waiting(slot)?))) {
+            if event.progress.not_before_unix_ms > now_ms {
+                later.insert((event.progress.not_before_unix_ms, slot));
+            } else {
+                let target = &event.target;
+                self.schedule.borrow_mut().push(target.tenant, &target.function, slot, event.weight, now);
+            }
+        }
+        later.first().map_or(IDLE_WAKE, |(time, _)| Duration::from_millis(time.saturating_sub(now_ms)))
+    }
+
+    /// Says how long until more may be started.
+    fn start_some(self: &Rc<Self>) -> Duration {
+        let (catalog, now) = (self.services.mirror.catalog(), Instant::now());
+        let mut schedule = self.schedule.borrow_mut();
+        for _ in 0..STARTS_AT_ONCE {
+            match schedule.next(now, |tenant, function| policy::room(&catalog, tenant, function)) {
+                Some(turn) => drop(spawn_local(self.clone().take_turn(turn))),
+                None => return schedule.alarm().map_or(IDLE_WAKE, |alarm| alarm - now),
+            }
+        }
+        Duration::ZERO
+    }
+
+    async fn take_turn(self: Rc<Self>, turn: Turn) {
+        let end = attempt::attempt(&self, turn.slot).await;
+        self.schedule.borrow_mut().ended(turn, end, Instant::now());
+        self.stir();
+    }
+
+    async fn report(&self, servers: usize) {
+        loop {
+            let (queued, dead) = self.ledger.borrow().counts();
+            let whole = |&server: &usize| {
+                let mut ledger = self.ledger.borrow_mut();
+                let view = ledger.view(server);
+                view.is_some_and(|view| view.history_read && view.missing(Instant::now()).next().is_none())
+            };
+            if self.is_working() {
+                self.set_gauges(queued, dead, (0..servers).filter(whole).count());
+            } else {
+                self.set_gauges(0, 0, 0);
+            }
+            tokio::time::sleep(IDLE_WAKE).await;
+        }
+    }
+
+    fn set_gauges(&self, queued: usize, dead: usize, whole_replicas: usize) {
+        let set =
+            |name, value| metrics::gauge!(name, "shard" => self.shard.index().to_string()).set(value as f64);
+        set("lanternfish_events_queued", queued);
+        set("lanternfish_events_dead", dead);
+        set("lanternfish_event_replicas_whole", whole_replicas);
+    }
+}

@@ -1,0 +1,206 @@
+//! Looks after one replica of one shard: reads it into the ledger, writes the ledger's notes to it,
+//! gives it the batches that it lacks, and trims it.
+//!
+//! Repair and compaction are one act: appending a fresh copy of a batch's unfinished events.
+
+use crate::{
+    bodies::body,
+    desk::Desk,
+    ledger::{Part, View},
+};
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, stream};
+use std::{
+    cell::RefMut,
+    time::{Duration, Instant},
+};
+use store::nats::events::{BatchId, Entry, Record, Replica};
+use tokio::time::{sleep, timeout};
+
+/// Notes are gathered for this long, to spare the disk. Losing them only repeats runs.
+const NOTE_EVERY: Duration = Duration::from_millis(40);
+const MOST_NOTES: usize = 4096;
+/// A replica that takes no notes is read afresh rather than have them pile up without end.
+const MOST_UNWRITTEN_NOTES: usize = 500_000;
+const TIDY_EVERY: Duration = Duration::from_secs(2);
+/// Small, because new events wait while a copy is synced.
+const COPY_WEIGHT: u64 = 1 << 20;
+const MOST_COPIES: usize = 512;
+/// Garbage that a replica may hold beyond as much again as it needs.
+const SLACK_BYTES: u64 = 32 << 20;
+
+pub async fn keep(desk: &Desk, server: usize) {
+    loop {
+        let replica = desk.services.replicas.open(server, desk.shard).await;
+        desk.set_replica(server, Some(replica.clone()));
+        let keeper = Keeper { desk, server, replica };
+        let ended = tokio::select! {
+            () = keeper.replica.closed() => Ok(()),
+            ended = keeper.read() => ended,
+            ended = keeper.write() => ended,
+        };
+        desk.set_replica(server, None);
+        if let Err(error) = ended {
+            tracing::warn!(server, shard = desk.shard.index(), "lost hold of an event log: {error:#}");
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+}
+
+struct Keeper<'a> {
+    desk: &'a Desk,
+    server: usize,
+    replica: Replica,
+}
+
+impl Keeper<'_> {
+    async fn read(&self) -> Result<()> {
+        let mut news = self.replica.news().await?.ready_chunks(4096);
+        let extent = self.replica.extent().await?;
+        self.view().news_read_to = extent.last + 1;
+        let history = async {
+            self.scan(extent.first.max(1), extent.last, Part::History).await?;
+            self.desk.ledger.borrow_mut().history_read(self.server);
+            self.desk.stir();
+            Ok(())
+        };
+        let news = async {
+            loop {
+                let next = self.view().news_read_to;
+                let last = match timeout(Duration::from_secs(1), news.next()).await {
+                    Ok(Some(positions)) => positions.into_iter().max().unwrap_or(0),
+                    Ok(None) => bail!("the connection was lost"),
+                    Err(_quiet) => {
+                        let last = self.replica.extent().await?.last;
+                        ensure!(last + 1 >= next, "the log has lost its end");
+                        last
+                    }
+                };
+                self.scan(next, last, Part::News).await?;
+            }
+        };
+        tokio::try_join!(history, news).map(|((), ())| ())
+    }
+
+    async fn scan(&self, mut next: u64, last: u64, part: Part) -> Result<()> {
+        while next <= last {
+            let entries = self.replica.read(next).await?;
+            // An entry that the server can't read is stepped over, and repaired as a missing one.
+            next = match entries.last() {
+                Some(entry) => entry.position + 1,
+                None => self.replica.extent().await?.first.max(next + 1),
+            };
+            for entry in entries.into_iter().filter(|entry| part == Part::News || entry.position <= last) {
+                self.enter(entry, part);
+            }
+            if part == Part::News {
+                self.view().news_read_to = next;
+            }
+            self.desk.stir();
+        }
+        Ok(())
+    }
+
+    fn enter(&self, entry: Entry, part: Part) {
+        let (mut ledger, now) = (self.desk.ledger.borrow_mut(), Instant::now());
+        for record in entry.records {
+            ledger.read(self.server, entry.position, &record, part, now);
+            if part == Part::News {
+                self.desk.bodies.remember(record);
+            }
+        }
+    }
+
+    /// One write at a time, so that a copy is never older than a note that comes before it in the log.
+    /// A failed write does not end this: trimming is what a full disk needs most.
+    async fn write(&self) -> Result<()> {
+        let (mut tidied, mut excess_bytes) = (Instant::now(), 0);
+        loop {
+            let noted = self.write_notes().await;
+            ensure!(self.view().notes.len() < MOST_UNWRITTEN_NOTES, "it takes no writes");
+            let mut copied = 0;
+            if noted.is_ok() && self.view().history_read {
+                let mut batches: Vec<_> = self.view().missing(Instant::now()).take(MOST_COPIES).collect();
+                if batches.is_empty() && excess_bytes > 0 {
+                    batches = self.view().oldest().take(MOST_COPIES).collect();
+                }
+                copied = self.copy(batches).await.unwrap_or(0);
+                excess_bytes = if copied == 0 { 0 } else { excess_bytes - copied.min(excess_bytes) };
+            }
+            if tidied.elapsed() >= TIDY_EVERY {
+                excess_bytes = self.tidy().await?;
+                tidied = Instant::now();
+            }
+            if noted.is_err() || (copied == 0 && self.view().notes.len() < MOST_NOTES) {
+                sleep(NOTE_EVERY).await;
+            }
+        }
+    }
+
+    async fn write_notes(&self) -> Result<()> {
+        let notes: Vec<_> = self.view().notes.iter().take(MOST_NOTES).cloned().collect();
+        if !notes.is_empty() {
+            self.replica.append(&notes).await?;
+            self.view().notes.drain(..notes.len());
+        }
+        Ok(())
+    }
+
+    /// Appends copies of the first of these batches, and returns their weight.
+    async fn copy(&self, batches: Vec<BatchId>) -> Result<u64> {
+        let fetch = |batch| async move { (batch, body(self.desk, batch).await) };
+        let mut bodies = stream::iter(batches).map(fetch).buffered(4);
+        let (mut copies, mut weight) = (Vec::new(), 0);
+        while weight < COPY_WEIGHT
+            && let Some((batch, body)) = bodies.next().await
+        {
+            let Some(body) = body else {
+                self.write_off_if_nowhere(batch);
+                continue;
+            };
+            if let Some(Record::Batch(batch, events)) = self.desk.ledger.borrow().copy(batch, &body) {
+                weight += events.iter().map(|(.., event)| event.weight()).sum::<u64>();
+                copies.push(Record::Batch(batch, events));
+            }
+        }
+        drop(bodies);
+        if !copies.is_empty() {
+            let position = self.replica.append(&copies).await?;
+            self.enter(Entry { position, records: copies }, Part::History);
+        }
+        Ok(weight)
+    }
+
+    fn write_off_if_nowhere(&self, batch: BatchId) {
+        let mut ledger = self.desk.ledger.borrow_mut();
+        if ledger.unread().next().is_none() && ledger.copies(batch).is_empty() {
+            let events = ledger.write_off(batch);
+            metrics::counter!("lanternfish_events_written_off_total").increment(events as u64);
+            tracing::error!(
+                events,
+                "no store has these events: they were never confirmed, or two disks failed"
+            );
+        }
+    }
+
+    /// Trims, and says how much must be copied forward so that more can be trimmed.
+    async fn tidy(&self) -> Result<u64> {
+        if !self.view().history_read || !std::mem::take(&mut self.view().untidy) {
+            return Ok(0);
+        }
+        let garbage_before = self.view().garbage_before();
+        let retired = self.desk.ledger.borrow().retired();
+        if let Err(error) = self.replica.append(&retired).await {
+            tracing::warn!(server = self.server, "an event log takes no writes: {error:#}");
+        }
+        self.replica.trim(garbage_before).await?;
+        let held = self.replica.extent().await?.bytes;
+        Ok(held.saturating_sub(2 * self.desk.ledger.borrow().weight() + SLACK_BYTES))
+    }
+
+    fn view(&self) -> RefMut<'_, View> {
+        RefMut::map(self.desk.ledger.borrow_mut(), |ledger| {
+            ledger.view(self.server).expect("it is connected")
+        })
+    }
+}

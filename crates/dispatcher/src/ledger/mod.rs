@@ -1,0 +1,320 @@
+//! What a shard's log says, gathered from all its replicas: the unfinished events, and where they are.
+//!
+//! Payloads stay on the servers, so a backlog costs about 300 bytes of memory an event.
+
+mod retired;
+#[cfg(test)]
+mod tests;
+mod view;
+
+use model::{Event, RequestId, Target, TenantId};
+use retired::Retired;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::RangeInclusive,
+    time::Instant,
+};
+use store::nats::events::{BatchId, Progress, Record, Slot};
+pub use view::View;
+
+#[derive(Default)]
+pub struct Ledger {
+    events: BTreeMap<Slot, Unfinished>,
+    tenants: HashMap<TenantId, Backlog>,
+    weight: u64,
+    retired: Retired,
+    /// What one replica said of a batch that none has shown us yet.
+    early: HashMap<BatchId, Vec<(Slot, Option<Progress>)>>,
+    /// By server, while it is connected.
+    views: Vec<Option<View>>,
+    /// Events found in the old part of a log. Whether they have finished may be told further on.
+    in_doubt: Vec<Slot>,
+    to_schedule: Vec<Slot>,
+}
+
+#[derive(Debug)]
+pub struct Unfinished {
+    pub id: RequestId,
+    pub target: Target,
+    pub accepted_unix_ms: u64,
+    pub weight: u64,
+    pub progress: Progress,
+    pub running: bool,
+    in_doubt: bool,
+}
+
+#[derive(Default)]
+pub struct Backlog {
+    pub weight: u64,
+    pub events: u64,
+    /// By when they were accepted.
+    pub dead: BTreeMap<(u64, RequestId), Slot>,
+}
+
+/// Which part of a replica a record comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    /// It was there when we connected.
+    History,
+    /// It was added since. These events start at once, however long the history takes to read.
+    News,
+}
+
+impl Ledger {
+    pub fn new(servers: usize) -> Self {
+        Self { views: (0..servers).map(|_| None).collect(), ..Self::default() }
+    }
+
+    pub fn connected(&mut self, server: usize) {
+        let batches: BTreeSet<_> = self.events.keys().map(|slot| slot.batch).collect();
+        self.views[server] = Some(View::lacking(batches));
+    }
+
+    pub fn disconnected(&mut self, server: usize) {
+        self.views[server] = None;
+    }
+
+    pub fn view(&mut self, server: usize) -> Option<&mut View> {
+        self.views[server].as_mut()
+    }
+
+    pub fn read(&mut self, server: usize, position: u64, record: &Record, part: Part, now: Instant) {
+        match record {
+            Record::Batch(batch, events) => {
+                self.merge_batch(*batch, events, part, now);
+                if self.has(*batch)
+                    && let Some(view) = self.view(server)
+                {
+                    view.holds(*batch, position, events);
+                }
+            }
+            Record::Progressed(slot, progress) => self.read_note(server, *slot, Some(progress)),
+            Record::Finished(slot) => self.read_note(server, *slot, None),
+            Record::Retired(writer, numbers) => {
+                let batch = |number| Slot { batch: BatchId { writer: *writer, number }, index: 0 };
+                if self.retired.extend(*writer, numbers.clone()) {
+                    let slots = self.events.range(batch(numbers.start)..batch(numbers.end));
+                    slots
+                        .map(|(slot, _)| *slot)
+                        .collect::<Vec<_>>()
+                        .into_iter()
+                        .for_each(|slot| self.remove(slot));
+                }
+            }
+        }
+    }
+
+    /// Every confirmed event and every finish is on a majority, so any majority's history is enough.
+    pub fn history_read(&mut self, server: usize) {
+        if let Some(view) = self.view(server) {
+            view.history_read = true;
+        }
+        for view in self.views.iter_mut().flatten().filter(|view| view.history_read) {
+            view.refresh_stale(|slot| Some(self.events.get(&slot)?.progress.revision));
+        }
+        if self.is_complete() {
+            self.early.retain(|batch, _| !self.retired.contains(*batch));
+            for slot in std::mem::take(&mut self.in_doubt) {
+                if let Some(event) = self.events.get_mut(&slot) {
+                    event.in_doubt = false;
+                    self.to_schedule.push(slot);
+                }
+            }
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.unread().count() * 2 < self.views.len()
+    }
+
+    pub fn unread(&self) -> impl Iterator<Item = usize> {
+        (0..self.views.len())
+            .filter(|&server| !self.views[server].as_ref().is_some_and(|view| view.history_read))
+    }
+
+    /// Events that have appeared, or whose time to run has changed.
+    pub fn take_to_schedule(&mut self) -> Vec<Slot> {
+        std::mem::take(&mut self.to_schedule)
+    }
+
+    pub fn event(&self, slot: Slot) -> Option<&Unfinished> {
+        self.events.get(&slot)
+    }
+
+    /// An event that waits for a run, now or later.
+    pub fn waiting(&self, slot: Slot) -> Option<&Unfinished> {
+        self.event(slot).filter(|event| !event.running && !event.in_doubt && event.progress.failure.is_none())
+    }
+
+    pub fn set_running(&mut self, slot: Slot, running: bool) {
+        if let Some(event) = self.events.get_mut(&slot) {
+            event.running = running;
+        }
+    }
+
+    pub fn progress(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) -> Option<Record> {
+        let mut progress = self.event(slot)?.progress.clone();
+        change(&mut progress);
+        progress.revision += 1;
+        self.advance(slot, &progress);
+        Some(self.note(Record::Progressed(slot, progress)))
+    }
+
+    pub fn finish(&mut self, slot: Slot) -> Record {
+        self.remove(slot);
+        self.note(Record::Finished(slot))
+    }
+
+    pub fn backlog(&self, tenant: TenantId) -> Option<&Backlog> {
+        self.tenants.get(&tenant)
+    }
+
+    pub fn backlogs_over(&self, weight: u64) -> Option<Vec<(TenantId, u64)>> {
+        let weights = self.tenants.iter().map(|(tenant, backlog)| (*tenant, backlog.weight));
+        self.is_complete().then(|| weights.filter(|(_, backlog)| *backlog > weight).collect())
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.weight
+    }
+
+    /// How many events are queued, and how many are dead letters.
+    pub fn counts(&self) -> (usize, usize) {
+        let dead = self.tenants.values().map(|backlog| backlog.dead.len()).sum();
+        (self.events.len() - dead, dead)
+    }
+
+    pub fn copies(&self, batch: BatchId) -> Vec<(usize, u64)> {
+        let copy = |(server, view): (usize, &Option<View>)| Some((server, view.as_ref()?.position(batch)?));
+        self.views.iter().enumerate().filter_map(copy).collect()
+    }
+
+    /// A new copy of a batch: those of its events that are unfinished, as they now stand.
+    pub fn copy(&self, batch: BatchId, events: &[(u16, Event)]) -> Option<Record> {
+        let unfinished = |(index, event): &(u16, Event)| {
+            Some((*index, self.event(Slot { batch, index: *index })?.progress.clone(), event.clone()))
+        };
+        self.has(batch).then(|| Record::Batch(batch, events.iter().filter_map(unfinished).collect()))
+    }
+
+    /// Gives up on a batch that no server has. It is not retired, as a disk that has it may turn up.
+    pub fn write_off(&mut self, batch: BatchId) -> usize {
+        let slots = self.slots(batch);
+        slots.iter().for_each(|&slot| self.take_out(slot));
+        self.views.iter_mut().flatten().for_each(|view| view.forget(batch));
+        slots.len()
+    }
+
+    pub fn retired(&self) -> Vec<Record> {
+        self.retired.records()
+    }
+
+    /// Without progress, it says that the event has finished.
+    fn read_note(&mut self, server: usize, slot: Slot, progress: Option<&Progress>) {
+        if let Some(view) = self.view(server) {
+            view.knows(slot, progress.map(|progress| progress.revision));
+        }
+        if self.has(slot.batch) {
+            self.apply(slot, progress);
+        } else if !self.retired.contains(slot.batch) {
+            self.early.entry(slot.batch).or_default().push((slot, progress.cloned()));
+        }
+    }
+
+    fn merge_batch(&mut self, batch: BatchId, events: &[(u16, Progress, Event)], part: Part, now: Instant) {
+        if self.retired.contains(batch) {
+            return;
+        }
+        if self.has(batch) {
+            for slot in self.slots(batch) {
+                match events.binary_search_by_key(&slot.index, |(index, ..)| *index) {
+                    Ok(found) => self.advance(slot, &events[found].1),
+                    Err(_) => self.remove(slot),
+                }
+            }
+            return;
+        }
+        self.views.iter_mut().flatten().for_each(|view| view.expect(batch, now));
+        for (index, progress, event) in events {
+            let slot = Slot { batch, index: *index };
+            self.insert(slot, event, part == Part::History);
+            self.advance(slot, progress);
+        }
+        for (slot, progress) in self.early.remove(&batch).unwrap_or_default() {
+            self.apply(slot, progress.as_ref());
+        }
+    }
+
+    fn insert(&mut self, slot: Slot, event: &Event, in_doubt: bool) {
+        let Event { id, accepted_unix_ms, .. } = *event;
+        let (target, weight, progress) = (event.target.clone(), event.weight(), Progress::default());
+        let backlog = self.tenants.entry(target.tenant).or_default();
+        backlog.events += 1;
+        backlog.weight += weight;
+        self.weight += weight;
+        let event = Unfinished { id, target, accepted_unix_ms, weight, progress, running: false, in_doubt };
+        self.events.insert(slot, event);
+        if in_doubt { &mut self.in_doubt } else { &mut self.to_schedule }.push(slot);
+    }
+
+    /// Queues a change of our own for every replica.
+    fn note(&mut self, record: Record) -> Record {
+        self.views.iter_mut().flatten().for_each(|view| view.notes.push_back(record.clone()));
+        record
+    }
+
+    fn apply(&mut self, slot: Slot, progress: Option<&Progress>) {
+        match progress {
+            Some(progress) => self.advance(slot, progress),
+            None => self.remove(slot),
+        }
+    }
+
+    fn advance(&mut self, slot: Slot, progress: &Progress) {
+        let event = self.events.get_mut(&slot).filter(|event| event.progress.revision < progress.revision);
+        let Some(event) = event else { return };
+        event.progress = progress.clone();
+        let dead = &mut self.tenants.entry(event.target.tenant).or_default().dead;
+        if progress.failure.is_some() {
+            dead.insert((event.accepted_unix_ms, event.id), slot);
+        } else {
+            dead.remove(&(event.accepted_unix_ms, event.id));
+            if !event.running && !event.in_doubt {
+                self.to_schedule.push(slot);
+            }
+        }
+    }
+
+    fn remove(&mut self, slot: Slot) {
+        let was_there = self.events.contains_key(&slot);
+        self.take_out(slot);
+        if was_there && !self.has(slot.batch) {
+            self.retired.extend(slot.batch.writer, slot.batch.number..slot.batch.number + 1);
+            self.views.iter_mut().flatten().for_each(|view| view.forget(slot.batch));
+        }
+    }
+
+    fn take_out(&mut self, slot: Slot) {
+        let Some(event) = self.events.remove(&slot) else { return };
+        let backlog = self.tenants.get_mut(&event.target.tenant).expect("every event is in a backlog");
+        backlog.dead.remove(&(event.accepted_unix_ms, event.id));
+        backlog.events -= 1;
+        backlog.weight -= event.weight;
+        self.weight -= event.weight;
+        if backlog.events == 0 {
+            self.tenants.remove(&event.target.tenant);
+        }
+    }
+
+    fn has(&self, batch: BatchId) -> bool {
+        self.events.range(all_of(batch)).next().is_some()
+    }
+
+    fn slots(&self, batch: BatchId) -> Vec<Slot> {
+        self.events.range(all_of(batch)).map(|(slot, _)| *slot).collect()
+    }
+}
+
+fn all_of(batch: BatchId) -> RangeInclusive<Slot> {
+    Slot { batch, index: 0 }..=Slot { batch, index: u16::MAX }
+}

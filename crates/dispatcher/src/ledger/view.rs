@@ -1,0 +1,109 @@
+//! What one replica holds of the unfinished batches, and what it has yet to be told.
+
+use model::Event;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    time::{Duration, Instant},
+};
+use store::nats::events::{BatchId, Progress, Record, Slot};
+
+/// A batch that one server has shown us is usually on its way to the others.
+const REPAIR_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct View {
+    pub history_read: bool,
+    /// The position after the last entry that was read as news.
+    pub news_read_to: u64,
+    pub notes: VecDeque<Record>,
+    /// Whether anything in the replica has become garbage since it was last trimmed.
+    pub untidy: bool,
+    copies: HashMap<BatchId, Held>,
+    in_order: BTreeSet<(u64, BatchId)>,
+    /// With the time until which each may still turn up by itself.
+    lacking: BTreeMap<BatchId, Option<Instant>>,
+}
+
+struct Held {
+    position: u64,
+    /// The events that this replica alone would show as unfinished, each with its revision.
+    events: Vec<(u16, u32)>,
+}
+
+impl View {
+    pub(super) fn lacking(batches: BTreeSet<BatchId>) -> Self {
+        Self {
+            lacking: batches.into_iter().map(|batch| (batch, None)).collect(),
+            untidy: true,
+            ..Self::default()
+        }
+    }
+
+    pub fn position(&self, batch: BatchId) -> Option<u64> {
+        self.copies.get(&batch).map(|held| held.position)
+    }
+
+    /// The batches that must be copied here.
+    pub fn missing(&self, now: Instant) -> impl Iterator<Item = BatchId> {
+        self.lacking.iter().filter(move |(_, due)| **due <= Some(now)).map(|(batch, _)| *batch)
+    }
+
+    /// The batches that hold back trimming, the worst first.
+    pub fn oldest(&self) -> impl Iterator<Item = BatchId> {
+        self.in_order.iter().map(|(_, batch)| *batch)
+    }
+
+    /// All that comes before this has been read, and is finished or has a later copy here.
+    pub fn garbage_before(&self) -> u64 {
+        let needed = self.in_order.first().map_or(u64::MAX, |(position, _)| *position);
+        if self.history_read { needed.min(self.news_read_to) } else { 0 }
+    }
+
+    /// The copy turned out to be gone or damaged.
+    pub fn lost(&mut self, batch: BatchId, position: u64) {
+        if self.position(batch) == Some(position) {
+            self.forget(batch);
+            self.lacking.insert(batch, None);
+        }
+    }
+
+    pub(super) fn expect(&mut self, batch: BatchId, now: Instant) {
+        self.lacking.insert(batch, Some(now + REPAIR_AFTER));
+    }
+
+    pub(super) fn holds(&mut self, batch: BatchId, position: u64, events: &[(u16, Progress, Event)]) {
+        if self.position(batch) < Some(position) {
+            self.forget(batch);
+            let events = events.iter().map(|(index, progress, _)| (*index, progress.revision)).collect();
+            self.copies.insert(batch, Held { position, events });
+            self.in_order.insert((position, batch));
+        }
+    }
+
+    /// The replica has a note of the event's revision, or with `None` of its finish.
+    pub(super) fn knows(&mut self, slot: Slot, revision: Option<u32>) {
+        let Some(Held { events, .. }) = self.copies.get_mut(&slot.batch) else { return };
+        match (events.binary_search_by_key(&slot.index, |(index, _)| *index), revision) {
+            (Ok(found), Some(revision)) => events[found].1 = events[found].1.max(revision),
+            (Ok(found), None) => _ = events.remove(found),
+            (Err(_), _) => {}
+        }
+    }
+
+    /// Has a batch copied afresh if the replica missed notes about it, while down or with an old disk.
+    pub(super) fn refresh_stale(&mut self, revision: impl Fn(Slot) -> Option<u32>) {
+        for (&batch, held) in &self.copies {
+            if held.events.iter().any(|&(index, known)| revision(Slot { batch, index }) != Some(known)) {
+                self.lacking.insert(batch, None);
+            }
+        }
+    }
+
+    pub(super) fn forget(&mut self, batch: BatchId) {
+        self.lacking.remove(&batch);
+        if let Some(held) = self.copies.remove(&batch) {
+            self.in_order.remove(&(held.position, batch));
+            self.untidy = true;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The dispatcher runs queued events through the same leases and limits as synchronous invokes.
+//!
+//! Dispatchers divide the queue's shards among themselves ([`claims`]). For each shard that it holds, a
+//! dispatcher has a [`desk`]: a [`ledger`] of the unfinished events, fed by one [`keeper`] for each
+//! server, and a [`schedule`] that says whose [`attempt`] comes next. All of it is rebuilt from the log,
+//! so any dispatcher may die at any time. If two hold a shard at once, an event may run twice; none is
+//! lost.
+
+mod attempt;
+mod bodies;
+mod claims;
+mod dead_letters;
+mod desk;
+mod keeper;
+mod ledger;
+mod policy;
+mod schedule;
+
+use claims::{Claims, Stance};
+use desk::Desk;
+use futures::StreamExt;
+use invoker::Invoker;
+use model::NodeConfig;
+use std::{collections::BTreeMap, rc::Rc, time::Instant};
+use store::{
+    Mirror,
+    nats::events::{Bus, EventQueue, Heartbeat, Replicas, Shard},
+};
+use tokio::time::MissedTickBehavior;
+
+/// What all of a dispatcher's desks share.
+struct Services {
+    config: NodeConfig,
+    mirror: Mirror,
+    invoker: Invoker,
+    replicas: Replicas,
+    bus: Bus,
+    queue: EventQueue,
+}
+
+pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
+    let services = Rc::new(Services {
+        mirror: Mirror::start(&config).await?,
+        invoker: Invoker::new(&config, &wire::Identity::load(&config)?),
+        replicas: Replicas::connect(&config)?,
+        // Connections of its own, so that heartbeats never wait behind a log that is being read.
+        bus: Bus::connect(&config)?,
+        queue: EventQueue::connect(&config)?,
+        config,
+    });
+    let mut claims = Claims::new(services.config.node.name.clone());
+    let mut desks = BTreeMap::new();
+    let mut heartbeats = services.bus.heartbeats();
+    let mut ticks = tokio::time::interval(claims::HEARTBEAT);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => {
+                let now = Instant::now();
+                claims.review(now);
+                follow_claims(&claims, &mut desks, &services, now);
+                announce(&mut claims, &desks, &services);
+                metrics::gauge!(model::READY_GAUGE).set(u8::from(claims.takes_part(now)));
+            }
+            Some(heartbeat) = heartbeats.next() => {
+                let shards = heartbeat.shards.iter().map(|(shard, _)| *shard).collect();
+                claims.heard(heartbeat.name, shards, Instant::now());
+            }
+        }
+    }
+}
+
+fn follow_claims(
+    claims: &Claims,
+    desks: &mut BTreeMap<Shard, Rc<Desk>>,
+    services: &Rc<Services>,
+    now: Instant,
+) {
+    desks.retain(|_, desk| !desk.is_closed());
+    for shard in Shard::all() {
+        if claims.stance(shard) == Stance::Holding {
+            let desk = desks.entry(shard).or_insert_with(|| Desk::open(shard, services.clone()));
+            desk.work_until(now + claims::LAPSE);
+        } else if let Some(desk) = desks.get(&shard) {
+            desk.work_until(now);
+        }
+    }
+}
+
+fn announce(claims: &mut Claims, desks: &BTreeMap<Shard, Rc<Desk>>, services: &Services) {
+    // The rest are too far from the limit for front-ends to need to know.
+    let large = (services.config.settings.event_backlog_mb << 20) / 16;
+    let backlogs = |shard| desks.get(&shard)?.ledger.borrow().backlogs_over(large);
+    let claimed = Shard::all().filter(|&shard| claims.stance(shard) != Stance::Away);
+    let shards = claimed.map(|shard| (shard, backlogs(shard))).collect();
+    if !services.bus.announce(&Heartbeat { name: services.config.node.name.clone(), shards }) {
+        claims.lapse();
+    }
+}

@@ -1,0 +1,54 @@
+//! One function's waiting events, and how many of them to have running.
+//!
+//! The function's limit is shared with invokes that we can't see, so a lane feels for it. A refusal
+//! closes its window to what is running. After a pause the window grows again, doubling with time and
+//! not with finished runs, which may take minutes.
+
+use super::End;
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+use store::nats::events::Slot;
+
+const FIRST_WINDOW: u32 = 16;
+const DOUBLING: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(640);
+
+pub struct Lane {
+    pub waiting: VecDeque<(Slot, u64)>,
+    pub running: u32,
+    window: u32,
+    grows_from: Instant,
+    pause: Duration,
+}
+
+impl Lane {
+    pub fn new(now: Instant) -> Self {
+        Self { waiting: VecDeque::new(), running: 0, window: FIRST_WINDOW, grows_from: now, pause: DOUBLING }
+    }
+
+    pub fn held_back_until(&self, now: Instant) -> Option<Instant> {
+        let doublings = |time: Duration| (time.as_millis() / DOUBLING.as_millis()).min(30);
+        let growth = now.checked_duration_since(self.grows_from).map_or(0, |time| 1 << doublings(time));
+        (self.running >= self.window + growth).then(|| self.grows_from.max(now + DOUBLING))
+    }
+
+    pub fn ended(&mut self, event: (Slot, u64), end: End, now: Instant) {
+        self.running -= 1;
+        match end {
+            End::Done => {
+                self.pause = DOUBLING;
+                self.grows_from = self.grows_from.min(now + DOUBLING);
+                return;
+            }
+            End::Throttled => self.waiting.push_front(event),
+            End::Unavailable => self.waiting.push_back(event),
+        }
+        self.window = self.running;
+        if now >= self.grows_from {
+            self.grows_from = now + self.pause;
+            self.pause = LONGEST_PAUSE.min(self.pause * 2);
+        }
+    }
+}

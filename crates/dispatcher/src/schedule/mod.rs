@@ -1,0 +1,221 @@
+//! Whose event starts next. Tenants take turns, and so do each tenant's functions, so the length of one
+//! queue means nothing to any other.
+
+mod lane;
+#[cfg(test)]
+mod tests;
+
+use lane::Lane;
+use model::TenantId;
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    rc::Rc,
+    time::{Duration, Instant},
+};
+use store::nats::events::Slot;
+
+/// The memory that one shard's running events may take. A tenant starts another only while it holds
+/// less than is left, so there is always room for the next tenant.
+const RUNNING_BYTES: u64 = 512 << 20;
+const RUN_OVERHEAD_BYTES: u64 = 8 << 10;
+/// How far ahead of its pace a tenant may get. Timers are no finer than this.
+const BURST: Duration = Duration::from_millis(5);
+/// How soon a raised limit is noticed.
+const RECHECK: Duration = Duration::from_millis(250);
+
+pub struct Schedule {
+    tenants: HashMap<TenantId, Tenant>,
+    turns: VecDeque<TenantId>,
+    alarms: BTreeSet<(Instant, TenantId)>,
+    running_bytes: u64,
+    pace: Duration,
+}
+
+/// How many of a function's events are worth starting. Placement enforces limits; this only saves asking.
+#[derive(Clone, Copy)]
+pub enum Room {
+    Reserved(u32),
+    /// Together with the tenant's other functions that have none of their own.
+    Shared(u32),
+}
+
+/// One event's turn. It must come back to [`Schedule::ended`].
+#[derive(Debug)]
+pub struct Turn {
+    pub slot: Slot,
+    tenant: TenantId,
+    function: Rc<str>,
+    bytes: u64,
+    shared: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum End {
+    /// The event ran, or did not need to.
+    Done,
+    /// It keeps its place at the front.
+    Throttled,
+    /// It goes to the back, in case the trouble is its own.
+    Unavailable,
+}
+
+struct Tenant {
+    lanes: HashMap<Rc<str>, Lane>,
+    /// Each lane with a waiting event is in one of these two.
+    open: VecDeque<Rc<str>>,
+    blocked: VecDeque<Rc<str>>,
+    has_turn: bool,
+    alarm: Option<Instant>,
+    next_start: Instant,
+    running_bytes: u64,
+    running_shared: u32,
+}
+
+impl Schedule {
+    pub fn new(starts_per_tenant_per_s: u32) -> Self {
+        Self {
+            tenants: HashMap::new(),
+            turns: VecDeque::new(),
+            alarms: BTreeSet::new(),
+            running_bytes: 0,
+            pace: Duration::from_secs(1) / starts_per_tenant_per_s.max(1),
+        }
+    }
+
+    pub fn push(&mut self, id: TenantId, function: &str, slot: Slot, weight: u64, now: Instant) {
+        let tenant = self.tenants.entry(id).or_insert_with(|| Tenant::new(now));
+        let name =
+            tenant.lanes.get_key_value(function).map_or_else(|| function.into(), |(name, _)| name.clone());
+        let lane = tenant.lanes.entry(name.clone()).or_insert_with(|| Lane::new(now));
+        lane.waiting.push_back((slot, weight + RUN_OVERHEAD_BYTES));
+        if lane.waiting.len() == 1 {
+            tenant.open.push_back(name);
+            self.give_turn(id);
+        }
+    }
+
+    pub fn next(&mut self, now: Instant, room: impl Fn(TenantId, &str) -> Room) -> Option<Turn> {
+        while let Some(&(_, id)) = self.alarms.first().filter(|(time, _)| *time <= now) {
+            self.alarms.pop_first();
+            let tenant = self.tenants.get_mut(&id).expect("a tenant's alarm goes with it");
+            tenant.alarm = None;
+            // Those that were passed over go first.
+            tenant.blocked.append(&mut tenant.open);
+            std::mem::swap(&mut tenant.blocked, &mut tenant.open);
+            self.give_turn(id);
+        }
+        while let Some(id) = self.turns.pop_front() {
+            let Some(tenant) = self.tenants.get_mut(&id) else { continue };
+            tenant.has_turn = false;
+            let (turn, alarm) = if tenant.running_bytes + self.running_bytes >= RUNNING_BYTES {
+                (None, Some(now + RECHECK))
+            } else if tenant.next_start > now + BURST {
+                (None, Some(tenant.next_start - BURST / 2))
+            } else {
+                tenant.start(id, now, &room)
+            };
+            if let Some(turn) = &turn {
+                tenant.next_start = tenant.next_start.max(now) + self.pace;
+                self.running_bytes += turn.bytes;
+                self.give_turn(id);
+            }
+            alarm.into_iter().for_each(|time| self.set_alarm(id, time));
+            if turn.is_some() {
+                return turn;
+            }
+        }
+        None
+    }
+
+    pub fn ended(&mut self, turn: Turn, end: End, now: Instant) {
+        let tenant = self.tenants.get_mut(&turn.tenant).expect("a tenant stays while it has a run");
+        let lane = tenant.lanes.get_mut(&turn.function).expect("a lane stays while it has a run");
+        self.running_bytes -= turn.bytes;
+        tenant.running_bytes -= turn.bytes;
+        tenant.running_shared -= u32::from(turn.shared);
+        lane.ended((turn.slot, turn.bytes), end, now);
+        if end != End::Done && lane.waiting.len() == 1 {
+            tenant.blocked.push_back(turn.function);
+        } else if lane.running == 0 && lane.waiting.is_empty() {
+            tenant.lanes.remove(&turn.function);
+        }
+        if tenant.lanes.is_empty() {
+            tenant.alarm.map(|time| self.alarms.remove(&(time, turn.tenant)));
+            self.tenants.remove(&turn.tenant);
+        } else {
+            // Looking at blocked lanes takes time, so a tenant with many has them looked at less often.
+            let soon = now + Duration::from_millis(tenant.blocked.len() as u64 / 32);
+            self.set_alarm(turn.tenant, soon);
+        }
+    }
+
+    /// When [`next`](Self::next) may have more, if nothing else happens.
+    pub fn alarm(&self) -> Option<Instant> {
+        self.alarms.first().map(|(time, _)| *time)
+    }
+
+    pub fn has_runs(&self) -> bool {
+        self.running_bytes > 0
+    }
+
+    fn give_turn(&mut self, id: TenantId) {
+        if let Some(tenant) = self.tenants.get_mut(&id).filter(|t| !t.has_turn && !t.open.is_empty()) {
+            tenant.has_turn = true;
+            self.turns.push_back(id);
+        }
+    }
+
+    fn set_alarm(&mut self, id: TenantId, time: Instant) {
+        if let Some(tenant) = self.tenants.get_mut(&id).filter(|t| t.alarm.is_none_or(|set| time < set)) {
+            tenant.alarm.replace(time).map(|later| self.alarms.remove(&(later, id)));
+            self.alarms.insert((time, id));
+        }
+    }
+}
+
+impl Tenant {
+    fn new(now: Instant) -> Self {
+        Self {
+            lanes: HashMap::new(),
+            open: VecDeque::new(),
+            blocked: VecDeque::new(),
+            has_turn: false,
+            alarm: None,
+            next_start: now,
+            running_bytes: 0,
+            running_shared: 0,
+        }
+    }
+
+    /// A turn from the first lane that may start one, and when to look again at those passed over.
+    fn start(
+        &mut self,
+        id: TenantId,
+        now: Instant,
+        room: impl Fn(TenantId, &str) -> Room,
+    ) -> (Option<Turn>, Option<Instant>) {
+        let mut alarm = None;
+        while let Some(function) = self.open.pop_front() {
+            let lane = self.lanes.get_mut(&function).expect("a lane stays while it has events");
+            // Even with no room at all one event tries, so that its age is looked at.
+            let (shared, full) = match room(id, &function) {
+                Room::Reserved(limit) => (false, lane.running >= limit.max(1)),
+                Room::Shared(limit) => (true, self.running_shared >= limit.max(1)),
+            };
+            if let Some(time) = if full { Some(now + RECHECK) } else { lane.held_back_until(now) } {
+                alarm = Some(time.min(alarm.unwrap_or(time)));
+                self.blocked.push_back(function);
+                continue;
+            }
+            let (slot, bytes) = lane.waiting.pop_front().expect("an open lane has events");
+            lane.running += 1;
+            self.running_bytes += bytes;
+            self.running_shared += u32::from(shared);
+            if !lane.waiting.is_empty() {
+                self.open.push_back(function.clone());
+            }
+            return (Some(Turn { slot, tenant: id, function, bytes, shared }), alarm);
+        }
+        (None, alarm)
+    }
+}

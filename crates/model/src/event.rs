@@ -1,0 +1,97 @@
+//! Asynchronous invokes: what is queued, how it is retried, and what is kept when it fails for good.
+
+use crate::{Qualifier, RequestId, Target};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// What the 202 said, and what the handler sees on every attempt.
+    pub id: RequestId,
+    /// Resolved anew for every attempt.
+    pub target: Target,
+    pub accepted_unix_ms: u64,
+    pub trace: Option<String>,
+    /// How many destinations lie between this event and the one that a client sent.
+    pub hops: u8,
+    pub payload: Bytes,
+}
+
+impl Event {
+    /// What it counts against its tenant's backlog: its payload, and the most that we keep beside it.
+    pub fn weight(&self) -> u64 {
+        self.payload.len() as u64 + 1024
+    }
+}
+
+/// Lambda's `EventInvokeConfig`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EventPolicy {
+    pub retries: Option<u8>,
+    pub max_age_s: Option<u32>,
+    pub on_success: Option<Destination>,
+    pub on_failure: Option<Destination>,
+    pub modified_unix_ms: u64,
+}
+
+/// Another function of the same tenant.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Destination {
+    pub function: String,
+    pub qualifier: Option<Qualifier>,
+}
+
+/// Why an event was given up. The first two have Lambda's names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    RetriesExhausted,
+    EventAgeExceeded,
+    FunctionGone,
+    /// Destinations led to one another in a circle.
+    RecursiveLoop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadLetter {
+    pub id: RequestId,
+    pub function: String,
+    pub qualifier: Option<String>,
+    pub accepted_unix_ms: u64,
+    pub attempts: u8,
+    pub cause: Cause,
+    /// The start of the last attempt's error, if there was one.
+    pub error: Option<String>,
+    /// Only when one is shown.
+    pub payload: Option<String>,
+}
+
+/// Which of a tenant's dead letters a call is about. Left empty it means all, so a misspelt field is
+/// refused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeadLetterFilter {
+    pub function: Option<String>,
+    pub id: Option<RequestId>,
+    /// The `next` of the page before.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeadLetterAction {
+    List,
+    Show,
+    /// Queues them again, with the same IDs and a fresh set of attempts.
+    Redrive,
+    Purge,
+}
+
+/// The dead letters that a call listed or acted on, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadLetterPage {
+    pub dead_letters: Vec<DeadLetter>,
+    pub next: Option<String>,
+    /// How many of the tenant's events are waiting or running.
+    pub queued: u64,
+    /// Stores that could not be read. What only they hold is missing from this page.
+    pub unread_stores: Vec<String>,
+}

@@ -1,0 +1,60 @@
+//! The event queue's storage. `docs/events.md` tells the whole story.
+//!
+//! Tenants are divided among a few [`Shard`]s, and each shard has an append-only log of [`Record`]s on
+//! every server. Front-ends add events through an [`EventQueue`]. The dispatcher that holds a shard
+//! reads each [`Replica`], notes there what became of the events, repairs it and trims it. Dispatchers
+//! learn of one another, and control reaches them, over the [`Bus`].
+
+mod bus;
+mod queue;
+mod record;
+mod replica;
+
+pub use bus::{Bus, Heartbeat, Inquiry, Responder};
+pub use queue::{AcceptError, EventQueue};
+pub use record::{BatchId, Failure, Progress, Record, Slot, Writer};
+pub use replica::{Entry, Extent, Replica, Replicas};
+
+use model::TenantId;
+
+/// Fewer shards make larger batches and so fewer syncs. More let more dispatchers share the work.
+const SHARDS: u8 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub struct Shard(u8);
+
+impl Shard {
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..SHARDS).map(Self)
+    }
+
+    pub fn of(tenant: TenantId) -> Self {
+        Self((tenant.0 % u64::from(SHARDS)) as u8)
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    fn stream(self) -> String {
+        format!("EVENTS_{}", self.0)
+    }
+
+    fn subject(self) -> String {
+        format!("event.{}", self.0)
+    }
+
+    /// Where a server says that it has stored another message.
+    fn news_subject(self) -> String {
+        format!("stored.{}", self.0)
+    }
+
+    pub(super) fn stream_config(self) -> serde_json::Value {
+        serde_json::json!({
+            "name": self.stream(),
+            "subjects": [self.subject()],
+            "allow_direct": true,
+            "republish": { "src": self.subject(), "dest": self.news_subject(), "headers_only": true },
+        })
+    }
+}
