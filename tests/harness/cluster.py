@@ -39,6 +39,10 @@ class Cluster:
     def nodes(self, role):
         return [node for node in self.description["nodes"] if node["role"] == role]
 
+    def credentials(self, role):
+        """The folder of secrets that the first node of a role was given."""
+        return self.dir / "credentials" / self.nodes(role)[0]["name"]
+
     def signal(self, node, signal):
         os.kill(node["pid"], signal)
 

@@ -1,0 +1,40 @@
+"""Writes a few well-formed inputs for each target, so that the fuzzer starts inside the parsers."""
+
+import io
+import zipfile
+from pathlib import Path
+
+
+def archive(compression):
+    out = io.BytesIO()
+    with zipfile.ZipFile(out, "w", compression) as entries:
+        entries.writestr("app.py", "def handler(event, context): return event\n" * 3)
+        entries.writestr("lib/", "")
+        entries.writestr("lib/empty", "")
+        link = zipfile.ZipInfo("lib/link")
+        link.external_attr = 0o120777 << 16
+        entries.writestr(link, "..")
+        with entries.open("lib/wide", "w", force_zip64=True) as wide:
+            wide.write(b"x")
+    return out.getvalue()
+
+
+SEEDS = {
+    "frame": [bytes([link, 3, 4, 0, 0, 0, 0]) for link in range(8)],
+    "route": [
+        b"/2015-03-31/functions/pay%3Alive/invocations?Qualifier=live",
+        b"/2015-03-31/functions/arn:aws:lambda:local-1:000000000042:function:pay:$LATEST/invocations",
+    ],
+    "signature": [
+        b"POST /a%3Ab?x=1&y=%20 HTTP/1.1\r\nHost: h\r\nX-Amz-Date: 20300101T000000Z\r\n"
+        b"Authorization: AWS4-HMAC-SHA256 Credential=KEY/20300101/local-1/lambda/aws4_request, "
+        b"SignedHeaders=host;x-amz-date, Signature=" + b"0" * 64 + b"\r\n\r\n{}"
+    ],
+    "zip": [archive(zipfile.ZIP_STORED), archive(zipfile.ZIP_DEFLATED)],
+}
+
+for target, seeds in SEEDS.items():
+    corpus = Path(__file__).parent / "corpus" / target
+    corpus.mkdir(parents=True, exist_ok=True)
+    for number, seed in enumerate(seeds):
+        (corpus / f"seed-{number}").write_bytes(seed)

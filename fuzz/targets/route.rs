@@ -1,0 +1,20 @@
+//! Any URI is refused, or names one of the caller's own functions in a way that reads back the same.
+#![no_main]
+
+use frontend::route::{Route, target};
+use http::{Method, Uri};
+use model::{TenantId, function_arn, is_name};
+
+const CALLER: TenantId = TenantId(42);
+const REGION: &str = "local-1";
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let Ok(uri) = Uri::try_from(bytes) else { return };
+    for method in [Method::GET, Method::PUT, Method::POST] {
+        let Route::Invoke { function } = Route::of(&method, &uri) else { continue };
+        let Ok(named) = target(function, uri.query(), CALLER, REGION) else { continue };
+        assert!(named.tenant == CALLER && is_name(&named.function, 64));
+        let arn = function_arn(REGION, CALLER, &named.function, named.qualifier.as_ref());
+        assert_eq!(target(&arn, None, CALLER, REGION), Ok(named));
+    }
+});

@@ -1,0 +1,98 @@
+"""The ways to reach an endpoint, and what it makes of headers."""
+
+import base64
+import json
+import signal
+import ssl
+
+import pytest
+import urllib3
+from harness import Http2, dial, refused
+
+INVOKE = "/2015-03-31/functions/sample/invocations"
+
+
+def over_tls(cluster, caller):
+    """Invokes over HTTPS, trusting only the cluster's authority."""
+    request = caller.sign("POST", cluster.endpoints[0].replace("http:", "https:") + INVOKE, b'{"echo": 7}')
+    pool = urllib3.PoolManager(ca_certs=cluster.credentials("frontend") / "ca.pem", retries=False)
+    return pool.request("POST", request.url, body=request.body, headers=dict(request.headers))
+
+
+def test_one_port_serves_tls_too(cluster, tenant):
+    tenant.deploy()
+    assert over_tls(cluster, tenant).json()["echo"] == 7
+
+
+def test_an_operator_can_require_tls(own_cluster):
+    cluster = own_cluster("--workers", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    cluster.down()
+    cluster.up("--set", "frontend_requires_tls=true")
+
+    assert tenant.http("POST", INVOKE).status == 403
+    assert over_tls(cluster, tenant).json()["echo"] == 7
+
+
+@pytest.mark.parametrize("encrypted", [False, True])
+def test_http2_carries_invokes_and_management_calls_side_by_side(cluster, tenant, encrypted):
+    tenant.deploy()
+    connection = dial(cluster.endpoints[0])
+    if encrypted:
+        context = ssl.create_default_context(cafile=cluster.credentials("frontend") / "ca.pem")
+        context.set_alpn_protocols(["h2"])
+        connection = context.wrap_socket(connection, server_hostname="localhost")
+        assert connection.selected_alpn_protocol() == "h2"
+    client = Http2(connection)
+    echoes = ["small", "large" * 400_000, 3]
+
+    invokes = [client.start(tenant.sign("POST", INVOKE, json.dumps({"echo": e}).encode())) for e in echoes]
+    listing = client.start(tenant.sign("GET", "/2015-03-31/functions"))
+
+    assert [json.loads(client.finish(invoke).body)["echo"] for invoke in invokes] == echoes
+    assert json.loads(client.finish(listing).body)["Functions"][0]["FunctionName"] == "sample"
+
+
+def test_bad_invoke_headers_run_nothing(tenant):
+    tenant.deploy()
+    for context in ["not base64", base64.b64encode(b"[1]").decode(), "e30g" + "ICAg" * 900]:
+        with refused(400, "InvalidRequestContentException"):
+            tenant.invoke(ClientContext=context)
+    for options in [{"LogType": "Head"}, {"InvocationType": "Eventually"}]:
+        with refused(400, "ValidationException"):
+            tenant.invoke(**options)
+    assert tenant.invoke(ClientContext=base64.b64encode(b'{"custom":\n{}}').decode()).result["runs"] == 1
+
+
+def test_a_client_cannot_name_its_own_principal(tenant):
+    forged = {"x-lanternfish-principal": "operator"}
+    assert tenant.http("GET", "/lanternfish/v1/tenants", headers=forged).status == 403
+
+
+def test_a_signature_for_another_region_is_told_the_right_one(tenant):
+    region, tenant.region = tenant.region, "us-east-1"
+    with refused(403, "InvalidSignatureException", saying=region):
+        tenant.client.list_functions()
+
+
+def test_changes_go_through_while_either_control_node_is_paused_or_dead(own_cluster):
+    cluster = own_cluster("--workers", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    first, second = cluster.nodes("control")
+
+    def change_a_few_times():
+        for limit in range(1, 5):
+            tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=limit)
+
+    change_a_few_times()
+    cluster.signal(first, signal.SIGSTOP)
+    change_a_few_times()
+    cluster.signal(first, signal.SIGCONT)
+    cluster.signal(second, signal.SIGKILL)
+    change_a_few_times()
+
+    cluster.signal(first, signal.SIGKILL)
+    assert tenant.http("GET", "/2015-03-31/functions").status == 503
+    assert tenant.invoke().result["runs"] == 1

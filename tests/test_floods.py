@@ -1,0 +1,157 @@
+"""Clients that are slow, greedy or both. Each attack is shown to hit its bound, and a neighbour is served."""
+
+import contextlib
+import json
+import select
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import Http2, dial, eventually
+
+INVOKE = "/2015-03-31/functions/sample/invocations"
+ELSEWHERE = "127.0.0.77"
+MB = 1 << 20
+CONNECTIONS, MEMORY_MB = 100, 32
+
+
+@pytest.fixture
+def small(own_cluster):
+    """A front-end with bounds that a test can reach."""
+    settings = ["threads=1", f"thread_connections={CONNECTIONS}", f"thread_memory_mb={MEMORY_MB}"]
+    return own_cluster("--workers", 1, "--frontends", 1, *(f"--set=frontend_{each}" for each in settings))
+
+
+def neighbour_in(cluster):
+    neighbour = cluster.new_tenant()
+    neighbour.deploy(MemorySize=512)
+    return neighbour
+
+
+def is_served(tenant, size=10):
+    return tenant.http("POST", INVOKE, {"echo": "x" * size}).json().get("echo") == "x" * size
+
+
+def is_closed(connection):
+    try:
+        while select.select([connection], [], [], 0)[0]:
+            if not connection.recv(MB):
+                return True
+    except ConnectionError:
+        return True
+    return False
+
+
+def test_huge_headers_are_refused(cluster, tenant):
+    with dial(cluster.endpoints[0]) as connection:
+        with contextlib.suppress(ConnectionError):
+            connection.sendall(b"GET / HTTP/1.1\r\nX-Pad: " + b"x" * 200_000)
+        assert connection.recv(100).startswith(b"HTTP/1.1 431")
+
+    client = Http2(dial(cluster.endpoints[0]))
+    padded = tenant.sign("GET", "/2015-03-31/functions", headers={"X-Pad": "x" * 40_000})
+    assert client.finish(client.start(padded)).status == 431
+
+
+def test_slow_clients_are_cut_off_but_a_slow_function_is_not(cluster, tenant):
+    tenant.deploy(Timeout=60)
+    signed = "".join(f"{name}: {value}\r\n" for name, value in tenant.sign("POST", INVOKE).headers.items())
+    openings = [
+        b"\x16\x03\x01\x10\x00",
+        b"POST / HTTP/1.1\r\nX-Slow: ",
+        f"POST {INVOKE} HTTP/1.1\r\n{signed}Content-Length: 100000\r\n\r\n".encode(),
+    ]
+    tricklers = [dial(cluster.endpoints[0]) for _ in openings]
+    for trickler, opening in zip(tricklers, openings, strict=True):
+        trickler.sendall(opening)
+    mutes = [dial(cluster.endpoints[0]), Http2(dial(cluster.endpoints[0])).socket]
+
+    def all_are_cut_off():
+        for trickler in tricklers:
+            with contextlib.suppress(ConnectionError):
+                trickler.sendall(b"x")
+        return all(map(is_closed, tricklers + mutes))
+
+    assert not any(map(is_closed, tricklers + mutes))
+    with ThreadPoolExecutor() as pool:
+        slow_run = pool.submit(tenant.invoke, event={"sleep_ms": 27_000})
+        eventually(all_are_cut_off, within=45)
+        assert slow_run.result().result
+
+
+def test_a_flood_of_connections_pushes_out_only_its_own(small):
+    neighbour = neighbour_in(small)
+    waiting = Http2(dial(small.endpoints[0]))
+
+    flood = [dial(small.endpoints[0], ELSEWHERE) for _ in range(5 * CONNECTIONS)]
+
+    eventually(lambda: sum(not is_closed(connection) for connection in flood) < CONNECTIONS, within=15)
+    assert waiting.finish(waiting.start(neighbour.sign("POST", INVOKE))).status == 200
+    assert is_served(neighbour)
+
+
+def test_unfinished_uploads_under_a_stolen_key_id_cost_its_owner_nothing(small):
+    victim = neighbour_in(small)
+    thief = Http2(dial(small.endpoints[0], ELSEWHERE))
+
+    uploads = [thief.start(victim.sign("POST", INVOKE), b"x" * MB, end=False) for _ in range(MEMORY_MB)]
+    thief.sync()
+
+    assert is_served(victim, size=2 * MB)
+    for stream, upload in zip(list(thief.streams), uploads, strict=True):
+        if not upload.ended:
+            thief.h2.end_stream(stream)
+    statuses = [thief.finish(upload).status for upload in uploads]
+    assert set(statuses) == {403, 429} and statuses.count(403) <= MEMORY_MB / 2
+
+
+def test_a_flood_of_streams_is_bounded(small):
+    neighbour = neighbour_in(small)
+    flooder, request = Http2(dial(small.endpoints[0], ELSEWHERE)), neighbour.sign("POST", INVOKE)
+    most = flooder.h2.remote_settings.max_concurrent_streams
+    assert most <= 8192
+
+    streams = [flooder.start(request, end=False) for _ in range(5000)]
+
+    assert flooder.finish(streams[-1]).status == 429
+    assert is_served(neighbour, size=2 * MB)
+
+
+def test_one_tenants_large_payloads_leave_room_for_anothers(small):
+    greedy, neighbour = neighbour_in(small), neighbour_in(small)
+    client = Http2(dial(small.endpoints[0], ELSEWHERE))
+    payload = json.dumps({"sleep_ms": 20_000, "ballast": "x" * 2 * MB}).encode()
+
+    invokes = [client.start(greedy.sign("POST", INVOKE, payload)) for _ in range(12)]
+
+    refusal = client.finish(invokes[-1])
+    assert (refusal.status, json.loads(refusal.body)["Reason"]) == (429, "CallerRateLimitExceeded")
+    assert is_served(neighbour, size=2 * MB)
+
+
+def test_results_that_nobody_reads_are_bounded(small):
+    hoarder, neighbour = neighbour_in(small), neighbour_in(small)
+    client = Http2(dial(small.endpoints[0]))
+    client.takes_bodies = False
+    request = hoarder.sign("POST", INVOKE, json.dumps({"sleep_ms": 500, "pad": 4 * MB}).encode())
+
+    invokes = [client.start(request) for _ in range(12)]
+    while not all(invoke.status for invoke in invokes):
+        client.pump()
+
+    kept = [invoke for invoke in invokes if "x-amz-function-error" not in invoke.headers]
+    assert {invoke.status for invoke in invokes} == {200}, "they ran, so nothing may invite a retry"
+    assert 0 < len(kept) <= MEMORY_MB / 4
+    assert is_served(neighbour)
+
+
+def test_a_flood_of_management_calls_waits_behind_itself(small):
+    flooder, neighbour = neighbour_in(small), neighbour_in(small)
+    client = Http2(dial(small.endpoints[0]))
+    path = "/2015-03-31/functions/sample/configuration"
+    changes = [flooder.sign("PUT", path, json.dumps({"Description": str(n)}).encode()) for n in range(1000)]
+
+    flood = [client.start(change) for change in changes]
+    theirs = client.finish(client.start(neighbour.sign("PUT", path, b'{"Description": "mine"}')))
+
+    assert theirs.status == 200
+    assert sum(call.ended for call in flood) < len(flood) / 2

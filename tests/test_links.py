@@ -1,0 +1,97 @@
+"""What a stranger, or whoever has broken into a worker, can do with the cluster's internal ports."""
+
+import json
+import socket
+import ssl
+
+import pytest
+from harness import run
+
+HTTP2_GREETING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
+
+
+def dial(cluster, role, port="address"):
+    nodes = json.loads((cluster.dir / "topology.json").read_text())["nodes"]
+    host, port = next(node for node in nodes if node["role"] == role)[port].rsplit(":", 1)
+    return socket.create_connection((host, int(port)), 30)
+
+
+def secured(connection, credentials, protocol=None):
+    """Shows the certificate in that folder, if any, and believes any server."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if credentials:
+        context.load_cert_chain(credentials / "node.pem", credentials / "node.key")
+    if protocol:
+        context.set_alpn_protocols([protocol])
+    return context.wrap_socket(connection)
+
+
+def is_answered(connection, credentials, protocol=None, saying=b""):
+    try:
+        with secured(connection, credentials, protocol) as link:
+            link.sendall(saying)
+            return bool(link.recv(1))
+    except (ssl.SSLError, ConnectionError):
+        return False
+
+
+@pytest.fixture
+def callers(cluster, tmp_path):
+    """Credentials by who holds them. The forger signs its own, with a front-end's names."""
+    names = "DNS:frontend.role.lanternfish.internal,DNS:frontend-0.node.lanternfish.internal"
+    forge = "openssl req -x509 -nodes -newkey ed25519 -keyout node.key -out node.pem -subj /CN=frontend"
+    run(*forge.split(), "-addext", f"subjectAltName={names}", cwd=tmp_path)
+    roles = ["frontend", "placement", "control", "worker"]
+    return {"nobody": None, "forger": tmp_path} | {role: cluster.credentials(role) for role in roles}
+
+
+@pytest.mark.parametrize(
+    ("role", "expected"),
+    [
+        ("control", {"frontend"}),
+        ("placement", {"frontend", "control", "worker"}),
+        ("worker", {"frontend", "worker"}),
+    ],
+)
+def test_a_node_admits_only_the_roles_that_have_business_with_it(cluster, callers, role, expected):
+    admitted = {who for who in callers if is_answered(dial(cluster, role), callers[who], "lanternfish/1")}
+    assert admitted == expected
+
+
+def test_a_node_that_speaks_another_version_is_turned_away(cluster):
+    for protocol in ["lanternfish/0", None]:
+        assert not is_answered(dial(cluster, "control"), cluster.credentials("frontend"), protocol)
+
+
+def test_a_worker_gets_neither_into_etcd_nor_the_key_to_its_values(cluster, callers):
+    admitted = {who for who in callers if is_answered(dial(cluster, "etcd"), callers[who], "h2", HTTP2_GREETING)}
+    assert admitted == {"frontend", "placement", "control"}
+
+    def is_a_peer(credentials):
+        request = b"GET /members HTTP/1.1\r\nHost: etcd\r\n\r\n"
+        return is_answered(dial(cluster, "etcd", "peer_address"), credentials, saying=request)
+
+    assert is_a_peer(cluster.credentials("etcd")) and not any(map(is_a_peer, callers.values()))
+    assert {file.name for file in callers["worker"].iterdir()} == {"ca.pem", "node.pem", "node.key"}
+
+
+def nats_says(cluster, credentials, command):
+    connection = dial(cluster, "nats")
+    assert connection.recv(1 << 16).startswith(b"INFO")
+    try:
+        with secured(connection, credentials) as link:
+            link.sendall(b'CONNECT {"verbose": false}\r\n' + command + b"PING\r\n")
+            return next(line for line in link.makefile() if line.startswith(("PONG", "-ERR")))
+    except (ssl.SSLError, ConnectionError):
+        return "refused"
+
+
+def test_a_worker_can_neither_change_nor_overhear_what_nats_holds(cluster, callers):
+    assert nats_says(cluster, callers["worker"], b"").startswith("PONG")
+    for subject in [b"code.1.2.3", b"$JS.API.STREAM.DELETE.CODE", b"$JS.API.DIRECT.GET.LOGS"]:
+        assert "Permissions Violation" in nats_says(cluster, callers["worker"], b"PUB %s 0\r\n\r\n" % subject)
+    for subject in [b">", b"log.>", b"inbox.control.>"]:
+        assert "Permissions Violation" in nats_says(cluster, callers["worker"], b"SUB %s 1\r\n" % subject)
+    for stranger in ["nobody", "forger"]:
+        assert nats_says(cluster, callers[stranger], b"") == "refused"
