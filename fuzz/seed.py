@@ -21,6 +21,7 @@ def archive(compression):
 
 SEEDS = {
     "frame": [bytes([link, 3, 4, 0, 0, 0, 0]) for link in range(8)],
+    "reply": [b"\1\0\0\0\2\0\0\0{}" + bytes(8)],
     "route": [
         b"/2015-03-31/functions/pay%3Alive/invocations?Qualifier=live",
         b"/2015-03-31/functions/arn:aws:lambda:local-1:000000000042:function:pay:$LATEST/invocations",

@@ -21,7 +21,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 
 fn size(path: &Path) -> u64 {
     match fs::symlink_metadata(path).unwrap() {
-        folder if folder.is_dir() => fs::read_dir(path).unwrap().map(|entry| size(&entry.unwrap().path())).sum(),
+        folder if folder.is_dir() => {
+            fs::read_dir(path).unwrap().map(|entry| size(&entry.unwrap().path())).sum()
+        }
         file => file.len(),
     }
 }

@@ -12,7 +12,7 @@
 //! a fork. The spawner, of which every init is a fork, is never told anything about a function.
 
 mod cgroup;
-mod channel;
+pub mod channel;
 mod helper;
 mod image;
 mod launch;
