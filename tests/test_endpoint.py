@@ -12,27 +12,27 @@ from harness import Http2, dial, refused
 INVOKE = "/2015-03-31/functions/sample/invocations"
 
 
-def over_tls(cluster, caller):
-    """Invokes over HTTPS, trusting only the cluster's authority."""
-    request = caller.sign("POST", cluster.endpoints[0].replace("http:", "https:") + INVOKE, b'{"echo": 7}')
-    pool = urllib3.PoolManager(ca_certs=cluster.credentials("frontend") / "ca.pem", retries=False)
+def invoke_from_afar(cluster, caller, scheme):
+    """Comes from another address than the front-end's, and trusts only the cluster's authority."""
+    request = caller.sign("POST", cluster.endpoints[0].replace("http", scheme) + INVOKE, b'{"echo": 7}')
+    authority = cluster.credentials("frontend") / "ca.pem"
+    pool = urllib3.PoolManager(ca_certs=authority, source_address=("127.0.0.77", 0), retries=False)
     return pool.request("POST", request.url, body=request.body, headers=dict(request.headers))
 
 
-def test_one_port_serves_tls_too(cluster, tenant):
+def test_one_port_serves_both_plain_http_and_tls(cluster, tenant):
     tenant.deploy()
-    assert over_tls(cluster, tenant).json()["echo"] == 7
+    for scheme in ["http", "https"]:
+        assert invoke_from_afar(cluster, tenant, scheme).json()["echo"] == 7
 
 
-def test_an_operator_can_require_tls(own_cluster):
-    cluster = own_cluster("--workers", 1)
+def test_an_operator_can_require_tls_of_other_machines(own_cluster):
+    cluster = own_cluster("--workers", 1, "--set", "frontend_requires_tls=true")
     tenant = cluster.new_tenant()
     tenant.deploy()
-    cluster.down()
-    cluster.up("--set", "frontend_requires_tls=true")
 
-    assert tenant.http("POST", INVOKE).status == 403
-    assert over_tls(cluster, tenant).json()["echo"] == 7
+    assert invoke_from_afar(cluster, tenant, "http").status == 403
+    assert invoke_from_afar(cluster, tenant, "https").json()["echo"] == 7
 
 
 @pytest.mark.parametrize("encrypted", [False, True])

@@ -65,7 +65,9 @@ def test_a_node_that_speaks_another_version_is_turned_away(cluster):
 
 
 def test_a_worker_gets_neither_into_etcd_nor_the_key_to_its_values(cluster, callers):
-    admitted = {who for who in callers if is_answered(dial(cluster, "etcd"), callers[who], "h2", HTTP2_GREETING)}
+    admitted = {
+        who for who in callers if is_answered(dial(cluster, "etcd"), callers[who], "h2", HTTP2_GREETING)
+    }
     assert admitted == {"frontend", "placement", "control"}
 
     def is_a_peer(credentials):

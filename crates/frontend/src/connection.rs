@@ -25,7 +25,8 @@ const LEAST_PROGRESS_BYTES: usize = 32 << 10;
 
 pub struct Connection {
     pub peer: IpAddr,
-    pub encrypted: Cell<bool>,
+    /// Its bytes are encrypted, or never leave this machine.
+    pub is_private: Cell<bool>,
     /// Who last proved a request on it.
     holder: Cell<Holder>,
     last_served: Cell<Instant>,
@@ -127,7 +128,7 @@ impl Connections {
         }
         let connection = Rc::new(Connection {
             peer,
-            encrypted: Cell::new(false),
+            is_private: Cell::new(false),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),
             running: Cell::new(0),

@@ -100,7 +100,7 @@ impl Gateway {
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Response<Bytes>, ApiError> {
-        if self.requires_tls && !upload.connection.encrypted.get() {
+        if self.requires_tls && !upload.connection.is_private.get() {
             return Err(ApiError::denied("This endpoint serves only HTTPS."));
         }
         if let Some(address) = url::Address::of(request) {

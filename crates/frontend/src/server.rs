@@ -70,6 +70,7 @@ async fn greet(
 ) -> io::Result<()> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
+    connection.is_private.set(socket.local_addr()?.ip() == connection.peer);
     let mut first = [0];
     timeout(GREETING_TIMEOUT, socket.peek(&mut first)).await??;
     if first != [TLS_HANDSHAKE_RECORD] {
@@ -78,7 +79,7 @@ async fn greet(
     // Boxed, so that plain connections don't carry room for TLS.
     Box::pin(async {
         let socket = timeout(GREETING_TIMEOUT, gateway.tls.accept(socket)).await??;
-        connection.encrypted.set(true);
+        connection.is_private.set(true);
         converse(socket, http, gateway, connection).await
     })
     .await

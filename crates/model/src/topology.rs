@@ -123,7 +123,7 @@ pub struct Settings {
     pub frontend_thread_memory_mb: usize,
     /// Fewer if the limit on open files demands it.
     pub frontend_thread_connections: usize,
-    /// Refuse plain HTTP. TLS is served either way, on the same port.
+    /// Refuse plain HTTP from other machines. TLS is served either way, on the same port.
     pub frontend_requires_tls: bool,
     /// Such as `https://example.net`, with `*.lambda-url.example.net` leading to the front-ends.
     /// By default function URLs are under `localhost`, which works only on the front-end's own machine.
