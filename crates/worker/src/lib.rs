@@ -32,7 +32,13 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     if settings.simulated_sandboxes {
         links::serve(Worker::new(node, settings, Simulated), &config, &identity, listener).await
     } else {
-        links::serve(Worker::new(node, settings, Real::open(&config)?), &config, &identity, listener).await
+        links::serve(
+            Worker::new(node, settings, Real::open(&config, &identity)?),
+            &config,
+            &identity,
+            listener,
+        )
+        .await
     }
 }
 

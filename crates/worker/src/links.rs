@@ -37,8 +37,12 @@ pub async fn serve<B: Backend>(
     worker.start_upkeep();
     metrics::gauge!(model::READY_GAUGE).set(1);
     loop {
-        if let (Role::Frontend | Role::Dispatcher, stream) = listener.accept().await {
-            spawn_local(serve_caller(worker.clone(), stream));
+        match listener.accept().await {
+            (Role::Frontend | Role::Dispatcher, stream) => {
+                drop(spawn_local(serve_caller(worker.clone(), stream)))
+            }
+            (Role::Worker, stream) => worker.backend.serve_peer(stream),
+            _ => {}
         }
     }
 }

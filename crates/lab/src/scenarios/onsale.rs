@@ -30,7 +30,7 @@ const CHECKOUT_MEAN_S: f64 = 1.0;
 const CHECKOUT_SIGMA: f64 = 0.8;
 /// Bystanders whose first invoke ever falls in the quiet phase, and as many for the ramp.
 const NEWCOMERS: usize = 20;
-const ORIGIN_FETCHES: &str = "lanternfish_code_origin_fetches_total";
+const ORIGIN_BYTES: &str = "lanternfish_code_origin_bytes_total";
 
 pub async fn run(options: &Options) -> Result<Lab> {
     let scale = options.scale.unwrap_or(0.1);
@@ -80,16 +80,14 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let (invokes, (fetches, cpu_us)) = lab
         .drive_while("the sale", load, async |start| {
             start.at(opens_s - 0.2).await;
-            Ok((lab.cluster.metric(Role::Worker, ORIGIN_FETCHES).await?, lab.cluster.cpu_us()?))
+            Ok((lab.cluster.metric(Role::Worker, ORIGIN_BYTES).await?, lab.cluster.cpu_us()?))
         })
         .await?;
     let successes = invokes.due(sale.clone()).filter(|entry| entry.succeeded()).count();
     lab.report("cpu_us", (lab.cluster.cpu_us()? - cpu_us) / successes as f64);
-    // Each newcomer's zip must have been fetched once. Any other fetch is counted against the checkout.
-    lab.report(
-        "origin_fetches",
-        lab.cluster.metric(Role::Worker, ORIGIN_FETCHES).await? - fetches - NEWCOMERS as f64,
-    );
+    // The newcomers' small zips are counted against the checkout too.
+    let fetched = lab.cluster.metric(Role::Worker, ORIGIN_BYTES).await? - fetches;
+    lab.report("origin_fetches", fetched / CHECKOUT_ZIP_BYTES as f64);
 
     let buying = |entry: &&Entry| entry.function == checkout.index;
     let buyers = invokes.all().filter(buying);

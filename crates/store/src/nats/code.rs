@@ -10,7 +10,8 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, stream::FuturesUnor
 use model::{Code, CodeHash, NodeConfig, TenantId};
 use std::time::Duration;
 
-const CHUNK_BYTES: usize = 1 << 20;
+const FETCHED_BYTES: &str = "lanternfish_code_origin_bytes_total";
+pub const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 4;
 
 #[derive(Clone)]
@@ -21,7 +22,7 @@ pub struct CodeStore {
 impl CodeStore {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
-        metrics::counter!("lanternfish_code_origin_fetches_total").increment(0);
+        metrics::counter!(FETCHED_BYTES).increment(0);
         Ok(Self { servers: Servers::connect(config)? })
     }
 
@@ -39,9 +40,18 @@ impl CodeStore {
 
     /// The first copy that matches the hash.
     pub async fn get(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
-        metrics::counter!("lanternfish_code_origin_fetches_total").increment(1);
+        metrics::counter!(FETCHED_BYTES).increment(code.zip_bytes);
         let servers = self.servers.clone();
         spawn(async move { Blob { tenant, code }.read_any(&servers).await }).await?
+    }
+
+    /// [`CHUNK_BYTES`] of a zip, or the rest of it. Only the whole can be checked against the hash.
+    pub async fn get_chunk(&self, tenant: TenantId, code: Code, index: usize) -> Result<Bytes> {
+        let (blob, servers) = (Blob { tenant, code }, self.servers.clone());
+        let read = move |session| async move { blob.read_chunk(&session, index).await };
+        let chunk = spawn(async move { blob.ask_any(&servers, read).await }).await??;
+        metrics::counter!(FETCHED_BYTES).increment(chunk.len() as u64);
+        Ok(chunk)
     }
 }
 
@@ -52,15 +62,22 @@ pub(super) struct Blob {
 }
 
 impl Blob {
-    /// Asks one server, and the next as well whenever one fails or is slow.
     pub async fn read_any(self, servers: &Servers) -> Result<Bytes> {
+        self.ask_any(servers, move |session| async move { self.read(&session).await }).await
+    }
+
+    /// Asks one server, and the next as well whenever one fails or is slow.
+    async fn ask_any<F>(self, servers: &Servers, read: impl Fn(Session) -> F + Copy) -> Result<Bytes>
+    where
+        F: Future<Output = Result<Bytes>>,
+    {
         let mut untried: Vec<_> = servers.iter().collect();
         untried.sort_by_cached_key(|server| (server.current().is_some(), rand::random::<u8>()));
         let slow = Duration::from_millis(50 + 20 * self.chunks() as u64);
         let (mut reads, mut failures) = (FuturesUnordered::new(), Vec::new());
         loop {
             reads.extend(untried.pop().map(|server| async move {
-                let read = async { self.read(&server.session().await).await };
+                let read = async { read(server.session().await).await };
                 within(self.patience(), read).await.context(server.name.clone())
             }));
             match tokio::time::timeout(slow, reads.next()).await {
@@ -73,15 +90,19 @@ impl Blob {
     }
 
     pub async fn read(self, session: &Session) -> Result<Bytes> {
-        let read = |index| async move { session.last("CODE", &self.subject(index)).await };
+        let read = |index| self.read_chunk(session, index);
         let mut chunks = stream::iter(0..self.chunks()).map(read).buffered(CHUNKS_IN_FLIGHT);
         let mut zip = Vec::with_capacity(self.code.zip_bytes as usize);
         while let Some(chunk) = chunks.try_next().await? {
-            zip.extend_from_slice(&chunk.context("a chunk is missing")?);
+            zip.extend_from_slice(&chunk);
         }
         let zip = Bytes::from(zip);
         ensure!(hash(zip.clone()).await? == self.code.hash, "the copy does not match its hash");
         Ok(zip)
+    }
+
+    async fn read_chunk(self, session: &Session, index: usize) -> Result<Bytes> {
+        session.last("CODE", &self.subject(index)).await?.context("a chunk is missing")
     }
 
     pub async fn write(self, session: &Session, zip: &Bytes) -> Result<()> {

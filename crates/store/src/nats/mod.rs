@@ -14,7 +14,7 @@ mod log_sink;
 mod servers;
 mod session;
 
-pub use code::CodeStore;
+pub use code::{CHUNK_BYTES, CodeStore};
 pub use config::server_config;
 pub use log_pattern::LogPattern;
 pub use log_reader::{LogCursor, LogPage, LogQuery, LogReader, StoredLine};

@@ -19,6 +19,9 @@ pub trait Backend: 'static {
     /// Makes a sandbox and runs its init, keeping `stage` up to date. Dropping the future destroys it.
     async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Self::Sandbox, Failure>;
 
+    /// Answers another worker's request for code. Hanging up sends it elsewhere.
+    fn serve_peer(&self, _peer: wire::Stream) {}
+
     /// Has every sandbox killed at this time, even if this process is stopped. Replaces the last call.
     fn kill_all_at(&self, time: Option<Time>);
 

@@ -13,11 +13,12 @@ use sandbox::{Machine, Output, StartError};
 use store::nats::{CodeStore, LogSink};
 
 use super::{Backend, Failure, Sandbox, Stage};
-use crate::code::{Cache, Unpacked};
+use crate::code::{self, Cache, Relay, Unpacked};
 
 pub struct Real {
     machine: Machine,
-    code: Rc<Cache<CodeStore>>,
+    code: Rc<Cache<Arc<Relay>>>,
+    relay: Arc<Relay>,
     logs: LogSink,
     memory_limit: Option<u64>,
 }
@@ -29,12 +30,15 @@ pub struct Process {
 
 impl Real {
     /// Returns once the sandboxes of this worker's last life are dead. It does not wait for the store.
-    pub fn open(config: &NodeConfig) -> Result<Self> {
+    pub fn open(config: &NodeConfig, identity: &wire::Identity) -> Result<Self> {
         let machine = Machine::open(config)?;
         let cache_limit = config.settings.code_cache_mb << 20;
+        let cache_root = config.data_dir.join("code");
+        let relay = Relay::new(CodeStore::connect(config)?, identity.clone(), config, cache_root.clone());
         Ok(Self {
             machine,
-            code: Cache::open(config.data_dir.join("code"), cache_limit, CodeStore::connect(config)?)?,
+            code: Cache::open(cache_root, cache_limit, relay.clone())?,
+            relay,
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })
@@ -71,6 +75,10 @@ impl Backend for Real {
                 Err(Failure::Refused(Refusal::StartFailed))
             }
         }
+    }
+
+    fn serve_peer(&self, peer: wire::Stream) {
+        code::serve_peer(self.relay.clone(), peer);
     }
 
     fn kill_all_at(&self, time: Option<Time>) {

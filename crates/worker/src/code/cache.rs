@@ -14,8 +14,10 @@ use futures::future::{FutureExt, LocalBoxFuture, Shared};
 use model::{Code, TenantId};
 use package::Package;
 use tokio::sync::Semaphore;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::Instant;
+
+use super::PORTERS;
 
 /// How much of zips may be in memory at once, on their way to the disk.
 const LOADING_KB: u32 = 512 << 10;
@@ -129,8 +131,8 @@ impl<S: Source> Cache<S> {
 
     async fn fill(&self, name: &str, tenant: TenantId, code: Code, folder: PathBuf) -> Result<()> {
         let _room = self.loading.acquire_many(LOADING_KB.min((code.zip_bytes >> 10) as u32 + 1024)).await?;
-        let zip_path = self.zip_path(name);
-        let kept = spawn_blocking({
+        let zip_path = zip_path(&self.root, name);
+        let kept = PORTERS.spawn_blocking({
             let zip_path = zip_path.clone();
             move || fs::read(zip_path).ok().filter(|zip| package::hash(zip) == code.hash)
         });
@@ -138,14 +140,15 @@ impl<S: Source> Cache<S> {
             Some(zip) => (zip.into(), true),
             None => (self.source.fetch(tenant, code).await.context("fetching")?, false),
         };
-        let package = spawn_blocking({
+        let package = PORTERS.spawn_blocking({
             let zip = zip.clone();
             move || Package::open(zip)
         });
         let package = package.await??;
         self.reserve(name, code.zip_bytes + package.unpacked_bytes())?;
-        let unpack = spawn_blocking(move || package.unpack(&folder));
-        let keep = spawn_blocking(move || if is_kept { Ok(()) } else { write_private(&zip_path, &zip) });
+        let unpack = PORTERS.spawn_blocking(move || package.unpack(&folder));
+        let keep =
+            PORTERS.spawn_blocking(move || if is_kept { Ok(()) } else { write_private(&zip_path, &zip) });
         let (unpacked, kept) = tokio::join!(unpack, keep);
         unpacked??;
         Ok(kept??)
@@ -183,7 +186,7 @@ impl<S: Source> Cache<S> {
     fn forget(&self, name: &str) {
         let Some(entry) = self.entries.borrow_mut().remove(name) else { return };
         self.used_bytes.set(self.used_bytes.get() - entry.bytes);
-        remove_later(self.zip_path(name));
+        remove_later(zip_path(&self.root, name));
         if let State::Ready(unpacked) = entry.state {
             remove_later(unpacked.path.clone());
         }
@@ -192,10 +195,15 @@ impl<S: Source> Cache<S> {
     fn change(&self, name: &str, change: impl FnOnce(&mut Entry)) {
         change(self.entries.borrow_mut().get_mut(name).expect("an entry is not evicted while it loads"));
     }
+}
 
-    fn zip_path(&self, name: &str) -> PathBuf {
-        self.root.join(format!("{name}.zip"))
-    }
+/// Where a zip lies, if the cache in `root` has it. It may be only partly written.
+pub fn kept_zip(root: &Path, tenant: TenantId, code: Code) -> PathBuf {
+    zip_path(root, &name(tenant, code))
+}
+
+fn zip_path(root: &Path, name: &str) -> PathBuf {
+    root.join(format!("{name}.zip"))
 }
 
 fn name(tenant: TenantId, code: Code) -> String {
@@ -207,7 +215,7 @@ fn write_private(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
 }
 
 fn remove_later(path: PathBuf) {
-    spawn_blocking(move || fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)));
+    PORTERS.spawn_blocking(move || fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)));
 }
 
 #[cfg(test)]

@@ -1,16 +1,46 @@
 //! How a function's code gets from the store into a folder that a sandbox can be given.
 
 mod cache;
+mod relay;
+
+use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use bytes::Bytes;
 use model::{Code, TenantId};
 use store::nats::CodeStore;
+use tokio::runtime::{Builder, Runtime};
 
 pub use cache::{Cache, Unpacked};
 
-impl cache::Source for CodeStore {
+pub type Relay = relay::Relay<CodeStore>;
+
+/// Megabytes are moved, hashed and unpacked on these threads, which give way to those that serve invokes.
+static PORTERS: LazyLock<Runtime> = LazyLock::new(|| {
+    // On Linux this sets the calling thread's priority alone. If it fails, only latency suffers.
+    let give_way = || drop(rustix::process::nice(10));
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(2).thread_name("code").on_thread_start(give_way).enable_all();
+    builder.build().expect("a worker can make threads")
+});
+
+pub fn serve_peer(relay: Arc<Relay>, peer: wire::Stream) {
+    PORTERS.spawn(async move { relay.serve(peer).await });
+}
+
+impl cache::Source for Arc<Relay> {
     async fn fetch(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
+        let relay = self.clone();
+        PORTERS.spawn(async move { relay.zip(tenant, code).await }).await?
+    }
+}
+
+impl relay::Origin for CodeStore {
+    async fn zip(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
         self.get(tenant, code).await
+    }
+
+    async fn chunk(&self, chunk: relay::Chunk) -> Result<Bytes> {
+        self.get_chunk(chunk.tenant, chunk.code, chunk.index).await
     }
 }

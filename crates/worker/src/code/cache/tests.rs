@@ -79,7 +79,7 @@ async fn a_restarted_worker_needs_no_store_and_trusts_only_the_hash() {
         let unpacked = cache.get(TENANT, sound).await.unwrap();
         cache.get(TENANT, damaged).await.unwrap();
         fs::write(unpacked.path().join("app.py"), "lost in a power cut").unwrap();
-        fs::write(cache.zip_path(&name(TENANT, damaged)), &worker.store.zips.take()[&sound]).unwrap();
+        fs::write(kept_zip(&cache.root, TENANT, damaged), &worker.store.zips.take()[&sound]).unwrap();
 
         let cache = worker.start(ROOMY);
 

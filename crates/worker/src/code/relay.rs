@@ -1,0 +1,185 @@
+//! Workers pass a zip among themselves, so that the store serves it about once however many want it.
+//!
+//! Each chunk has a tree of its own over all the workers, which everyone can work out from the topology.
+//! A worker asks its parent, and only the root asks the store. So the chunks come from all sides at once,
+//! nobody coordinates, and a dead worker is passed over for its parent. Peers are not trusted: the whole
+//! zip must match its hash, or it is fetched again from the store.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use model::{Code, CodeHash, NodeConfig, Role, TenantId, limits};
+use store::nats::CHUNK_BYTES;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+use wire::{Identity, Stream};
+
+use super::cache::kept_zip;
+
+const CHILDREN: usize = 16;
+/// A prime, so that the roots of successive chunks go round all the workers, whatever their number.
+const STRIDE: usize = 7919;
+const CHUNKS_IN_FLIGHT: usize = 12;
+/// How many stay in memory for children that ask late. Once the zip is on disk, that serves them.
+const CHUNKS_KEPT: usize = 64;
+/// A peer that is alive shakes hands at once, and is then given time to ask its own parent.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Relay<O> {
+    origin: O,
+    identity: Identity,
+    address: SocketAddr,
+    workers: Vec<SocketAddr>,
+    cache_root: PathBuf,
+    recent: Mutex<VecDeque<(Chunk, Arc<OnceCell<Bytes>>)>>,
+}
+
+/// The code store.
+pub trait Origin: Send + Sync + 'static {
+    /// Checked against its hash.
+    fn zip(&self, tenant: TenantId, code: Code) -> impl Future<Output = Result<Bytes>> + Send;
+    fn chunk(&self, chunk: Chunk) -> impl Future<Output = Result<Bytes>> + Send;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Chunk {
+    pub tenant: TenantId,
+    pub code: Code,
+    pub index: usize,
+}
+
+impl<O: Origin> Relay<O> {
+    pub fn new(origin: O, identity: Identity, config: &NodeConfig, cache_root: PathBuf) -> Arc<Self> {
+        let (address, workers) = (config.node.address, config.topology.addresses(Role::Worker));
+        Arc::new(Self { origin, identity, address, workers, cache_root, recent: Mutex::default() })
+    }
+
+    /// The zip, checked against its hash.
+    pub async fn zip(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
+        // For a zip of one chunk, meeting a peer costs more than the store is spared.
+        if code.zip_bytes > CHUNK_BYTES as u64 {
+            match self.gather(tenant, code).await {
+                Ok(zip) => return Ok(zip),
+                Err(error) => tracing::warn!(hash = %code.hash, "peers failed to supply code: {error:#}"),
+            }
+            self.recent.lock().unwrap().retain(|(chunk, _)| chunk.code != code);
+        }
+        self.origin.zip(tenant, code).await
+    }
+
+    /// Answers the one request that a peer's stream carries. Hanging up says that we can't.
+    pub async fn serve(&self, mut peer: Stream) -> Result<()> {
+        let answer = async {
+            let bytes = self.chunk(Chunk::read(&mut peer).await?).await?;
+            peer.write_all(&bytes).await?;
+            Ok(peer.shutdown().await?)
+        };
+        timeout(PATIENCE * 2, answer).await?
+    }
+
+    async fn gather(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
+        let count = (code.zip_bytes as usize).div_ceil(CHUNK_BYTES);
+        let chunks = stream::iter(0..count).map(|index| self.chunk(Chunk { tenant, code, index }));
+        let mut chunks = chunks.buffered(CHUNKS_IN_FLIGHT);
+        let mut zip = Vec::with_capacity(code.zip_bytes as usize);
+        let mut digest = ring::digest::Context::new(&ring::digest::SHA256);
+        while let Some(chunk) = chunks.try_next().await? {
+            digest.update(&chunk);
+            zip.extend_from_slice(&chunk);
+        }
+        ensure!(digest.finish().as_ref() == code.hash.0, "the bytes do not match the hash");
+        Ok(zip.into())
+    }
+
+    /// Fetched once, for this worker and for all its children.
+    async fn chunk(&self, chunk: Chunk) -> Result<Bytes> {
+        let fetch = async || {
+            if let Ok(bytes) = self.read_from_disk(chunk) {
+                return Ok(bytes);
+            }
+            for peer in ancestors(&self.workers, self.address, chunk) {
+                match self.ask(peer, chunk).await {
+                    Ok(bytes) => return Ok(bytes),
+                    Err(error) => tracing::debug!(%peer, "passed over a peer: {error:#}"),
+                }
+            }
+            self.origin.chunk(chunk).await
+        };
+        self.place_for(chunk).get_or_try_init(fetch).await.cloned()
+    }
+
+    fn place_for(&self, chunk: Chunk) -> Arc<OnceCell<Bytes>> {
+        let mut recent = self.recent.lock().unwrap();
+        if let Some((_, place)) = recent.iter().find(|(kept, _)| *kept == chunk) {
+            return place.clone();
+        }
+        recent.truncate(CHUNKS_KEPT - 1);
+        recent.push_front((chunk, Arc::default()));
+        recent[0].1.clone()
+    }
+
+    fn read_from_disk(&self, chunk: Chunk) -> Result<Bytes> {
+        let zip = File::open(kept_zip(&self.cache_root, chunk.tenant, chunk.code))?;
+        let mut bytes = vec![0; chunk.len()];
+        zip.read_exact_at(&mut bytes, (chunk.index * CHUNK_BYTES) as u64)?;
+        Ok(bytes.into())
+    }
+
+    async fn ask(&self, peer: SocketAddr, chunk: Chunk) -> Result<Bytes> {
+        let mut peer = timeout(SIGN_OF_LIFE, wire::connect(&self.identity, peer)).await??;
+        let exchange = async {
+            peer.write_all(&chunk.encode()).await?;
+            peer.flush().await?;
+            let mut bytes = vec![0; chunk.len()];
+            peer.read_exact(&mut bytes).await?;
+            Ok(bytes.into())
+        };
+        timeout(PATIENCE, exchange).await.context("it is too slow")?
+    }
+}
+
+/// Our parent in the chunk's tree, then its parent, and so on up to the root.
+fn ancestors(workers: &[SocketAddr], us: SocketAddr, chunk: Chunk) -> Vec<SocketAddr> {
+    // The tree is the list of workers read as a heap, from a starting point that moves with each chunk.
+    let [a, b, c, d, ..] = chunk.code.hash.0;
+    let root = (u32::from_le_bytes([a, b, c, d]) as usize + chunk.index * STRIDE) % workers.len();
+    let position = workers.iter().position(|&worker| worker == us).unwrap_or(root);
+    let rank = (position + workers.len() - root) % workers.len();
+    let ranks = std::iter::successors(Some(rank), |rank| Some(rank.checked_sub(1)? / CHILDREN));
+    ranks.skip(1).map(|rank| workers[(root + rank) % workers.len()]).collect()
+}
+
+impl Chunk {
+    fn len(self) -> usize {
+        CHUNK_BYTES.min(self.code.zip_bytes as usize - self.index * CHUNK_BYTES)
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let numbers = [self.tenant.0, self.code.zip_bytes, self.index as u64].map(u64::to_be_bytes);
+        [numbers.as_flattened(), &self.code.hash.0].concat()
+    }
+
+    async fn read(peer: &mut Stream) -> Result<Self> {
+        let (tenant, zip_bytes) = (TenantId(peer.read_u64().await?), peer.read_u64().await?);
+        let (index, mut hash) = (peer.read_u64().await?, CodeHash::default());
+        peer.read_exact(&mut hash.0).await?;
+        ensure!(
+            zip_bytes <= limits::ZIP_BYTES && index < zip_bytes.div_ceil(CHUNK_BYTES as u64),
+            "no such chunk"
+        );
+        Ok(Self { tenant, code: Code { hash, zip_bytes }, index: index as usize })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,138 @@
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::future::join_all;
+use model::{Node, NodeConfig, Role, Settings, Topology};
+use rand::RngCore;
+use tempfile::TempDir;
+use wire::{Authority, Listener};
+
+use super::*;
+
+const TENANT: TenantId = TenantId(1);
+
+#[derive(Clone)]
+struct Store {
+    zip: Bytes,
+    served_bytes: Arc<AtomicUsize>,
+}
+
+impl Store {
+    fn serve(&self, bytes: Bytes) -> Result<Bytes> {
+        self.served_bytes.fetch_add(bytes.len(), Relaxed);
+        Ok(bytes)
+    }
+}
+
+impl Origin for Store {
+    async fn zip(&self, _: TenantId, _: Code) -> Result<Bytes> {
+        self.serve(self.zip.clone())
+    }
+
+    async fn chunk(&self, chunk: Chunk) -> Result<Bytes> {
+        self.serve(self.zip.slice(chunk.index * CHUNK_BYTES..).slice(..chunk.len()))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Conduct {
+    Sound,
+    Dead,
+    Paused,
+    Lying,
+}
+
+/// Has all the sound workers fetch one zip at once, and says how many times over the store served it.
+async fn stampede(workers: &[Conduct]) -> f64 {
+    let mut zip = vec![0; 3 * CHUNK_BYTES + 1000];
+    rand::rng().fill_bytes(&mut zip);
+    let code = Code { hash: package::hash(&zip), zip_bytes: zip.len() as u64 };
+    let store = Store { zip: zip.into(), served_bytes: Arc::default() };
+    let dir = TempDir::new().unwrap();
+    let ports: Vec<_> = workers.iter().map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    let node = |(index, port): (usize, &std::net::TcpListener)| Node {
+        name: format!("worker-{index}"),
+        role: Role::Worker,
+        machine: "here".into(),
+        address: port.local_addr().unwrap(),
+        peer_address: None,
+        metrics: port.local_addr().unwrap(),
+        hosts: Vec::new(),
+    };
+    let nodes = ports.iter().enumerate().map(node).collect();
+    let topology = Topology { region: "test-1".into(), partitions: 1, nodes };
+
+    let (mut sound, mut never_accepting) = (Vec::new(), Vec::new());
+    for ((node, port), &conduct) in topology.nodes.iter().zip(ports).zip(workers) {
+        let own = dir.path().join(&node.name);
+        Authority::open(dir.path()).unwrap().issue(node, &own).unwrap();
+        let config = NodeConfig {
+            node: node.clone(),
+            data_dir: own.clone(),
+            credentials_dir: own.clone(),
+            topology: topology.clone(),
+            settings: Settings::default(),
+        };
+        let identity = Identity::load(&config).unwrap();
+        drop(port);
+        let mut listener = Listener::bind(&identity, node.address).unwrap();
+        let relay = Relay::new(store.clone(), identity, &config, own.clone());
+        match conduct {
+            Conduct::Sound => sound.push(relay.clone()),
+            Conduct::Lying => {
+                std::fs::write(kept_zip(&own, TENANT, code), vec![0; store.zip.len()]).unwrap();
+            }
+            Conduct::Dead => continue,
+            Conduct::Paused => {
+                never_accepting.push(listener);
+                continue;
+            }
+        }
+        tokio::spawn(async move {
+            loop {
+                let (relay, (_, peer)) = (relay.clone(), listener.accept().await);
+                tokio::spawn(async move { relay.serve(peer).await });
+            }
+        });
+    }
+
+    for zip in join_all(sound.iter().map(|relay| relay.zip(TENANT, code))).await {
+        assert!(zip.unwrap() == store.zip);
+    }
+    store.served_bytes.load(Relaxed) as f64 / store.zip.len() as f64
+}
+
+#[tokio::test]
+async fn the_store_serves_a_zip_once() {
+    // A busy machine can make a peer look dead now and then, but not every time.
+    let mut least = f64::MAX;
+    for _ in 0..10 {
+        least = least.min(stampede(&[Conduct::Sound; 4]).await);
+        if least == 1.0 {
+            break;
+        }
+    }
+    assert_eq!(least, 1.0);
+}
+
+#[tokio::test]
+async fn peers_that_are_dead_paused_or_lying_cost_only_time() {
+    for conduct in [Conduct::Dead, Conduct::Paused, Conduct::Lying] {
+        stampede(&[Conduct::Sound, conduct, Conduct::Sound, Conduct::Sound]).await;
+    }
+}
+
+#[test]
+fn every_chunk_has_one_root_and_nobody_many_children() {
+    let workers: Vec<SocketAddr> = (0..1000).map(|port| ([127, 0, 0, 1], port).into()).collect();
+    let mut roots = std::collections::BTreeSet::new();
+    for index in 0..20 {
+        let chunk = Chunk { tenant: TENANT, code: Code::default(), index };
+        let lines: Vec<_> = workers.iter().map(|&worker| ancestors(&workers, worker, chunk)).collect();
+        assert_eq!(lines.iter().filter(|line| line.is_empty()).count(), 1);
+        assert!(lines.iter().all(|line| line.len() <= 3));
+        let children = |parent| lines.iter().filter(|line| line.first() == Some(parent)).count();
+        assert!(workers.iter().all(|worker| children(worker) <= CHILDREN));
+        roots.extend(lines.iter().filter_map(|line| line.last().copied()));
+    }
+    assert_eq!(roots.len(), 20);
+}
