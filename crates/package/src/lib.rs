@@ -8,6 +8,7 @@ use std::io::{self, Cursor, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Component, Path, PathBuf};
+use std::thread;
 
 use bytes::Bytes;
 use model::{CodeHash, limits};
@@ -17,6 +18,9 @@ use zip::ZipArchive;
 const MOST_ENTRIES: usize = 100_000;
 const LONGEST_NAME: usize = 255;
 const LONGEST_PATH: usize = 1024;
+const OPEN_TO_ALL: u32 = 0o755;
+const BYTES_PER_THREAD: u64 = 2 << 20;
+const MOST_THREADS: u64 = 4;
 
 /// A zip whose table of contents is sound: it stays inside its folder and within Lambda's size.
 pub struct Package {
@@ -117,20 +121,31 @@ impl Package {
     /// Windows or with a strict umask would otherwise be useless to a sandbox's user. Links may point
     /// anywhere, so follow them only inside a sandbox.
     pub fn unpack(&self, root: &Path) -> Result<(), PackageError> {
-        let open_to_all = || Permissions::from_mode(0o755);
         for folder in std::iter::once(root.to_owned()).chain(self.folders.iter().map(|path| root.join(path)))
         {
             fs::create_dir(&folder)?;
-            fs::set_permissions(&folder, open_to_all())?;
+            fs::set_permissions(&folder, Permissions::from_mode(OPEN_TO_ALL))?;
         }
+        // Shares are runs of neighbours, because threads that write in one folder wait for each other.
+        let threads = (self.unpacked_bytes() / BYTES_PER_THREAD).clamp(1, MOST_THREADS) as usize;
+        let mut shares = self.files.chunks(self.files.len().div_ceil(threads));
+        let own = shares.next().unwrap_or_default();
+        thread::scope(|scope| {
+            let others: Vec<_> = shares.map(|share| scope.spawn(|| self.write(share, root))).collect();
+            self.write(own, root)?;
+            others.into_iter().try_for_each(|other| other.join().expect("unpacking does not panic"))
+        })
+    }
+
+    fn write(&self, files: &[Entry], root: &Path) -> Result<(), PackageError> {
         let mut archive = self.archive.clone();
-        for entry in &self.files {
+        for entry in files {
             let path = root.join(&entry.path);
             if entry.is_link {
                 symlink(OsStr::from_bytes(&entry.link_target(&mut archive)?), path)?;
             } else {
                 let mut file = OpenOptions::new().write(true).create_new(true).open(path)?;
-                file.set_permissions(open_to_all())?;
+                file.set_permissions(Permissions::from_mode(OPEN_TO_ALL))?;
                 entry.inflate(&mut archive, &mut file)?;
             }
         }

@@ -18,7 +18,7 @@ pub type Relay = relay::Relay<CodeStore>;
 /// Megabytes are moved, hashed and unpacked on these threads, which give way to those that serve invokes.
 static PORTERS: LazyLock<Runtime> = LazyLock::new(|| {
     // On Linux this sets the calling thread's priority alone. If it fails, only latency suffers.
-    let give_way = || drop(rustix::process::nice(10));
+    let give_way = || _ = rustix::process::setpriority_process(None, 10);
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(2).thread_name("code").on_thread_start(give_way).enable_all();
     builder.build().expect("a worker can make threads")
