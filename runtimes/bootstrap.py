@@ -3,30 +3,35 @@
 Every import here is paid for by every cold start, so those that only a failure needs are made late.
 """
 
+import _frozen_importlib_external as importing
+import _json
 import builtins
-import json
+import marshal
 import os
-import struct
 import sys
 import time
-from types import CoroutineType, SimpleNamespace
+from _struct import Struct
 
+SimpleNamespace = type(sys.implementation)
 CHANNEL = 3
 READY, RESULT, ERROR, FATAL = range(4)
 NO_TOKEN = bytes(8)
-EVENT_HEADER = struct.Struct("<II8sQ36s")
-REPLY_HEADER = struct.Struct("<II")
+EVENT_HEADER = Struct("<II8sQ36s")
+REPLY_HEADER = Struct("<II")
+READ_ONLY_CODE = ("/var/task/", "/opt/")
+MOST_BYTECODE_BYTES = 6_000_000
 
 
 def main():
     prepare_interpreter()
+    read = open(CHANNEL, "rb", closefd=False).read
+    bytecode = SharedBytecode(read(int.from_bytes(read(4), "little")))
     try:
         handler = load_handler(os.environ["_HANDLER"])
     except Exception as error:
         return reply(FATAL, report(error, ""), NO_TOKEN)
-    reply(READY, b"", NO_TOKEN)
+    reply(READY, bytecode.offer(), NO_TOKEN)
 
-    read = open(CHANNEL, "rb", closefd=False).read
     while header := read(EVENT_HEADER.size):
         extras_length, payload_length, token, deadline_ms, request_id = EVENT_HEADER.unpack(header)
         extras, payload = read(extras_length), read(payload_length)
@@ -71,7 +76,7 @@ class LambdaContext:
 
 
 def parse_client_context(text):
-    fields = json.loads(text)
+    fields = from_json(text.encode())
     client = fields.get("client")
     return SimpleNamespace(
         custom=fields.get("custom"), env=fields.get("env"), client=client and SimpleNamespace(**client)
@@ -110,15 +115,40 @@ def load_handler(name):
     return handler
 
 
+class SharedBytecode:
+    """During init, modules are taken from what an earlier sandbox compiled, or else kept for a later one."""
+
+    def __init__(self, given):
+        self.is_first = not given
+        self.modules = marshal.loads(given) if given else {}
+        self.compile = importing.SourceFileLoader.get_code
+        importing.SourceFileLoader.get_code = lambda loader, name: self.get_code(loader, name)
+
+    def get_code(self, loader, name):
+        path = loader.get_filename(name)
+        # Elsewhere, or with another loader, a path may mean different code each time.
+        is_fixed = type(loader) is importing.SourceFileLoader and path.startswith(READ_ONLY_CODE)
+        if self.modules is None or not is_fixed:
+            return self.compile(loader, name)
+        if path not in self.modules:
+            self.modules[path] = self.compile(loader, name)
+        return self.modules[path]
+
+    def offer(self):
+        modules, self.modules = self.modules, None
+        offer = marshal.dumps(modules) if self.is_first else b""
+        return offer if len(offer) <= MOST_BYTECODE_BYTES else b""
+
+
 def decode(payload):
     try:
-        return json.loads(payload) if payload else {}
+        return from_json(payload) if payload else {}
     except ValueError as error:
         raise Fault("UnmarshalError", f"Unable to unmarshal input: {error}") from None
 
 
 def encode(result):
-    if isinstance(result, CoroutineType):
+    if type(result).__name__ == "coroutine":
         result = run_to_completion(result)
     if isinstance(result, bytes):
         return result
@@ -141,7 +171,30 @@ def decimal_as_number(value):
     raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
 
 
-to_json = json.JSONEncoder(default=decimal_as_number).encode
+# `json` imports `re`, and that doubles the time to start. Its C half does all that a well-formed invoke needs.
+scan_json = _json.make_scanner(
+    SimpleNamespace(
+        strict=True, object_hook=None, object_pairs_hook=None, parse_float=float, parse_int=int, parse_constant=float
+    )
+)
+
+
+def from_json(data):
+    try:
+        text = data.decode().strip(" \t\r\n")
+        value, end = scan_json(text, 0)
+        if end == len(text):
+            return value
+    except Exception:
+        pass
+    import json
+
+    return json.loads(data)
+
+
+def to_json(value):
+    quote = _json.encode_basestring_ascii
+    return "".join(_json.make_encoder({}, decimal_as_number, quote, None, ": ", ", ", False, False, True)(value, 0))
 
 
 def report(error, request_id):
@@ -149,7 +202,7 @@ def report(error, request_id):
     import traceback
 
     error_type = error.error_type if isinstance(error, Fault) else type(error).__name__
-    frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename != __file__]
+    frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename != report.__code__.co_filename]
     stack = traceback.format_list(frames)
     trace = "Traceback (most recent call last):\n" + "".join(stack) if stack else ""
     os.write(2, f"[ERROR] {error_type}: {error}\n{trace}".encode(errors="replace"))

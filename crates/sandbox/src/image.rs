@@ -17,6 +17,8 @@ const CA_BUNDLES: [&str; 3] =
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
     pub python: Option<PathBuf>,
+    /// Our runtime, compiled by that Python.
+    pub python_bootstrap: Vec<u8>,
     pub node: Option<PathBuf>,
     /// Files and folders that appear at the same path as outside. Every sandbox pays for a copy of each mount.
     pub mounts: BTreeSet<PathBuf>,
@@ -41,6 +43,8 @@ impl Image {
         let script =
             "import os, sys; print(os.path.realpath(sys.executable)); print(os.path.dirname(os.__file__))";
         image.python = image.add_language(Command::new(python).args(["-ISc", script]));
+        image.python_bootstrap =
+            image.python.as_deref().map(compile_bootstrap).transpose()?.unwrap_or_default();
         image.node = image.add_language(Command::new("node").args(["-p", "process.execPath"]));
         image.add_libraries()?;
         Ok(image)
@@ -68,6 +72,13 @@ impl Image {
         self.mounts.insert(system.into());
         Ok(())
     }
+}
+
+fn compile_bootstrap(python: &Path) -> anyhow::Result<Vec<u8>> {
+    let script = "import importlib.util, marshal, sys; code = compile(sys.argv[1], 'bootstrap.py', 'exec'); \
+        print((importlib.util.MAGIC_NUMBER + bytes(12) + marshal.dumps(code)).hex())";
+    let source = include_str!("../../../runtimes/bootstrap.py");
+    Ok(hex::decode(output_of(Command::new(python).args(["-ISc", script, source]))?.trim())?)
 }
 
 fn find_tool(name: &str) -> Option<PathBuf> {

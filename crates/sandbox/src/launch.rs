@@ -26,9 +26,12 @@ impl Launch {
     pub fn new(version: &Version, code_dir: &Path, image: &Image, region: &str) -> anyhow::Result<Self> {
         let (program, arguments) = match version.runtime {
             Runtime::Python => {
-                (image.python.clone(), vec!["-SB".into(), format!("{RUNTIME_DIR}/bootstrap.py")])
+                (image.python.clone(), vec!["-SB".into(), format!("{RUNTIME_DIR}/bootstrap.pyc")])
             }
-            Runtime::Node => (image.node.clone(), vec![format!("{RUNTIME_DIR}/bootstrap.cjs")]),
+            // V8's four helper threads would share one core, and each takes one of the machine's pids.
+            Runtime::Node => {
+                (image.node.clone(), vec!["--v8-pool-size=1".into(), format!("{RUNTIME_DIR}/bootstrap.cjs")])
+            }
             Runtime::Provided => (Some(Path::new(CODE_DIR).join("bootstrap")), vec![]),
         };
         let function_arn = model::function_arn(region, version.tenant, &version.function_name, None::<&str>);

@@ -1,5 +1,6 @@
 //! A worker's means of making sandboxes, and of killing them all.
 
+use crate::bytecode::Shelf;
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::helper::{self, EgressPolicy, Setup};
 use crate::image::Image;
@@ -7,7 +8,7 @@ use crate::launch::Launch;
 use crate::warden::Warden;
 use crate::{OutputSink, Sandbox, sys};
 use anyhow::{Context, anyhow};
-use model::{NodeConfig, Outcome, TenantId, Version, limits};
+use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::collections::HashMap;
@@ -38,6 +39,7 @@ struct Inner {
     tenants: Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>,
     builders: Semaphore,
     warden: Warden,
+    bytecode: Shelf,
     _lock: File,
 }
 
@@ -93,6 +95,7 @@ impl Machine {
             tenants: Mutex::default(),
             builders: Semaphore::new(CGROUP_BUILDERS),
             warden: Warden::start(),
+            bytecode: Shelf::default(),
             _lock: lock,
         };
         let (_cgroup, channel, _output) = inner.order(TenantId::default())?;
@@ -201,7 +204,8 @@ impl Blank {
 
         let ward = machine.warden.admit(self.cgroup, version.memory_mb);
         let mut sandbox = Sandbox::new(version, self.init, self.channel, self.output, sink, ward)?;
-        sandbox.await_init().await.map_err(StartError::Init)?;
+        let bytecode = (version.runtime == Runtime::Python).then(|| machine.bytecode.of(version.id));
+        sandbox.await_init(bytecode).await.map_err(StartError::Init)?;
         Ok(sandbox)
     }
 }

@@ -1,5 +1,6 @@
 //! One initialized sandbox, as the worker sees it. Nothing that comes out of it is trusted.
 
+use crate::bytecode::Bytecode;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
 use crate::machine::Init;
 use crate::output::{Log, OutputSink};
@@ -21,6 +22,7 @@ pub struct Sandbox {
     channel: UnixStream,
     log: Rc<Log>,
     ward: Ward,
+    _bytecode: Option<Bytecode>,
     /// Its last reply was in order, and it has not been sent anything since.
     in_step: bool,
     version: VersionNumber,
@@ -106,6 +108,7 @@ impl Sandbox {
             channel,
             log: Log::follow(output, sink)?,
             ward,
+            _bytecode: None,
             in_step: false,
             version: version.number,
             timeout_s: version.timeout_s,
@@ -113,18 +116,30 @@ impl Sandbox {
         })
     }
 
-    pub(crate) async fn await_init(&mut self) -> Result<(), Outcome> {
-        let reply = timeout(limits::INIT_TIMEOUT, self.read_reply(Token::NONE)).await;
-        let mut outcome = match reply.unwrap_or(Err(Failure::TimedOut)) {
-            Ok((Kind::Ready, _)) if self.in_step => {
-                self.log.catch_up();
-                self.ward.rest();
-                return Ok(());
+    pub(crate) async fn await_init(&mut self, bytecode: Option<Bytecode>) -> Result<(), Outcome> {
+        let exchange = async {
+            if let Some(bytecode) = &bytecode {
+                let known = bytecode.get().map_or(&[][..], |known| known);
+                let length = (known.len() as u32).to_le_bytes();
+                let _ = self.channel.write_all_buf(&mut Buf::chain(&length[..], known)).await;
             }
-            Ok((Kind::Fatal, body)) => reported_error(body),
-            Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), None).await,
-            Err(failure) => self.explain(failure, None).await,
+            self.read_reply(Token::NONE).await
         };
+        let mut outcome =
+            match timeout(limits::INIT_TIMEOUT, exchange).await.unwrap_or(Err(Failure::TimedOut)) {
+                Ok((Kind::Ready, offered)) if self.in_step => {
+                    if let Some(bytecode) = bytecode.as_ref().filter(|_| !offered.is_empty()) {
+                        bytecode.get_or_init(|| offered);
+                    }
+                    self._bytecode = bytecode;
+                    self.log.catch_up();
+                    self.ward.rest();
+                    return Ok(());
+                }
+                Ok((Kind::Fatal, body)) => reported_error(body),
+                Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), None).await,
+                Err(failure) => self.explain(failure, None).await,
+            };
         outcome.log_tail = Some(self.log.end().into());
         Err(outcome)
     }

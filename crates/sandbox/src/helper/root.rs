@@ -69,7 +69,6 @@ fn fill_and_enter(setup: &Setup) -> anyhow::Result<File> {
 
 fn add_our_files() -> anyhow::Result<()> {
     let files = [
-        ("/var/runtime/bootstrap.py", include_str!("../../../../runtimes/bootstrap.py")),
         ("/var/runtime/bootstrap.cjs", include_str!("../../../../runtimes/bootstrap.cjs")),
         ("/etc/passwd", &format!("function:x:{USER}:{USER}::/tmp:/bin/sh\n")),
         ("/etc/group", &format!("function:x:{USER}:\n")),
@@ -82,6 +81,7 @@ fn add_our_files() -> anyhow::Result<()> {
 }
 
 fn add_image(image: &Image) -> anyhow::Result<()> {
+    fs::write(place("/var/runtime/bootstrap.pyc")?, &image.python_bootstrap)?;
     let tools =
         image.tools.iter().filter_map(|tool| Some((tool, Path::new("/usr/bin").join(tool.file_name()?))));
     let copies = image.copies.iter().map(|path| (path, path.clone()));

@@ -61,8 +61,15 @@ impl Bench {
             _ => Runtime::Provided,
         };
         let (function_name, handler) = ("checkout".into(), "app.handler".into());
-        let version =
-            Version { runtime, function_name, handler, memory_mb: 128, tmp_mb: 16, ..Version::default() };
+        let version = Version {
+            id: model::VersionId(rand::random()),
+            runtime,
+            function_name,
+            handler,
+            memory_mb: 128,
+            tmp_mb: 16,
+            ..Version::default()
+        };
         let printed = self.printed.clone();
         let sink = Rc::new(move |output: Output| {
             if let Output::Line { request_id, text } = output {
