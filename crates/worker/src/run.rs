@@ -93,6 +93,7 @@ async fn wait_for<S: Sandbox>(
     }
     match start.stage() {
         Stage::FetchingCode => return Err(Failure::Refused(Refusal::CodeUnavailable)),
+        Stage::AwaitingTurn => return Err(Failure::Refused(Refusal::NoRoom)),
         Stage::Init => {}
     }
     if let Ok(result) = timeout(deadline - now(), start.done()).await {

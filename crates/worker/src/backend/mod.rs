@@ -2,6 +2,7 @@
 
 mod real;
 mod simulated;
+mod turns;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -48,6 +49,7 @@ pub trait Sandbox: 'static {
 pub enum Stage {
     #[default]
     FetchingCode,
+    AwaitingTurn,
     Init,
 }
 

@@ -1,17 +1,21 @@
 //! Sandboxes as isolated Linux processes, with their code from the cache and their output sent to the store.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use futures::TryFutureExt;
 use lease::Time;
 use lease::message::Refusal;
-use model::{Invocation, LogLine, NodeConfig, Outcome, Version};
-use sandbox::{Machine, Output, StartError};
+use model::{Invocation, LogLine, NodeConfig, Outcome, Role, TenantId, Version};
+use sandbox::{Blank, Machine, Output, StartError};
 use store::nats::{CodeStore, LogSink};
 
+use super::turns::Turns;
 use super::{Backend, Failure, Sandbox, Stage};
 use crate::code::{self, Cache, Relay, Unpacked};
 
@@ -19,6 +23,7 @@ pub struct Real {
     machine: Machine,
     code: Rc<Cache<Arc<Relay>>>,
     relay: Arc<Relay>,
+    turns: Turns,
     logs: LogSink,
     memory_limit: Option<u64>,
 }
@@ -39,9 +44,14 @@ impl Real {
             machine,
             code: Cache::open(cache_root, cache_limit, relay.clone())?,
             relay,
+            turns: Turns::new(share_of_cores(config)?),
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })
+    }
+
+    async fn blank_for(&self, tenant: TenantId) -> Result<Blank, Failure> {
+        Ok(self.machine.prepare(tenant).await.map_err(StartError::Platform)?)
     }
 
     fn log_for(&self, version: &Arc<Version>) -> Rc<dyn Fn(Output)> {
@@ -64,17 +74,24 @@ impl Backend for Real {
     type Sandbox = Process;
 
     async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Process, Failure> {
-        let code = self.code.get(version.tenant, version.code).await;
-        let code = code.map_err(|_logged| Failure::Refused(Refusal::CodeUnavailable))?;
-        stage.set(Stage::Init);
-        match self.machine.start(version, code.path(), self.log_for(version)).await {
-            Ok(sandbox) => Ok(Process { sandbox, _code: code }),
-            Err(StartError::Init(outcome)) => Err(Failure::Init(outcome)),
-            Err(StartError::Platform(error)) => {
-                tracing::warn!("can't start a sandbox: {error:#}");
-                Err(Failure::Refused(Refusal::StartFailed))
+        let fetch = self.code.get(version.tenant, version.code);
+        let mut fetch = pin!(fetch.map_err(|_logged| Failure::Refused(Refusal::CodeUnavailable)));
+        let (code, blank) = match futures::poll!(&mut fetch) {
+            Poll::Ready(code) => (code?, None),
+            // A blank needs no code, so it is built while that is on its way.
+            Poll::Pending => {
+                let blank = self.turns.take(version.tenant, self.blank_for(version.tenant));
+                futures::try_join!(fetch, blank.map_ok(Some))?
             }
-        }
+        };
+        stage.set(Stage::AwaitingTurn);
+        let start = async {
+            let blank = if let Some(blank) = blank { blank } else { self.blank_for(version.tenant).await? };
+            stage.set(Stage::Init);
+            Ok(blank.start(version, code.path(), self.log_for(version)).await?)
+        };
+        let sandbox = self.turns.take(version.tenant, start).await?;
+        Ok(Process { sandbox, _code: code })
     }
 
     fn serve_peer(&self, peer: wire::Stream) {
@@ -92,6 +109,24 @@ impl Backend for Real {
         let over_the_limit = self.memory_limit.map_or(0, |limit| memory.sandboxes.saturating_sub(limit));
         too_little_left.max(over_the_limit)
     }
+}
+
+impl From<StartError> for Failure {
+    fn from(error: StartError) -> Self {
+        match error {
+            StartError::Init(outcome) => Self::Init(outcome),
+            StartError::Platform(error) => {
+                tracing::warn!("can't start a sandbox: {error:#}");
+                Self::Refused(Refusal::StartFailed)
+            }
+        }
+    }
+}
+
+fn share_of_cores(config: &NodeConfig) -> Result<usize> {
+    let neighbours =
+        config.topology.with_role(Role::Worker).filter(|node| node.machine == config.node.machine);
+    Ok(std::thread::available_parallelism()?.get() / neighbours.count().max(1))
 }
 
 impl Sandbox for Process {
