@@ -2,7 +2,7 @@ BIN := target/release
 VENV := target/venv
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help build up test lint test-rust test-cluster
+.PHONY: help build up test lint test-rust test-cluster fuzz
 .DELETE_ON_ERROR:
 
 help: ## List the targets
@@ -32,6 +32,9 @@ test-rust: $(ENGINES) ## Run the crates' own tests
 test-cluster: build $(VENV)/installed ## Run tests/ against real clusters; ARGS go to pytest
 	@scripts/need --install $$(cat tests/programs.txt)
 	$(VENV)/bin/pytest -n auto --maxprocesses 8 $(ARGS)
+
+fuzz: ## Fuzz every parser of outside bytes for ten minutes
+	fuzz/run
 
 $(BIN)/etcd: PACKAGE = go.etcd.io/etcd/server/v3
 $(BIN)/nats-server: PACKAGE = github.com/nats-io/nats-server/v2

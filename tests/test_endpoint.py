@@ -7,7 +7,7 @@ import ssl
 
 import pytest
 import urllib3
-from harness import Http2, dial, refused
+from harness import BINARY, Http2, dial, refused, run
 
 INVOKE = "/2015-03-31/functions/sample/invocations"
 
@@ -24,6 +24,15 @@ def test_one_port_serves_both_plain_http_and_tls(cluster, tenant):
     tenant.deploy()
     for scheme in ["http", "https"]:
         assert invoke_from_afar(cluster, tenant, scheme).json()["echo"] == 7
+
+
+def test_the_command_line_trusts_the_bundle_that_the_aws_cli_would(cluster, tenant):
+    tenant.deploy()
+    env = tenant.env | {"AWS_ENDPOINT_URL": cluster.endpoints[0].replace("http", "https")}
+    assert run(BINARY, "logs", "sample", env=env, check=False).returncode != 0
+    run(
+        BINARY, "logs", "sample", env=env | {"AWS_CA_BUNDLE": str(cluster.credentials("frontend") / "ca.pem")}
+    )
 
 
 def test_an_operator_can_require_tls_of_other_machines(own_cluster):

@@ -40,9 +40,14 @@ pub struct Unreachable {
 
 impl Api {
     pub fn new(endpoints: Vec<String>, region: &str, key: &KeyPair) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(2)).build()?;
+        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(2));
+        if let Some(bundle) = std::env::var_os("AWS_CA_BUNDLE") {
+            http = http.tls_certs_only(reqwest::Certificate::from_pem_bundle(
+                files::read(bundle.as_ref())?.as_ref(),
+            )?);
+        }
         Ok(Self {
-            http,
+            http: http.build()?,
             endpoints,
             signer: sigv4::Signer::new(key, region),
             access_key_id: key.access_key_id.clone(),
