@@ -75,13 +75,15 @@ impl Cluster {
     }
 
     pub fn nodes(&self) -> Result<Vec<Node>> {
-        let locate = |node: Node| match self.network() {
-            None => Ok(Node { dir: self.file.with_file_name(""), ..node }),
-            Some(_) => {
-                let dir = self.file.with_file_name("machines").join(node.machine);
-                let only = read_json::<Manifest>(&dir.join("cluster.json"))?.nodes.pop();
-                Ok(Node { dir, ..only.context("a machine has no node")? })
+        let locate = |node: Node| {
+            if self.network().is_none() {
+                return Ok(Node { dir: self.file.with_file_name(""), ..node });
             }
+            // A machine lists its one node, with its pid, once it has been started.
+            let dir = self.file.with_file_name("machines").join(&node.machine);
+            let listing = dir.join("cluster.json");
+            let started = if listing.exists() { read_json::<Manifest>(&listing)?.nodes.pop() } else { None };
+            Ok(Node { dir, ..started.unwrap_or(node) })
         };
         read_json::<Manifest>(&self.file)?.nodes.into_iter().map(locate).collect()
     }
