@@ -1,5 +1,7 @@
 """Access keys: whose they are, what they open, and how they are replaced."""
 
+import json
+
 from harness import Caller, eventually
 
 KEYS = "/lanternfish/v1/keys"
@@ -49,3 +51,35 @@ def test_operator_calls_need_an_operators_key(cluster, tenant):
     assert cluster.operator.http("GET", "/2015-03-31/functions").status == 403
     namesake = {"name": tenant.name, "concurrency": 1}
     assert cluster.operator.http("POST", "/lanternfish/v1/tenants", namesake).status == 409
+
+
+def test_rotating_replaces_the_key_in_use(cluster, tenant):
+    new = Caller(cluster, json.loads(tenant.cli("key", "rotate", "--json").stdout))
+
+    eventually(lambda: is_refused_everywhere(tenant), within=5)
+    listed = json.loads(cluster.cli("key", "list", "--tenant", tenant.name, "--json").stdout)
+    assert [key["access_key_id"] for key in listed] == [new.access_key_id]
+    assert new.cli("list").returncode == 0
+
+
+def test_an_operators_revoked_keys_stay_revoked_after_a_restart(own_cluster):
+    cluster = own_cluster("--workers", 2)
+    first = cluster.operator
+    cluster.cli("key", "rotate")
+    second = cluster.operator
+    colleague = Caller(cluster, json.loads(cluster.cli("key", "create", "--json").stdout))
+    assert colleague.http("DELETE", f"{KEYS}/{second.access_key_id}").status == 204
+
+    cluster.down()
+    for node in cluster.nodes("control"):
+        [file] = (path for path in cluster.dir.rglob("operator.json") if node["name"] in path.parts)
+        file.write_bytes((cluster.dir / "operator.json").read_bytes())
+    (cluster.dir / "operator.json").write_text(
+        json.dumps(
+            {"access_key_id": colleague.access_key_id, "secret_access_key": colleague.secret_access_key}
+        )
+    )
+    cluster.up()
+
+    assert is_refused_everywhere(first) and is_refused_everywhere(second)
+    assert len(colleague.http("GET", KEYS).json()["keys"]) == 1

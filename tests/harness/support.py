@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+import urllib3
 from botocore.exceptions import ClientError
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -68,3 +69,12 @@ def exclusively(name):
     with open(f"{path}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield path
+
+
+def browse(method, url, body=None, headers=None):
+    """Calls a function URL. Browsers and curl know that `*.localhost` is this machine, but Python doesn't."""
+    url = urllib3.util.parse_url(url)
+    local = url._replace(host="127.0.0.1").url
+    return urllib3.request(
+        method, local, body=body, headers={"Host": url.netloc} | (headers or {}), retries=False
+    )

@@ -49,7 +49,7 @@ class Caller:
         client.meta.events.register("after-call.lambda", check_response)
         return client
 
-    @property
+    @functools.cached_property
     def env(self):
         """What command-line clients read."""
         return {

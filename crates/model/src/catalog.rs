@@ -2,7 +2,8 @@
 
 use crate::*;
 use imbl::OrdMap;
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 
 /// A snapshot of etcd at one revision. The maps are persistent, so a snapshot costs nothing to keep,
 /// and two that are close in time cost little to compare.
@@ -24,14 +25,24 @@ impl Catalog {
     }
 }
 
-/// A tenant with its functions, by name.
+/// A tenant with its functions and layers, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Account {
     pub tenant: Tenant,
     pub functions: BTreeMap<String, Arc<Function>>,
+    pub layers: BTreeMap<String, Arc<Layer>>,
 }
 
 impl Account {
+    /// Every zip that the account refers to.
+    pub fn zips(&self) -> HashSet<Code> {
+        let versions = self.functions.values().flat_map(|function| function.versions());
+        let merged = |version: &Version| version.layers.as_ref().map(|layers| layers.merged);
+        let in_use = versions.flat_map(|version| [Some(version.code), merged(version)]).flatten();
+        let layers = self.layers.values().flat_map(|layer| layer.versions.values());
+        in_use.chain(layers.map(|version| version.code)).collect()
+    }
+
     /// What is left for the functions that have no concurrency of their own.
     pub fn unreserved_concurrency(&self) -> u32 {
         let reserved = self.functions.values().filter_map(|function| function.reserved_concurrency);

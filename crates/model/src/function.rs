@@ -1,6 +1,6 @@
 //! Functions, their immutable versions, and the aliases that point at them.
 
-use crate::{CodeHash, EventPolicy, FunctionId, FunctionUrl, Secret, TenantId, VersionId};
+use crate::{CodeHash, EventPolicy, FunctionId, FunctionUrl, Layers, Secret, TenantId, VersionId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
@@ -55,6 +55,8 @@ pub struct Version {
     pub runtime: Runtime,
     pub handler: String,
     pub code: Code,
+    #[serde(default)]
+    pub layers: Option<Layers>,
     pub timeout_s: u32,
     pub memory_mb: u32,
     pub tmp_mb: u32,

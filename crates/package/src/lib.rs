@@ -1,6 +1,8 @@
 //! A function's zip. Control checks it at upload and workers unpack it, by the same rules, so what was
 //! accepted can always be unpacked. Every byte of it is a stranger's. All calls here block.
 
+mod merge;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{self, OpenOptions, Permissions};

@@ -1,6 +1,6 @@
 //! What turns a blank sandbox into one function's: its code, limits, command and environment.
 
-use crate::helper::{CA_BUNDLE, CODE_DIR, RUNTIME_API, RUNTIME_DIR};
+use crate::helper::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_API, RUNTIME_DIR};
 use crate::image::Image;
 use anyhow::Context;
 use model::{Runtime, Version};
@@ -8,10 +8,18 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+/// A version's unpacked zips. Their files must be readable by everyone.
+#[derive(Clone, Copy)]
+pub struct Folders<'a> {
+    pub code: &'a Path,
+    pub layers: Option<&'a Path>,
+}
+
 /// Goes straight to the sandbox's init, never through the spawner: the environment holds secrets.
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
     pub code_dir: PathBuf,
+    pub layers_dir: Option<PathBuf>,
     pub memory_mb: u32,
     pub tmp_mb: u32,
     pub program: PathBuf,
@@ -23,7 +31,7 @@ pub struct Launch {
 }
 
 impl Launch {
-    pub fn new(version: &Version, code_dir: &Path, image: &Image, region: &str) -> anyhow::Result<Self> {
+    pub fn new(version: &Version, folders: Folders, image: &Image, region: &str) -> anyhow::Result<Self> {
         let (program, arguments) = match version.runtime {
             Runtime::Python => {
                 (image.python.clone(), vec!["-SB".into(), format!("{RUNTIME_DIR}/bootstrap.pyc")])
@@ -32,11 +40,17 @@ impl Launch {
             Runtime::Node => {
                 (image.node.clone(), vec!["--v8-pool-size=1".into(), format!("{RUNTIME_DIR}/bootstrap.cjs")])
             }
-            Runtime::Provided => (Some(Path::new(CODE_DIR).join("bootstrap")), vec![]),
+            Runtime::Provided => {
+                // A layer may bring the runtime, for a function that is only a script.
+                let is_layers =
+                    folders.layers.is_some() && folders.code.join("bootstrap").symlink_metadata().is_err();
+                (Some(Path::new(if is_layers { LAYERS_DIR } else { CODE_DIR }).join("bootstrap")), vec![])
+            }
         };
         let function_arn = model::function_arn(region, version.tenant, &version.function_name, None::<&str>);
         Ok(Self {
-            code_dir: std::path::absolute(code_dir)?,
+            code_dir: std::path::absolute(folders.code)?,
+            layers_dir: folders.layers.map(std::path::absolute).transpose()?,
             memory_mb: version.memory_mb,
             tmp_mb: version.tmp_mb,
             program: program.with_context(|| format!("this machine lacks {}", version.runtime.name()))?,
@@ -47,6 +61,14 @@ impl Launch {
         })
     }
 }
+
+/// Where Lambda has programs look for what layers bring. Without layers nobody pays for looking.
+const LAYER_PATHS: [(&str, &str); 4] = [
+    ("PATH", "/usr/bin:/opt/bin"),
+    ("LD_LIBRARY_PATH", "/var/task/lib:/opt/lib"),
+    ("PYTHONPATH", "/opt/python/lib/python3.11/site-packages:/opt/python"),
+    ("NODE_PATH", "/opt/nodejs/node20/node_modules:/opt/nodejs/node_modules"),
+];
 
 fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<String, String> {
     let defaults = [
@@ -74,7 +96,11 @@ fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<
         ("LAMBDA_RUNTIME_DIR", RUNTIME_DIR),
         ("LANTERNFISH_FUNCTION_ARN", function_arn),
     ];
-    let all = defaults.into_iter().chain(chosen).chain(reserved);
+    let all = defaults
+        .into_iter()
+        .chain(version.layers.iter().flat_map(|_| LAYER_PATHS))
+        .chain(chosen)
+        .chain(reserved);
     let api = (version.runtime == Runtime::Provided)
         .then(|| ("AWS_LAMBDA_RUNTIME_API".into(), RUNTIME_API.to_string()));
     all.map(|(name, value)| (name.into(), value.into())).chain(api).collect()

@@ -25,6 +25,7 @@ mod warden;
 
 pub use cgroup::Memory;
 pub use helper::enter_if_helper;
+pub use launch::Folders;
 pub use machine::{Blank, Machine, StartError, clean_up};
 pub use output::{Output, OutputSink};
 pub use sandbox::Sandbox;

@@ -4,7 +4,7 @@ use crate::bytecode::Shelf;
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::helper::{self, EgressPolicy, Setup};
 use crate::image::Image;
-use crate::launch::Launch;
+use crate::launch::{Folders, Launch};
 use crate::warden::Warden;
 use crate::{OutputSink, Sandbox, sys};
 use anyhow::{Context, anyhow};
@@ -107,10 +107,10 @@ impl Machine {
     pub async fn start(
         &self,
         version: &Version,
-        code_dir: &Path,
+        folders: Folders<'_>,
         sink: OutputSink,
     ) -> Result<Sandbox, StartError> {
-        self.prepare(version.tenant).await?.start(version, code_dir, sink).await
+        self.prepare(version.tenant).await?.start(version, folders, sink).await
     }
 
     /// Builds the part of a sandbox that doesn't depend on the function: cgroups, namespaces and filters.
@@ -189,16 +189,16 @@ pub struct Blank {
 }
 
 impl Blank {
-    /// As [`Machine::start`]. The files in `code_dir` must be readable by everyone.
+    /// As [`Machine::start`].
     pub async fn start(
         mut self,
         version: &Version,
-        code_dir: &Path,
+        folders: Folders<'_>,
         sink: OutputSink,
     ) -> Result<Sandbox, StartError> {
         assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
         let machine = &self.machine.0;
-        let launch = Launch::new(version, code_dir, &machine.image, &machine.region)?;
+        let launch = Launch::new(version, folders, &machine.image, &machine.region)?;
         self.channel.write_all(&sys::encode(&launch)).await.context("the blank sandbox is dead")?;
         receipt(&self.channel).await?;
 

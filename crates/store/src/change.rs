@@ -41,6 +41,9 @@ impl Change {
     pub fn account(seen: Revision, old: &Account, new: &Account) -> Self {
         let tenant = new.tenant.id;
         let mut change = Self::guarded_by(Key::Tenant(tenant), &new.tenant, seen);
+        for (name, layer) in differences(&old.layers, &new.layers) {
+            change.set(Key::Layer(tenant, name), layer);
+        }
         for (name, function) in differences(&old.functions, &new.functions) {
             let key = Key::Function(tenant, name);
             let Some(function) = function else {

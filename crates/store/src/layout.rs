@@ -16,6 +16,7 @@ pub(crate) enum Key<'a> {
     /// A function without its published versions, which would outgrow one value.
     Function(TenantId, &'a str),
     Version(TenantId, &'a str, u32),
+    Layer(TenantId, &'a str),
     Access(&'a str),
     Cell(PartitionId),
     Allowances(TenantId),
@@ -35,6 +36,7 @@ impl fmt::Display for Key<'_> {
             Self::Tenant(tenant) => write!(f, "tenant/{tenant}"),
             Self::Function(tenant, name) => write!(f, "tenant/{tenant}/function/{name}"),
             Self::Version(tenant, name, number) => write!(f, "tenant/{tenant}/function/{name}/{number}"),
+            Self::Layer(tenant, name) => write!(f, "tenant/{tenant}/layer/{name}"),
             Self::Access(id) => write!(f, "key/{id}"),
             Self::Cell(partition) => write!(f, "cell/{partition}"),
             Self::Allowances(tenant) => write!(f, "allowances/{tenant}"),
@@ -55,6 +57,7 @@ impl<'a> Key<'a> {
             ["tenant", tenant, "function", name, number] => {
                 Self::Version(tenant.parse().ok()?, name, number.parse().ok()?)
             }
+            ["tenant", tenant, "layer", name] => Self::Layer(tenant.parse().ok()?, name),
             ["key", id] => Self::Access(id),
             ["cell", partition] => Self::Cell(partition.parse().ok()?),
             ["allowances", tenant] => Self::Allowances(tenant.parse().ok()?),
@@ -87,6 +90,12 @@ fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Revision) -> R
             let function = function(catalog, tenant, name).context("it has no function")?;
             function.published.insert(number, decode(json)?);
         }
+        Key::Layer(tenant, name) => {
+            account(catalog, tenant)
+                .context("it has no tenant")?
+                .layers
+                .insert(name.to_owned(), decode(json)?);
+        }
         Key::Access(id) => _ = catalog.keys.insert(id.to_owned(), decode(json)?),
         Key::Cell(partition) => {
             catalog.cells.insert(partition, Arc::new(StoredCell { cell: decode(json)?, revision }));
@@ -107,6 +116,9 @@ pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) {
         }
         Some(Key::Version(tenant, name, number)) => {
             function(catalog, tenant, name).map(|function| function.published.remove(&number));
+        }
+        Some(Key::Layer(tenant, name)) => {
+            account(catalog, tenant).map(|account| account.layers.remove(name));
         }
         Some(Key::Access(id)) => _ = catalog.keys.remove(id),
         Some(Key::Cell(partition)) => _ = catalog.cells.remove(&partition),

@@ -1,7 +1,5 @@
 //! A tenant's limits, and the concurrency that its functions reserve.
 
-use std::collections::HashSet;
-
 use axum::routing::{get, put};
 use axum::{Json, http::StatusCode};
 use model::{Account, Function, limits};
@@ -97,7 +95,5 @@ pub fn check_code_storage(account: &Account) -> Result<()> {
 
 /// A zip is stored, and counted, once however many versions use it.
 fn code_bytes(account: &Account) -> u64 {
-    let versions = account.functions.values().flat_map(|function| function.versions());
-    let zips: HashSet<_> = versions.map(|version| version.code).collect();
-    zips.iter().map(|code| code.zip_bytes).sum()
+    account.zips().iter().map(|code| code.zip_bytes).sum()
 }

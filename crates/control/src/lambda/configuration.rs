@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use base64::prelude::*;
-use model::{Code, Runtime, Secret, Version, limits};
+use model::{Code, Layers, Runtime, Secret, Version, limits};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
+use super::layers;
+use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{in_range, no_longer_than};
 use crate::timestamp;
@@ -44,6 +46,9 @@ pub struct Settings {
     memory_size: Option<i64>,
     ephemeral_storage: Option<EphemeralStorage>,
     environment: Option<Environment>,
+    layers: Option<Vec<String>>,
+    #[serde(skip)]
+    attached: Option<Layers>,
     #[serde(flatten)]
     others: Others,
 }
@@ -61,6 +66,12 @@ struct Environment {
 }
 
 impl Settings {
+    /// Does the slow part, so that [`Self::apply`] can be repeated.
+    pub async fn prepare(&mut self, caller: &Caller) -> Result<()> {
+        self.attached = layers::attach(caller, self.layers.as_deref().unwrap_or_default()).await?;
+        Ok(())
+    }
+
     pub fn apply(&self, version: &mut Version) -> Result<()> {
         self.others.refuse(&version.function_name)?;
         if let Some(name) = &self.runtime {
@@ -91,6 +102,9 @@ impl Settings {
         if let Some(environment) = &self.environment {
             version.environment = environment.variables.clone().unwrap_or_default();
             check_variables(&version.environment)?;
+        }
+        if self.layers.is_some() {
+            version.layers = self.attached.clone();
         }
         if version.handler.is_empty() && version.runtime != Runtime::Provided {
             return Err(Error::invalid(format!("The runtime {} needs a Handler", version.runtime.name())));
@@ -199,6 +213,10 @@ pub fn describe(version: &Version, arn: String) -> Value {
     });
     if !version.handler.is_empty() {
         described["Handler"] = json!(version.handler);
+    }
+    if let Some(layers) = &version.layers {
+        described["Layers"] =
+            layers.parts.iter().map(|(arn, size)| json!({ "Arn": arn, "CodeSize": size })).collect();
     }
     if !version.environment.is_empty() {
         described["Environment"] = json!({ "Variables": version.environment });

@@ -43,11 +43,12 @@ struct Create {
 }
 
 async fn create(caller: Caller, body: axum::body::Body) -> Created {
-    let (request, zip) = upload::receive(&caller, body, |request: &mut Create| &mut request.code).await?;
+    let (mut request, zip) = upload::receive(&caller, body, |request: &mut Create| &mut request.code).await?;
     let named = Named::new(caller, &request.function_name)?.unqualified()?;
     if request.settings.runtime.is_none() || request.settings.role.is_none() {
         return Err(Error::invalid("Runtime and Role are mandatory parameters"));
     }
+    request.settings.prepare(&named.caller).await?;
     let defaults = Version {
         tenant: named.caller.id,
         function_name: named.name.clone(),
@@ -129,8 +130,9 @@ struct Configure {
     settings: Settings,
 }
 
-async fn configure(named: Named, Body(request): Body<Configure>) -> Reply {
+async fn configure(named: Named, Body(mut request): Body<Configure>) -> Reply {
     let named = named.unqualified()?;
+    request.settings.prepare(&named.caller).await?;
     let edit = |function: &mut Function| {
         check_revision_id(&request.revision_id, &function.latest.revision_id)?;
         request.settings.apply(revise(function))?;

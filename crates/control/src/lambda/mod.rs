@@ -5,6 +5,7 @@ mod aliases;
 mod configuration;
 mod event_policies;
 mod functions;
+mod layers;
 mod named;
 mod tags;
 mod upload;
@@ -24,6 +25,7 @@ pub fn routes() -> Routes {
         .merge(aliases::routes())
         .merge(event_policies::routes())
         .merge(functions::routes())
+        .merge(layers::routes())
         .merge(tags::routes())
         .merge(urls::routes())
         .merge(versions::routes())

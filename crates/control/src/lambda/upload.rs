@@ -4,10 +4,11 @@
 use axum::body::Body;
 use base64::prelude::*;
 use bytes::Bytes;
-use model::{Code, limits};
+use model::{Account, Code, limits};
 use package::Package;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit};
 
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -34,19 +35,36 @@ pub async fn receive<T: DeserializeOwned + Send + 'static>(
     body: Body,
     source: fn(&mut T) -> &mut Source,
 ) -> Result<(T, Zip)> {
-    let turn = caller.desk.uploading.clone().lock_owned().await;
-    let permit = caller.control.uploads.clone().acquire_owned().await;
+    let turn = Turn::wait(caller).await;
     let body = request::read(body, REQUEST_BYTES).await?;
     let check = move || {
-        // Held here, because the thread goes on even if the client hangs up.
-        let _held = (turn, permit);
         let mut request = request::parse(&body)?;
         drop(body);
         let zip = Zip::check(std::mem::take(source(&mut request)))?;
         Ok((request, zip))
     };
-    let checked = tokio::task::spawn_blocking(check).await;
-    checked.map_err(|cause| Error::unavailable("The zip could not be checked", &cause.into()))?
+    turn.spend(check).await
+}
+
+/// The right to hold a zip in memory and to use a thread.
+struct Turn {
+    _tenants: OwnedMutexGuard<()>,
+    _nodes: OwnedSemaphorePermit,
+}
+
+impl Turn {
+    async fn wait(caller: &Caller) -> Self {
+        Self {
+            _tenants: caller.desk.uploading.clone().lock_owned().await,
+            _nodes: caller.control.uploads.clone().acquire_owned().await.expect("it is never closed"),
+        }
+    }
+
+    async fn spend<T: Send + 'static>(self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        // The thread has the turn, because it goes on even if the client hangs up.
+        let done = tokio::task::spawn_blocking(move || (work(), self).0).await;
+        done.map_err(|cause| Error::unavailable("The zip could not be checked", &cause.into()))?
+    }
 }
 
 impl Zip {
@@ -60,24 +78,48 @@ impl Zip {
             return Err(Error::too_large(REQUEST_BYTES));
         }
         Package::open(bytes.clone()).and_then(|package| package.verify()).map_err(Error::invalid)?;
-        Ok(Self { code: Code { hash: package::hash(&bytes), zip_bytes: bytes.len() as u64 }, bytes })
+        Ok(Self::new(bytes))
+    }
+
+    /// Of zips that are stored already.
+    pub async fn merge(caller: &Caller, codes: &[Code]) -> Result<Self> {
+        let turn = Turn::wait(caller).await;
+        let mut zips = Vec::new();
+        for code in codes {
+            let zip = caller.control.code.get(caller.id, *code).await;
+            zips.push(
+                zip.map_err(|cause| Error::unavailable("A layer could not be read; retry later", &cause))?,
+            );
+        }
+        let merge = || {
+            let packages: Result<Vec<_>, _> = zips.into_iter().map(Package::open).collect();
+            let merged = packages.and_then(|packages| Package::merge(&packages));
+            merged
+                .map(Self::new)
+                .map_err(|error| Error::invalid(format!("The layers can't be combined. {error}")))
+        };
+        turn.spend(merge).await
+    }
+
+    fn new(bytes: Bytes) -> Self {
+        Self { code: Code { hash: package::hash(&bytes), zip_bytes: bytes.len() as u64 }, bytes }
+    }
+
+    pub async fn store(self, caller: &Caller) -> Result<Code> {
+        caller.control.code.put(caller.id, self.bytes).await.map_err(|cause| {
+            Error::unavailable("The code could not be stored and nothing was changed; retry later", &cause)
+        })
     }
 
     /// Stores the zip and then makes the edit that refers to it. The edit is rehearsed first, so that a
     /// request that must fail stores nothing.
-    pub async fn store_for<T>(
-        self,
-        caller: &Caller,
-        edit: impl Fn(&mut model::Account) -> Result<T>,
-    ) -> Result<T> {
-        let edit = |account: &mut model::Account| {
+    pub async fn store_for<T>(self, caller: &Caller, edit: impl Fn(&mut Account) -> Result<T>) -> Result<T> {
+        let edit = |account: &mut Account| {
             let answer = edit(account)?;
             super::account::check_code_storage(account).map(|()| answer)
         };
-        edit(&mut model::Account::clone(&*caller.account().await?))?;
-        caller.control.code.put(caller.id, self.bytes).await.map_err(|cause| {
-            Error::unavailable("The code could not be stored and nothing was changed; retry later", &cause)
-        })?;
+        edit(&mut Account::clone(&*caller.account().await?))?;
+        self.store(caller).await?;
         caller.edit(edit).await
     }
 }

@@ -4,7 +4,7 @@
 //! files but keeps the machine's network, where it makes the tenant's outbound connections.
 
 use super::network::Network;
-use super::root::CODE_DIR;
+use super::root::{CODE_DIR, LAYERS_DIR};
 use super::runtime_api::RuntimeApi;
 use super::{Mould, jail};
 use crate::cgroup::Cgroup;
@@ -21,8 +21,9 @@ use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpListener;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::sync::Arc;
 
 /// A sandbox's user ID is this plus its init's pid. No two live sandboxes share one, whichever workers made
@@ -108,19 +109,29 @@ fn become_own_user(output: BorrowedFd) -> anyhow::Result<()> {
 
 /// Leaves the machine's files for the runtime's, bringing only the code.
 fn move_in(runtime: Pid, launch: &Launch) -> anyhow::Result<()> {
-    let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-    let code = mount::open_tree(CWD, &launch.code_dir, flags)
-        .with_context(|| format!("opening {}", launch.code_dir.display()))?;
-    sys::restrict_mounts(&code, libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV)?;
+    let code = read_only_tree(&launch.code_dir)?;
+    let layers = launch.layers_dir.as_deref().map(read_only_tree).transpose()?;
 
     let runtime = process::pidfd_open(runtime, PidfdFlags::empty())?;
     thread::move_into_thread_name_spaces(runtime.as_fd(), ThreadNameSpaceType::MOUNT)?;
     mount::move_mount(code, "", CWD, CODE_DIR, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
         .context("mounting the code")?;
+    if let Some(layers) = layers {
+        mount::move_mount(layers, "", CWD, LAYERS_DIR, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
+            .context("mounting the layers")?;
+    }
     // To tmpfs, a size of zero means no limit.
     let options = CString::new(format!("size={}m,nr_inodes=64k", launch.tmp_mb.max(1)))?;
     mount::mount("tmp", "/tmp", "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, &*options)
         .context("mounting /tmp")
+}
+
+fn read_only_tree(folder: &Path) -> anyhow::Result<OwnedFd> {
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+    let tree =
+        mount::open_tree(CWD, folder, flags).with_context(|| format!("opening {}", folder.display()))?;
+    sys::restrict_mounts(&tree, libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV)?;
+    Ok(tree)
 }
 
 impl Running {

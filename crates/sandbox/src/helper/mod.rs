@@ -11,7 +11,7 @@ mod seccomp;
 mod syscalls;
 
 pub use egress::EgressPolicy;
-pub use root::{CA_BUNDLE, CODE_DIR, RUNTIME_DIR};
+pub use root::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_DIR};
 pub use runtime_api::RUNTIME_API;
 
 use crate::cgroup::Cgroup;

@@ -12,6 +12,7 @@ use std::os::unix::{fs::symlink, net::UnixStream};
 use std::path::{Path, PathBuf};
 
 pub const CODE_DIR: &str = "/var/task";
+pub const LAYERS_DIR: &str = "/opt";
 pub const RUNTIME_DIR: &str = "/var/runtime";
 pub const CA_BUNDLE: &str = "/etc/ssl/certs/ca-certificates.crt";
 pub const HOST_NAME: &str = "sandbox";
@@ -53,7 +54,7 @@ fn fill_and_enter(setup: &Setup) -> anyhow::Result<File> {
     mount::mount("root", &setup.scratch, "tmpfs", MountFlags::empty(), c"mode=755")
         .context("mounting tmpfs")?;
     chdir(&setup.scratch)?;
-    for dir in ["/proc", "/tmp", CODE_DIR] {
+    for dir in ["/proc", "/tmp", CODE_DIR, LAYERS_DIR] {
         fs::create_dir(place(dir)?)?;
     }
     add_our_files()?;

@@ -76,7 +76,7 @@ impl Bench {
                 printed.borrow_mut().push((request_id, text.into()));
             }
         });
-        self.machine.start(&version, &code, sink).await
+        self.machine.start(&version, sandbox::Folders { code: &code, layers: None }, sink).await
     }
 }
 

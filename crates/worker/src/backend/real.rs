@@ -9,10 +9,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures::TryFutureExt;
+use futures::future::{OptionFuture, try_join};
 use lease::Time;
 use lease::message::Refusal;
 use model::{Invocation, LogLine, NodeConfig, Outcome, Role, TenantId, Version};
-use sandbox::{Blank, Machine, Output, StartError};
+use sandbox::{Blank, Folders, Machine, Output, StartError};
 use store::nats::{CodeStore, LogSink};
 
 use super::turns::Turns;
@@ -31,6 +32,7 @@ pub struct Real {
 pub struct Process {
     sandbox: sandbox::Sandbox,
     _code: Rc<Unpacked>,
+    _layers: Option<Rc<Unpacked>>,
 }
 
 impl Real {
@@ -74,9 +76,11 @@ impl Backend for Real {
     type Sandbox = Process;
 
     async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Process, Failure> {
-        let fetch = self.code.get(version.tenant, version.code);
+        let get = |code| self.code.get(version.tenant, code);
+        let layers = OptionFuture::from(version.layers.as_ref().map(|layers| get(layers.merged)));
+        let fetch = try_join(get(version.code), async { layers.await.transpose() });
         let mut fetch = pin!(fetch.map_err(|_logged| Failure::Refused(Refusal::CodeUnavailable)));
-        let (code, blank) = match futures::poll!(&mut fetch) {
+        let ((code, layers), blank) = match futures::poll!(&mut fetch) {
             Poll::Ready(code) => (code?, None),
             // A blank needs no code, so it is built while that is on its way.
             Poll::Pending => {
@@ -88,10 +92,11 @@ impl Backend for Real {
         let start = async {
             let blank = if let Some(blank) = blank { blank } else { self.blank_for(version.tenant).await? };
             stage.set(Stage::Init);
-            Ok(blank.start(version, code.path(), self.log_for(version)).await?)
+            let folders = Folders { code: code.path(), layers: layers.as_deref().map(Unpacked::path) };
+            Ok(blank.start(version, folders, self.log_for(version)).await?)
         };
         let sandbox = self.turns.take(version.tenant, start).await?;
-        Ok(Process { sandbox, _code: code })
+        Ok(Process { sandbox, _code: code, _layers: layers })
     }
 
     fn serve_peer(&self, peer: wire::Stream) {

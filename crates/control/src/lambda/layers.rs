@@ -1,0 +1,207 @@
+//! Layers, and attaching them to functions.
+
+use std::sync::Arc;
+
+use axum::{Json, http::StatusCode, routing::get};
+use model::{Account, LayerVersion, Layers, limits};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::configuration::sha256;
+use super::upload::{self, Source, Zip};
+use super::{Created, Reply, created};
+use crate::caller::Caller;
+use crate::error::{Error, Result, within_quota};
+use crate::request::{Paging, Path, Query, in_range, no_longer_than, plain_name};
+use crate::{Routes, timestamp, unix_ms};
+
+const MOST_LAYERS: usize = 500;
+/// A layer with all its versions is one value in etcd.
+const MOST_VERSIONS: usize = 100;
+const MOST_ATTACHED: usize = 5;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/2018-10-31/layers", get(list_or_find))
+        .route("/2018-10-31/layers/{layer}/versions", get(list_versions).post(publish))
+        .route("/2018-10-31/layers/{layer}/versions/{number}", get(read).delete(delete))
+}
+
+/// Merges the versions with these ARNs, and stores the result.
+pub async fn attach(caller: &Caller, arns: &[String]) -> Result<Option<Layers>> {
+    if in_range("layers", arns.len(), 0..=MOST_ATTACHED)? == 0 {
+        return Ok(None);
+    }
+    let account = caller.account().await?;
+    let mut codes = Vec::new();
+    for arn in arns {
+        let (name, number) = parse_version_arn(caller, arn)?;
+        let missing = |_| Error::invalid(format!("Layer version {arn} does not exist."));
+        codes.push(find(&account, name, number).map_err(missing)?.code);
+    }
+    if codes.iter().map(|code| code.zip_bytes).sum::<u64>() > limits::ZIP_BYTES {
+        return Err(Error::invalid(format!(
+            "A function's layers may have {} bytes in all, zipped",
+            limits::ZIP_BYTES
+        )));
+    }
+    let merged = match codes[..] {
+        [only] => only,
+        _ => Zip::merge(caller, &codes).await?.store(caller).await?,
+    };
+    let parts = arns.iter().cloned().zip(codes.iter().map(|code| code.zip_bytes)).collect();
+    Ok(Some(Layers { parts, merged }))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Publish {
+    content: Source,
+    description: Option<String>,
+    license_info: Option<String>,
+    compatible_runtimes: Option<Vec<String>>,
+    compatible_architectures: Option<Vec<String>>,
+}
+
+async fn publish(caller: Caller, Path(layer): Path<String>, body: axum::body::Body) -> Created {
+    let name = parse_name(&caller, &layer)?;
+    let (request, zip) = upload::receive(&caller, body, |request: &mut Publish| &mut request.content).await?;
+    let labels = |field, labels: Option<Vec<String>>, most| {
+        let labels = labels.unwrap_or_default();
+        in_range(field, labels.len(), 0..=most)?;
+        labels.iter().map(|label| no_longer_than(field, label, 20)).collect::<Result<_>>()
+    };
+    let version = LayerVersion {
+        code: zip.code,
+        description: no_longer_than("description", &request.description.unwrap_or_default(), 256)?,
+        license: no_longer_than("licenseInfo", &request.license_info.unwrap_or_default(), 512)?,
+        runtimes: labels("compatibleRuntimes", request.compatible_runtimes, 15)?,
+        architectures: labels("compatibleArchitectures", request.compatible_architectures, 2)?,
+        created_unix_ms: unix_ms(),
+    };
+    let edit = |account: &mut Account| {
+        let layer = Arc::make_mut(account.layers.entry(name.to_owned()).or_default());
+        layer.last_published += 1;
+        let number = layer.last_published;
+        layer.versions.insert(number, version.clone());
+        within_quota(layer.versions.len(), MOST_VERSIONS, "versions of a layer")?;
+        if account.layers.len() > MOST_LAYERS {
+            return Err(Error::invalid(format!(
+                "An account may use {MOST_LAYERS} names for layers; use one again"
+            )));
+        }
+        created(describe(&caller, name, number, &version))
+    };
+    zip.store_for(&caller, edit).await
+}
+
+async fn read(caller: Caller, Path((layer, number)): Path<(String, u32)>) -> Reply {
+    let name = parse_name(&caller, &layer)?;
+    Ok(Json(describe(&caller, name, number, find(&*caller.account().await?, name, number)?)))
+}
+
+async fn delete(caller: Caller, Path((layer, number)): Path<(String, u32)>) -> Result<StatusCode> {
+    let name = parse_name(&caller, &layer)?;
+    let edit = |account: &mut Account| {
+        account.layers.get_mut(name).map(|layer| Arc::make_mut(layer).versions.remove(&number));
+        Ok(StatusCode::NO_CONTENT)
+    };
+    caller.edit(edit).await
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Filter {
+    arn: Option<String>,
+    compatible_runtime: Option<String>,
+    compatible_architecture: Option<String>,
+}
+
+impl Filter {
+    fn passes(&self, version: &LayerVersion) -> bool {
+        self.compatible_runtime.as_ref().is_none_or(|wanted| version.runtimes.contains(wanted))
+            && self
+                .compatible_architecture
+                .as_ref()
+                .is_none_or(|wanted| version.architectures.contains(wanted))
+    }
+}
+
+/// ListLayers and GetLayerVersionByArn share a path.
+async fn list_or_find(caller: Caller, Query(filter): Query<Filter>, Query(paging): Query<Paging>) -> Reply {
+    let account = caller.account().await?;
+    if let Some(arn) = &filter.arn {
+        let (name, number) = parse_version_arn(&caller, arn)?;
+        return Ok(Json(describe(&caller, name, number, find(&account, name, number)?)));
+    }
+    let layers = account.layers.iter().filter_map(|(name, layer)| {
+        let newest = layer.versions.iter().rfind(|(_, version)| filter.passes(version))?;
+        Some((name.clone(), (name, newest)))
+    });
+    let describe = |(name, (number, version)): (&String, (&u32, _))| {
+        let newest = summary(&caller, name, *number, version);
+        json!({ "LayerName": name, "LayerArn": arn(&caller, name), "LatestMatchingVersion": newest })
+    };
+    paging.page("Layers", layers, describe).map(Json)
+}
+
+/// Newest first.
+async fn list_versions(
+    caller: Caller,
+    Path(layer): Path<String>,
+    Query(filter): Query<Filter>,
+    Query(paging): Query<Paging>,
+) -> Reply {
+    let name = parse_name(&caller, &layer)?;
+    let layer = caller.account().await?.layers.get(name).cloned().unwrap_or_default();
+    let versions = layer.versions.iter().rev().filter(|(_, version)| filter.passes(version));
+    let versions =
+        versions.map(|(number, version)| (format!("{:010}", u32::MAX - number), (*number, version)));
+    paging
+        .page("LayerVersions", versions, |(number, version)| summary(&caller, name, number, version))
+        .map(Json)
+}
+
+fn find<'a>(account: &'a Account, name: &str, number: u32) -> Result<&'a LayerVersion> {
+    let version = account.layers.get(name).and_then(|layer| layer.versions.get(&number));
+    version.ok_or_else(|| Error::not_found(format!("Layer version not found: {name}:{number}")))
+}
+
+fn arn(caller: &Caller, name: &str) -> String {
+    format!("arn:aws:lambda:{}:{}:layer:{name}", caller.region(), caller.id)
+}
+
+fn parse_name<'a>(caller: &Caller, text: &'a str) -> Result<&'a str> {
+    let name = text.strip_prefix(&arn(caller, "")).unwrap_or(text);
+    if name.starts_with("arn:") {
+        return Err(Error::forbidden(format!("Layers can't be shared between accounts or regions: {text}")));
+    }
+    plain_name("layerName", name, 140).map(|()| name)
+}
+
+fn parse_version_arn<'a>(caller: &Caller, text: &'a str) -> Result<(&'a str, u32)> {
+    let parts = text.rsplit_once(':').and_then(|(layer, number)| Some((layer, number.parse().ok()?)));
+    let (layer, number) = parts
+        .filter(|_| text.starts_with("arn:") && text.len() <= 256)
+        .ok_or_else(|| Error::malformed("layers", "be the ARN of a layer's version"))?;
+    Ok((parse_name(caller, layer)?, number))
+}
+
+fn summary(caller: &Caller, name: &str, number: u32, version: &LayerVersion) -> Value {
+    json!({
+        "LayerVersionArn": format!("{}:{number}", arn(caller, name)),
+        "Version": number,
+        "Description": version.description,
+        "LicenseInfo": version.license,
+        "CompatibleRuntimes": version.runtimes,
+        "CompatibleArchitectures": version.architectures,
+        "CreatedDate": timestamp(version.created_unix_ms),
+    })
+}
+
+fn describe(caller: &Caller, name: &str, number: u32, version: &LayerVersion) -> Value {
+    let mut described = summary(caller, name, number, version);
+    described["LayerArn"] = arn(caller, name).into();
+    described["Content"] = json!({ "CodeSha256": sha256(version.code), "CodeSize": version.code.zip_bytes });
+    described
+}

@@ -1,0 +1,178 @@
+"""The commands that tenants use."""
+
+import json
+import re
+import tarfile
+
+import pytest
+from harness import BINARY, ROOT, Caller, browse, eventually, run, zip_of
+
+
+@pytest.fixture
+def folder(tmp_path):
+    (tmp_path / "shop").mkdir()
+    return tmp_path / "shop"
+
+
+@pytest.fixture
+def cli(tenant, folder):
+    """Runs a command in the folder with `--json`, and gives what it printed."""
+    # Rust's dependencies are then built once, and not in every run.
+    tenant.env["CARGO_TARGET_DIR"] = str(ROOT / "target/test-functions")
+    return lambda *words: json.loads(tenant.cli(*words, "--json", cwd=folder).stdout)
+
+
+def answer_with(folder, expression):
+    (folder / "handler.py").write_text(f"def handler(event, context):\n    return {expression}\n")
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("language", ["python", "node", "go", "rust"])
+def test_three_commands_lead_from_an_empty_folder_to_an_answer(cli, language):
+    cli("init", language)
+    cli("deploy")
+    answer = cli("invoke", "--data", '{"name": "Ada"}')
+
+    assert (answer["result"], answer["version"]) == ({"message": "Hello, Ada!"}, "1")
+    assert cli("deploy")["version"] == "1", "nothing has changed"
+
+
+def test_deploy_packs_python_dependencies_and_leaves_secrets_out(cli, folder, tmp_path):
+    cli("init")
+    wheel = tmp_path / "prices-1-py3-none-any.whl"
+    metadata = {
+        "METADATA": "Metadata-Version: 2.1\nName: prices\nVersion: 1",
+        "WHEEL": "Wheel-Version: 1.0",
+        "RECORD": "",
+    }
+    wheel.write_bytes(
+        zip_of({"prices.py": "SEAT = 90"} | {f"prices-1.dist-info/{k}": v for k, v in metadata.items()})
+    )
+    files = {"requirements.txt": str(wheel), ".env": "", "notes.md": "", ".lanternfishignore": "*.md\n*.txt"}
+    for name, text in files.items():
+        (folder / name).write_text(text)
+    answer_with(folder, "[__import__('prices').SEAT, sorted(__import__('os').listdir())]")
+
+    cli("deploy")
+
+    seat, packed = cli("invoke")["result"]
+    assert (seat, set(packed) - {"__pycache__"}) == (90, {"handler.py", "prices-1.dist-info", "prices.py"})
+    assert cli("deploy")["version"] == "1"
+
+
+def test_deploy_packs_node_dependencies(cli, folder, tmp_path):
+    cli("init", "node")
+    (tmp_path / "package").mkdir()
+    (tmp_path / "package/package.json").write_text('{"name": "prices", "version": "1.0.0"}')
+    (tmp_path / "package/index.js").write_text("exports.SEAT = 90")
+    with tarfile.open(folder / "prices.tgz", "w:gz") as archive:
+        archive.add(tmp_path / "package", "package")
+    (folder / "package.json").write_text('{"dependencies": {"prices": "file:prices.tgz"}}')
+    (folder / "index.mjs").write_text(
+        "import { SEAT } from 'prices'; export const handler = async () => SEAT"
+    )
+
+    cli("deploy")
+
+    assert cli("invoke")["result"] == 90
+    assert cli("deploy")["version"] == "1"
+
+
+def test_deploy_applies_the_settings_and_opens_a_url(cli, folder):
+    cli("init")
+    answer_with(folder, "[context.memory_limit_in_mb, __import__('os').environ.get('GREETING')]")
+    assert cli("deploy")["url"] is None
+    settings = folder / "lanternfish.toml"
+    settings.write_text(re.sub(r"# (url|GREETING) =", r"\1 =", settings.read_text()).replace("128", "256"))
+
+    deployed = cli("deploy")
+
+    assert (deployed["version"], browse("GET", deployed["url"]).json()) == ("2", ["256", "Hello"])
+
+
+def test_rollback_ends_a_canary_and_passes_over_what_was_rolled_back_before(tenant, cli, folder):
+    cli("init")
+
+    def deploy(result, *flags):
+        answer_with(folder, repr(result))
+        cli("deploy", *flags)
+
+    deploy("good")
+    deploy("bad")
+    assert cli("rollback")["function_version"] == "1"
+    deploy("worse")
+    assert (cli("rollback")["function_version"], cli("invoke")["result"]) == ("1", "good")
+
+    deploy("better", "--canary", "10")
+    [alias] = cli("list", "shop")["aliases"]
+    assert (alias["function_version"], alias["weights"]) == ("1", {"4": 0.1})
+    assert cli("rollback", "shop:live")["weights"] == {}
+    assert "no earlier version" in tenant.cli("rollback", "shop:live", check=False).stderr
+    cli("alias", "shop:live", "4")
+    assert cli("invoke", "shop:live")["result"] == "better"
+
+
+def test_limit_list_and_delete(tenant, cli):
+    tenant.deploy(Publish=True)
+    cli("alias", "sample:live", "1")
+
+    assert (
+        cli("limit", "sample", "30")
+        == cli("limit", "sample")
+        == {"reserved": 30, "account": 100, "unreserved": 70}
+    )
+    assert (
+        cli("limit", "sample", "--remove")
+        == cli("limit")
+        == {"reserved": None, "account": 100, "unreserved": 100}
+    )
+    assert re.search(r"sample +python3.11 +128 MB", tenant.cli("list").stdout)
+    assert "--yes" in tenant.cli("delete", "sample", check=False, input="y").stderr
+    for target in "sample:live", "sample:1":
+        cli("delete", target, "--yes")
+    assert [version["version"] for version in cli("list", "sample")["versions"]] == ["$LATEST"]
+    cli("delete", "sample", "--yes")
+    assert cli("list") == []
+
+
+def test_an_exception_shows_its_stack_trace_and_the_way_to_its_logs(tenant, runtime):
+    tenant.deploy(runtime=runtime)
+
+    failed = tenant.cli(
+        "invoke", "sample", "--data", "-", input='{"print": "last words", "throw": "sold out"}', check=False
+    )
+
+    assert (failed.returncode, failed.stdout) == (3, "")
+    assert "sold out" in failed.stderr
+    assert runtime == "provided.al2023" or "/var/task/index." in failed.stderr
+    advice = failed.stderr.split("lanternfish ")[-1].split()
+    eventually(lambda: "last words" in tenant.cli(*advice).stdout)
+
+
+def test_exit_codes_tell_failures_apart(cluster, tenant, cli, folder):
+    tenant.deploy()
+    cli("limit", "sample", "0")
+    impostor = Caller(cluster, {"access_key_id": tenant.access_key_id, "secret_access_key": "guess"})
+    lost = Caller(cluster, {"access_key_id": "a", "secret_access_key": "b"})
+    lost.env["AWS_ENDPOINT_URL"] = "http://127.0.0.1:1"
+
+    for caller, command, code, advice in [
+        (tenant, "deploy", 1, "lanternfish init"),
+        (tenant, "invoke a/b", 2, "NAME:ALIAS"),
+        (tenant, "invoke missing", 4, "lanternfish list"),
+        (impostor, "list", 5, "AWS_SECRET_ACCESS_KEY"),
+        (tenant, "invoke sample", 6, "lanternfish limit"),
+        (lost, "list", 6, "Is the cluster up?"),
+    ]:
+        failed = caller.cli(*command.split(), cwd=folder, check=False)
+        assert (failed.returncode, advice in failed.stderr) == (code, True), failed
+
+
+@pytest.mark.parametrize(
+    "command", "init deploy invoke logs list alias rollback limit delete".split() + ["key rotate"]
+)
+def test_each_command_has_an_example_json_and_completion(command):
+    help = run(BINARY, *command.split(), "--help").stdout
+    assert f"lanternfish {command}" in help.split("Example")[1] and "--json" in help
+    for shell in "bash", "zsh", "fish":
+        assert command.split()[-1] in run(BINARY, "completions", shell).stdout

@@ -1,0 +1,92 @@
+"""Layers: zips that functions share, unpacked in /opt."""
+
+import io
+import zipfile
+
+from harness import refused, sample_code, zip_of
+
+READS_OPT = zip_of({"index.py": "handler = lambda paths, _: [open('/opt/' + path).read() for path in paths]"})
+
+
+def publish(client, name, code, **settings):
+    return client.publish_layer_version(LayerName=name, Content={"ZipFile": code}, **settings)[
+        "LayerVersionArn"
+    ]
+
+
+def with_link(files, path, target):
+    buffer = io.BytesIO(zip_of(files))
+    with zipfile.ZipFile(buffer, "a") as archive:
+        link = zipfile.ZipInfo(path)
+        link.external_attr = 0o120777 << 16
+        archive.writestr(link, target)
+    return buffer.getvalue()
+
+
+def test_each_runtime_finds_what_a_layer_brings(tenant, client):
+    libraries = {"python/prices.py": "SEAT = 90", "nodejs/node_modules/prices/index.js": "exports.SEAT = 90"}
+    layers = [
+        publish(client, "prices", zip_of(libraries)),
+        publish(client, "runtime", sample_code("provided.al2023")),
+    ]
+    python = {"index.py": "import prices\nhandler = lambda *_: prices.SEAT"}
+    node = {"index.js": "exports.handler = async () => require('prices').SEAT"}
+
+    tenant.deploy("python", "python3.11", zip_of(python), Layers=layers[:1])
+    tenant.deploy("node", "nodejs20.x", zip_of(node), Layers=layers[:1])
+    tenant.deploy("provided", "provided.al2023", zip_of({"script": ""}), Layers=layers)
+
+    assert tenant.invoke("python").result == tenant.invoke("node").result == 90
+    assert tenant.invoke("provided").result["name"] == "provided"
+
+
+def test_a_later_layer_wins_and_a_version_keeps_its_layers(tenant, client):
+    first = publish(client, "first", with_link({"a": "first", "b": "first"}, "link", "b"))
+    second = publish(client, "second", zip_of({"b": "second"}))
+    created = tenant.deploy(code=READS_OPT, Layers=[first, second], Publish=True)
+    assert [layer["Arn"] for layer in created["Layers"]] == [first, second]
+
+    client.update_function_configuration(FunctionName="sample", Layers=[second, first])
+    client.delete_layer_version(LayerName="first", VersionNumber=1)
+    client.update_function_configuration(FunctionName="sample", Timeout=20)
+
+    assert tenant.invoke("sample:1", ["a", "b", "link"]).result == ["first", "second", "second"]
+    assert tenant.invoke("sample", ["a", "b", "link"]).result == ["first"] * 3
+    assert "Layers" not in client.update_function_configuration(FunctionName="sample", Layers=[])
+    assert tenant.invoke("sample", ["a"]).error["errorType"] == "FileNotFoundError"
+    with refused(400, "InvalidParameterValueException", "does not exist"):
+        client.update_function_configuration(FunctionName="sample", Layers=[first])
+
+
+def test_one_layer_cant_write_through_anothers_link(tenant, client):
+    layers = [
+        publish(client, "link", with_link({}, "etc", "/etc")),
+        publish(client, "file", zip_of({"etc/evil": ""})),
+    ]
+    with refused(400, "InvalidParameterValueException", "can't be combined"):
+        tenant.deploy(Layers=layers)
+
+
+def test_layers_are_listed_newest_first_and_only_to_their_tenant(cluster, tenant, client):
+    arns = [
+        publish(client, "tools", zip_of({"a": runtime}), CompatibleRuntimes=[runtime])
+        for runtime in ("python3.11", "python3.11", "nodejs20.x")
+    ]
+
+    pages = client.get_paginator("list_layer_versions").paginate(
+        LayerName="tools", PaginationConfig={"PageSize": 2}
+    )
+    assert list(pages.search("LayerVersions[].LayerVersionArn")) == arns[::-1]
+    [layer] = client.list_layers(CompatibleRuntime="python3.11")["Layers"]
+    assert (
+        layer["LatestMatchingVersion"]["Version"]
+        == client.get_layer_version_by_arn(Arn=arns[1])["Version"]
+        == 2
+    )
+    assert (
+        client.get_layer_version(LayerName=layer["LayerArn"], VersionNumber=3)["LayerVersionArn"] == arns[2]
+    )
+    stranger = cluster.new_tenant()
+    assert stranger.client.list_layers()["Layers"] == []
+    with refused(403, "AccessDeniedException"):
+        stranger.deploy(Layers=arns[:1])

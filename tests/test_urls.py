@@ -1,0 +1,131 @@
+"""Function URLs: plain HTTP in, Lambda's 2.0 event inside."""
+
+import base64
+import json
+
+import pytest
+from harness import browse, eventually, refused, zip_of
+
+SAMPLE = {"FunctionName": "sample"}
+# Answers with the event, unless it is told what to return.
+MIRROR = zip_of(
+    {
+        "index.py": """
+import json
+def handler(event, context):
+    assert event["rawPath"] != "/crash", "a secret"
+    return json.loads(event["body"]) if event["rawPath"] == "/return" else event
+"""
+    }
+)
+
+
+@pytest.fixture
+def url(tenant, client):
+    tenant.deploy(code=MIRROR, Publish=True)
+    return client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+
+
+def test_a_request_becomes_lambdas_event(url):
+    headers = {"Cookie": "a=1; b=2", "Content-Type": "text/plain", "X-Seat": "A1", "User-Agent": "test"}
+
+    response = browse("PUT", url + "seats/%C3%84?row=1&row=2&q=a+b", "héllo".encode(), headers)
+
+    event = response.json()
+    assert (response.status, response.headers["Content-Type"]) == (200, "application/json")
+    assert (event["version"], event["rawPath"]) == ("2.0", "/seats/%C3%84")
+    assert event["queryStringParameters"] == {"row": "1,2", "q": "a b"}
+    assert (event["cookies"], event["headers"]["x-seat"]) == (["a=1", "b=2"], "A1")
+    assert (event["body"], event["isBase64Encoded"]) == ("héllo", False)
+    assert event["requestContext"]["requestId"] == response.headers["x-amzn-RequestId"]
+    assert event["requestContext"]["http"] == {
+        "method": "PUT",
+        "path": "/seats/Ä",
+        "protocol": "HTTP/1.1",
+        "sourceIp": "127.0.0.1",
+        "userAgent": "test",
+    }
+    binary = browse("POST", url, bytes(range(256)) * 1000).json()
+    assert binary["isBase64Encoded"] and base64.b64decode(binary["body"]) == bytes(range(256)) * 1000
+
+
+def returning(url, result):
+    return browse("POST", url + "return", json.dumps(result).encode(), {"Content-Type": "application/json"})
+
+
+def test_a_result_may_describe_the_response(url):
+    headers = {"Content-Type": "image/png", "X-Left": 7, "Content-Length": "999"}
+    result = {
+        "statusCode": 201,
+        "headers": headers,
+        "cookies": ["a=1", "b=2"],
+        "body": "AAH/",
+        "isBase64Encoded": True,
+    }
+
+    response = returning(url, result)
+
+    assert (response.status, response.data) == (201, b"\0\1\xff")
+    assert (response.headers["Content-Type"], response.headers["X-Left"]) == ("image/png", "7")
+    assert response.headers.getlist("Set-Cookie") == ["a=1", "b=2"]
+    assert returning(url, [404]).json() == [404]
+
+
+def test_a_failure_is_a_502_that_tells_strangers_nothing(url):
+    for response in [
+        browse("GET", url + "crash"),
+        returning(url, {"statusCode": 101}),
+        returning(url, {"statusCode": 200, "headers": {"X": "split\r\nY: 1"}}),
+    ]:
+        assert (response.status, response.data) == (502, b"Internal Server Error")
+    assert browse("POST", url, bytes(5_000_000)).status == 413, "too large once it is in base64"
+
+
+def test_a_signed_url_takes_only_its_tenants_keys(cluster, tenant, client):
+    tenant.deploy(code=MIRROR)
+    url = client.create_function_url_config(**SAMPLE, AuthType="AWS_IAM")["FunctionUrl"] + "a%20b?c=d"
+
+    def signed_by(caller):
+        return browse("POST", url, b"1", dict(caller.sign("POST", url, b"1").headers))
+
+    assert browse("POST", url, b"1").status == signed_by(cluster.new_tenant()).status == 403
+    event = signed_by(tenant).json()
+    account = tenant.connect("sts").get_caller_identity()["Account"]
+    assert event["requestContext"]["authorizer"]["iam"]["accountId"] == account
+    assert "authorization" not in event["headers"]
+
+
+def test_cors_admits_only_the_listed_origins(client, url):
+    cors = {"AllowOrigins": ["https://shop.example"], "AllowMethods": ["POST"], "AllowHeaders": ["x-seat"]}
+    client.update_function_url_config(**SAMPLE, Cors=cors)
+    client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=0)
+
+    def allowed(method, origin, asked="POST"):
+        response = browse(method, url, headers={"Origin": origin, "Access-Control-Request-Method": asked})
+        return response.status, response.headers.get("Access-Control-Allow-Origin")
+
+    eventually(lambda: allowed("OPTIONS", "https://shop.example") == (200, "https://shop.example"))
+    assert allowed("OPTIONS", "https://shop.example", asked="DELETE") == (200, None)
+    assert allowed("OPTIONS", "https://shop.example.evil") == (200, None)
+    assert allowed("POST", "https://shop.example") == (429, "https://shop.example")
+
+
+def test_an_alias_has_a_url_of_its_own_that_goes_with_it(client, url):
+    live = {**SAMPLE, "Qualifier": "live"}
+    with refused(404, "ResourceNotFoundException"):
+        client.create_function_url_config(**live, AuthType="NONE")
+    client.create_alias(**SAMPLE, Name="live", FunctionVersion="1")
+    live_url = client.create_function_url_config(**live, AuthType="NONE")["FunctionUrl"]
+    with refused(409, "ResourceConflictException"):
+        client.create_function_url_config(**live, AuthType="NONE")
+    client.update_function_code(**SAMPLE, ZipFile=zip_of({"index.py": "handler = lambda *_: 'new'"}))
+
+    assert (browse("GET", url).json(), browse("GET", live_url).json()["version"]) == ("new", "2.0")
+    listed = client.list_function_url_configs(**SAMPLE)["FunctionUrlConfigs"]
+    assert [config["FunctionUrl"] for config in listed] == [url, live_url]
+
+    client.delete_alias(**SAMPLE, Name="live")
+    client.delete_function_url_config(**SAMPLE)
+    assert browse("GET", live_url).status == 404
+    eventually(lambda: browse("GET", url).status == 404, within=5)
+    assert client.list_function_url_configs(**SAMPLE)["FunctionUrlConfigs"] == []
