@@ -26,8 +26,10 @@ const COLD_CHOICES: usize = 4;
 pub enum Place {
     Newcomer,
     First,
-    /// First, and the pool has been recounted since it arrived.
-    Recounted,
+    /// First, and the pool has been recounted since it arrived, in this round.
+    Recounted(u64),
+    /// There is no room for it, behind this many.
+    TurnedAway(usize),
 }
 
 /// An acquire with its names looked up.
@@ -98,7 +100,7 @@ impl Owner {
             version: version.id,
             claim,
             allowance: spread.allowance,
-            end: member.host_time(turn.now) + life,
+            end: member.clock.at_least(turn.now) + life,
         };
         let start = cold.then(|| version.clone());
         let grant = Grant { lease, worker, number: version.number, timeout_s: version.timeout_s, start };
@@ -138,16 +140,21 @@ impl Owner {
         let pool = wish.claim.pool();
         let known = self.known_runs(wish);
         let unknown = self.inheritance.charge(wish.terms, wish.function, self.authority.alone_for(turn.now));
-        let others_wait = place == Place::Newcomer && self.recounts.has_waiters(pool);
+        let others_wait =
+            matches!(place, Place::Newcomer | Place::TurnedAway(_)) && self.recounts.has_waiters(pool);
         if !others_wait && known.saturating_add(unknown) < wish.limit {
             return Ok(());
         }
-        if place != Place::Recounted {
-            return Err(Setback::Full(pool));
-        }
-        // A 429 tells the client that it asked for too much, so it rests only on runs we know to be alive.
-        let unheard = self.hosts_of(wish).filter(|&(index, _)| !self.members[index].is_heard());
-        let alive = known.saturating_sub(unheard.map(|(_, runs)| runs).sum());
+        // A 429 tells the client that it asked for too much, so it rests only on invokes we know to be alive.
+        let alive = match place {
+            Place::Newcomer | Place::First => return Err(Setback::Full(pool)),
+            Place::TurnedAway(waiters) => waiters as u32,
+            Place::Recounted(round) => {
+                let unheard =
+                    self.hosts_of(wish).filter(|&(index, _)| !self.members[index].is_heard_in(round));
+                known.saturating_sub(unheard.map(|(_, runs)| runs).sum())
+            }
+        };
         Err(Setback::Denied(Denial::Because(match pool {
             _ if alive < wish.limit => InvokeError::HostsSilent,
             Pool::Reserved(_) => InvokeError::FunctionAtLimit,
@@ -190,7 +197,9 @@ impl Owner {
         let is_allowed = |index: MemberIndex| {
             let member = &self.members[index];
             let allowance = member.position.map_or(0, |position| spread.allowance_at(position));
-            member.takes_leases() && usage.map_or(0, |usage| usage.by_host.count(&index)) < allowance
+            member.takes_leases()
+                && member.clock.is_known(turn.now)
+                && usage.map_or(0, |usage| usage.by_host.count(&index)) < allowance
         };
         let unreachable = turn.unreachable.get(&caller);
         let is_trusted = |index: MemberIndex| {

@@ -2,6 +2,7 @@
 
 use super::{
     Owner,
+    host_clock::HostClock,
     member::MemberIndex,
     seats::{Run, SeatId, State},
 };
@@ -60,7 +61,7 @@ impl Owner {
         }
         let follows_us = from.epoch == Some(self.epoch);
         if follows_us && member.in_step {
-            member.hear(&heartbeat, turn.now, turn.awake);
+            member.hear(&heartbeat, self.recounts.rounds, turn);
         }
         if !member.in_step && member.called_at.is_none_or(|at| turn.now - at >= CALL_AGAIN_AFTER) {
             // A restarted host may have followed a successor of ours before it forgot.
@@ -81,12 +82,13 @@ impl Owner {
         if member.in_step || report.call != member.call || !expected {
             return;
         }
-        member.hear(&report.heartbeat, turn.now, turn.awake);
-        (member.in_step, member.incarnation, member.worker) = (true, Some(incarnation), Some(report.worker));
         // A new incarnation vouches that the sandboxes of the last one are dead.
         if member.reported.replace(incarnation) != Some(incarnation) || self.seats.of(index).is_empty() {
             self.seats.reset(index, report.seats.len());
+            member.clock = HostClock::default();
         }
+        member.hear(&report.heartbeat, self.recounts.rounds, turn);
+        (member.in_step, member.incarnation, member.worker) = (true, Some(incarnation), Some(report.worker));
         self.inheritance.account_for(member.host);
         self.gathering = self.gathering.map(|_| turn.awake);
 

@@ -1,17 +1,15 @@
 //! What an owner knows of one host, apart from its seats.
 
+use super::host_clock::HostClock;
 use crate::{
     Time,
     message::{Heartbeat, Incarnation},
-    time::at_least,
+    placement::Turn,
 };
 use model::{HostId, HostOrder};
-use std::{net::SocketAddr, time::Duration};
+use std::net::SocketAddr;
 
 pub type MemberIndex = usize;
-
-/// A heartbeat that seems this late more likely comes from a clock that has stood still.
-const IMPLAUSIBLE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Hash)]
 pub struct Member {
@@ -42,8 +40,9 @@ pub struct Member {
     pub shunned: bool,
     pub has_room: bool,
     pub last_lease: Option<Time>,
-    /// When our clock showed the first, the host's showed at least the second.
-    clock: (Time, Time),
+    pub clock: HostClock,
+    /// The last recount to have begun before we came to hear it again.
+    missed_rounds: u64,
 }
 
 impl Member {
@@ -66,12 +65,18 @@ impl Member {
             shunned: false,
             has_room: true,
             last_lease: None,
-            clock: (Time(0), Time(0)),
+            clock: HostClock::default(),
+            missed_rounds: 0,
         }
     }
 
     pub fn is_heard(&self) -> bool {
         self.in_step && !self.silent
+    }
+
+    /// We have heard it without a break since before that round of recounting began.
+    pub fn is_heard_in(&self, round: u64) -> bool {
+        self.is_heard() && self.missed_rounds < round
     }
 
     pub fn takes_leases(&self) -> bool {
@@ -85,19 +90,13 @@ impl Member {
         self.called_at = None;
     }
 
-    pub fn hear(&mut self, heartbeat: &Heartbeat, now: Time, awake: Time) {
-        // The least delayed heartbeat gives the best bound. A lower bound is always the safer one.
-        let expected = self.host_time(now);
-        if !self.in_step || heartbeat.stamp > expected || expected - heartbeat.stamp > IMPLAUSIBLE_DELAY {
-            self.clock = (now, heartbeat.stamp);
+    /// `rounds` is how many recounts have begun so far.
+    pub fn hear(&mut self, heartbeat: &Heartbeat, rounds: u64, turn: &Turn) {
+        if !self.is_heard() {
+            self.missed_rounds = rounds;
         }
+        self.clock.hear(heartbeat, turn.now);
         self.echo = self.echo.max(Some(heartbeat.echo));
-        (self.heard_at, self.silent, self.has_room) = (awake, false, heartbeat.has_room);
-    }
-
-    /// The host's clock shows at least this (rule 6).
-    pub fn host_time(&self, now: Time) -> Time {
-        let (ours, theirs) = self.clock;
-        theirs + at_least(now - ours)
+        (self.heard_at, self.silent, self.has_room) = (turn.awake, false, heartbeat.has_room);
     }
 }

@@ -4,6 +4,7 @@ mod accounts;
 mod authority;
 mod grant;
 mod hearing;
+mod host_clock;
 mod inheritance;
 mod member;
 mod recording;

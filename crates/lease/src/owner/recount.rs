@@ -12,16 +12,19 @@ use std::{
     time::Duration,
 };
 
-/// Beyond this many for one pool, it is plainly over its limit and the answer is given at once.
+/// Beyond this many for one pool, the answer is given at once: 429 if the waiters alone would fill it.
 const MOST_WAITERS: usize = 4096;
 /// Paces the recounts of a pool that is spread wide, so that a storm of retries can't keep us asking.
 const PAUSE_PER_HOST: Duration = Duration::from_micros(50);
 const UNPACED_HOSTS: usize = 20;
+/// A lease this old that has not reached its host may have been lost on its way to or from a caller. It is
+/// revoked before the recount, so that it can't cause a 429.
+const STRAY_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Recounts {
     pools: Table<Pool, Recount>,
-    rounds: u64,
+    pub rounds: u64,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -46,7 +49,7 @@ impl Owner {
         if waiters.len() < MOST_WAITERS {
             waiters.push_back((caller, acquire));
             self.serve_waiters(pool, turn);
-        } else if self.answer(caller, &acquire, Place::Recounted, turn).is_err() {
+        } else if self.answer(caller, &acquire, Place::TurnedAway(MOST_WAITERS), turn).is_err() {
             turn.out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow)));
         }
     }
@@ -60,7 +63,7 @@ impl Owner {
 
     pub(super) fn advance_recounts(&mut self, turn: &mut Turn) {
         for recount in self.recounts.pools.values_mut() {
-            recount.awaited.retain(|&index| self.members[index].is_heard());
+            recount.awaited.retain(|&index| self.members[index].is_heard_in(recount.round));
         }
         for pool in self.recounts.pools.keys().copied().collect::<Vec<_>>() {
             self.serve_waiters(pool, turn);
@@ -71,7 +74,8 @@ impl Owner {
         let Some(mut recount) = self.recounts.pools.remove(&pool) else { return };
         while let Some((caller, acquire)) = recount.waiters.front() {
             let is_over = recount.awaited.is_empty();
-            let place = if is_over && recount.covered > 0 { Place::Recounted } else { Place::First };
+            let place =
+                if is_over && recount.covered > 0 { Place::Recounted(recount.round) } else { Place::First };
             if self.answer(*caller, acquire, place, turn).is_ok() {
                 recount.waiters.pop_front();
                 recount.covered = recount.covered.saturating_sub(1);
@@ -87,6 +91,7 @@ impl Owner {
     }
 
     fn begin_round(&mut self, pool: Pool, recount: &mut Recount, turn: &mut Turn) {
+        let now = turn.now;
         self.recounts.rounds += 1;
         (recount.round, recount.covered) = (self.recounts.rounds, recount.waiters.len());
         if let Ok(wish) = self.resolve(&recount.waiters[0].1) {
@@ -94,8 +99,13 @@ impl Owner {
             recount.awaited = hosts.filter(|&index| self.members[index].is_heard()).collect();
         }
         recount.not_before =
-            turn.now + PAUSE_PER_HOST * recount.awaited.len().saturating_sub(UNPACED_HOSTS) as u32;
+            now + PAUSE_PER_HOST * recount.awaited.len().saturating_sub(UNPACED_HOSTS) as u32;
         for &index in &recount.awaited {
+            self.revoke_where(
+                index,
+                |run| run.claim.pool() == pool && now - run.granted_at >= STRAY_AFTER,
+                turn,
+            );
             self.order(index, Order::Recount { pool, round: recount.round }, turn);
         }
     }

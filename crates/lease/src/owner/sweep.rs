@@ -38,10 +38,20 @@ impl Owner {
 
     pub fn caller_lost(&mut self, caller: CallerId, turn: &mut Turn) {
         for index in 0..self.members.len() {
-            for id in self.seats.ids(index) {
-                if matches!(self.seats[id].state, State::Leased(run) if run.holder == Some(caller)) {
-                    self.revoke(id, turn);
-                }
+            self.revoke_where(index, |run| run.holder == Some(caller), turn);
+        }
+    }
+
+    /// Leaves out the leases that have been revoked once already, or are known to have arrived.
+    pub(super) fn revoke_where(
+        &mut self,
+        index: MemberIndex,
+        chosen: impl Fn(&Run) -> bool,
+        turn: &mut Turn,
+    ) {
+        for id in self.seats.ids(index) {
+            if matches!(&self.seats[id].state, State::Leased(run) if run.holder.is_some() && chosen(run)) {
+                self.revoke(id, turn);
             }
         }
     }

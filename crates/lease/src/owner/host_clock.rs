@@ -1,0 +1,46 @@
+//! What an owner knows of a host's clock, on which the ends of leases are written (rule 6).
+//!
+//! Too high a reading would let a lease outlive its slot. Too low a one would cut a run short.
+
+use crate::{
+    Time,
+    message::Heartbeat,
+    time::{LEASE_SLACK, at_least, at_most},
+};
+use std::time::Duration;
+
+/// A round trip no longer than this pins the clock down well enough.
+const QUICK: Duration = LEASE_SLACK.saturating_sub(Duration::from_millis(100));
+/// How long drift takes to use up the rest of a lease's slack.
+const STAYS_KNOWN: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct HostClock {
+    /// When our clock showed the first, the host's showed at least the second.
+    bound: Option<(Time, Time)>,
+    known_until: Time,
+}
+
+impl HostClock {
+    pub fn hear(&mut self, Heartbeat { stamp, echo, .. }: &Heartbeat, now: Time) {
+        // The heartbeat was made between `echo` and now. However late it is, it can't show that our bound
+        // is too high unless it is, and then the host's clock has stood still.
+        let round_trip = now - *echo;
+        let possible = *stamp..=*stamp + at_most(round_trip);
+        if self.bound.is_none() || !possible.contains(&self.at_least(now)) {
+            self.bound = Some((now, *stamp));
+        }
+        if round_trip <= QUICK {
+            self.known_until = now + STAYS_KNOWN;
+        }
+    }
+
+    /// [`at_least`](Self::at_least) is out by less than a lease's slack.
+    pub fn is_known(&self, now: Time) -> bool {
+        now < self.known_until
+    }
+
+    pub fn at_least(&self, now: Time) -> Time {
+        self.bound.map_or(Time(0), |(ours, theirs)| theirs + at_least(now - ours))
+    }
+}
