@@ -1,0 +1,118 @@
+//! Promise 3, from both sides: no more runs than the limit, and no 429 with fewer.
+
+use super::{CallId, Granted, Judge, Promise, Record};
+use crate::world::Name;
+use lease::{Time, message::*};
+use model::{Account, Ending, TenantId};
+use std::time::Duration;
+
+/// How long past its timeout a call whose caller lost sight of it may go on holding a slot.
+const AFTERLIFE: Duration = Duration::from_secs(5);
+pub(super) const STRAY_LIFE: Duration = Duration::from_millis(260);
+
+impl Judge {
+    /// Lowering a limit stops nothing that was granted, so each run is held to a limit that could apply to
+    /// it, and answers for the runs granted before it.
+    pub(super) fn check_limits(&mut self, tenant: TenantId) {
+        let running = self.running.iter().map(|&call| (call, self.call(call)));
+        let runs: Vec<(CallId, &Record, Granted)> = running
+            .filter(|(_, record)| record.name.tenant == tenant)
+            .filter_map(|(call, record)| Some((call, record, record.run?)))
+            .collect();
+        let excess = runs.iter().find(|&&(_, record, run)| {
+            !self.history.between(tenant, record.floor, run.ceiling).any(|account| {
+                let Some((pool, limit)) = pool_of(record.name, account) else { return false };
+                let earlier = runs.iter().filter(|(_, _, other)| other.rank <= run.rank);
+                earlier.filter(|(_, _, other)| is_in(pool, other.lease.claim, account)).count() <= limit
+            })
+        });
+        if let Some(&(call, record, _)) = excess {
+            let all: Vec<_> =
+                runs.iter().map(|(call, record, _)| format!("{call} of {}", record.name)).collect();
+            let evidence = format!("{call} is one too many for {}; running: {}", record.name, all.join(", "));
+            self.condemn(Promise::WithinTheLimit, evidence);
+        }
+    }
+
+    /// A 429 is true if the client had the pool's limit of other invokes in flight when it asked.
+    ///
+    /// One thing is excused. An owner can't tell a lease that is on its way from one that a broken or stalled
+    /// link has left without an invoke, so that counts as an invoke for a moment.
+    pub(super) fn check_429(&mut self, call: CallId) {
+        let Record { name, floor, asked_at, ref rivals, .. } = *self.call(call);
+        let recent = self.in_transit.iter().filter(|&&(.., until)| asked_at <= until);
+        let holders: Vec<_> = recent.map(|&(_, holder, _)| holder).collect();
+        let holds_one = |rival: &CallId| holders.contains(rival) && self.call(*rival).run.is_none();
+        let rivals: Vec<_> =
+            rivals.iter().filter(|rival| !holds_one(rival)).chain(&holders).copied().collect();
+        let may_be_shared = |rival: &Record| {
+            let mut accounts = self.history.since(name.tenant, rival.floor);
+            accounts.any(|account| matches!(pool_of(rival.name, account), Some((Pool::Shared(_), _))))
+        };
+        let pools = self.history.since(name.tenant, floor).filter_map(|account| pool_of(name, account));
+        let is_full = |(pool, limit)| {
+            let contends = |rival: &&Record| match pool {
+                Pool::Reserved(_) => rival.name == name,
+                Pool::Shared(tenant) => rival.name.tenant == tenant && may_be_shared(rival),
+            };
+            rivals.iter().map(|&rival| self.call(rival)).filter(contends).count() >= limit
+        };
+        if !pools.into_iter().any(is_full) {
+            let evidence = format!("{call} got 429 for {name} with only {rivals:?} in flight");
+            self.condemn(Promise::NoFalse429, evidence);
+        }
+    }
+
+    pub fn requested(&mut self, request: &Request, now: Time) {
+        let acquire = match request {
+            Request::Acquire(_, acquire) => acquire,
+            Request::Unused(_, lease) => {
+                let given_back = self.in_transit.iter_mut().filter(|(other, ..)| other == lease);
+                return given_back.for_each(|(.., until)| *until = now.min(*until));
+            }
+            Request::Reach { .. } => return,
+        };
+        self.in_transit.retain(|&(.., until)| now - until < AFTERLIFE);
+        let call = CallId::of(acquire.ticket);
+        self.contenders.retain(|_, until| until.is_none_or(|until| now < until));
+        let is_rival =
+            |&other: &CallId| other != call && self.call(other).name.tenant == acquire.target.tenant;
+        let rivals = self.contenders.keys().copied().filter(is_rival).collect();
+        let record = self.record(call);
+        (record.asked_at, record.rivals) = (now, rivals);
+    }
+
+    pub fn presented(&mut self, lease: &Lease) {
+        self.in_transit.retain(|(other, ..)| other != lease);
+    }
+
+    /// A call stops contending when it is answered, unless the answer says that it may still be running.
+    pub(super) fn withdraw(&mut self, call: CallId, now: Time) {
+        let record = self.call(call);
+        let may_run_on = match &record.answer {
+            Some(Ok(answer)) => answer.outcome.ending == Ending::PlatformError,
+            Some(Err(_)) => false,
+            None => true,
+        };
+        if may_run_on {
+            self.contenders.insert(call, Some(now + record.timeouts.1 + AFTERLIFE));
+        } else {
+            self.contenders.remove(&call);
+        }
+    }
+}
+
+fn pool_of(name: Name, account: &Account) -> Option<(Pool, usize)> {
+    let function = account.functions.get(name.function)?;
+    Some(match function.reserved_concurrency {
+        Some(limit) => (Pool::Reserved(function.id), limit as usize),
+        None => (Pool::Shared(name.tenant), account.unreserved_concurrency() as usize),
+    })
+}
+
+/// A run counts in the pool that it was granted in, and in the one that its function is in now.
+fn is_in(pool: Pool, claim: Claim, account: &Account) -> bool {
+    let function = account.functions.values().find(|function| function.id == claim.function);
+    let now = function.map(|function| Claim { reserved: function.reserved_concurrency.is_some(), ..claim });
+    claim.pool() == pool || now.is_some_and(|now| now.pool() == pool)
+}

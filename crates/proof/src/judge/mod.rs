@@ -1,0 +1,268 @@
+//! Checks the promises at every step. It sees what clients and handlers see, and what etcd holds; of an
+//! owner it knows only the leases granted and the changes acknowledged.
+
+mod history;
+mod limits;
+
+use crate::world::Name;
+use history::History;
+use lease::{Time, message::*, time::at_most};
+use model::{
+    Answer, Catalog, Ending, Epoch, HostId, InvokeError, PartitionId, Revision, VersionId, VersionNumber,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
+
+/// A run is given its timeout, less at most this for the way there and back.
+const SHORT_MEASURE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Promise {
+    OneRunASandbox,
+    WithinTheLimit,
+    NoFalse429,
+    NothingStale,
+    OneAnswerInTime,
+    TrueAnswers,
+    NeverTwice,
+    NoRunCutShort,
+    NoWarmSandboxLost,
+    NothingLeaks,
+    ServiceResumes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Judge {
+    /// The first promise to be broken.
+    pub verdict: Option<Violation>,
+    pub cold_starts: u32,
+    pub history: History,
+    pub calls: Vec<Record>,
+    running: BTreeSet<CallId>,
+    /// The calls that may be holding a slot, and until when if they are over.
+    contenders: BTreeMap<CallId, Option<Time>>,
+    /// Recent leases that have not reached their worker, and until when each may fairly cause a 429.
+    in_transit: Vec<(Lease, CallId, Time)>,
+    grants: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u32);
+
+/// All that has happened to one invoke.
+#[derive(Clone, Debug, Hash)]
+pub struct Record {
+    pub name: Name,
+    pub runs_for: Duration,
+    pub answer: Option<Result<Answer, InvokeError>>,
+    arrived: Time,
+    /// The shortest and the longest of the timeouts that its caller was told.
+    timeouts: (Duration, Duration),
+    /// The newest of its tenant's configurations to have been acknowledged when it arrived.
+    floor: usize,
+    leases: Vec<Granted>,
+    /// The lease that it ran under.
+    run: Option<Granted>,
+    finished: bool,
+    /// When its acquire last reached a placement node, and its tenant's other contenders at that moment.
+    asked_at: Time,
+    rivals: Vec<CallId>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Granted {
+    lease: Lease,
+    /// An owner answers for the leases before this one in this order: its own and its predecessors'.
+    rank: (Epoch, u64),
+    /// The newest of its tenant's configurations at the time.
+    ceiling: usize,
+}
+
+impl Judge {
+    pub fn condemn(&mut self, promise: Promise, evidence: String) {
+        self.verdict.get_or_insert(Violation { promise, evidence });
+    }
+
+    pub fn call(&self, call: CallId) -> &Record {
+        &self.calls[call.0 as usize]
+    }
+
+    pub fn committed(&mut self, catalog: &Catalog) {
+        self.history.committed(catalog);
+    }
+
+    /// True if this is news.
+    pub fn acknowledged(&mut self, partition: PartitionId, revision: Revision) -> bool {
+        self.history.acknowledged(partition, revision)
+    }
+
+    pub fn arrived(&mut self, name: Name, runs_for: Duration, timeout: Duration, now: Time) -> CallId {
+        let call = CallId(self.calls.len() as u32);
+        self.calls.push(Record {
+            name,
+            runs_for,
+            answer: None,
+            arrived: now,
+            timeouts: (timeout, timeout),
+            floor: self.history.floor(name.tenant),
+            leases: Vec::new(),
+            run: None,
+            finished: false,
+            asked_at: now,
+            rivals: Vec::new(),
+        });
+        self.contenders.insert(call, None);
+        call
+    }
+
+    pub fn granted(&mut self, ticket: Ticket, grant: &Grant, now: Time) {
+        self.grants += 1;
+        let (lease, timeout) = (grant.lease, Duration::from_secs(grant.timeout_s.into()));
+        let ceiling = self.history.ceiling(lease.claim.tenant);
+        let granted = Granted { lease, rank: (lease.epoch, self.grants), ceiling };
+        self.in_transit.push((lease, CallId::of(ticket), now + limits::STRAY_LIFE));
+        let record = self.record(CallId::of(ticket));
+        record.leases.push(granted);
+        record.timeouts = (record.timeouts.0.min(timeout), record.timeouts.1.max(timeout));
+    }
+
+    /// A sandbox that holds `version` has been given the call's payload.
+    pub fn started(&mut self, call: CallId, lease: &Lease, version: VersionId) {
+        let record = self.record(call);
+        let granted = *record.leases.iter().find(|it| it.lease == *lease).expect("no lease is forged");
+        let (name, floor) = (record.name, record.floor);
+        if record.run.replace(granted).is_some() {
+            self.condemn(Promise::NeverTwice, format!("{call} ran a second time"));
+        }
+        if let Some(Err(error)) = self.call(call).answer {
+            self.condemn(Promise::TrueAnswers, format!("{call} ran after it was answered {error:?}"));
+        }
+        if version != lease.version {
+            self.condemn(Promise::OneRunASandbox, format!("{call} ran in a sandbox of version {version}"));
+        }
+        let is_current = |account| name.resolve(account).is_some_and(|(_, current)| current.id == version);
+        if !self.history.between(name.tenant, floor, granted.ceiling).any(is_current) {
+            self.condemn(
+                Promise::NothingStale,
+                format!("{call} ran version {version}, replaced before it arrived"),
+            );
+        }
+        self.running.insert(call);
+        self.check_limits(name.tenant);
+    }
+
+    pub fn finished(&mut self, call: CallId) {
+        self.running.remove(&call);
+        self.record(call).finished = true;
+    }
+
+    pub fn killed(&mut self, call: CallId) {
+        self.running.remove(&call);
+    }
+
+    pub fn timed_out(&mut self, call: CallId, now: Time) {
+        self.killed(call);
+        let Record { arrived, timeouts: (timeout, _), .. } = *self.call(call);
+        if at_most(now - arrived) + SHORT_MEASURE < timeout {
+            let evidence = format!("{call} was timed out after {:?} of its {timeout:?}", now - arrived);
+            self.condemn(Promise::NoRunCutShort, evidence);
+        }
+    }
+
+    /// `awake_since` is when its caller was last paused until.
+    pub fn answered(
+        &mut self,
+        call: CallId,
+        answer: Result<Answer, InvokeError>,
+        awake_since: Time,
+        now: Time,
+    ) {
+        let Record { name, arrived, timeouts: (_, timeout), floor, run, finished, .. } = *self.call(call);
+        if now - arrived > at_most(timeout) && now - awake_since > Duration::from_millis(1) {
+            self.condemn(
+                Promise::OneAnswerInTime,
+                format!("{call} took {:?} of its {timeout:?}", now - arrived),
+            );
+        }
+        let ran_as = run.map(|run| VersionNumber::Published(run.lease.version.0 as u32));
+        match &answer {
+            Ok(Answer { version, outcome }) => {
+                if outcome.ending == Ending::Success && !(finished && ran_as == Some(*version)) {
+                    self.condemn(
+                        Promise::TrueAnswers,
+                        format!("{call} succeeded, but not as version {version}"),
+                    );
+                }
+            }
+            Err(error) if run.is_some() => {
+                self.condemn(Promise::TrueAnswers, format!("{call} ran, and yet was answered {error:?}"))
+            }
+            Err(InvokeError::NotFound) => {
+                if self.history.since(name.tenant, floor).all(|account| name.resolve(account).is_some()) {
+                    self.condemn(Promise::NothingStale, format!("{call} did not find {name}"));
+                }
+            }
+            Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit) => self.check_429(call),
+            Err(_) => {}
+        }
+        self.record(call).answer = Some(answer);
+        self.withdraw(call, now);
+    }
+
+    /// Its caller has died.
+    pub fn abandoned(&mut self, call: CallId, now: Time) {
+        self.withdraw(call, now);
+    }
+
+    /// An idle sandbox was stopped before its time.
+    pub fn stopped_early(&mut self, host: HostId, version: VersionId) {
+        if self.history.is_wanted(host, version) {
+            self.condemn(
+                Promise::NoWarmSandboxLost,
+                format!("host{host} stopped a sandbox of version {version}"),
+            );
+        }
+    }
+
+    fn record(&mut self, call: CallId) -> &mut Record {
+        &mut self.calls[call.0 as usize]
+    }
+}
+
+impl Record {
+    pub fn succeeded(&self) -> bool {
+        matches!(&self.answer, Some(Ok(answer)) if answer.outcome.ending == Ending::Success)
+    }
+}
+
+/// A call's tickets carry its number, so that any message can be traced to it.
+impl CallId {
+    pub fn ticket(self) -> Ticket {
+        Ticket::from(self.0) << 32
+    }
+
+    pub fn of(ticket: Ticket) -> Self {
+        Self((ticket >> 32) as u32)
+    }
+}
+
+impl fmt::Display for CallId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "call{}", self.0)
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} is broken: {}", self.promise, self.evidence)
+    }
+}

@@ -1,0 +1,273 @@
+//! A front-end's invoker: it follows the highest epoch, and takes each [`Call`] through its steps.
+
+use crate::{
+    judge::CallId,
+    world::{Event, Name, Node, Packet, Port, World},
+};
+use lease::{Call, CallEvent, Reach, Step, Time, message::*};
+use model::{Epoch, PartitionId};
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Caller {
+    owners: BTreeMap<PartitionId, (Epoch, Node)>,
+    reach: BTreeMap<Node, Reach>,
+    calls: BTreeMap<CallId, OpenCall>,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct OpenCall {
+    protocol: Call,
+    name: Name,
+    partition: PartitionId,
+    /// That of its latest acquire or run.
+    ticket: Ticket,
+    waits_for: Wait,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Wait {
+    Pause {
+        until: Time,
+    },
+    /// With the node that was asked, if any could be.
+    Owner(Option<Node>),
+    Offer(Node),
+    Run(Node),
+}
+
+impl Caller {
+    pub fn calls(&self) -> impl Iterator<Item = CallId> {
+        self.calls.keys().copied()
+    }
+}
+
+impl World {
+    /// An invoke arrives at a caller that is running. Its handler would take `runs_for`.
+    pub fn invoke_at(&mut self, node: Node, name: Name, runs_for: Duration) -> CallId {
+        let account = &self.etcd.catalog.accounts[&name.tenant];
+        let partition = account.tenant.partition;
+        let hint = name.resolve(account).map_or(Duration::from_secs(1), |(_, version)| version.timeout());
+        let call = self.judge.arrived(name, runs_for, hint, self.now);
+        self.note(node, format_args!("{call} arrives for {name}, to run {runs_for:?}"));
+        let now = self.clock(node);
+        let (protocol, step) = Call::begin(Default::default(), now, hint, now);
+        let open =
+            OpenCall { protocol, name, partition, ticket: call.ticket(), waits_for: Wait::Owner(None) };
+        self.caller(node).calls.insert(call, open);
+        self.take_step(node, call, step);
+        call
+    }
+
+    pub fn call_wakes(&mut self, node: Node, call: CallId) {
+        match self.callers[&node].calls[&call].waits_for {
+            Wait::Pause { until } if self.clock(node) < until => {
+                return self.take_step(node, call, Step::Acquire { pause: Duration::ZERO, until });
+            }
+            Wait::Offer(worker) => self.judge_worker(node, worker, Reach::offer_lapsed),
+            _ => {}
+        }
+        self.advance(node, call, CallEvent::TimeUp);
+    }
+
+    pub fn caller_probes(&mut self, node: Node) {
+        for worker in self.doubted(node) {
+            self.offer(node, worker);
+            self.after(Reach::PROBE_EVERY, Event::Tick(node));
+        }
+    }
+
+    pub fn caller_receives(&mut self, port: Port, packet: Packet) {
+        let Port { node, peer, .. } = port;
+        match (peer, packet) {
+            (Node::Placement(_), Packet::Opened) => {
+                for worker in self.doubted(node) {
+                    let request = Request::Reach { worker: worker.address(), reachable: false };
+                    self.send(port, Packet::Request(request));
+                }
+            }
+            (Node::Placement(_), Packet::Closed) => {
+                for call in self.waiting(node, |open| open.waits_for == Wait::Owner(Some(peer))) {
+                    self.open_call(node, call).waits_for = Wait::Owner(None);
+                }
+            }
+            (_, Packet::Response(response)) => self.owner_responds(port, response),
+            (worker, Packet::Opened) => {
+                self.judge_worker(node, worker, |reach, _| reach.linked());
+                self.offer(node, worker);
+            }
+            (worker, Packet::Closed) => {
+                self.judge_worker(node, worker, |reach, _| reach.link_lost());
+                let is_stranded =
+                    |open: &OpenCall| [Wait::Offer(worker), Wait::Run(worker)].contains(&open.waits_for);
+                for call in self.waiting(node, is_stranded) {
+                    self.advance(node, call, CallEvent::LinkLost);
+                }
+            }
+            (worker, Packet::Reply(reply)) => self.worker_replies(node, worker, reply),
+            (peer, packet) => unreachable!("{peer} sent {packet:?} to {node}"),
+        }
+    }
+
+    fn owner_responds(&mut self, port: Port, response: Response) {
+        let (node, asked) = (port.node, Wait::Owner(Some(port.peer)));
+        match response {
+            Response::Owns(partition, epoch) => {
+                let owner = self.caller(node).owners.entry(partition).or_insert((epoch, port.peer));
+                if owner.0 <= epoch {
+                    *owner = (epoch, port.peer);
+                    let must_ask =
+                        |open: &OpenCall| matches!(open.waits_for, Wait::Owner(_)) && open.waits_for != asked;
+                    for call in self.waiting(node, |open| open.partition == partition && must_ask(open)) {
+                        self.ask(node, call);
+                    }
+                }
+            }
+            Response::Granted(partition, ticket, grant) => {
+                let unused = Request::Unused(partition, grant.lease);
+                if !self.answer(node, ticket, asked, CallEvent::Granted(grant)) {
+                    self.send(port, Packet::Request(unused));
+                }
+            }
+            Response::Denied(ticket, denial) => {
+                _ = self.answer(node, ticket, asked, CallEvent::Denied(denial))
+            }
+        }
+    }
+
+    fn worker_replies(&mut self, node: Node, worker: Node, reply: Reply) {
+        self.judge_worker(node, worker, Reach::heard);
+        match reply {
+            Reply::Ready => {
+                self.judge_worker(node, worker, Reach::accepted);
+                for call in self.waiting(node, |open| open.waits_for == Wait::Offer(worker)) {
+                    self.advance(node, call, CallEvent::Ready);
+                }
+            }
+            Reply::Done(ticket, outcome) => {
+                _ = self.answer(node, ticket, Wait::Run(worker), CallEvent::Done(outcome))
+            }
+            Reply::Refused(ticket, why) => {
+                _ = self.answer(node, ticket, Wait::Run(worker), CallEvent::Refused(why))
+            }
+        }
+    }
+
+    /// False if no call is waiting for this any more.
+    fn answer(&mut self, node: Node, ticket: Ticket, wait: Wait, event: CallEvent) -> bool {
+        let call = CallId::of(ticket);
+        let open = self.callers[&node].calls.get(&call);
+        let is_awaited = open.is_some_and(|open| (open.ticket, open.waits_for) == (ticket, wait));
+        if is_awaited {
+            self.advance(node, call, event);
+        }
+        is_awaited
+    }
+
+    fn advance(&mut self, node: Node, call: CallId, event: CallEvent) {
+        let (now, open) = (self.clock(node), self.open_call(node, call));
+        let step = open.protocol.handle(event, now);
+        if let Some(lease) = open.protocol.take_unused() {
+            let partition = open.partition;
+            self.tell_owner(node, partition, Request::Unused(partition, lease));
+        }
+        self.take_step(node, call, step);
+    }
+
+    fn take_step(&mut self, node: Node, call: CallId, step: Step) {
+        let (now, open) = (self.clock(node), self.open_call(node, call));
+        let grant = open.protocol.grant().cloned();
+        let grant = || grant.expect("offers and sends follow a grant");
+        open.ticket += 1;
+        let wakes_at = match step {
+            Step::Acquire { pause, until } if pause.is_zero() => {
+                self.ask(node, call);
+                until
+            }
+            Step::Acquire { pause, until } => {
+                open.waits_for = Wait::Pause { until };
+                now + pause
+            }
+            Step::Offer { until } => {
+                let worker = Node::at(grant().worker);
+                open.waits_for = Wait::Offer(worker);
+                if self.caller(node).reach.entry(worker).or_default().is_fresh(now) {
+                    return self.advance(node, call, CallEvent::Ready);
+                }
+                self.offer(node, worker);
+                until
+            }
+            Step::Send { budget, until } => {
+                let Grant { lease, worker, start, .. } = grant();
+                open.waits_for = Wait::Run(Node::at(worker));
+                let run = Run { ticket: open.ticket, lease, start, budget, invocation: Default::default() };
+                self.send_to(node, Node::at(worker), Packet::Errand(Errand::Run(Box::new(run))));
+                until
+            }
+            Step::Finish(result) => {
+                self.caller(node).calls.remove(&call);
+                self.agenda.cancel(Event::CallWakes(node, call));
+                let outcome = result.as_ref().map(|answer| answer.outcome.ending);
+                self.note(node, format_args!("{call} is answered: {outcome:?}"));
+                self.judge.answered(call, result, self.machines[&node].paused_until, self.now);
+                return self.client_hears(call);
+            }
+        };
+        self.agenda.set(Event::CallWakes(node, call), self.when(node, wakes_at).max(self.now));
+    }
+
+    fn ask(&mut self, node: Node, call: CallId) {
+        let OpenCall { name, partition, ticket, .. } = *self.open_call(node, call);
+        let acquire = Acquire { ticket, target: name.target(), dice: call.0 };
+        let asked = self.tell_owner(node, partition, Request::Acquire(partition, acquire));
+        self.open_call(node, call).waits_for = Wait::Owner(asked);
+    }
+
+    fn tell_owner(&mut self, node: Node, partition: PartitionId, request: Request) -> Option<Node> {
+        let &(_, owner) = self.callers[&node].owners.get(&partition)?;
+        self.send(self.net.dialled(node, owner)?, Packet::Request(request));
+        Some(owner)
+    }
+
+    fn offer(&mut self, node: Node, worker: Node) {
+        let now = self.clock(node);
+        if self.caller(node).reach.entry(worker).or_default().offer(now) {
+            self.send_to(node, worker, Packet::Errand(Errand::Offer));
+        }
+    }
+
+    /// Changes the caller's opinion of a worker, and passes it on to the owners.
+    fn judge_worker(&mut self, node: Node, worker: Node, change: impl FnOnce(&mut Reach, Time)) {
+        let (now, reach) = (self.clock(node), self.caller(node).reach.entry(worker).or_default());
+        let was_reachable = reach.is_reachable();
+        change(reach, now);
+        let reachable = reach.is_reachable();
+        if reachable != was_reachable {
+            for to in self.setup.placement_nodes() {
+                self.send_to(
+                    node,
+                    to,
+                    Packet::Request(Request::Reach { worker: worker.address(), reachable }),
+                );
+            }
+            self.after(Duration::ZERO, Event::Tick(node));
+        }
+    }
+
+    fn doubted(&self, node: Node) -> Vec<Node> {
+        let doubted = self.callers[&node].reach.iter().filter(|(_, reach)| !reach.is_reachable());
+        doubted.map(|(&worker, _)| worker).collect()
+    }
+
+    fn waiting(&self, node: Node, chosen: impl Fn(&OpenCall) -> bool) -> Vec<CallId> {
+        self.callers[&node].calls.iter().filter(|(_, open)| chosen(open)).map(|(&call, _)| call).collect()
+    }
+
+    fn open_call(&mut self, node: Node, call: CallId) -> &mut OpenCall {
+        self.caller(node).calls.get_mut(&call).expect("the call is open")
+    }
+
+    fn caller(&mut self, node: Node) -> &mut Caller {
+        self.callers.get_mut(&node).expect("it is up")
+    }
+}

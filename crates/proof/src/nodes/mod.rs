@@ -1,0 +1,11 @@
+//! What `placement`, `worker` and `invoker` do around the state machines of `lease`, without their I/O.
+
+mod caller;
+mod client;
+mod placement;
+mod worker;
+
+pub use caller::Caller;
+pub use client::Client;
+pub use placement::PlacementNode;
+pub use worker::{Place, Worker};

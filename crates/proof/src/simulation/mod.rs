@@ -1,0 +1,153 @@
+//! One seed makes a region, a load and a storm of faults. When the storm is over, all must be well again.
+
+mod recovery;
+mod storm;
+
+use crate::{
+    judge::Violation,
+    world::{Change, Luck, Name, Setup, Weather, World},
+};
+use model::TenantId;
+use std::{
+    ops::Range,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+const fn name(tenant: u64, function: &'static str) -> Name {
+    Name { tenant: TenantId(tenant), function }
+}
+
+/// Its limit never changes, and it has exactly as many clients, so it must never see 429.
+const PATIENT: Name = name(1, "patient");
+/// These are changed during the storm, and have more clients than their limits allow.
+const GREEDY: [Name; 3] = [name(2, "a"), name(2, "b"), name(3, "c")];
+
+/// What a number of seeds have been through.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub seeds: u64,
+    pub simulated: Duration,
+    pub faults: u64,
+    pub takeovers: u64,
+    pub invokes: u64,
+    pub successes: u64,
+}
+
+/// Runs seeds on every core, and stops at the first that fails. Its error says how to replay it.
+pub fn sweep(seeds: Range<u64>) -> Result<Tally, String> {
+    let (next, outcome) = (AtomicU64::new(seeds.start), Mutex::new(Ok(Tally::default())));
+    let work = || {
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < seeds.end
+        {
+            // A panic names its thread, so it shows the seed even where it ends the process.
+            let run =
+                thread::Builder::new().name(format!("seed {seed}")).spawn(move || simulate(seed, false));
+            let result = run.expect("a thread can be started").join();
+            let mut outcome = outcome.lock().expect("it is not held across a simulation");
+            let Ok(total) = &mut *outcome else { return };
+            let replay = format!("To see why: cargo run --release -p proof -- replay {seed}");
+            match result {
+                Ok(Ok(tally)) => total.add(tally),
+                Ok(Err(violation)) => *outcome = Err(format!("seed {seed}: {violation}\n{replay}")),
+                Err(_) => *outcome = Err(format!("seed {seed} panicked\n{replay}")),
+            }
+        }
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| (0..cores).for_each(|_| _ = scope.spawn(work)));
+    outcome.into_inner().expect("every thread has ended")
+}
+
+pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
+    let mut world = populate(Luck::seeded(seed), traced);
+    let faults = storm::rage(&mut world);
+    recovery::expect(&mut world);
+    let calls = &world.judge.calls;
+    let tally = Tally {
+        seeds: 1,
+        simulated: world.now.into(),
+        faults,
+        takeovers: world.etcd.catalog.cells.values().map(|stored| stored.cell.epoch.0 - 1).sum(),
+        invokes: calls.len() as u64,
+        successes: calls.iter().filter(|call| call.succeeded()).count() as u64,
+    };
+    world.judge.verdict.map_or(Ok(tally), Err)
+}
+
+fn populate(mut luck: Luck, traced: bool) -> World {
+    let patience = luck.pick(&[1, 2, 3]);
+    let mut changes = vec![
+        Change::Tenant { id: PATIENT.tenant, concurrency: patience },
+        Change::Tenant { id: TenantId(2), concurrency: 4 },
+        Change::Tenant { id: TenantId(3), concurrency: luck.pick(&[1, 3, 8]) },
+    ];
+    for name in [PATIENT].into_iter().chain(GREEDY) {
+        changes.push(Change::Deploy { name, timeout_s: luck.pick(&[1, 2, 4, 8]) });
+    }
+    changes.push(Change::Reserve(PATIENT, luck.pick(&[None, Some(patience)])));
+    changes.push(Change::Reserve(GREEDY[0], luck.pick(&[None, Some(1), Some(2)])));
+
+    let partitions = luck.pick(&[1, 1, 2]);
+    let setup = Setup {
+        partitions,
+        placements: luck.pick(&[2, 3, 3, 4]),
+        workers: luck.pick(&[2, 3, 3, 4, 5, 7]),
+        hosts_per_worker: luck.pick(&[1, 1, 1, 2]) * partitions,
+        seats: luck.pick(&[3, 8, 16]),
+        callers: luck.pick(&[1, 2, 3]),
+        keep_alive: Duration::from_secs(luck.pick(&[1, 600])),
+        drift: luck.percent(80),
+        weather: Weather {
+            least_latency: Duration::from_micros(luck.pick(&[0, 50, 1000])),
+            late_message_percent: luck.pick(&[0, 1, 10]),
+            failed_start_percent: luck.pick(&[0, 0, 10]),
+        },
+        changes,
+        traced,
+    };
+    let mut world = World::new(setup, luck);
+    world.note("SETUP", format_args!("{:?}", world.setup));
+
+    const RUN_SCALES: [&[u64]; 4] = [&[100], &[20, 20, 20, 1000], &[200, 3000], &[500, 20_000]];
+    let scales = world.luck.pick(&RUN_SCALES[..3]);
+    (0..patience).for_each(|_| world.add_client(PATIENT, scales));
+    for name in GREEDY {
+        let scales = world.luck.pick(&RUN_SCALES[1..]);
+        (0..world.luck.pick(&[2, 5, 9])).for_each(|_| world.add_client(name, scales));
+    }
+    world
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        self.seeds += other.seeds;
+        self.simulated += other.simulated;
+        self.faults += other.faults;
+        self.takeovers += other.takeovers;
+        self.invokes += other.invokes;
+        self.successes += other.successes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_seed_breaks_a_promise() {
+        let tally = sweep(0..300).unwrap_or_else(|failure| panic!("{failure}"));
+        assert!(tally.takeovers > tally.seeds, "the storms were too mild: {tally:?}");
+        assert!(tally.successes > tally.invokes / 10, "too little got through to be judged: {tally:?}");
+    }
+
+    #[test]
+    fn a_seed_replays_exactly() {
+        assert_eq!(format!("{:?}", simulate(7, false)), format!("{:?}", simulate(7, false)));
+    }
+}

@@ -1,0 +1,78 @@
+//! What tenants and operators ask of the control plane.
+
+use super::{Name, Node, World};
+use model::*;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Change {
+    /// Makes the tenant, or sets its concurrency.
+    Tenant {
+        id: TenantId,
+        concurrency: u32,
+    },
+    /// Makes the function if need be, and points its alias at a new version.
+    Deploy {
+        name: Name,
+        timeout_s: u32,
+    },
+    Reserve(Name, Option<u32>),
+    Delete(Name),
+    Order(HostId, Option<HostOrder>),
+}
+
+impl Name {
+    const ALIAS: &str = "live";
+
+    pub fn target(self) -> Target {
+        Target { tenant: self.tenant, function: self.function.into(), qualifier: Some(Self::ALIAS.into()) }
+    }
+
+    /// The function, and the version that its alias points at.
+    pub fn resolve(self, account: &Account) -> Option<(&Function, &Version)> {
+        let function = account.functions.get(self.function)?;
+        Some((function, function.resolve(&Self::ALIAS.into(), 0)?))
+    }
+}
+
+impl World {
+    pub fn change(&mut self, change: Change) {
+        let partitions = self.setup.partitions;
+        self.commit(|catalog| match change {
+            Change::Tenant { id, concurrency } => {
+                let partition = PartitionId(id.0 as u16 % partitions);
+                let tenant = Tenant { id, partition, ..Tenant::default() };
+                let new = || Arc::new(Account { tenant, ..Account::default() });
+                Arc::make_mut(catalog.accounts.entry(id).or_insert_with(new)).tenant.concurrency =
+                    concurrency;
+            }
+            Change::Deploy { name, timeout_s } => deploy(catalog, name, timeout_s),
+            Change::Reserve(name, limit) => {
+                if let Some(function) = account(catalog, name.tenant).functions.get_mut(name.function) {
+                    Arc::make_mut(function).reserved_concurrency = limit;
+                }
+            }
+            Change::Delete(name) => _ = account(catalog, name.tenant).functions.remove(name.function),
+            Change::Order(host, order) => catalog.host_orders = catalog.host_orders.alter(|_| order, host),
+        });
+        let revision = self.etcd.catalog.revision;
+        self.note(Node::Etcd, format_args!("revision {revision}: {change:?}"));
+    }
+}
+
+/// The revision serves as the id of what is new, so a trace shows where each came from.
+fn deploy(catalog: &mut Catalog, name: Name, timeout_s: u32) {
+    let id = catalog.revision.0 as u64;
+    let number = VersionNumber::Published(id as u32);
+    let version = Version { id: VersionId(id), tenant: name.tenant, number, timeout_s, ..Version::default() };
+    let new = || Arc::new(Function { id: FunctionId(id), name: name.function.into(), ..Function::default() });
+    let functions = &mut account(catalog, name.tenant).functions;
+    let function = Arc::make_mut(functions.entry(name.function.into()).or_insert_with(new));
+    function.latest = Arc::new(version);
+    function.published = [(id as u32, function.latest.clone())].into();
+    function.aliases = [(Name::ALIAS.into(), Alias { version: number, ..Alias::default() })].into();
+}
+
+fn account(catalog: &mut Catalog, tenant: TenantId) -> &mut Account {
+    Arc::make_mut(catalog.accounts.get_mut(&tenant).expect("a tenant is made before its functions"))
+}

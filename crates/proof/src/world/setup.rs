@@ -1,0 +1,117 @@
+//! The size of a world, and what it holds at the start.
+
+use super::{Change, Node};
+use model::{HostId, HostSpec, PartitionId, TenantId};
+use std::{fmt, net::SocketAddr, time::Duration};
+
+#[derive(Clone, Debug, Hash)]
+pub struct Setup {
+    pub partitions: u16,
+    pub placements: u16,
+    pub workers: u16,
+    pub hosts_per_worker: u16,
+    pub seats: u16,
+    pub callers: u16,
+    pub keep_alive: Duration,
+    pub drift: bool,
+    pub weather: Weather,
+    /// Committed before any node starts.
+    pub changes: Vec<Change>,
+    /// Print all that happens.
+    pub traced: bool,
+}
+
+/// What goes wrong all the time, apart from faults.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Weather {
+    pub least_latency: Duration,
+    pub late_message_percent: u64,
+    pub failed_start_percent: u64,
+}
+
+/// A function, as a client names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name {
+    pub tenant: TenantId,
+    pub function: &'static str,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            partitions: 1,
+            placements: 3,
+            workers: 3,
+            hosts_per_worker: 1,
+            seats: 4,
+            callers: 2,
+            keep_alive: Duration::from_secs(600),
+            drift: false,
+            weather: Weather::default(),
+            changes: Vec::new(),
+            traced: std::env::var_os("TRACE").is_some(),
+        }
+    }
+}
+
+impl Setup {
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        let nodes = self.placement_nodes().chain(self.worker_nodes()).chain(self.caller_nodes());
+        [Node::Etcd].into_iter().chain(nodes)
+    }
+
+    pub fn placement_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.placements).map(Node::Placement)
+    }
+
+    pub fn worker_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.workers).map(Node::Worker)
+    }
+
+    pub fn caller_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.callers).map(Node::Caller)
+    }
+
+    pub fn partition_ids(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        (0..self.partitions).map(PartitionId)
+    }
+
+    /// Hosts are numbered worker by worker, and dealt to the partitions in turn.
+    pub fn hosts(&self) -> impl Iterator<Item = HostSpec> + use<> {
+        let partitions = self.partitions;
+        let spec = move |id: u16| HostSpec { id: HostId(id.into()), partition: PartitionId(id % partitions) };
+        (0..self.workers * self.hosts_per_worker).map(spec)
+    }
+
+    pub fn hosts_of(&self, worker: Node) -> Vec<HostSpec> {
+        self.hosts().filter(|host| self.worker_of(host.id) == worker).collect()
+    }
+
+    pub fn worker_of(&self, host: HostId) -> Node {
+        Node::Worker(host.0 as u16 / self.hosts_per_worker)
+    }
+}
+
+impl Node {
+    pub fn at(address: SocketAddr) -> Self {
+        Self::Worker(address.port())
+    }
+
+    pub fn index(self) -> u16 {
+        match self {
+            Self::Etcd => 0,
+            Self::Placement(index) | Self::Worker(index) | Self::Caller(index) => index,
+        }
+    }
+
+    /// A worker's address has its index for a port.
+    pub fn address(self) -> SocketAddr {
+        ([127, 0, 0, 1], self.index()).into()
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "tenant{}/{}", self.tenant.0, self.function)
+    }
+}
