@@ -2,7 +2,10 @@
 
 use std::{
     fmt,
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -27,6 +30,7 @@ pub struct Api {
     pub endpoints: Vec<String>,
     client: Client<HttpConnector, Full<Bytes>>,
     turn: AtomicUsize,
+    pinned: OnceLock<usize>,
 }
 
 /// An answer other than 2xx.
@@ -49,7 +53,12 @@ impl Api {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         let client = Client::builder(TokioExecutor::new()).build(connector);
-        Self { region, endpoints, client, turn: AtomicUsize::new(0) }
+        Self { region, endpoints, client, turn: AtomicUsize::new(0), pinned: OnceLock::new() }
+    }
+
+    /// From now on, calls go through this front-end alone.
+    pub fn pin(&self, endpoint: usize) {
+        self.pinned.get_or_init(|| endpoint);
     }
 
     /// Makes a call through the front-end whose turn it is. Only what surely had no effect is sent again.
@@ -68,7 +77,8 @@ impl Api {
     }
 
     async fn call_once(&self, keys: &KeyPair, method: &str, path: &str, body: Bytes) -> Result<Value> {
-        let host = &self.endpoints[self.turn.fetch_add(1, Ordering::Relaxed) % self.endpoints.len()];
+        let turn = self.pinned.get().copied().unwrap_or_else(|| self.turn.fetch_add(1, Ordering::Relaxed));
+        let host = &self.endpoints[turn % self.endpoints.len()];
         let request = http::Request::builder().method(method).uri(format!("http://{host}{path}"));
         let mut request = request.header("content-type", "application/json").body(body.clone().into())?;
         Signer::new(keys, &self.region).sign(&mut request, &body);

@@ -29,6 +29,9 @@ pub struct Options {
     /// Multiplies how long steady phases last.
     #[arg(long, default_value_t = 1.0)]
     pub stretch: f64,
+    /// Run only these of a scenario's cases, named as in its metrics.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub cases: Vec<String>,
     /// Decides the traffic and the faults. Random by default.
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -192,6 +195,10 @@ impl Lab {
         self.report(&format!("{case}_{metric}"), value);
         let worst = self.metrics.borrow().get(metric).map_or(value, |worst| worst.max(value));
         self.report(metric, worst);
+    }
+
+    pub fn wants(&self, case: &str) -> bool {
+        self.options.cases.is_empty() || self.options.cases.iter().any(|wanted| wanted == case)
     }
 
     /// How long a steady phase lasts that would by default last `seconds`.

@@ -48,12 +48,14 @@ struct Worker<B: Backend> {
     guard: Guard,
     /// False while memory is short and no idle sandbox is left to evict.
     has_room: Cell<bool>,
+    runs: metrics::Counter,
 }
 
 impl<B: Backend> Worker<B> {
     fn new(node: &Node, settings: &Settings, backend: B) -> Rc<Self> {
         let hosts = Hosts::new(node, settings.sandboxes_per_host);
-        Rc::new(Self { backend, hosts, guard: Guard::default(), has_room: Cell::new(true) })
+        let runs = metrics::counter!("lanternfish_worker_runs_total");
+        Rc::new(Self { backend, hosts, guard: Guard::default(), has_room: Cell::new(true), runs })
     }
 }
 

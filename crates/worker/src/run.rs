@@ -69,6 +69,7 @@ impl<B: Backend> Worker<B> {
             *seat = Some(Occupant::Ready(sandbox));
             return Err(Failure::Refused(Refusal::Expired));
         }
+        self.runs.increment(1);
         let outcome = sandbox.invoke(&run.invocation, deadline).await;
 
         if sandbox.is_usable() {

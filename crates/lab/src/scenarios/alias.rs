@@ -19,12 +19,14 @@ use crate::{
 
 const INVOKES_PER_S: usize = 1500;
 const FAULT_AT_S: f64 = 1.5;
-/// Long enough for any change to have been acknowledged, and for stale invokes to show.
-const FAULT_S: f64 = 7.0;
+/// Long enough for a change to be acknowledged after a takeover, and for 5 s of invokes after that.
+const FAULT_S: f64 = 8.0;
 
 pub async fn run(options: &Options) -> Result<Lab> {
     let shape = Shape { separate_machines: true, workers: 5, ..Shape::default() };
     let lab = Lab::open(options, shape, 1).await?;
+    // Invokes go to both front-ends, and changes to the one that is never cut off.
+    lab.cluster.api.pin(1);
     let names = |roles: &[Role]| lab.cluster.names(roles);
 
     change_under_load(&lab, "healthy", None).await?;
@@ -48,7 +50,7 @@ pub async fn run(options: &Options) -> Result<Lab> {
 }
 
 async fn change_under_load(lab: &Lab, case: &str, fault: Option<Fault>) -> Result<()> {
-    if fault.as_ref().map(|fault| lab.can_inject(fault)).transpose()? == Some(false) {
+    if !lab.wants(case) || fault.as_ref().map(|fault| lab.can_inject(fault)).transpose()? == Some(false) {
         return Ok(());
     }
     let spec = Spec { timeout_s: 2, partition: Some(0), ..Spec::new(Runtime::Python) };
@@ -89,7 +91,7 @@ async fn change_under_load(lab: &Lab, case: &str, fault: Option<Fault>) -> Resul
     Ok(())
 }
 
-/// Asks, through each front-end in turn, until the change is acknowledged.
+/// Asks until the change is acknowledged.
 async fn insist(change: impl AsyncFn() -> Result<()>) -> Result<()> {
     let deadline_us = now_us() + micros(60.0);
     while let Err(error) = change().await {

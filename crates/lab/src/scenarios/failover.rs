@@ -7,6 +7,7 @@ use model::Role;
 
 use super::{cell, scaled};
 use crate::{
+    clock,
     faults::{Fault, Injected},
     functions::{Function, Limit, Spec},
     handlers::Runtime,
@@ -65,7 +66,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let asleep = roll_call(&lab, &sleepers).await?;
     lose_owners(&lab, spec, scale).await?;
     lab.report("warm_sandboxes_lost", asleep.difference(&roll_call(&lab, &sleepers).await?).count() as f64);
-    lose_owner_and_host(&lab, spec, scale).await?;
+    if lab.wants("silent_host") {
+        lose_owner_and_host(&lab, spec, scale).await?;
+    }
     Ok(lab)
 }
 
@@ -83,10 +86,11 @@ async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
     let roomy = Spec { limit: Limit::Tenant(50_000), ..spec };
     let (checkout, others) =
         (lab.deploy(roomy).await?, lab.deploy_all(vec![roomy; scaled(OTHERS, scale, 5)]).await?);
+    let cases: Vec<Case> = CASES.into_iter().filter(|case| lab.wants(case.name())).collect();
     let fault_s = |index: usize| CASE_S * (index + 1) as f64;
     let rising = |per_s: usize| {
         let per_s = scaled(per_s, scale, 50) as f64;
-        Pace::Open(vec![(0.0, 0.0), (CASE_S / 2.0, per_s), (fault_s(CASES.len()), per_s)])
+        Pace::Open(vec![(0.0, 0.0), (CASE_S / 2.0, per_s), (fault_s(cases.len()), per_s)])
     };
     let load = Load::of([
         Stream::new(rising(SALE), [Call::to(&checkout).lasting(Spread::with_mean(1.0, 0.5, 4.0))]),
@@ -96,7 +100,7 @@ async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
     let (invokes, struck) = lab
         .drive_while("losing owners", load, async |start| {
             let mut struck = Vec::new();
-            for (index, case) in CASES.into_iter().enumerate() {
+            for (index, case) in cases.iter().copied().enumerate() {
                 start.at(fault_s(index) - 0.5).await;
                 let before = lab.cluster.partitions().await?.swap_remove(0);
                 let faults = case.faults(lab, before.owner.context("no owner")?).await?;
@@ -111,7 +115,7 @@ async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
                 start.at(fault_s(index)).await;
                 let faults = lab.inject_all(faults).await?;
                 struck.push((case, moment(&faults), fault_s(index)));
-                crate::clock::sleep(FAULT_S).await;
+                clock::sleep(FAULT_S).await;
                 lab.heal_all(faults).await?;
                 start.at(fault_s(index + 1) - 1.0).await;
                 lab.cluster.until_serving().await?;

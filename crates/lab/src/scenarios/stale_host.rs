@@ -51,26 +51,29 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let calls = traces::skewed_calls(&functions, 1.5, &mut *lab.rng());
     let traffic = |seconds| Stream::steady(hosts as f64 * INVOKES_PER_HOST_PER_S, seconds, calls.clone());
 
+    lab.drive("warming", traffic(3.0)).await?;
+    let cpu_us = lab.cluster.cpu_us()?;
     let quiet = lab.drive("no fault", traffic(lab.stretched(6.0))).await?;
-    let waits =
-        stats::added_ms(quiet.due(lab.stretched(2.0)..lab.stretched(6.0)).filter(|entry| !entry.was_cold()));
+    let waits = stats::added_ms(quiet.all().filter(|entry| !entry.was_cold()));
+    let successes = quiet.all().filter(|entry| entry.succeeded()).count();
+    lab.report("quiet_cpu_us", (lab.cluster.cpu_us()? - cpu_us) / successes as f64);
     lab.report("quiet_p50_ms", waits.percentile(50.0));
     lab.report("quiet_p99_ms", waits.percentile(99.0));
-    // An invoke sent this long before the fault may not have begun either.
-    let on_its_way_us = (waits.percentile(99.0).min(20.0) * 1e3) as u64;
+    // An invoke sent less than a usual round trip before the fault may not have begun either.
+    let on_its_way_us = (waits.percentile(50.0) * 1e3) as u64;
 
     let workers = lab.cluster.with_role(Role::Worker)?;
     for ((case, harm, seconds), victim) in CASES.into_iter().zip(workers.iter().rev().cycle()) {
         let fault = harm(&lab, victim.name.clone())?;
-        if !lab.can_inject(&fault)? {
+        if !lab.wants(case) || !lab.can_inject(&fault)? {
             continue;
         }
         let (invokes, (fault_us, last_lease_us)) = lab
             .drive_while(case, traffic(FAULT_AT_S + seconds), async |start| {
                 start.at(FAULT_AT_S - 1.0).await;
-                let before = lab.cluster.metric_of(victim, "lanternfish_runs_total").await?;
+                let before = lab.cluster.metric_of(victim, "lanternfish_worker_runs_total").await?;
                 start.at(FAULT_AT_S).await;
-                let per_s = lab.cluster.metric_of(victim, "lanternfish_runs_total").await? - before;
+                let per_s = lab.cluster.metric_of(victim, "lanternfish_worker_runs_total").await? - before;
                 lab.report(&format!("{case}_host_invokes_per_s"), per_s);
 
                 let fault = lab.inject(fault).await?;
