@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::budget::Holder;
 
@@ -22,11 +22,16 @@ const IDLE_PATIENCE: Duration = Duration::from_secs(350);
 /// Once asked to leave, a connection must move [`LEAST_PROGRESS_BYTES`] of bodies in each such period.
 const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 const LEAST_PROGRESS_BYTES: usize = 32 << 10;
+/// Closing a connection between requests races with the next one. So when the node stops, a busy client
+/// is told in an answer, and only one that stays quiet for this long is hung up on.
+const NOTICE: Duration = Duration::from_secs(1);
 
 pub struct Connection {
     pub peer: IpAddr,
     /// Its bytes are encrypted, or never leave this machine.
     pub is_private: Cell<bool>,
+    /// The node is stopping.
+    pub is_leaving: Cell<bool>,
     /// Who last proved a request on it.
     holder: Cell<Holder>,
     last_served: Cell<Instant>,
@@ -36,6 +41,7 @@ pub struct Connection {
     is_fresh: Cell<bool>,
     closed: Cell<bool>,
     eviction: Notify,
+    dismissal: Notify,
 }
 
 impl Connection {
@@ -65,6 +71,10 @@ impl Connection {
 
     pub async fn evicted(&self) {
         self.eviction.notified().await;
+    }
+
+    pub async fn dismissed(&self) {
+        self.dismissal.notified().await;
     }
 
     /// Returns when it is time to ask the client to leave.
@@ -129,6 +139,7 @@ impl Connections {
         let connection = Rc::new(Connection {
             peer,
             is_private: Cell::new(false),
+            is_leaving: Cell::new(false),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),
             running: Cell::new(0),
@@ -136,9 +147,25 @@ impl Connections {
             is_fresh: Cell::new(true),
             closed: Cell::new(false),
             eviction: Notify::new(),
+            dismissal: Notify::new(),
         });
         self.all.push(connection.clone());
         Some(connection)
+    }
+
+    /// Asks every client to leave, and returns when all have.
+    pub async fn see_off(mut self) {
+        self.all.iter().for_each(|connection| connection.is_leaving.set(true));
+        let _ = timeout(NOTICE, self.all_closed()).await;
+        self.all.iter().for_each(|connection| connection.dismissal.notify_one());
+        self.all_closed().await;
+    }
+
+    async fn all_closed(&mut self) {
+        while !self.all.is_empty() {
+            sleep(Duration::from_millis(10)).await;
+            self.all.retain(|connection| !connection.closed.get());
+        }
     }
 
     /// Frees a batch of places, so that a flood does not cost a sweep for each connection.
@@ -171,7 +198,6 @@ impl Connections {
 #[cfg(test)]
 mod tests {
     use model::{Principal, TenantId};
-    use tokio::time::timeout;
 
     use super::*;
 

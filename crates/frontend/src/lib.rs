@@ -30,6 +30,7 @@ use rustix::process::{Resource, getrlimit};
 use store::Mirror;
 use store::nats::events::EventQueue;
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use crate::gateway::Gateway;
@@ -66,12 +67,21 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         })?;
     }
     drop(report);
+    let mut terminate = signal(SignalKind::terminate())?;
     for _ in 0..count {
         reports.recv().await.context("a serving thread died as it started")??;
     }
     metrics::gauge!(model::READY_GAUGE).set(1);
     tracing::info!(address = %config.node.address, threads = count, most_connections, "serving");
-    deal(listener, &threads).await
+    let stopping = async {
+        terminate.recv().await;
+        metrics::gauge!(model::READY_GAUGE).set(0);
+    };
+    deal(listener, threads, stopping).await?;
+    tracing::info!("stopping, once every request has its answer");
+    // Each thread holds a sender until it has finished.
+    reports.recv().await;
+    Ok(())
 }
 
 struct Thread {
@@ -82,9 +92,16 @@ struct Thread {
 
 /// Gives each connection to the thread that has fewest. The kernel's `SO_REUSEPORT` would go by a hash,
 /// which is uneven when a few HTTP/2 connections carry all the load.
-async fn deal(listener: TcpListener, threads: &[Thread]) -> anyhow::Result<()> {
+async fn deal(listener: TcpListener, threads: Vec<Thread>, until: impl Future) -> anyhow::Result<()> {
+    let mut until = std::pin::pin!(until);
     loop {
-        let (socket, peer) = match listener.accept().await {
+        let accepted = tokio::select! {
+            // The backlog first: closing the listener resets what is in it.
+            biased;
+            accepted = listener.accept() => accepted,
+            _ = &mut until => return Ok(()),
+        };
+        let (socket, peer) = match accepted {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "can't accept connections");

@@ -7,6 +7,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
+use http::header::{CONNECTION, HeaderValue};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
@@ -31,6 +33,7 @@ pub struct Accepted {
     pub load: Arc<()>,
 }
 
+/// Returns when no more connections can arrive, and the last has had its answers.
 pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>, most_connections: usize) {
     let http = Rc::new(http_settings());
     let mut connections = Connections::new(most_connections);
@@ -52,6 +55,7 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
             drop(load);
         });
     }
+    connections.see_off().await;
 }
 
 fn http_settings() -> Builder<ThisThread> {
@@ -91,12 +95,21 @@ async fn converse(
     gateway: &Rc<Gateway>,
     connection: &Rc<Connection>,
 ) -> io::Result<()> {
-    let service = service_fn(|request| gateway.clone().serve(connection.clone(), request));
+    let service = service_fn(|request: http::Request<_>| {
+        let (is_http1, connection) = (request.version() < http::Version::HTTP_2, connection.clone());
+        gateway.clone().serve(connection.clone(), request).map_ok(move |mut response| {
+            if is_http1 && connection.is_leaving.get() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
+    });
     let mut conversation = pin!(http.serve_connection(TokioIo::new(socket), service));
     tokio::select! {
         biased;
         ended = conversation.as_mut() => return ended.map_err(io::Error::other),
         () = connection.outstayed() => conversation.as_mut().graceful_shutdown(),
+        () = connection.dismissed() => conversation.as_mut().graceful_shutdown(),
     }
     tokio::select! {
         biased;
