@@ -50,6 +50,19 @@ enum Command {
     /// Manage tenants
     #[command(subcommand)]
     Tenant(operator::TenantCommand),
+    /// Take a worker out of service, or bring it back
+    #[command(subcommand)]
+    Worker(operator::WorkerCommand),
+    /// Choose who owns a partition
+    #[command(subcommand)]
+    Partition(operator::PartitionCommand),
+    /// Save the tenants, their keys, functions and code to a file
+    Backup(operator::Backup),
+    /// Fill a new cluster from a backup
+    #[command(
+        after_help = "Example:\n  lanternfish restore monday.backup --seal-key old/secrets/seal.key --dir new"
+    )]
+    Restore(operator::Restore),
     /// Write a folder for each machine of a cluster file
     #[command(after_help = "Example:\n  lanternfish configure cluster.toml --dir my-cluster")]
     Configure(plan::Configure),
@@ -85,14 +98,14 @@ enum NodeCommand {
 }
 
 #[derive(Args)]
-struct Folder {
+pub struct Folder {
     /// The folder that the cluster, or this machine's part of it, is kept in
     #[arg(long, env = "LANTERNFISH_DIR", default_value = ".lanternfish")]
     dir: PathBuf,
 }
 
 #[derive(Args)]
-struct NodeIn {
+pub struct NodeIn {
     /// Such as worker-0
     name: String,
     #[command(flatten)]
@@ -134,6 +147,10 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Events(events) => events.run().await,
         Command::Status(status) => status.run().await,
         Command::Tenant(command) => command.run().await,
+        Command::Worker(command) => command.run().await,
+        Command::Partition(command) => command.run().await,
+        Command::Backup(backup) => backup.run().await,
+        Command::Restore(restore) => restore.run().await,
         Command::Configure(configure) => configure.run(),
         Command::Machine(MachineCommand::Bootstrap(folder)) => folder.machine()?.bootstrap(),
         Command::Machine(MachineCommand::Start(folder)) => folder.machine()?.start(|_| true).map(drop),
@@ -154,7 +171,7 @@ impl NodeCommand {
         match self {
             Self::Start(_) => machine.start(|node| node.name == *name).map(drop),
             Self::TrustDisk(_) => store::gate::Permit::TrustDisk.grant(&machine.data_dir(name)),
-            Self::Stop(_) => machine.stop(|node| node.name == *name),
+            Self::Stop(_) => machine.stop_gently(|node| node.name == *name),
             Self::Run(_) => node::run(&machine, name).await,
         }
     }

@@ -25,6 +25,7 @@ use axum::{Router, response::Response, routing::post};
 use model::{Catalog, NodeConfig, Revision, Role, Topology};
 use store::nats::{CodeStore, LogReader, events::Bus};
 use store::{Change, Etcd, Mirror};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 use tracing::Instrument;
 
@@ -66,7 +67,9 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         .with_state(control);
     let listener = FrontEnds(wire::Listener::bind(&identity, config.node.address)?, config.node.address);
     metrics::gauge!(model::READY_GAUGE).set(1);
-    Ok(axum::serve(listener, routes).await?)
+    let mut terminate = signal(SignalKind::terminate())?;
+    let stopping = async move { _ = terminate.recv().await };
+    Ok(axum::serve(listener, routes).with_graceful_shutdown(stopping).await?)
 }
 
 struct Control {

@@ -1,6 +1,8 @@
 //! Calls that need an operator's key: tenants, hosts and the state of the cluster.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use axum::routing::{get, put};
 use axum::{Json, http::StatusCode};
@@ -16,6 +18,8 @@ use crate::request::{Body, Path, in_range, plain_name};
 use crate::{Routes, keys};
 
 const MOST_CONCURRENCY: u32 = 10_000_000;
+/// A bid loses if the owner has just written to its cell.
+const MOST_BIDS: u32 = 50;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -23,6 +27,7 @@ pub fn routes() -> Routes {
         .route("/lanternfish/v1/tenants", get(list_tenants).post(create_tenant))
         .route("/lanternfish/v1/tenants/{name}", put(set_limit))
         .route("/lanternfish/v1/hosts/{host}", put(order_host))
+        .route("/lanternfish/v1/partitions/{partition}", put(hand_over))
 }
 
 /// Nothing can be invoked until the tenant has a function, so there is no owner to wait for.
@@ -105,6 +110,31 @@ async fn order_host(
     Ok(StatusCode::NO_CONTENT)
 }
 
+#[derive(Deserialize)]
+struct Heir {
+    owner: String,
+}
+
+async fn hand_over(
+    Operator(control): Operator,
+    Path(partition): Path<PartitionId>,
+    Body(Heir { owner }): Body<Heir>,
+) -> Result<StatusCode> {
+    in_range("partition", partition.0, 0..=control.topology.partitions - 1)?;
+    let mut nodes = (0..).map(PlacementId).zip(control.topology.with_role(Role::Placement));
+    let found = nodes.find(|(_, node)| node.name == owner);
+    let (heir, _) = found.ok_or_else(|| Error::not_found(format!("No placement node is named {owner}")))?;
+    for _ in 0..MOST_BIDS {
+        let cell = &control.catalog().await?.cell(partition).cell;
+        if cell.owner == heir {
+            return Ok(StatusCode::NO_CONTENT);
+        }
+        control.owners.ask_to_take_over(partition, heir);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    Err(Error::conflict(format!("{owner} did not take the partition; is it up?")))
+}
+
 /// Wanted most when etcd is down, so it makes do with the last snapshot.
 async fn status(Operator(control): Operator) -> Json<Value> {
     let claims = control.owners.status().await;
@@ -128,7 +158,12 @@ async fn status(Operator(control): Operator) -> Json<Value> {
         })
     };
     let partitions: Vec<_> = (0..control.topology.partitions).map(PartitionId).map(describe).collect();
-    Json(json!({ "revision": catalog.revision, "tenants": catalog.accounts.len(), "partitions": partitions }))
+    Json(json!({
+        "revision": catalog.revision,
+        "tenants": catalog.accounts.len(),
+        "partitions": partitions,
+        "host_orders": catalog.host_orders.iter().collect::<BTreeMap<_, _>>(),
+    }))
 }
 
 pub fn tenant_named(catalog: &Catalog, name: &str) -> Result<TenantId> {

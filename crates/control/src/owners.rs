@@ -56,6 +56,11 @@ impl Owners {
         confirmed.with_context(|| format!("no owner of partition {partition} confirmed revision {revision}"))
     }
 
+    /// The node bids once, if it is linked.
+    pub fn ask_to_take_over(&self, partition: PartitionId, node: PlacementId) {
+        _ = self.queries.send(Query::TakeOver { partition, node });
+    }
+
     /// What each node that answers in time says that it owns.
     pub async fn status(&self) -> Vec<(PlacementId, Vec<PartitionStatus>)> {
         let mut statuses = self.statuses.subscribe();

@@ -55,13 +55,17 @@ impl Candidate {
         let urgent = self.complaints.values().any(|complaint| complaint.had_owner);
         let wait = if urgent { TURN } else { TURN_AT_START } * self.rank(config, catalog);
         if turn.awake - *self.wanted_since.get_or_insert(turn.awake) >= wait {
-            self.not_before = turn.awake + BID_AGAIN_AFTER;
-            let stored = catalog.cell(self.partition);
-            let epoch = Epoch(stored.cell.epoch.0 + 1);
-            let cell = Cell { epoch, owner: config.id, bid: config.bid, ..stored.cell.clone() };
-            let write = CellWrite { replaces: stored.revision, cell, allowances: Vec::new() };
-            turn.out.push(Effect::Write(self.partition, write));
+            self.bid(config, catalog, turn);
         }
+    }
+
+    pub fn bid(&mut self, config: &PlacementConfig, catalog: &Catalog, turn: &mut Turn) {
+        self.not_before = turn.awake + BID_AGAIN_AFTER;
+        let stored = catalog.cell(self.partition);
+        let epoch = Epoch(stored.cell.epoch.0 + 1);
+        let cell = Cell { epoch, owner: config.id, bid: config.bid, ..stored.cell.clone() };
+        let write = CellWrite { replaces: stored.revision, cell, allowances: Vec::new() };
+        turn.out.push(Effect::Write(self.partition, write));
     }
 
     fn is_wanted(&self, catalog: &Catalog) -> bool {

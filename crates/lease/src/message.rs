@@ -190,6 +190,8 @@ pub struct Heartbeat {
     /// The host hears no owner, and wants another.
     pub complaining: bool,
     pub has_room: bool,
+    /// Its worker wants no more leases, and will exit when its runs have ended.
+    pub stopping: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -268,6 +270,11 @@ pub enum Query {
         revision: Revision,
     },
     Status,
+    /// An operator wants this node, and no other that hears this, to bid for the partition.
+    TakeOver {
+        partition: PartitionId,
+        node: PlacementId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

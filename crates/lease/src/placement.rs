@@ -133,6 +133,16 @@ impl Placement {
         }
     }
 
+    /// A hand-over is a takeover that nobody had to wait for, so it needs no rule of its own.
+    pub fn take_over(&mut self, partition: PartitionId, node: PlacementId, now: Time, out: &mut Vec<Effect>) {
+        let turn = &mut Turn { now, awake: self.awake.now, unreachable: &self.unreachable, out };
+        if node == self.config.id
+            && let Some(Standing::Candidate(candidate)) = self.partitions.get_mut(usize::from(partition.0))
+        {
+            candidate.bid(&self.config, &self.catalog, turn);
+        }
+    }
+
     pub fn confirmed(&mut self, partition: PartitionId, asked_at: Time, epoch: Epoch) {
         if let Some(Standing::Owner(owner)) = self.partitions.get_mut(usize::from(partition.0)) {
             owner.confirmed(asked_at, epoch);

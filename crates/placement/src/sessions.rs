@@ -61,6 +61,9 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
         match query {
             Query::Applied { partition, revision } => node.await_applied(partition, revision, sender.clone()),
             Query::Status => sender.send(&Answer::Status(node.status())),
+            Query::TakeOver { partition, node: heir } => {
+                node.step(|placement, now, out| placement.take_over(partition, heir, now, out));
+            }
         }
     }
 }

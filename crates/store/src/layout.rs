@@ -50,7 +50,7 @@ impl fmt::Display for Key<'_> {
 
 impl<'a> Key<'a> {
     /// `None` for what a catalog doesn't hold.
-    fn mirrored(text: &'a str) -> Option<Self> {
+    pub fn mirrored(text: &'a str) -> Option<Self> {
         Some(match text.split('/').collect::<Vec<_>>()[..] {
             ["tenant", tenant] => Self::Tenant(tenant.parse().ok()?),
             ["tenant", tenant, "function", name] => Self::Function(tenant.parse().ok()?, name),
@@ -76,7 +76,7 @@ pub(crate) fn put(catalog: &mut Catalog, seal: &Seal, record: &etcd_client::KeyV
         .with_context(|| format!("reading {text}"))
 }
 
-fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Revision) -> Result<()> {
+pub(crate) fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Revision) -> Result<()> {
     match key {
         Key::Tenant(tenant) => {
             Arc::make_mut(catalog.accounts.entry(tenant).or_default()).tenant = decode(json)?;

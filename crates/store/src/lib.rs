@@ -4,6 +4,7 @@
 //! Its members start only through the [`gate`].
 //! [`nats`] holds code, events and logs.
 
+pub mod backup;
 mod change;
 mod etcd;
 pub mod gate;

@@ -26,8 +26,11 @@ pub(crate) struct Seal(LessSafeKey);
 
 impl Seal {
     pub fn load(folder: &Path) -> Result<Self> {
-        let path = folder.join(SEAL_KEY_FILE);
-        let text = fs::read_to_string(&path).with_context(|| format!("reading {}", path.display()))?;
+        Self::from_file(&folder.join(SEAL_KEY_FILE))
+    }
+
+    pub fn from_file(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))?;
         let key = hex::decode(text.trim()).ok().and_then(|key| UnboundKey::new(&AES_256_GCM, &key).ok());
         let key = key.with_context(|| format!("{} must hold 64 hex digits", path.display()))?;
         Ok(Self(LessSafeKey::new(key)))

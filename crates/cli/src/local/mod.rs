@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::machine::{Machine, Manifest};
-use crate::plan::{ClusterFile, MachineEntry, Plan, Ports};
+use crate::plan::{ClusterFile, MachineEntry, Plan, Ports, Secrets};
 use crate::{Folder, files, node};
 
 const MACHINE: &str = "local";
@@ -103,7 +103,8 @@ impl Up {
         let path = dir.join("cluster.toml");
         let is_new = !Machine::is_in(dir);
         let file = self.amend(if is_new { default_file() } else { read_local_file(&path)? });
-        let machine = Plan::new(&file, dir, Ports::FreeHere)?.write_machine(MACHINE, dir)?;
+        let machine =
+            Plan::make(&file, dir, Ports::FreeHere)?.write_machine(MACHINE, &Secrets::open(dir)?, dir)?;
         files::replace(&path, toml::to_string_pretty(&file)?)?;
         if is_new {
             machine.bootstrap()?;

@@ -35,7 +35,8 @@ pub async fn until_serving(machine: &Machine, manifest: &Manifest) -> Result<()>
 
 fn what_is_missing(status: &Status) -> Option<String> {
     let partition = status.partitions.iter().find(|partition| !partition.serving);
-    let host = status.hosts.iter().find(|host| host.condition != Some(Condition::Serving));
+    let host =
+        status.hosts.iter().find(|host| host.order.is_none() && host.condition != Some(Condition::Serving));
     (status.error.clone())
         .or(partition.map(|partition| format!("no owner serves partition {}", partition.id)))
         .or(host.map(|host| format!("host {} of {} hasn't joined its partition", host.id, host.worker)))

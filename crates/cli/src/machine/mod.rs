@@ -79,6 +79,17 @@ impl Machine {
         self.dir.join("credentials").join(&node.name)
     }
 
+    /// Those of nodes that have moved to another machine, or left the cluster.
+    pub fn remove_strangers_credentials(&self) -> Result<()> {
+        for entry in std::fs::read_dir(self.dir.join("credentials")).into_iter().flatten() {
+            let path = entry?.path();
+            if self.nodes().all(|node| self.credentials_dir(node) != path) {
+                std::fs::remove_dir_all(path)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn data_dir(&self, name: &str) -> PathBuf {
         self.dir.join("data").join(name)
     }

@@ -14,15 +14,10 @@ use super::manifest::{Entry, Manifest};
 use super::process::Process;
 use crate::files;
 
-/// Each wave has this long to finish its work. The stores go last, to take the others' last writes, and
-/// get little time: they lose nothing by being killed, and would only look for a peer to hand over to.
-const WAVES: [(&[Role], Duration); 2] = [
-    (
-        &[Role::Frontend, Role::Dispatcher, Role::Worker, Role::Placement, Role::Control],
-        Duration::from_secs(3),
-    ),
-    (&[Role::Etcd, Role::Nats], Duration::from_millis(500)),
-];
+const BRIEFLY: Duration = Duration::from_secs(3);
+const LONGEST_RUN: Duration = Duration::from_secs(930);
+/// The stores lose nothing by being killed, and would only wait for a peer to hand over to.
+const FOR_STORES: Duration = Duration::from_millis(500);
 const TIME_TO_DIE: Duration = Duration::from_secs(30);
 
 impl Machine {
@@ -46,10 +41,21 @@ impl Machine {
     /// Returns when the chosen nodes, paused ones too, have ended and left nothing behind.
     pub fn stop(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
         let _alone = files::lock(&self.dir.join(".lock"))?;
-        let nodes: Vec<Entry> = self.manifest()?.nodes.into_iter().filter(chosen).collect();
-        for (roles, grace) in WAVES {
-            let wave = nodes.iter().filter(|node| roles.contains(&node.role));
-            let processes: Vec<Process> = wave.filter_map(|node| node.process).collect();
+        self.stop_within(BRIEFLY, chosen)
+    }
+
+    /// The same, but every invoke that is under way may finish.
+    pub fn stop_gently(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
+        self.stop_within(LONGEST_RUN, chosen)
+    }
+
+    fn stop_within(&self, grace: Duration, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
+        let nodes = self.manifest()?.nodes.into_iter().filter(chosen);
+        let (stores, others): (Vec<_>, Vec<_>) =
+            nodes.partition(|node| matches!(node.role, Role::Etcd | Role::Nats));
+        // The stores go last, to take the others' last writes.
+        for (wave, grace) in [(&others, grace), (&stores, FOR_STORES)] {
+            let processes: Vec<Process> = wave.iter().filter_map(|node| node.process).collect();
             let signal_all = |signal| processes.iter().for_each(|process| process.signal(signal));
             signal_all(Signal::TERM);
             signal_all(Signal::CONT);

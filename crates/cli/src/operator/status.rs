@@ -7,12 +7,13 @@ use anyhow::Result;
 use clap::Args;
 use futures::future::join_all;
 use lease::message::{Condition, PartitionStatus};
-use model::{Epoch, HostId, PartitionId, Role, Topology};
+use model::{Epoch, HostId, HostOrder, PartitionId, Role, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::api::Api;
 use crate::machine::{Entry, Health, Manifest};
-use crate::{Folder, plan, table};
+use crate::plan::Plan;
+use crate::{Folder, table};
 
 #[derive(Args)]
 pub struct StatusCommand {
@@ -71,6 +72,7 @@ pub struct HostRow {
     pub worker: String,
     /// `None` if its partition's owner didn't answer.
     pub condition: Option<Condition>,
+    pub order: Option<HostOrder>,
     pub seats: u32,
     pub resident: u32,
     pub running: u32,
@@ -79,6 +81,7 @@ pub struct HostRow {
 #[derive(Deserialize)]
 struct Report {
     partitions: Vec<PartitionReport>,
+    host_orders: BTreeMap<HostId, HostOrder>,
 }
 
 #[derive(Deserialize)]
@@ -105,10 +108,15 @@ impl Status {
         let (nodes, report) = tokio::join!(nodes, operator.get::<Report>("/lanternfish/v1/status"));
         let mut status = Self { nodes, partitions: Vec::new(), hosts: Vec::new(), error: None };
         match report {
-            Ok(report) => status.add(&report, &plan::topology_in(dir)?),
+            Ok(report) => status.add(&report, &Plan::read(dir)?.topology),
             Err(error) => status.error = Some(format!("{error:#}")),
         }
         Ok(status)
+    }
+
+    /// Fails unless the partitions and hosts are known.
+    pub fn complete(self) -> Result<Self> {
+        self.error.clone().map_or(Ok(self), |error| Err(anyhow::Error::msg(error)))
     }
 
     fn add(&mut self, report: &Report, topology: &Topology) {
@@ -131,7 +139,8 @@ impl Status {
                     host.map(|host| (host.seats, host.resident, host.running)).unwrap_or_default();
                 let condition = host.map(|host| host.condition).or(unknown);
                 let (id, partition, worker) = (spec.id, spec.partition, worker.name.clone());
-                HostRow { id, partition, worker, condition, seats, resident, running }
+                let order = report.host_orders.get(&id).copied();
+                HostRow { id, partition, worker, condition, order, seats, resident, running }
             }));
         }
     }

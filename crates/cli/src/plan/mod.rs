@@ -12,17 +12,18 @@ mod file;
 mod layout;
 mod ports;
 mod secrets;
+mod systemd;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use model::{Settings, Topology};
+use model::{NodeConfig, Role, Settings, Topology};
+use serde::{Deserialize, Serialize};
 
 pub use self::file::{ClusterFile, MachineEntry};
 pub use self::ports::Ports;
-pub use self::secrets::OPERATOR_KEY_FILE;
-use self::secrets::Secrets;
+pub use self::secrets::{OPERATOR_KEY_FILE, Secrets, seal_key_in};
 use crate::machine::{Machine, Manifest};
 use crate::{Folder, files};
 
@@ -39,46 +40,56 @@ pub struct Configure {
 impl Configure {
     pub fn run(self) -> Result<()> {
         let (file, dir) = (ClusterFile::read(&self.file)?, &self.folder.dir);
-        let plan = Plan::new(&file, dir, Ports::Lowest)?;
+        let (plan, secrets) = (Plan::make(&file, dir, Ports::Lowest)?, Secrets::open(dir)?);
         Manifest::new(&plan.topology, &plan.topology.nodes)?.write(dir)?;
         for machine in &file.machines {
             let folder = dir.join("machines").join(&machine.name);
-            plan.write_machine(&machine.name, &folder)?;
+            systemd::write_units(&plan.write_machine(&machine.name, &secrets, &folder)?)?;
             println!("{}: {}", folder.display(), machine.nodes.join(" "));
         }
         Ok(())
     }
 }
 
-/// The whole cluster, as it was last configured in `dir`.
-pub fn topology_in(dir: &Path) -> Result<Topology> {
-    files::read_json(&dir.join(TOPOLOGY_FILE))
-}
-
 /// A cluster file with every choice made.
+#[derive(Serialize, Deserialize)]
 pub struct Plan {
-    topology: Topology,
+    #[serde(flatten)]
+    pub topology: Topology,
     settings: Settings,
-    secrets: Secrets,
 }
 
 impl Plan {
-    /// Keeps the secrets and the ports of the last plan that was made in `dir`.
-    pub fn new(file: &ClusterFile, dir: &Path, ports: Ports) -> Result<Self> {
+    /// Keeps the ports of the last plan that was made in `dir`, and replaces it.
+    pub fn make(file: &ClusterFile, dir: &Path, ports: Ports) -> Result<Self> {
         let settings = file.settings.clone().try_into().context("in the settings")?;
-        let record = dir.join(TOPOLOGY_FILE);
-        let previous = record.exists().then(|| topology_in(dir)).transpose()?;
-        let topology = layout::lay_out(file, previous.as_ref(), ports)?;
-        let secrets = Secrets::open(dir)?;
-        files::write_json(&record, &topology)?;
-        Ok(Self { topology, settings, secrets })
+        let previous = dir.join(TOPOLOGY_FILE).exists().then(|| Self::read(dir)).transpose()?;
+        let topology = layout::lay_out(file, previous.as_ref().map(|plan| &plan.topology), ports)?;
+        let plan = Self { topology, settings };
+        files::write_json(&dir.join(TOPOLOGY_FILE), &plan)?;
+        Ok(plan)
     }
 
-    pub fn write_machine(&self, name: &str, dir: &Path) -> Result<Machine> {
+    pub fn read(dir: &Path) -> Result<Self> {
+        files::read_json(&dir.join(TOPOLOGY_FILE)).context("--dir must be the folder of a whole cluster")
+    }
+
+    pub fn write_machine(&self, name: &str, secrets: &Secrets, dir: &Path) -> Result<Machine> {
         let machine = Machine::create(dir, name, &self.topology, &self.settings)?;
         for node in machine.nodes() {
-            self.secrets.hand_to(node, &machine.credentials_dir(node))?;
+            secrets.hand_to(node, &machine.credentials_dir(node))?;
         }
+        machine.remove_strangers_credentials()?;
         Ok(machine)
+    }
+
+    /// What a command needs to call the stores itself. The credentials are left in `scratch`.
+    pub fn act_as_control(self, dir: &Path, scratch: &Path) -> Result<NodeConfig> {
+        let Self { topology, settings } = self;
+        let node =
+            topology.with_role(Role::Control).next().context("the cluster has no control node")?.clone();
+        let credentials_dir = scratch.join("credentials");
+        Secrets::open(dir)?.hand_to(&node, &credentials_dir)?;
+        Ok(NodeConfig { node, data_dir: scratch.into(), credentials_dir, topology, settings })
     }
 }

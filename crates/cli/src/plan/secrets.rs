@@ -9,6 +9,11 @@ use store::SEAL_KEY_FILE;
 use crate::files;
 
 pub const OPERATOR_KEY_FILE: &str = "operator.json";
+const FOLDER: &str = "secrets";
+
+pub fn seal_key_in(dir: &Path) -> PathBuf {
+    dir.join(FOLDER).join(SEAL_KEY_FILE)
+}
 
 pub struct Secrets {
     authority: wire::Authority,
@@ -19,8 +24,8 @@ pub struct Secrets {
 impl Secrets {
     /// Makes those that `dir` doesn't have yet.
     pub fn open(dir: &Path) -> Result<Self> {
-        let folder = dir.join("secrets");
-        let (seal_key, operator_key) = (folder.join(SEAL_KEY_FILE), dir.join(OPERATOR_KEY_FILE));
+        let folder = dir.join(FOLDER);
+        let (seal_key, operator_key) = (seal_key_in(dir), dir.join(OPERATOR_KEY_FILE));
         files::create_private_folder(&folder)?;
         if !seal_key.exists() {
             store::create_seal_key(&folder)?;

@@ -27,6 +27,7 @@ pub struct Host {
     seats: Vec<SeatReport>,
     running: Table<Pool, u32>,
     has_room: bool,
+    stopping: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -58,6 +59,7 @@ impl Host {
             seats: vec![SeatReport::default(); seats.into()],
             running: Table::default(),
             has_room: true,
+            stopping: false,
         }
     }
 
@@ -166,6 +168,11 @@ impl Host {
         self.has_room = has_room;
     }
 
+    /// Asks the owner for no more leases. Those that are on their way are still honoured.
+    pub fn begin_stopping(&mut self) {
+        self.stopping = true;
+    }
+
     pub fn epoch(&self) -> Option<Epoch> {
         self.owner.map(|(epoch, _)| epoch)
     }
@@ -192,7 +199,13 @@ impl Host {
 
     fn heartbeat(&self, now: Time) -> Heartbeat {
         let complaining = self.contact.is_lost();
-        Heartbeat { stamp: now, echo: self.contact.echo, complaining, has_room: self.has_room }
+        Heartbeat {
+            stamp: now,
+            echo: self.contact.echo,
+            complaining,
+            has_room: self.has_room,
+            stopping: self.stopping,
+        }
     }
 
     fn tell_free(&self, seat: SeatNumber, out: &mut Vec<HostEffect>) {

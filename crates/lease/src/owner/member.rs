@@ -39,6 +39,7 @@ pub struct Member {
     pub silent: bool,
     pub shunned: bool,
     pub has_room: bool,
+    pub stopping: bool,
     pub last_lease: Option<Time>,
     pub clock: HostClock,
     /// The last recount to have begun before we came to hear it again.
@@ -64,6 +65,7 @@ impl Member {
             silent: false,
             shunned: false,
             has_room: true,
+            stopping: false,
             last_lease: None,
             clock: HostClock::default(),
             missed_rounds: 0,
@@ -80,7 +82,7 @@ impl Member {
     }
 
     pub fn takes_leases(&self) -> bool {
-        self.is_heard() && self.order.is_none() && !self.leaving
+        self.is_heard() && self.order.is_none() && !self.leaving && !self.stopping
     }
 
     /// We may have missed news of its seats, so we grant nothing there until it has reported again.
@@ -98,5 +100,6 @@ impl Member {
         self.clock.hear(heartbeat, turn.now);
         self.echo = self.echo.max(Some(heartbeat.echo));
         (self.heard_at, self.silent, self.has_room) = (turn.awake, false, heartbeat.has_room);
+        self.stopping = heartbeat.stopping;
     }
 }

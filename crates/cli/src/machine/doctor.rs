@@ -1,0 +1,165 @@
+//! `lanternfish doctor`: tries, on this machine, what its nodes will need to do.
+
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use model::{Node, Role};
+use rustix::process::{Resource, getrlimit};
+
+use super::{Health, Machine, Manifest};
+use crate::plan::{Plan, Ports, Secrets};
+use crate::{local, node};
+
+const LEAST_FREE_GIB: u64 = 2;
+/// Every change and every event waits for one.
+const SLOWEST_SYNC: Duration = Duration::from_millis(25);
+
+/// Checks the machine whose folder is `dir`, or, if there is none, that `lanternfish up` would work there.
+pub async fn run(dir: &Path) -> Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let nearest = dir.ancestors().find(|folder| folder.exists()).unwrap_or(&dir);
+    let scratch = tempfile::tempdir_in(nearest).with_context(|| format!("writing in {}", nearest.display()))?;
+    let machine = if Machine::is_in(&dir) { Machine::open(&dir)? } else { rehearsal(scratch.path())? };
+    let first = |role| machine.nodes().find(|node| node.role == role);
+    let mut report = Report::default();
+
+    for (role, program) in [(Role::Etcd, "etcd"), (Role::Nats, "nats-server")] {
+        if first(role).is_some() {
+            report.need(program, node::engine_path(program).and_then(|path| version_of(&path)));
+        }
+    }
+    report.need("credentials", credentials(&machine));
+    report.need("ports", ports(&machine).await);
+    report.need("disk space", free_space(scratch.path()));
+    report.want("disk speed", sync_time(scratch.path()));
+    if let Some(worker) = first(Role::Worker).filter(|_| !machine.settings.simulated_sandboxes) {
+        report.need("sandboxes", isolation(&machine, worker, scratch.path()));
+        report.want("python3.11", version_of("python3.11".as_ref()));
+        report.want("nodejs20.x", version_of("node".as_ref()));
+        report.want("open files", open_files(worker, machine.settings.sandboxes_per_host));
+        report.want("root", root());
+    }
+    report.want("other machines", other_machines(&machine).await);
+    ensure!(report.problems == 0, "{} problem(s) would keep nodes from running here", report.problems);
+    Ok(())
+}
+
+#[derive(Default)]
+struct Report {
+    problems: u32,
+}
+
+impl Report {
+    fn need(&mut self, what: &str, finding: Result<String>) {
+        self.problems += u32::from(finding.is_err());
+        Self::print(what, finding, "PROBLEM");
+    }
+
+    fn want(&self, what: &str, finding: Result<String>) {
+        Self::print(what, finding, "warning");
+    }
+
+    fn print(what: &str, finding: Result<String>, failure: &str) {
+        match finding {
+            Ok(detail) => println!("ok       {what:14}  {detail}"),
+            Err(error) => println!("{failure}  {what:14}  {error:#}"),
+        }
+    }
+}
+
+fn rehearsal(dir: &Path) -> Result<Machine> {
+    let file = local::default_file();
+    Plan::make(&file, dir, Ports::FreeHere)?.write_machine(&file.machines[0].name, &Secrets::open(dir)?, dir)
+}
+
+fn version_of(program: &Path) -> Result<String> {
+    let output = Command::new(program).arg("--version").output();
+    let output = output.with_context(|| format!("can't run {}", program.display()))?;
+    ensure!(output.status.success(), "{} fails: {}", program.display(), output.status);
+    Ok(String::from_utf8_lossy(&output.stdout).lines().next().unwrap_or_default().into())
+}
+
+fn credentials(machine: &Machine) -> Result<String> {
+    machine.nodes().try_for_each(|node| wire::Identity::load(&machine.config(node)).map(drop))?;
+    Ok(format!("for {} node(s)", machine.nodes().count()))
+}
+
+/// A node that answers as itself is welcome to its ports.
+async fn ports(machine: &Machine) -> Result<String> {
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    for (node, entry) in machine.nodes().zip(machine.manifest()?.nodes) {
+        if entry.health(&http).await != Health::Down {
+            continue;
+        }
+        for address in [node.address, node.metrics].into_iter().chain(node.peer_address) {
+            TcpListener::bind(address).with_context(|| format!("{} can't listen on {address}", node.name))?;
+        }
+    }
+    Ok("free, or in use by their own nodes".into())
+}
+
+fn free_space(dir: &Path) -> Result<String> {
+    let disk = rustix::fs::statvfs(dir)?;
+    let free = (disk.f_bavail * disk.f_frsize) >> 30;
+    ensure!(free >= LEAST_FREE_GIB, "less than {LEAST_FREE_GIB} GiB is free");
+    Ok(format!("{free} GiB free"))
+}
+
+fn sync_time(dir: &Path) -> Result<String> {
+    let mut file = tempfile::tempfile_in(dir)?;
+    let mut time_one = |_| {
+        let began = Instant::now();
+        file.write_all(&[0; 4096]).and_then(|()| file.sync_data()).map(|()| began.elapsed())
+    };
+    let mut times = (0..21).map(&mut time_one).collect::<Result<Vec<_>, _>>()?;
+    times.sort();
+    let median = times[times.len() / 2];
+    ensure!(median <= SLOWEST_SYNC, "a sync takes {median:.1?}; the stores need a faster disk");
+    Ok(format!("a sync takes {median:.1?}"))
+}
+
+/// Builds a sandbox as a worker does when it starts, but from a folder that no running worker uses.
+fn isolation(machine: &Machine, worker: &Node, scratch: &Path) -> Result<String> {
+    let config = model::NodeConfig { data_dir: scratch.join("worker"), ..machine.config(worker) };
+    let built = sandbox::Machine::open(&config).map(drop);
+    built.and(sandbox::clean_up(&config.data_dir))?;
+    Ok("built one, with its namespaces, cgroups and filter".into())
+}
+
+fn open_files(worker: &Node, seats: u16) -> Result<String> {
+    let needed = 3 * worker.hosts.len() as u64 * u64::from(seats) + 1000;
+    let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    ensure!(limit >= needed, "a full worker needs {needed}, and `ulimit -Hn` allows {limit}");
+    Ok(format!("{limit} allowed, {needed} needed"))
+}
+
+fn root() -> Result<String> {
+    let why = "without it all sandboxes share your user ID, which is fit only for your own code";
+    ensure!(rustix::process::geteuid().is_root(), why);
+    Ok("each tenant gets its own user ID".into())
+}
+
+async fn other_machines(machine: &Machine) -> Result<String> {
+    let others = machine.topology.nodes.iter().filter(|node| node.machine != machine.name);
+    let mut doors: Vec<(&str, SocketAddr)> = others.map(|node| (&*node.machine, node.metrics)).collect();
+    doors.sort();
+    doors.dedup_by_key(|(name, _)| *name);
+    // A refusal comes from the machine itself, so it shows the way to be open before any node runs.
+    let knock = async |&(name, address): &(&str, SocketAddr)| {
+        let answer = tokio::time::timeout(Duration::from_secs(3), tokio::net::TcpStream::connect(address)).await;
+        match answer.map(|answer| answer.map_err(|error| error.kind())) {
+            Ok(Ok(_) | Err(std::io::ErrorKind::ConnectionRefused)) => None,
+            _ => Some(format!("{name} ({address})")),
+        }
+    };
+    let silent: Vec<_> = join_all(doors.iter().map(knock)).await.into_iter().flatten().collect();
+    if !silent.is_empty() {
+        bail!("no answer from {}; is it off, or behind a firewall?", silent.join(", "));
+    }
+    Ok(format!("{} within reach", doors.len()))
+}

@@ -1,0 +1,71 @@
+//! `lanternfish backup` and `restore`. They call the stores directly, so they need no other node to be up,
+//! and secrets never pass through a front-end.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use model::Catalog;
+
+use crate::Folder;
+use crate::plan::{self, Plan};
+
+#[derive(Args)]
+pub struct Backup {
+    /// Where to write it
+    file: PathBuf,
+    #[command(flatten)]
+    folder: Folder,
+}
+
+impl Backup {
+    pub async fn run(self) -> Result<()> {
+        let scratch = tempfile::tempdir()?;
+        let config = Plan::read(&self.folder.dir)?.act_as_control(&self.folder.dir, scratch.path())?;
+        let path = std::path::absolute(&self.file)?;
+        let folder = path.parent().context("that is not the name of a file")?;
+        let draft = tempfile::NamedTempFile::new_in(folder)
+            .with_context(|| format!("writing in {}", folder.display()))?;
+        let mut writer = BufWriter::new(draft.as_file());
+        let saved = store::backup::save(&config, &mut writer).await?;
+        writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
+        draft.persist(&path)?;
+        File::open(folder)?.sync_all()?;
+        println!("Saved {} to {}.", contents(&saved), self.file.display());
+        println!(
+            "Restoring it takes {}; keep a copy of that elsewhere.",
+            plan::seal_key_in(&self.folder.dir).display()
+        );
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Restore {
+    /// What `lanternfish backup` wrote
+    file: PathBuf,
+    /// The saved cluster's secrets/seal.key [default: this cluster's]
+    #[arg(long, value_name = "FILE")]
+    seal_key: Option<PathBuf>,
+    #[command(flatten)]
+    folder: Folder,
+}
+
+impl Restore {
+    pub async fn run(self) -> Result<()> {
+        let (dir, scratch) = (&self.folder.dir, tempfile::tempdir()?);
+        let config = Plan::read(dir)?.act_as_control(dir, scratch.path())?;
+        let file = File::open(&self.file).with_context(|| format!("reading {}", self.file.display()))?;
+        let seal_key = self.seal_key.unwrap_or_else(|| plan::seal_key_in(dir));
+        let restored = store::backup::restore(&config, BufReader::new(file), &seal_key).await?;
+        println!("Restored {}.", contents(&restored));
+        Ok(())
+    }
+}
+
+fn contents(catalog: &Catalog) -> String {
+    let functions: usize = catalog.accounts.values().map(|account| account.functions.len()).sum();
+    format!("{} tenant(s) and {functions} function(s)", catalog.accounts.len())
+}

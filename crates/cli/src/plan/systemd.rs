@@ -1,0 +1,64 @@
+//! systemd's units for one machine: a service for each node, and a target that starts them all.
+
+use anyhow::Result;
+use model::{Node, Role};
+
+use crate::files;
+use crate::machine::Machine;
+
+/// Where docs/operations.md installs the programs and the machine's folder.
+const PROGRAM: &str = "/opt/lanternfish/bin/lanternfish";
+const FOLDER: &str = "/var/lib/lanternfish";
+
+pub fn write_units(machine: &Machine) -> Result<()> {
+    let folder = machine.dir.join("systemd");
+    if folder.exists() {
+        std::fs::remove_dir_all(&folder)?;
+    }
+    let unit = |node: &Node| format!("lanternfish-{}.service", node.name);
+    for node in machine.nodes() {
+        files::replace(&folder.join(unit(node)), service(node))?;
+    }
+    let services = machine.nodes().map(unit).collect::<Vec<_>>().join(" ");
+    let target = format!(
+        "[Unit]\nDescription=Lanternfish Functions\nWants={services}\n\n[Install]\nWantedBy=multi-user.target\n"
+    );
+    files::replace(&folder.join("lanternfish.target"), target)
+}
+
+fn service(Node { name, role, .. }: &Node) -> String {
+    let confinement = match role {
+        Role::Worker => "# It makes the sandboxes' cgroups and namespaces, so it is confined by none.\n\
+             Delegate=yes\n\
+             TasksMax=infinity\n\
+             OOMPolicy=continue"
+            .to_owned(),
+        _ => format!(
+            "CapabilityBoundingSet=CAP_NET_BIND_SERVICE\n\
+             NoNewPrivileges=yes\n\
+             PrivateTmp=yes\n\
+             ProtectHome=yes\n\
+             ProtectSystem=strict\n\
+             ReadWritePaths={FOLDER}"
+        ),
+    };
+    format!(
+        "[Unit]
+Description=Lanternfish Functions: {name}
+PartOf=lanternfish.target
+Wants=network-online.target
+After=network-online.target
+StartLimitIntervalSec=0
+
+[Service]
+ExecStart={PROGRAM} node run {name} --dir {FOLDER}
+Restart=always
+RestartSec=1
+LimitNOFILE=1048576
+# The node alone gets SIGTERM, and may finish a run of the longest timeout.
+KillMode=mixed
+TimeoutStopSec=930
+{confinement}
+"
+    )
+}
