@@ -13,7 +13,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import RUNTIMES, Cluster, exclusively
+from harness import RUNTIMES, Cluster, Machines, exclusively
 
 
 def pytest_configure(config):
@@ -27,7 +27,7 @@ def pytest_sessionfinish(session, exitstatus):
     if hasattr(session.config, "workerinput"):
         return
     folder = Path(os.environ["LANTERNFISH_TEST_DIR"])
-    for description in folder.glob("*/cluster.json"):
+    for description in folder.glob("*/machine.json"):
         Cluster(description.parent).down()
     if exitstatus == pytest.ExitCode.TESTS_FAILED:
         print(f"\nThe clusters' logs are kept in {folder}")
@@ -59,6 +59,14 @@ def own_cluster():
     yield start
     for cluster in started:
         cluster.down()
+
+
+@pytest.fixture
+def machines():
+    """Several machines, told apart by their loopback addresses, and not yet configured."""
+    machines = Machines(Path(tempfile.mkdtemp(prefix="machines-", dir=os.environ["LANTERNFISH_TEST_DIR"])))
+    yield machines
+    machines.down()
 
 
 @pytest.fixture

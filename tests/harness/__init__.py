@@ -3,5 +3,7 @@
 from .cluster import BINARY, Cluster
 from .code import RUNTIMES, sample_code, zip_of
 from .http2 import Http2, dial
+from .load import Load
+from .machines import Machines
 from .support import ROOT, at_once, browse, eventually, exclusively, refused, require, run
 from .tenant import ROLE, Answer, Caller, Tenant

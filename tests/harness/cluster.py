@@ -2,10 +2,19 @@ import json
 import os
 import uuid
 
-from .support import ROOT, run
+import urllib3
+
+from .support import ROOT, eventually, run
 from .tenant import Caller, Tenant
 
 BINARY = os.environ.get("LANTERNFISH", ROOT / "target/release/lanternfish")
+
+
+def is_ready(node):
+    try:
+        return urllib3.request("GET", node["ready"], timeout=1, retries=False).status == 200
+    except urllib3.exceptions.HTTPError:
+        return False
 
 
 class Cluster:
@@ -42,6 +51,21 @@ class Cluster:
     def credentials(self, role):
         """The folder of secrets that the first node of a role was given."""
         return self.dir / "credentials" / self.nodes(role)[0]["name"]
+
+    def node(self, name):
+        return next(node for node in self.description["nodes"] if node["name"] == name)
+
+    def until_ready(self, name):
+        eventually(lambda: is_ready(self.node(name)))
+
+    def until_serving(self):
+        def serves():
+            status = self.status()
+            states = {node["state"] for node in status["nodes"]}
+            conditions = {host["condition"] for host in status["hosts"] if not host["order"]}
+            return states == {"ready"} and conditions == {"serving"}
+
+        eventually(serves)
 
     def signal(self, node, signal):
         os.kill(node["pid"], signal)

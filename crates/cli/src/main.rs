@@ -66,6 +66,8 @@ enum Command {
     /// Write a folder for each machine of a cluster file
     #[command(after_help = "Example:\n  lanternfish configure cluster.toml --dir my-cluster")]
     Configure(plan::Configure),
+    /// Check that this machine can run its nodes
+    Doctor(Folder),
     /// Act on all the nodes of this machine
     #[command(subcommand)]
     Machine(MachineCommand),
@@ -151,6 +153,7 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Partition(command) => command.run().await,
         Command::Backup(backup) => backup.run().await,
         Command::Restore(restore) => restore.run().await,
+        Command::Doctor(folder) => machine::doctor::run(&folder.dir).await,
         Command::Configure(configure) => configure.run(),
         Command::Machine(MachineCommand::Bootstrap(folder)) => folder.machine()?.bootstrap(),
         Command::Machine(MachineCommand::Start(folder)) => folder.machine()?.start(|_| true).map(drop),

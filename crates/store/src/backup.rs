@@ -197,7 +197,9 @@ fn read_entry(archive: &mut ZipArchive<impl Read + Seek>, name: &str) -> Result<
 
 /// By its name in the backup.
 fn code_in(catalog: &Catalog) -> BTreeMap<String, (TenantId, Code)> {
-    let owned =
-        catalog.accounts.iter().flat_map(|(tenant, account)| account.zips().into_iter().map(|code| (*tenant, code)));
+    let owned = catalog
+        .accounts
+        .iter()
+        .flat_map(|(tenant, account)| account.zips().into_iter().map(|code| (*tenant, code)));
     owned.map(|(tenant, code)| (format!("code/{tenant}/{}.zip", code.hash), (tenant, code))).collect()
 }

@@ -67,6 +67,10 @@ impl<S: Sandbox> Hosts<S> {
         });
     }
 
+    pub fn begin_stopping(&self) {
+        self.on_every_host(|host, _| host.protocol.begin_stopping());
+    }
+
     pub fn link_made(&self, placement: PlacementId, outbox: Outbox) {
         self.0.borrow_mut().placements.insert(placement, outbox);
     }

@@ -10,6 +10,7 @@ mod hosts;
 mod links;
 mod run;
 mod seat;
+mod stopping;
 mod upkeep;
 
 use std::cell::Cell;
@@ -22,7 +23,7 @@ use backend::{Backend, Real, Simulated};
 use guard::Guard;
 use hosts::Hosts;
 
-/// Serves until it fails. Must be called inside a [`tokio::task::LocalSet`].
+/// Serves until it fails or gets SIGTERM. Must be called inside a [`tokio::task::LocalSet`].
 pub async fn run(config: NodeConfig) -> Result<()> {
     let identity = wire::Identity::load(&config)?;
     // Bound first: a second worker of the same name must fail before it clears away the first's sandboxes.
@@ -48,6 +49,7 @@ struct Worker<B: Backend> {
     guard: Guard,
     /// False while memory is short and no idle sandbox is left to evict.
     has_room: Cell<bool>,
+    owed: stopping::Owed,
     runs: metrics::Counter,
 }
 
@@ -55,7 +57,8 @@ impl<B: Backend> Worker<B> {
     fn new(node: &Node, settings: &Settings, backend: B) -> Rc<Self> {
         let hosts = Hosts::new(node, settings.sandboxes_per_host);
         let runs = metrics::counter!("lanternfish_worker_runs_total");
-        Rc::new(Self { backend, hosts, guard: Guard::default(), has_room: Cell::new(true), runs })
+        let (guard, owed) = Default::default();
+        Rc::new(Self { backend, hosts, guard, has_room: Cell::new(true), owed, runs })
     }
 }
 

@@ -1,5 +1,6 @@
 //! The worker's sockets: a link to every placement node, and a listener for those who bring invokes.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use anyhow::Result;
 use lease::message::{Errand, FromWorker, Reply, ToHost};
 use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
 use model::{NodeConfig, PlacementId, Role};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use wire::{Identity, Limits, Listener, Receiver, Sender, Stream};
@@ -35,14 +37,20 @@ pub async fn serve<B: Backend>(
         });
     }
     worker.start_upkeep();
+    let mut terminate = signal(SignalKind::terminate())?;
     metrics::gauge!(model::READY_GAUGE).set(1);
+    let mut stopped = pin!(async {
+        terminate.recv().await;
+        worker.finish_up().await;
+    });
     loop {
-        match listener.accept().await {
-            (Role::Frontend | Role::Dispatcher, stream) => {
-                drop(spawn_local(serve_caller(worker.clone(), stream)))
-            }
-            (Role::Worker, stream) => worker.backend.serve_peer(stream),
-            _ => {}
+        tokio::select! {
+            () = &mut stopped => return Ok(()),
+            (role, stream) = listener.accept() => match role {
+                Role::Frontend | Role::Dispatcher => drop(spawn_local(serve_caller(worker.clone(), stream))),
+                Role::Worker => worker.backend.serve_peer(stream),
+                _ => {}
+            },
         }
     }
 }
@@ -73,8 +81,15 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
         match errand {
             Errand::Offer => sender.send(&Reply::Ready),
             Errand::Run(run) => {
-                let (reply, sender) = (worker.begin(run), sender.clone());
-                spawn_local(async move { send_reply(&sender, reply.await).await });
+                let (reply, sender, worker) = (worker.begin(run), sender.clone(), worker.clone());
+                worker.owed.begin();
+                spawn_local(async move {
+                    send_reply(&sender, reply.await).await;
+                    if worker.owed.is_stopping.get() {
+                        until_room(&sender, CALLER_LINK.max_buffered_bytes).await;
+                    }
+                    worker.owed.answer();
+                });
             }
         }
     }
@@ -85,9 +100,13 @@ async fn send_reply(sender: &Sender<Reply>, reply: Reply) {
     if let Reply::Done(_, outcome) = &reply
         && outcome.payload.len() > SMALL_REPLY_BYTES
     {
-        while sender.room() < outcome.payload.len() + KEPT_FOR_SMALL_REPLIES && !sender.is_closed() {
-            sleep(Duration::from_millis(1)).await;
-        }
+        until_room(sender, outcome.payload.len() + KEPT_FOR_SMALL_REPLIES).await;
     }
     sender.send_bulky(&reply);
+}
+
+async fn until_room(sender: &Sender<Reply>, bytes: usize) {
+    while sender.room() < bytes && !sender.is_closed() {
+        sleep(Duration::from_millis(1)).await;
+    }
 }

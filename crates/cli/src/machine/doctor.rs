@@ -11,7 +11,7 @@ use futures::future::join_all;
 use model::{Node, Role};
 use rustix::process::{Resource, getrlimit};
 
-use super::{Health, Machine, Manifest};
+use super::{Health, Machine};
 use crate::plan::{Plan, Ports, Secrets};
 use crate::{local, node};
 
@@ -23,7 +23,8 @@ const SLOWEST_SYNC: Duration = Duration::from_millis(25);
 pub async fn run(dir: &Path) -> Result<()> {
     let dir = std::path::absolute(dir)?;
     let nearest = dir.ancestors().find(|folder| folder.exists()).unwrap_or(&dir);
-    let scratch = tempfile::tempdir_in(nearest).with_context(|| format!("writing in {}", nearest.display()))?;
+    let scratch =
+        tempfile::tempdir_in(nearest).with_context(|| format!("writing in {}", nearest.display()))?;
     let machine = if Machine::is_in(&dir) { Machine::open(&dir)? } else { rehearsal(scratch.path())? };
     let first = |role| machine.nodes().find(|node| node.role == role);
     let mut report = Report::default();
@@ -151,7 +152,8 @@ async fn other_machines(machine: &Machine) -> Result<String> {
     doors.dedup_by_key(|(name, _)| *name);
     // A refusal comes from the machine itself, so it shows the way to be open before any node runs.
     let knock = async |&(name, address): &(&str, SocketAddr)| {
-        let answer = tokio::time::timeout(Duration::from_secs(3), tokio::net::TcpStream::connect(address)).await;
+        let answer =
+            tokio::time::timeout(Duration::from_secs(3), tokio::net::TcpStream::connect(address)).await;
         match answer.map(|answer| answer.map_err(|error| error.kind())) {
             Ok(Ok(_) | Err(std::io::ErrorKind::ConnectionRefused)) => None,
             _ => Some(format!("{name} ({address})")),

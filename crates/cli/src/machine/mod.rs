@@ -8,6 +8,7 @@
 //! cluster.json        its pid, likewise
 //! ```
 
+pub mod doctor;
 mod manifest;
 mod process;
 mod supervise;

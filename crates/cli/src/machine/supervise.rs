@@ -67,7 +67,7 @@ impl Machine {
                 );
             }
         }
-        let workers = nodes.iter().filter(|node| node.role == Role::Worker);
+        let workers = others.iter().filter(|node| node.role == Role::Worker);
         workers.filter_map(|worker| worker.data_dir.as_deref()).try_for_each(sandbox::clean_up)
     }
 

@@ -65,6 +65,9 @@ impl Plan {
         let settings = file.settings.clone().try_into().context("in the settings")?;
         let previous = dir.join(TOPOLOGY_FILE).exists().then(|| Self::read(dir)).transpose()?;
         let topology = layout::lay_out(file, previous.as_ref().map(|plan| &plan.topology), ports)?;
+        if previous.is_none() {
+            Secrets::create(dir)?;
+        }
         let plan = Self { topology, settings };
         files::write_json(&dir.join(TOPOLOGY_FILE), &plan)?;
         Ok(plan)

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use model::{KeyPair, Node, Role, Secret};
 use store::SEAL_KEY_FILE;
 
@@ -22,13 +22,20 @@ pub struct Secrets {
 }
 
 impl Secrets {
-    /// Makes those that `dir` doesn't have yet.
-    pub fn open(dir: &Path) -> Result<Self> {
+    /// Makes a new cluster's. Later ones would lock its nodes out of its own data.
+    pub(super) fn create(dir: &Path) -> Result<()> {
         let folder = dir.join(FOLDER);
-        let (seal_key, operator_key) = (seal_key_in(dir), dir.join(OPERATOR_KEY_FILE));
         files::create_private_folder(&folder)?;
-        if !seal_key.exists() {
-            store::create_seal_key(&folder)?;
+        wire::Authority::open(&folder)?;
+        if seal_key_in(dir).exists() { Ok(()) } else { store::create_seal_key(&folder) }
+    }
+
+    /// Only a lost operator's key is made anew. Control nodes accept it when they next start.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let (folder, seal_key, operator_key) =
+            (dir.join(FOLDER), seal_key_in(dir), dir.join(OPERATOR_KEY_FILE));
+        for file in [&seal_key, &folder.join(wire::AUTHORITY_FILE)] {
+            ensure!(file.exists(), "{} is missing; put back the folder that it was in", file.display());
         }
         if !operator_key.exists() {
             let key = KeyPair {

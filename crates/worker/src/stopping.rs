@@ -1,0 +1,48 @@
+//! Stopping on SIGTERM without failing an invoke.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::Worker;
+use crate::backend::Backend;
+
+/// Time for the owners to hear, for the leases that they had granted to arrive, and for logs to leave.
+const QUIET: Duration = Duration::from_millis(300);
+
+/// Counts the runs whose callers have yet to be answered.
+#[derive(Default)]
+pub struct Owed {
+    begun: Cell<u64>,
+    answered: Cell<u64>,
+    pub is_stopping: Cell<bool>,
+}
+
+impl Owed {
+    pub fn begin(&self) {
+        self.begun.update(|count| count + 1);
+    }
+
+    pub fn answer(&self) {
+        self.answered.update(|count| count + 1);
+    }
+}
+
+impl<B: Backend> Worker<B> {
+    /// Asks for no more leases, and returns when it owes nothing and none has come for a while.
+    pub async fn finish_up(self: &Rc<Self>) {
+        tracing::info!("stopping, once every run has ended");
+        metrics::gauge!(model::READY_GAUGE).set(0);
+        self.hosts.begin_stopping();
+        self.owed.is_stopping.set(true);
+        loop {
+            let answered = self.owed.answered.get();
+            sleep(QUIET).await;
+            if self.owed.begun.get() == answered {
+                return;
+            }
+        }
+    }
+}
