@@ -18,7 +18,10 @@ def test_a_backup_brings_tenants_functions_and_code_to_a_new_cluster(own_cluster
             FunctionName=f"f{index}", Runtime="python3.11", Role="arn:aws:iam::123456789012:role/r",
             Handler="index.handler", Code={"ZipFile": zip_of({"index.py": f"# {index}"})},
         )  # fmt: skip
-    everything = lambda: [*tenant.client.get_paginator("list_functions").paginate().search("Functions")]
+
+    def everything():
+        return [*tenant.client.get_paginator("list_functions").paginate().search("Functions")]
+
     before, file = everything(), tmp_path / "monday.backup"
 
     old.cli("backup", file)

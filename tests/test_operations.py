@@ -92,7 +92,9 @@ def test_a_store_machine_is_replaced_and_then_relied_on(machines):
 
 def test_a_machine_gets_only_its_own_credentials_and_units_that_systemd_accepts(machines):
     machines.configure(**THREE_STORES)
-    held = lambda name, files: {path.name for path in (machines.dir / "machines" / name).glob(files)}
+
+    def held(name, files):
+        return {path.name for path in (machines.dir / "machines" / name).glob(files)}
 
     assert held("w", "credentials/*") == {"worker-0", "worker-1"}
     assert held("w", "credentials/*/*") == held("c", "credentials/*/*") == {"ca.pem", "node.pem", "node.key"}

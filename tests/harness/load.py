@@ -34,7 +34,10 @@ class Load:
     def goes_on(self):
         """Waits until every client has been answered twice more, or one has failed."""
         before = list(self.answered)
-        moved = lambda: all(now >= then + 2 for now, then in zip(self.answered, before))
+
+        def moved():
+            return all(now >= then + 2 for now, then in zip(self.answered, before))
+
         eventually(lambda: moved() or any(task.done() for task in self.tasks))
         assert moved(), [task.exception() for task in self.tasks if task.done()]
 

@@ -11,6 +11,10 @@ use serde::de::DeserializeOwned;
 
 /// Replaces a file atomically and durably. Only its owner can read it.
 pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    // A node whose disk is full can then still start.
+    if fs::read(path).is_ok_and(|present| present == contents.as_ref()) {
+        return Ok(());
+    }
     let write = || -> Result<()> {
         let folder = path.parent().context("it has no folder")?;
         fs::create_dir_all(folder)?;

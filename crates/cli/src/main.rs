@@ -18,7 +18,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Result;
-use clap::{Args, CommandFactory, Parser, Subcommand};
+use clap::{Args, CommandFactory, Parser};
 
 use crate::machine::Machine;
 
@@ -70,33 +70,13 @@ enum Command {
     Doctor(Folder),
     /// Act on all the nodes of this machine
     #[command(subcommand)]
-    Machine(MachineCommand),
+    Machine(machine::MachineCommand),
     /// Act on one node of this machine
     #[command(subcommand)]
-    Node(NodeCommand),
+    Node(machine::NodeCommand),
     /// Print a script that makes a shell complete these commands
     #[command(after_help = "Example:\n  source <(lanternfish completions bash)")]
     Completions { shell: clap_complete::Shell },
-}
-
-#[derive(Subcommand)]
-enum MachineCommand {
-    /// Let this machine's etcd start empty. Run it once, when the cluster is new
-    Bootstrap(Folder),
-    /// Start the nodes that aren't running, in the background and without systemd
-    Start(Folder),
-}
-
-#[derive(Subcommand)]
-enum NodeCommand {
-    /// Start a dead node again, in the background
-    Start(NodeIn),
-    /// Let an etcd node start once without comparing its disk with the others'. This can lose changes
-    TrustDisk(NodeIn),
-    /// Let a node finish its work, and stop it
-    Stop(NodeIn),
-    /// Be a node, in the foreground
-    Run(NodeIn),
 }
 
 #[derive(Args)]
@@ -155,27 +135,12 @@ async fn dispatch(command: Command) -> Result<()> {
         Command::Restore(restore) => restore.run().await,
         Command::Doctor(folder) => machine::doctor::run(&folder.dir).await,
         Command::Configure(configure) => configure.run(),
-        Command::Machine(MachineCommand::Bootstrap(folder)) => folder.machine()?.bootstrap(),
-        Command::Machine(MachineCommand::Start(folder)) => folder.machine()?.start(|_| true).map(drop),
+        Command::Machine(command) => command.run().await,
         Command::Node(command) => command.run().await,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "lanternfish", &mut script);
             Ok(io::stdout().write_all(&script)?)
-        }
-    }
-}
-
-impl NodeCommand {
-    async fn run(self) -> Result<()> {
-        let (Self::Start(target) | Self::TrustDisk(target) | Self::Stop(target) | Self::Run(target)) = &self;
-        let machine = target.folder.machine()?;
-        let name = &machine.node(&target.name)?.name;
-        match self {
-            Self::Start(_) => machine.start(|node| node.name == *name).map(drop),
-            Self::TrustDisk(_) => store::gate::Permit::TrustDisk.grant(&machine.data_dir(name)),
-            Self::Stop(_) => machine.stop_gently(|node| node.name == *name),
-            Self::Run(_) => node::run(&machine, name).await,
         }
     }
 }

@@ -74,7 +74,7 @@ impl Up {
             machine.stop(|node| machine.node(&node.name).is_err())?;
             children = machine.start(|_| true)?;
             let manifest = machine.manifest()?;
-            wait::until_serving(&machine, &manifest).await?;
+            wait::until_serving(&machine).await?;
             println!("Lanternfish serves at {}", manifest.endpoints.join(" and "));
             if self.example {
                 example::offer(&machine.dir, &manifest).await?;

@@ -68,18 +68,14 @@ impl Manifest {
 
 impl Entry {
     fn new(node: &Node) -> Self {
-        let (metrics, ready) = match node.role {
-            Role::Etcd => ("metrics", "readyz"),
-            Role::Nats => ("varz", "healthz"),
-            _ => ("metrics", "ready"),
-        };
+        let ready = if node.role == Role::Etcd { "readyz" } else { "ready" };
         Self {
             name: node.name.clone(),
             role: node.role,
             machine: node.machine.clone(),
             process: None,
             data_dir: None,
-            metrics: format!("http://{}/{metrics}", node.metrics),
+            metrics: format!("http://{}/metrics", node.metrics),
             ready: format!("http://{}/{ready}", node.metrics),
         }
     }

@@ -8,6 +8,7 @@
 //! cluster.json        its pid, likewise
 //! ```
 
+mod commands;
 pub mod doctor;
 mod manifest;
 mod process;
@@ -20,6 +21,7 @@ use model::{Node, NodeConfig, Role, Settings, Topology};
 use serde::{Deserialize, Serialize};
 use store::gate::Permit;
 
+pub use self::commands::{MachineCommand, NodeCommand};
 pub use self::manifest::{Entry, Health, Manifest};
 use crate::files;
 

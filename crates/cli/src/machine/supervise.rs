@@ -3,14 +3,15 @@
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 use model::Role;
 use rustix::process::Signal;
 
 use super::Machine;
-use super::manifest::{Entry, Manifest};
+use super::manifest::{Entry, Health, Manifest};
 use super::process::Process;
 use crate::files;
 
@@ -18,6 +19,7 @@ const BRIEFLY: Duration = Duration::from_secs(3);
 const LONGEST_RUN: Duration = Duration::from_secs(930);
 /// The stores lose nothing by being killed, and would only wait for a peer to hand over to.
 const FOR_STORES: Duration = Duration::from_millis(500);
+const TIME_TO_START: Duration = Duration::from_secs(120);
 const TIME_TO_DIE: Duration = Duration::from_secs(30);
 
 impl Machine {
@@ -69,6 +71,36 @@ impl Machine {
         }
         let workers = others.iter().filter(|node| node.role == Role::Worker);
         workers.filter_map(|worker| worker.data_dir.as_deref()).try_for_each(sandbox::clean_up)
+    }
+
+    /// Fails at once, with its last words, if a chosen node that was started from here has died.
+    pub async fn until_ready(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        let deadline = Instant::now() + TIME_TO_START;
+        let nodes: Vec<Entry> = self.manifest()?.nodes.into_iter().filter(chosen).collect();
+        let mut late: Vec<_> = nodes.iter().collect();
+        loop {
+            let mut health = join_all(late.iter().map(|node| node.health(&http))).await.into_iter();
+            late.retain(|_| health.next() != Some(Health::Ready));
+            if let Some(dead) = nodes.iter().find(|node| node.process.is_some() && !node.is_running()) {
+                bail!("{} has died. {}", dead.name, self.last_words(&dead.name));
+            }
+            let Some(first) = late.first() else { return Ok(()) };
+            ensure!(
+                Instant::now() < deadline,
+                "{} isn't ready. {}",
+                first.name,
+                self.last_words(&first.name)
+            );
+            tokio::time::sleep(Duration::from_millis(25)).await;
+        }
+    }
+
+    fn last_words(&self, name: &str) -> String {
+        let path = self.log_file(name);
+        let Ok(log) = files::read(&path) else { return format!("See `journalctl -u lanternfish-{name}`.") };
+        let lines: Vec<&str> = log.lines().collect();
+        format!("{} ends with:\n{}", path.display(), lines[lines.len().saturating_sub(3)..].join("\n"))
     }
 
     /// This machine's nodes as they are configured now, with the processes last started for them.

@@ -1,5 +1,6 @@
 //! Being one node. A role that has work to finish listens for SIGTERM itself; the others just die of it.
 
+pub mod nats;
 mod telemetry;
 
 use std::ffi::OsString;
@@ -8,10 +9,9 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use model::{NodeConfig, Role};
+use model::Role;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::files;
 use crate::machine::Machine;
 
 pub async fn run(machine: &Machine, name: &str) -> Result<()> {
@@ -25,13 +25,13 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
     tracing::info!(node = name, version = env!("CARGO_PKG_VERSION"), "starting");
 
     if !matches!(node.role, Role::Etcd | Role::Nats) {
-        telemetry::serve_metrics(node)?;
+        telemetry::serve_metrics(&config)?;
     }
     match node.role {
         Role::Control => control::run(config).await,
         Role::Dispatcher => dispatcher::run(config).await,
         Role::Etcd => become_engine("etcd", store::gate::wait(&config)).await,
-        Role::Nats => become_engine("nats-server", nats_arguments(&config)).await,
+        Role::Nats => become_engine("nats-server", nats::prepare(machine, &config)).await,
         Role::Frontend => frontend::run(config).await,
         Role::Placement => placement::run(config).await,
         Role::Worker => worker::run(config).await,
@@ -45,13 +45,6 @@ async fn become_engine(name: &str, gate: impl Future<Output = Result<Vec<OsStrin
     // etcd refuses to start if a variable and a flag both give the same setting.
     let failure = Command::new(&program).args(arguments).env_clear().exec();
     Err(failure).with_context(|| format!("running {}", program.display()))
-}
-
-/// The servers are independent of each other, so there is no vote for a gate to guard.
-async fn nats_arguments(config: &NodeConfig) -> Result<Vec<OsString>> {
-    let path = config.credentials_dir.join("nats.conf");
-    files::replace(&path, store::nats::server_config(config))?;
-    Ok(vec!["--config".into(), path.into()])
 }
 
 /// Only the engines that ship beside this program will do: the gate reads their disks.

@@ -1,6 +1,7 @@
 //! What a node tells its operator: logs on standard error, and `/metrics`, `/health` and `/ready`.
 
 use std::io::{self, IsTerminal};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,7 +10,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use model::{Node, READY_GAUGE};
+use model::{NodeConfig, READY_GAUGE};
 use tracing_subscriber::EnvFilter;
 
 const SECONDS: [f64; 17] =
@@ -31,7 +32,7 @@ pub fn start_logging() {
 }
 
 /// Serves from a thread of its own, so that a scrape never holds up an invoke.
-pub fn serve_metrics(node: &Node) -> Result<()> {
+pub fn serve_metrics(NodeConfig { node, data_dir, .. }: &NodeConfig) -> Result<()> {
     let builder =
         PrometheusBuilder::new().set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS);
     let recorder = builder?.install_recorder()?;
@@ -39,25 +40,19 @@ pub fn serve_metrics(node: &Node) -> Result<()> {
     metrics::gauge!("lanternfish_build_info", "role" => node.role.name(), "version" => env!("CARGO_PKG_VERSION"))
         .set(1);
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener = {
-        let _inside = runtime.enter();
-        wire::listen(node.metrics)
-    };
-    let listener = match listener {
-        Ok(listener) => listener,
-        Err(error) => {
-            runtime.shutdown_background();
-            return Err(error.into());
-        }
-    };
+    let listener = wire::listen(node.metrics)?.into_std()?;
     let routes = Router::new()
         .route("/metrics", get(scrape))
         .route("/health", get(async || "alive\n"))
         .route("/ready", get(ready))
         .with_state(recorder.clone());
-    runtime.spawn(axum::serve(listener, routes).into_future());
-    std::thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(sweep(recorder)))?;
+    let data_dir = data_dir.clone();
+    let serve = async move {
+        tokio::spawn(sweep(recorder, data_dir));
+        axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).await
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    std::thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(serve))?;
     Ok(())
 }
 
@@ -73,8 +68,12 @@ async fn ready(State(recorder): State<PrometheusHandle>) -> (StatusCode, &'stati
     }
 }
 
-async fn sweep(recorder: PrometheusHandle) {
+async fn sweep(recorder: PrometheusHandle, data_dir: PathBuf) {
     loop {
+        if let Ok(disk) = rustix::fs::statvfs(&data_dir) {
+            metrics::gauge!("lanternfish_disk_free_bytes").set((disk.f_bavail * disk.f_frsize) as f64);
+            metrics::gauge!("lanternfish_disk_bytes").set((disk.f_blocks * disk.f_frsize) as f64);
+        }
         tokio::time::sleep(SWEEP).await;
         recorder.run_upkeep();
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 
 use crate::files;
 
-/// For its metrics, its service, and etcd's peers.
+/// For its metrics, its service, and etcd's peers or NATS's monitor.
 const PER_NODE: u16 = 3;
 /// Both end below the ports that the kernel lends to outgoing connections, so a dead node's stay free.
 const ON_A_MACHINE_OF_ITS_OWN: Range<u16> = 9100..9997;

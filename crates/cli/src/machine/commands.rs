@@ -1,0 +1,78 @@
+//! `lanternfish machine` and `node`
+
+use anyhow::Result;
+use clap::Subcommand;
+use store::gate::Permit;
+
+use super::Machine;
+use crate::{Folder, NodeIn, node};
+
+#[derive(Subcommand)]
+pub enum MachineCommand {
+    /// Let this machine's etcd start empty. Run it once, when the cluster is new
+    Bootstrap(Folder),
+    /// Start the nodes that aren't running, in the background and without systemd
+    Start(Folder),
+    /// Restart the nodes one after another, without failing an invoke
+    Restart(Folder),
+    /// Wait until every node is ready
+    Wait(Folder),
+}
+
+impl MachineCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Bootstrap(folder) => folder.machine()?.bootstrap(),
+            Self::Start(folder) => folder.machine()?.start(|_| true).map(drop),
+            Self::Restart(folder) => {
+                let machine = folder.machine()?;
+                machine.stop_gently(|node| machine.node(&node.name).is_err())?;
+                for node in machine.nodes() {
+                    restart(&machine, &node.name).await?;
+                    println!("{} is back.", node.name);
+                }
+                Ok(())
+            }
+            Self::Wait(folder) => folder.machine()?.until_ready(|_| true).await,
+        }
+    }
+}
+
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    /// Start a dead node again, in the background
+    Start(NodeIn),
+    /// Let a node finish its work, and stop it
+    Stop(NodeIn),
+    /// Stop a node, start it, and wait until it is ready
+    Restart(NodeIn),
+    /// Be a node, in the foreground
+    Run(NodeIn),
+    /// Let an etcd node start once without comparing its disk with the others'. This can lose changes
+    TrustDisk(NodeIn),
+    #[command(hide = true)]
+    Monitor(NodeIn),
+}
+
+impl NodeCommand {
+    pub async fn run(self) -> Result<()> {
+        use NodeCommand::*;
+        let (Start(it) | Stop(it) | Restart(it) | Run(it) | TrustDisk(it) | Monitor(it)) = &self;
+        let (machine, name) = (it.folder.machine()?, &it.name);
+        let config = machine.config(machine.node(name)?);
+        match self {
+            Start(_) => machine.start(|node| node.name == *name).map(drop),
+            Stop(_) => machine.stop_gently(|node| node.name == *name),
+            Restart(_) => restart(&machine, name).await,
+            Run(_) => node::run(&machine, name).await,
+            TrustDisk(_) => Permit::TrustDisk.grant(&config.data_dir),
+            Monitor(_) => node::nats::monitor(&config).await,
+        }
+    }
+}
+
+async fn restart(machine: &Machine, name: &str) -> Result<()> {
+    machine.stop_gently(|node| node.name == name)?;
+    machine.start(|node| node.name == name)?;
+    machine.until_ready(|node| node.name == name).await
+}

@@ -1,0 +1,72 @@
+//! What a NATS node needs beside the stock server. Its own monitor speaks no Prometheus and tells anyone the
+//! names of tenants' functions, so it stays on the loopback, and a companion process publishes the figures.
+
+use std::ffi::OsString;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use metrics::gauge;
+use model::{Node, NodeConfig, READY_GAUGE};
+use rustix::process::{Signal, getpgid, getpgrp, getppid, set_parent_process_death_signal};
+use serde_json::Value;
+
+use super::telemetry;
+use crate::files;
+use crate::machine::Machine;
+
+/// Each of our gauges, and where the monitor has its value.
+const FIGURES: [(&str, &str); 6] = [
+    ("lanternfish_nats_stored_bytes", "/jetstream/stats/storage"),
+    ("lanternfish_nats_memory_bytes", "/mem"),
+    ("lanternfish_nats_cpu_percent", "/cpu"),
+    ("lanternfish_nats_connections", "/connections"),
+    ("lanternfish_nats_slow_consumers", "/slow_consumers"),
+    ("lanternfish_nats_messages_received", "/in_msgs"),
+];
+
+/// Starts the companion, and returns the server's arguments. The servers are independent of each other, so
+/// there is no vote for a start gate to guard.
+pub async fn prepare(machine: &Machine, config: &NodeConfig) -> Result<Vec<OsString>> {
+    let node = Node { metrics: monitor_address(&config.node), ..config.node.clone() };
+    let path = config.credentials_dir.join("nats.conf");
+    files::replace(&path, store::nats::server_config(&NodeConfig { node, ..config.clone() }))?;
+    let mut companion = Command::new(std::env::current_exe()?);
+    companion.args(["node", "monitor", &config.node.name, "--dir"]).arg(&machine.dir).spawn()?;
+    Ok(vec!["--config".into(), path.into()])
+}
+
+/// Be the companion. It dies with the server.
+pub async fn monitor(config: &NodeConfig) -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    // The server may have died before that call, and left us to a parent of another process group.
+    if getpgid(getppid()).ok() != Some(getpgrp()) {
+        return Ok(());
+    }
+    telemetry::serve_metrics(config)?;
+    let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
+    let get = async |page| {
+        let url = format!("http://{}/{page}", monitor_address(&config.node));
+        http.get(url).send().await?.error_for_status()?.json::<Value>().await
+    };
+    let mut pause = Duration::from_millis(20);
+    loop {
+        // A stream that fails its check is one copy lost, which the others make up for.
+        let figures = futures::future::try_join(get("healthz?js-server-only=true"), get("varz")).await;
+        gauge!(READY_GAUGE).set(u8::from(figures.is_ok()));
+        if let Ok((_, figures)) = figures {
+            pause = Duration::from_secs(1);
+            for (name, pointer) in FIGURES {
+                gauge!(name).set(figures.pointer(pointer).and_then(Value::as_f64).unwrap_or(0.0));
+            }
+        }
+        tokio::time::sleep(pause).await;
+    }
+}
+
+/// On the node's spare port.
+fn monitor_address(node: &Node) -> SocketAddr {
+    let ip = if node.address.ip().is_loopback() { node.address.ip() } else { Ipv4Addr::LOCALHOST.into() };
+    SocketAddr::new(ip, node.address.port() + 1)
+}
