@@ -15,7 +15,7 @@ class Machines(Cluster):
         self.addresses = {}
 
     def configure(self, **nodes_by_machine):
-        text = 'region = "test-1"\npartitions = 2\n'
+        text = 'region = "eu-west-1"\npartitions = 2\n'
         for name, nodes in nodes_by_machine.items():
             address = self.addresses.setdefault(name, f"{self.network}.{len(self.addresses) + 1}")
             text += (
