@@ -40,7 +40,7 @@ impl Default for Shape {
             frontend_threads: 2,
             placements: 2,
             partitions: 1,
-            dispatchers: 0,
+            dispatchers: 2,
             workers: 4,
             hosts_per_worker: 1,
             separate_machines: false,

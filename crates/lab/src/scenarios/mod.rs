@@ -59,7 +59,6 @@ fn cell(hosts: usize, lone_hosts: usize) -> Shape {
         simulated: true,
         separate_machines: true,
         frontend_threads: hosts.div_ceil(75),
-        dispatchers: 0,
         workers: rest.div_ceil(hosts_per_worker),
         hosts_per_worker,
         lone_hosts,
