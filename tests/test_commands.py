@@ -2,6 +2,7 @@
 
 import json
 import re
+import subprocess
 import tarfile
 
 import pytest
@@ -176,3 +177,20 @@ def test_each_command_has_an_example_json_and_completion(command):
     assert f"lanternfish {command}" in help.split("Example")[1] and "--json" in help
     for shell in "bash", "zsh", "fish":
         assert command.split()[-1] in run(BINARY, "completions", shell).stdout
+
+
+def test_logs_follow_prints_each_line_once_as_it_comes(tenant):
+    tenant.deploy()
+    tenant.invoke(event={"print": "order 0"})
+    command = [BINARY, "logs", "sample", "--follow", "--json", "--filter", "order"]
+
+    with subprocess.Popen(command, env=tenant.env, stdout=subprocess.PIPE) as following:
+        try:
+            for number in range(3):
+                assert json.loads(following.stdout.readline())["message"] == f"order {number}"
+                tenant.invoke(event={"print": f"order {number + 1}"})
+        finally:
+            following.kill()
+
+    assert "order 0" in tenant.cli("logs", "sample", "--since", "1d").stdout
+    assert tenant.cli("logs", "sample", "--until", "2020-01-01T00:00Z").stdout == ""

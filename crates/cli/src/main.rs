@@ -37,7 +37,7 @@ enum Command {
     #[command(flatten)]
     Function(tenant::FunctionCommand),
     /// Print what a function's handler printed
-    #[command(after_help = "Example:\n  lanternfish logs checkout --json")]
+    #[command(after_help = "Example:\n  lanternfish logs checkout --follow --since 1h")]
     Logs(tenant::Logs),
     /// Manage access keys
     #[command(subcommand)]

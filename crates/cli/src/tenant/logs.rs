@@ -1,19 +1,54 @@
 //! `lanternfish logs`
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use jiff::Timestamp;
+use model::RequestId;
 use serde::{Deserialize, Serialize};
 
+use super::lambda::Target;
 use crate::api::Api;
+use crate::exit;
+
+const POLL_EVERY: Duration = Duration::from_secs(1);
+/// Workers deliver lines independently, so one may turn up after later ones. Following looks back this far.
+const LATE_MS: u64 = 10_000;
 
 #[derive(Args)]
 pub struct Logs {
-    function: String,
+    /// All its versions share one log. By default, the function in ./lanternfish.toml
+    function: Option<Target>,
+    /// Keep printing new lines. Starts ten minutes back unless --since says otherwise
+    #[arg(long, short, conflicts_with = "until")]
+    follow: bool,
+    /// How long ago, such as 15m or 2h, or a time, such as 2027-01-31T09:00Z
+    #[arg(long, value_name = "TIME", value_parser = unix_ms)]
+    since: Option<u64>,
+    /// In the same forms as --since
+    #[arg(long, value_name = "TIME", value_parser = unix_ms)]
+    until: Option<u64>,
+    /// Only what one invoke printed
+    #[arg(long, value_name = "ID")]
+    request_id: Option<RequestId>,
+    /// Only lines that have all these words
+    #[arg(long, value_name = "WORDS")]
+    filter: Option<String>,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
+}
+
+#[derive(Serialize)]
+struct Query<'a> {
+    from: Option<u64>,
+    until: Option<u64>,
+    request_id: Option<RequestId>,
+    pattern: Option<&'a str>,
+    next: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -24,6 +59,10 @@ struct Page {
 
 #[derive(Serialize, Deserialize)]
 struct Line {
+    #[serde(skip_serializing)]
+    id: String,
+    #[serde(skip_serializing)]
+    unix_ms: u64,
     time: String,
     request_id: Option<String>,
     message: String,
@@ -31,14 +70,41 @@ struct Line {
 
 impl Logs {
     pub async fn run(self) -> Result<()> {
+        let function = Target::or_project(self.function.clone())?.function;
         let api = Api::from_environment()?;
-        let mut query = String::new();
+        let mut from =
+            if self.follow { Some(self.since.map_or_else(|| unix_ms("10m"), Ok)?) } else { self.since };
+        let mut printed = BTreeSet::new();
         loop {
-            let page: Page =
-                api.get(&format!("/lanternfish/v1/functions/{}/logs{query}", self.function)).await?;
-            for line in page.lines {
+            match self.print_new(&api, &function, from, &mut printed).await {
+                outcome if !self.follow => return outcome,
+                Err(error) if exit::is_temporary(&error) => eprintln!("still following: {error:#}"),
+                outcome => {
+                    outcome?;
+                    from = from.max(printed.last().map(|(newest, _)| newest.saturating_sub(LATE_MS)));
+                    printed.retain(|(time, _)| Some(*time) >= from);
+                }
+            }
+            tokio::time::sleep(POLL_EVERY).await;
+        }
+    }
+
+    async fn print_new(
+        &self,
+        api: &Api,
+        function: &str,
+        from: Option<u64>,
+        printed: &mut BTreeSet<(u64, String)>,
+    ) -> Result<()> {
+        let pattern = self.filter.as_deref();
+        let mut query = Query { from, until: self.until, request_id: self.request_id, pattern, next: None };
+        loop {
+            let path =
+                format!("/lanternfish/v1/functions/{function}/logs?{}", serde_urlencoded::to_string(&query)?);
+            let page: Page = api.get(&path).await?;
+            for line in page.lines.iter().filter(|line| printed.insert((line.unix_ms, line.id.clone()))) {
                 let text = match self.json {
-                    true => serde_json::to_string(&line)?,
+                    true => serde_json::to_string(line)?,
                     false => format!(
                         "{} {} {}",
                         line.time,
@@ -48,8 +114,18 @@ impl Logs {
                 };
                 writeln!(io::stdout(), "{text}")?;
             }
-            let Some(next) = page.next else { return Ok(()) };
-            query = format!("?next={next}");
+            query.next = page.next;
+            if query.next.is_none() {
+                return Ok(());
+            }
         }
     }
+}
+
+fn unix_ms(text: &str) -> Result<u64> {
+    let time = match text.parse::<jiff::Span>() {
+        Ok(ago) => Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).checked_sub(ago)?.timestamp(),
+        Err(_) => text.parse()?,
+    };
+    Ok(time.as_millisecond().max(0) as u64)
 }
