@@ -1,0 +1,98 @@
+"""docs/compatibility.md is true, and Terraform's calls work."""
+
+import re
+
+import botocore.session
+from harness import ROOT, refused, zip_of
+
+SAMPLE = {"FunctionName": "sample"}
+
+
+def listed_under(heading):
+    section = (ROOT / "docs/compatibility.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    rows = [line for line in section.splitlines() if line.startswith("|")]
+    return re.findall(r"`(\w+)`", "".join(rows))
+
+
+def test_every_operation_is_listed_once_and_answers_as_listed(tenant):
+    model = botocore.session.get_session().get_service_model("lambda")
+    supported, unsupported = listed_under("Supported"), listed_under("Not supported")
+    assert sorted(supported + unsupported) == sorted(model.operation_names)
+
+    def is_unsupported(operation):
+        http = model.operation_model(operation).http
+        response = tenant.http(http["method"], re.sub(r"{\w+}", "1", http["requestUri"]))
+        return response.headers.get("x-amzn-ErrorType") == "UnsupportedOperationException"
+
+    assert set(filter(is_unsupported, model.operation_names)) == set(unsupported)
+
+
+def test_a_call_that_we_lack_says_so(client):
+    with refused(400, "UnsupportedOperationException", "docs/compatibility.md"):
+        client.list_event_source_mappings()
+
+
+def test_sts_names_the_account_that_arns_have(tenant):
+    sts = tenant.connect("sts")
+    identity = sts.get_caller_identity()
+    assert (
+        identity["Account"] == tenant.deploy()["FunctionArn"].split(":")[4] == identity["Arn"].split(":")[4]
+    )
+    with refused(400, "InvalidAction"):
+        sts.get_session_token()
+
+
+def test_the_calls_that_terraform_makes_for_a_function_an_alias_and_a_url(tenant, client):
+    """With the switched-off settings that the provider sends. The provider itself is not run here."""
+    live = {**SAMPLE, "Qualifier": "live"}
+    tenant.deploy(PackageType="Zip", Publish=True, Description="", Tags={}, Layers=[], MemorySize=128)
+    client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=5)
+    client.create_alias(**SAMPLE, Name="live", FunctionVersion="1", Description="", RoutingConfig={})
+    client.create_function_url_config(**live, AuthType="NONE", InvokeMode="BUFFERED")
+    public = {"StatementId": "public", "Action": "lambda:InvokeFunctionUrl", "Principal": "*"}
+    client.add_permission(**live, **public, FunctionUrlAuthType="NONE")
+
+    read = client.get_function(**SAMPLE)
+    assert (read["Configuration"]["State"], read["Concurrency"]) == (
+        "Active",
+        {"ReservedConcurrentExecutions": 5},
+    )
+    assert client.get_function_code_signing_config(**SAMPLE)["CodeSigningConfigArn"] == ""
+    assert client.get_function_url_config(**live)["AuthType"] == "NONE"
+
+    client.update_function_configuration(
+        **SAMPLE,
+        DeadLetterConfig={"TargetArn": ""},
+        Environment={"Variables": {}},
+        EphemeralStorage={"Size": 1024},
+        FileSystemConfigs=[],
+        KMSKeyArn="",
+        LoggingConfig=read["Configuration"]["LoggingConfig"],
+        SnapStart={"ApplyOn": "None"},
+        TracingConfig={"Mode": "PassThrough"},
+        VpcConfig={"SubnetIds": [], "SecurityGroupIds": [], "Ipv6AllowedForDualStack": False},
+    )
+    code = zip_of({"index.py": "handler = lambda *_: 2"})
+    client.update_function_code(**SAMPLE, ZipFile=code, Architectures=read["Configuration"]["Architectures"])
+    published = client.publish_version(**SAMPLE)
+    assert (
+        client.get_function_configuration(FunctionName=published["FunctionArn"])["LastUpdateStatus"]
+        == "Successful"
+    )
+    assert client.list_versions_by_function(**SAMPLE, MaxItems=10_000)["Versions"][-1]["Version"] == "2"
+    client.update_alias(**SAMPLE, Name="live", FunctionVersion="2", Description="", RoutingConfig={})
+    assert tenant.invoke("sample:live").result == 2
+
+    client.delete_function_url_config(**live)
+    client.delete_alias(**SAMPLE, Name="live")
+    client.delete_function(**SAMPLE)
+    with refused(404, "ResourceNotFoundException"):
+        client.get_function(**SAMPLE)
+
+
+def test_a_permission_that_would_mean_something_is_refused(tenant, client):
+    tenant.deploy()
+    client.create_function_url_config(**SAMPLE, AuthType="AWS_IAM")
+    public = {"StatementId": "public", "Action": "lambda:InvokeFunctionUrl", "Principal": "*"}
+    with refused(400, "InvalidParameterValueException", "Policies are not supported"):
+        client.add_permission(**SAMPLE, **public, FunctionUrlAuthType="NONE")
