@@ -1,0 +1,62 @@
+"""Short forms of the lab's scenarios. They assert the promises; speed is for the full forms to judge."""
+
+import json
+from pathlib import Path
+
+from harness import BINARY, require, run
+
+
+def lab(scenario, *flags):
+    """The scenario's metrics. The lab fails if its record shows any broken promise."""
+    done = run(Path(BINARY).with_name("lanternfish-lab"), "run", scenario, "--json", *flags)
+    report = json.loads(done.stdout.splitlines()[-1])
+    assert (report["scenario"], report["violations"]) == (scenario, 0) and report["invokes"] > 0
+    print(done.stderr, report)
+    return report["metrics"]
+
+
+def faults(scenario, *flags):
+    require("ip")
+    return lab(scenario, *flags)
+
+
+NEVER = 1e300
+
+
+def test_warm():
+    require("nginx")
+    metrics = lab("warm", "--scale", 0.02, "--stretch", 0.1)
+    assert metrics["failed_share"] == metrics["nginx_failed_share"] == 0
+    assert metrics["cpu_us"] > 0 and metrics["nginx_cpu_us"] > 0
+
+
+def test_cold_against_a_running_cluster(cluster):
+    metrics = lab("cold", "--scale", 0.02, "--cluster", cluster.dir / "cluster.json")
+    assert all(metrics[f"{runtime}_p99_ms"] < NEVER for runtime in ["native", "python", "node"])
+
+
+def test_onsale():
+    metrics = lab("onsale", "--scale", 0.002, "--stretch", 0.1)
+    assert metrics["sale_failed_share"] == 0
+    assert metrics["peak_concurrency"] > 20
+
+
+def test_failover():
+    metrics = faults("failover", "--scale", 0.02, "--cases", "killed,unheard,silent_host")
+    assert metrics["failed"] == metrics["warm_sandboxes_lost"] == 0
+    assert max(metrics["gap_ms"], metrics["silent_host_gap_ms"]) < NEVER
+    assert metrics["small_pools_blocked_after_share"] == 0
+
+
+def test_stale_host():
+    metrics = faults("stale-host", "--scale", 0.01, "--cases", "killed,cut_from_frontends,short_pause")
+    assert metrics["short_pause_running_failed"] == metrics["short_pause_unstarted_failed"] == 0
+    assert metrics["killed_running_failed"] > 0
+
+
+def test_alias():
+    assert faults("alias", "--scale", 0.1, "--cases", "healthy,island")["stale_ms"] == 0
+
+
+def test_chaos():
+    assert faults("chaos", "--scale", 0.2, "--stretch", 0.4)["faults"] > 0

@@ -1,0 +1,172 @@
+"""Whole parts of the cluster go away, and what is left keeps its promises."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+from botocore.exceptions import BotoCoreError, ClientError
+
+from harness import at_once, eventually
+
+# Longer than any owner's proof from etcd lasts. OUTAGE_S=600 runs the full ten minutes.
+OUTAGE_S = int(os.environ.get("OUTAGE_S", "5"))
+
+
+def kill_all(cluster, *roles):
+    nodes = [node for role in roles for node in cluster.nodes(role)]
+    for node in nodes:
+        cluster.signal(node, SIGKILL)
+    return nodes
+
+
+def restart(cluster, nodes):
+    for node in nodes:
+        cluster.cli("node", "stop", node["name"])
+        cluster.cli("node", "start", node["name"])
+
+
+def attempt(call, *arguments, **options):
+    """The call's result, or None if it was refused."""
+    try:
+        return call(*arguments, **options)
+    except ClientError:
+        return None
+
+
+def running(cluster):
+    return sum(host["running"] for host in cluster.status()["hosts"])
+
+
+def sandboxes_of_runs_at_once(tenant, count, name="sample"):
+    """Distinct sandboxes prove that the runs overlapped. Loops, in case a busy machine spreads them out."""
+
+    def burst():
+        answers = at_once(count, lambda _: tenant.invoke(name, {"sleep_ms": 500}).result["sandbox"])
+        return len(set(answers)) == count and set(answers)
+
+    return eventually(burst)
+
+
+def pythons_under(node):
+    """The living Python processes among a node's descendants."""
+    processes = {}
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        try:
+            name, rest = stat.read_text().split("(", 1)[1].rsplit(") ", 1)
+        except OSError:
+            continue
+        state, parent = rest.split()[:2]
+        processes[int(stat.parent.name)] = (name, state, int(parent))
+
+    def descends(pid):
+        return pid == node["pid"] or (pid in processes and descends(processes[pid][2]))
+
+    alive = {pid for pid, (name, state, _) in processes.items() if "python" in name and state != "Z"}
+    return set(filter(descends, alive))
+
+
+@pytest.mark.timeout(OUTAGE_S + 300)
+def test_invokes_go_on_while_the_control_plane_is_down(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy("warm")
+    warm = tenant.invoke("warm").result["sandbox"]
+    for index in range(5):
+        tenant.deploy(f"cold{index}", Environment={"Variables": {"GREETING": str(index)}})
+    tenant.deploy("unfetched", "nodejs20.x")
+
+    dead = kill_all(cluster, "control", "etcd")
+
+    for index in range(5):
+        until = time.monotonic() + OUTAGE_S / 5
+        while time.monotonic() < until:
+            assert tenant.invoke("warm").result["sandbox"] == warm
+            time.sleep(0.05)
+        assert tenant.invoke(f"cold{index}").result["greeting"] == str(index)
+    assert tenant.invoke("unfetched").result["runs"] == 1
+    with pytest.raises(ClientError, match="(?i)control") as refusal:
+        tenant.client.put_function_concurrency(FunctionName="warm", ReservedConcurrentExecutions=1)
+    assert refusal.value.response["ResponseMetadata"]["HTTPStatusCode"] in (500, 503)
+
+    dead += kill_all(cluster, "nats")
+
+    assert warm in sandboxes_of_runs_at_once(tenant, 4, "warm")
+
+    restart(cluster, dead)
+    eventually(lambda: attempt(tenant.client.publish_version, FunctionName="warm"))
+    assert tenant.invoke("warm:1").version == "1"
+
+
+def test_a_dead_front_end_leaks_no_slot_and_no_sandbox(own_cluster):
+    cluster = own_cluster()
+    tenant = cluster.new_tenant()
+    tenant.deploy(Timeout=600)
+    tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=8)
+    sandboxes = sandboxes_of_runs_at_once(tenant, 8)
+    served = []
+
+    def keep_invoking(client):
+        with pytest.raises(BotoCoreError):
+            while True:
+                served.append(tenant.invoke(event={"sleep_ms": 1000 * (client % 2)}).result)
+
+    with ThreadPoolExecutor(8) as pool:
+        clients = pool.map(keep_invoking, range(8))
+        eventually(lambda: len(served) > 200)
+        cluster.signal(cluster.nodes("frontend")[0], SIGKILL)
+        list(clients)
+
+    tenant.client = tenant.connect(frontend=1)
+    # Long before the function's timeout.
+    eventually(lambda: running(cluster) == 0)
+    assert sandboxes_of_runs_at_once(tenant, 8) == sandboxes
+
+
+def test_a_stopped_workers_sandbox_is_dead_before_its_slot_is_given_away(own_cluster):
+    cluster = own_cluster("--partitions", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy(Timeout=5)
+    tenant.client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=1)
+    tenant.invoke()
+
+    with ThreadPoolExecutor(1) as pool:
+        stranded = pool.submit(tenant.invoke, event={"print": "begun", "sleep_ms": 600_000})
+        eventually(lambda: "begun" in tenant.cli("logs", "sample").stdout)
+        (host,) = (host for host in cluster.status()["hosts"] if host["resident"])
+        (worker,) = (node for node in cluster.nodes("worker") if node["name"] == host["worker"])
+        cluster.signal(worker, SIGSTOP)
+        assert pythons_under(worker)
+        assert stranded.result().error["errorType"] == "Sandbox.Timedout"
+
+    assert eventually(lambda: attempt(tenant.invoke)).result["runs"] == 1
+    assert not pythons_under(worker)
+
+    cluster.signal(worker, SIGCONT)
+    others = [node for node in cluster.nodes("worker") if node != worker]
+    eventually(lambda: all(host["condition"] == "serving" for host in cluster.status()["hosts"]))
+    for node in others:
+        cluster.signal(node, SIGKILL)
+    eventually(lambda: (answer := attempt(tenant.invoke)) and "sandbox" in answer.payload)
+    assert pythons_under(worker)
+
+
+def test_losing_every_placement_node_kills_nothing_that_is_running_or_warm(own_cluster):
+    cluster = own_cluster()
+    tenant = cluster.new_tenant()
+    tenant.deploy(Timeout=60)
+    sandboxes = sandboxes_of_runs_at_once(tenant, 4)
+
+    with ThreadPoolExecutor(2) as pool:
+        long_run = pool.submit(tenant.invoke, event={"print": "begun", "sleep_ms": 8000})
+        eventually(lambda: "begun" in tenant.cli("logs", "sample").stdout)
+        dead = kill_all(cluster, "placement")
+        patient = pool.submit(tenant.invoke)
+        assert long_run.result().result["sandbox"] in sandboxes
+        restart(cluster, dead)
+        assert patient.result().result
+
+    eventually(lambda: all(host["condition"] == "serving" for host in cluster.status()["hosts"]))
+    assert sandboxes <= sandboxes_of_runs_at_once(tenant, 5)
