@@ -8,7 +8,6 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
-
 from harness import at_once, eventually
 
 # Longer than any owner's proof from etcd lasts. OUTAGE_S=600 runs the full ten minutes.
