@@ -1,4 +1,4 @@
-//! CPU time, from `/proc`.
+//! CPU time and memory, from `/proc`.
 
 use std::{collections::HashMap, fs};
 
@@ -27,7 +27,21 @@ pub fn of_trees_us(roots: &[i32]) -> f64 {
 
 /// Of this process alone, which is mostly the load generator.
 pub fn of_lab_us() -> f64 {
-    Stat::read(std::process::id() as i32).map_or(f64::NAN, |stat| stat.own as f64 * TICK_US)
+    of_processes_us(&[std::process::id() as i32])
+}
+
+/// Without their descendants.
+pub fn of_processes_us(pids: &[i32]) -> f64 {
+    pids.iter().map(|pid| Stat::read(*pid).map_or(f64::NAN, |stat| stat.own as f64 * TICK_US)).sum()
+}
+
+/// The most that a process has had resident.
+pub fn peak_memory_mb(pid: i32) -> f64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let kb = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:")?.trim_end_matches("kB").trim().parse().ok());
+    kb.unwrap_or(f64::NAN) * 1024.0 / 1e6
 }
 
 /// All that the machine did, kernel threads, interrupts and strangers included.

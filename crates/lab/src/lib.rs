@@ -10,7 +10,7 @@ pub mod faults;
 pub mod functions;
 pub mod handlers;
 pub mod load;
-pub mod nginx;
+pub mod peers;
 pub mod progress;
 pub mod record;
 pub mod report;

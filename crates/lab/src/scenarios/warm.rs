@@ -1,22 +1,26 @@
-//! An echo over HTTP/1.1: one client for latency, and many for throughput and CPU.
+//! An echo over HTTP/1.1: one client for latency, and many for throughput and CPU. Then the cost of standing
+//! idle, and what the largest payloads do to the small ones beside them.
 //!
-//! The unprefixed figures are Python's. nginx gets the same signed requests from the same generator.
+//! The unprefixed figures are Python's. Peers get the same signed requests from the same generator.
 
 use anyhow::Result;
+use model::{Role, limits};
 
 use super::scaled;
 use crate::{
+    clock,
     cluster::Shape,
     cpu,
-    functions::Spec,
+    functions::{Function, Spec},
     handlers::Runtime,
-    load::{Call, Load, Pace, Stream},
-    nginx::Nginx,
+    load::{Call, Load, Pace, Spread, Stream},
+    peers::Peer,
     session::{Lab, Options},
     stats,
 };
 
 const CLIENTS: usize = 256;
+const LARGE_CLIENTS: usize = 16;
 
 pub async fn run(options: &Options) -> Result<Lab> {
     let scale = options.scale.unwrap_or(1.0);
@@ -25,25 +29,19 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let lab = Lab::open(options, shape, threads).await?;
 
     let functions = lab.deploy_all([Runtime::Python, Runtime::Native, Runtime::Node].map(Spec::new)).await?;
-    let echo = |index: usize| {
-        let call = Call::to(&functions[index]);
-        move |clients, seconds| {
-            Load::from(Stream::new(Pace::Closed { clients, seconds }, [call.clone()])).over_http1()
-        }
-    };
-    let cluster_cpu_us = || lab.cluster.cpu_us();
-    measure(&lab, "", clients, echo(0), cluster_cpu_us).await?;
-    let nginx = Nginx::start(2 * threads).await?;
-    measure(
-        &lab,
-        "nginx_",
-        clients,
-        |clients, seconds| nginx.aim(echo(0)(clients, seconds)),
-        || Ok(nginx.cpu_us()),
-    )
-    .await?;
-    measure(&lab, "native_", clients, echo(1), cluster_cpu_us).await?;
-    measure(&lab, "node_", clients, echo(2), cluster_cpu_us).await?;
+    let [python, native, node] = [0, 1, 2].map(|index| &functions[index]);
+    measure(&lab, "", clients, python, None).await?;
+    idle(&lab).await?;
+    measure(&lab, "nginx_", clients, python, Some(Peer::nginx(2 * threads).await?)).await?;
+    measure(&lab, "native_", clients, native, None).await?;
+    measure(&lab, "node_", clients, node, None).await?;
+    large_beside_small(&lab, scaled(LARGE_CLIENTS, scale, 1), python, native).await?;
+    if let peer @ Some(_) = Peer::workerd().await? {
+        measure(&lab, "workerd_", clients, python, peer).await?;
+    }
+    if let peer @ Some(_) = Peer::functions_framework().await? {
+        measure(&lab, "functions_framework_", clients, python, peer).await?;
+    }
     Ok(lab)
 }
 
@@ -51,30 +49,114 @@ async fn measure(
     lab: &Lab,
     prefix: &str,
     clients: usize,
-    load: impl Fn(usize, f64) -> Load,
-    cpu_us: impl Fn() -> Result<f64>,
+    function: &Function,
+    peer: Option<Peer>,
 ) -> Result<()> {
     let report = |name: &str, value| lab.report(&format!("{prefix}{name}"), value);
+    let drive = async |phase: &str, clients, seconds| {
+        let load =
+            Load::from(Stream::new(Pace::Closed { clients, seconds }, [Call::to(function)])).over_http1();
+        lab.drive(&format!("{prefix}{phase}"), peer.iter().fold(load, |load, peer| peer.aim(load))).await
+    };
+    let meters = || {
+        let mut meters = match &peer {
+            Some(peer) => vec![("cpu_us", peer.cpu_us())],
+            None => cluster_meters(lab)?,
+        };
+        // On a quiet machine the last shows whether kernel threads did work that `cpu_us` misses.
+        let generator_us = cpu::of_lab_us();
+        meters.extend([
+            ("generator_cpu_us", generator_us),
+            ("machine_cpu_us", cpu::of_machine_us() - generator_us),
+        ]);
+        anyhow::Ok(meters)
+    };
+    let report_use = |phase: &str, before: Vec<(&str, f64)>, invokes: usize| {
+        for ((name, before), (_, after)) in before.into_iter().zip(meters()?) {
+            if phase.is_empty() || name == "cpu_us" {
+                report(&format!("{phase}{name}"), (after - before) / invokes as f64);
+            }
+        }
+        anyhow::Ok(())
+    };
     let seconds = lab.stretched(5.0);
 
-    // The first second holds the cold start.
-    let serial = lab.drive(&format!("{prefix}serial"), load(1, 1.0 + seconds)).await?;
-    let waits = stats::added_ms(serial.due(1.0..1.0 + seconds));
+    drive("cold start", 1, 1.0).await?;
+    let before = meters()?;
+    let serial = drive("serial", 1, seconds).await?;
+    report_use("serial_", before, serial.all().count())?;
+    let waits = stats::added_ms(serial.all());
     report("serial_p50_us", waits.percentile(50.0) * 1e3);
     report("serial_p99_us", waits.percentile(99.0) * 1e3);
 
-    lab.drive(&format!("{prefix}warming"), load(clients, lab.stretched(3.0))).await?;
-    let before = [cpu_us()?, cpu::of_lab_us(), cpu::of_machine_us()];
-    let peak = lab.drive(&format!("{prefix}peak"), load(clients, seconds)).await?;
-    let after = [cpu_us()?, cpu::of_lab_us(), cpu::of_machine_us()];
-    let successes = peak.all().filter(|entry| entry.succeeded()).count() as f64;
-    let [servers_us, generator_us, machine_us] =
-        [0, 1, 2].map(|index| (after[index] - before[index]) / successes);
-    report("peak_per_s", successes / seconds);
+    drive("warming", clients, lab.stretched(3.0)).await?;
+    let before = meters()?;
+    let peak = drive("peak", clients, seconds).await?;
+    let successes = peak.all().filter(|entry| entry.succeeded()).count();
+    report_use("", before, successes)?;
+    report("peak_per_s", successes as f64 / seconds);
     report("failed_share", stats::share(peak.all(), |entry| !entry.succeeded()));
-    report("cpu_us", servers_us);
-    report("generator_cpu_us", generator_us);
-    // On a quiet machine this shows whether kernel threads did work that `cpu_us` misses.
-    report("machine_cpu_us", machine_us - generator_us);
     Ok(())
+}
+
+/// All of the cluster's CPU, and its main parts.
+fn cluster_meters(lab: &Lab) -> Result<Vec<(&'static str, f64)>> {
+    let workers = pids(lab, Role::Worker)?;
+    Ok(vec![
+        ("cpu_us", lab.cluster.cpu_us()?),
+        ("frontend_cpu_us", cpu::of_trees_us(&pids(lab, Role::Frontend)?)),
+        ("placement_cpu_us", cpu::of_trees_us(&pids(lab, Role::Placement)?)),
+        ("worker_cpu_us", cpu::of_processes_us(&workers)),
+        ("sandbox_cpu_us", cpu::of_trees_us(&workers) - cpu::of_processes_us(&workers)),
+    ])
+}
+
+/// With all of Python's sandboxes resident, and none in use.
+async fn idle(lab: &Lab) -> Result<()> {
+    let data_plane = [pids(lab, Role::Worker)?, pids(lab, Role::Placement)?].concat();
+    let meters = || anyhow::Ok([lab.cluster.cpu_us()?, cpu::of_trees_us(&data_plane)]);
+    let seconds = lab.stretched(5.0);
+    clock::sleep(2.0).await;
+    let before = meters()?;
+    clock::sleep(seconds).await;
+    let after = meters()?;
+    let [cluster, hosts] = [0, 1].map(|index| (after[index] - before[index]) / (seconds * 1e6) * 100.0);
+
+    let partitions = lab.cluster.partitions().await?.into_iter().filter_map(|partition| partition.live);
+    let resident: Vec<f64> =
+        partitions.flat_map(|live| live.hosts).map(|host| host.resident.into()).collect();
+    lab.report("idle_cluster_cpu_percent", cluster);
+    lab.report("idle_host_cpu_percent", hosts / resident.len() as f64);
+    let bytes = lab.cluster.metric(Role::Worker, "lanternfish_sandbox_memory_bytes").await?;
+    lab.report("idle_sandbox_mb", bytes / resident.iter().sum::<f64>() / 1e6);
+    Ok(())
+}
+
+async fn large_beside_small(lab: &Lab, clients: usize, large: &Function, small: &Function) -> Result<()> {
+    let seconds = lab.stretched(3.0);
+    let largest = Spread::fixed((limits::SYNC_REQUEST_BYTES - 1000) as f64);
+    let flood =
+        Stream::new(Pace::Closed { clients, seconds }, [Call { pad_bytes: largest, ..Call::to(large) }]);
+    let trickle = Stream::steady(1000.0, seconds, [Call::to(small)]);
+
+    let alone = lab.drive("small alone", Load::from(trickle.clone()).over_http1()).await?;
+    lab.report("small_alone_p99_ms", stats::added_ms(alone.all()).percentile(99.0));
+    let both = lab.drive("large and small", Load::of([flood, trickle]).over_http1()).await?;
+    let of = |function: &Function| {
+        let index = function.index;
+        both.all().filter(move |entry| entry.function == index)
+    };
+    let waits = stats::added_ms(of(small));
+    lab.report("small_beside_large_p50_ms", waits.percentile(50.0));
+    lab.report("small_beside_large_p99_ms", waits.percentile(99.0));
+    lab.report("large_per_s", of(large).filter(|entry| entry.succeeded()).count() as f64 / seconds);
+    for role in [Role::Frontend, Role::Worker] {
+        let most = pids(lab, role)?.into_iter().map(cpu::peak_memory_mb).fold(f64::NAN, f64::max);
+        lab.report(&format!("{role}_peak_mb"), most);
+    }
+    Ok(())
+}
+
+fn pids(lab: &Lab, role: Role) -> Result<Vec<i32>> {
+    Ok(lab.cluster.with_role(role)?.iter().filter_map(|node| node.pid).collect())
 }

@@ -109,6 +109,7 @@ impl Backend for Real {
 
     fn memory_shortfall(&self) -> u64 {
         let memory = self.machine.memory();
+        metrics::gauge!("lanternfish_sandbox_memory_bytes").set(memory.sandboxes as f64);
         // The reserve is for what running sandboxes may take before the next look.
         let too_little_left = (memory.total / 10).saturating_sub(memory.available);
         let over_the_limit = self.memory_limit.map_or(0, |limit| memory.sandboxes.saturating_sub(limit));
