@@ -9,6 +9,8 @@ use tokio::{sync::oneshot, task::spawn_local};
 use wire::{Identity, Limits, Receiver, Sender};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
+/// All threads share the histogram, so timing every lease would slow them.
+const TIMED_ONE_IN: u32 = 16;
 
 /// A placement node's position in the topology.
 type NodeIndex = usize;
@@ -50,12 +52,14 @@ impl Owners {
 
     /// Waits for as long as the partition has no owner, and asks each new one.
     pub async fn acquire(&self, partition: PartitionId, target: &Target, dice: u32) -> CallEvent {
-        let began = Instant::now();
+        let began = dice.is_multiple_of(TIMED_ONE_IN).then(Instant::now);
         let (answer, answered) = oneshot::channel();
         let ticket = self.state.borrow_mut().enqueue(partition, target.clone(), dice, answer);
         let mut question = Question { owners: self, partition, ticket, answered };
         let event = (&mut question.answered).await.expect("only its asker withdraws a question");
-        if matches!(&event, CallEvent::Granted(grant) if grant.start.is_none()) {
+        if let Some(began) = began
+            && matches!(&event, CallEvent::Granted(grant) if grant.start.is_none())
+        {
             self.warm_lease_seconds.record(began.elapsed());
         }
         event

@@ -2,8 +2,8 @@
 
 use std::{io, time::Duration};
 
-use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
-use tokio::net::unix::pipe;
+use rustix::time::{self, ClockId};
+use wire::Alarm;
 
 pub const SECOND_US: u64 = 1_000_000;
 
@@ -24,26 +24,11 @@ pub async fn sleep(seconds: f64) {
     tokio::time::sleep(Duration::from_secs_f64(seconds)).await;
 }
 
-/// A precise timer. Tokio's round up to a millisecond, which would be most of the wait that we measure.
-pub struct Alarm(pipe::Receiver);
-
-impl Alarm {
-    pub fn new() -> io::Result<Self> {
-        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        // A timer reads like a pipe, which is how tokio takes a descriptor without `unsafe`.
-        pipe::Receiver::from_owned_fd_unchecked(time::timerfd_create(TimerfdClockId::Monotonic, flags)?)
-            .map(Self)
+/// Like [`sleep_until`], but exact. Tokio's lateness would be most of the wait that we measure.
+pub async fn ring_at(alarm: &Alarm, time_us: u64) -> io::Result<()> {
+    while let Some(left_us @ 1..) = time_us.checked_sub(now_us()) {
+        alarm.set(Duration::from_micros(left_us))?;
+        alarm.rung().await?;
     }
-
-    pub async fn ring_at(&self, time_us: u64) -> io::Result<()> {
-        let at = Timespec { tv_sec: (time_us / SECOND_US) as _, tv_nsec: (time_us % SECOND_US * 1000) as _ };
-        let once = Itimerspec { it_interval: Timespec::default(), it_value: at };
-        time::timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &once)?;
-        while now_us() < time_us {
-            self.0.readable().await?;
-            // Setting the timer again empties it, so there is no need to read.
-            self.0.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into())).ok();
-        }
-        Ok(())
-    }
+    Ok(())
 }

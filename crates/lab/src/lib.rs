@@ -9,6 +9,7 @@ pub mod cpu;
 pub mod faults;
 pub mod functions;
 pub mod handlers;
+pub mod histogram;
 pub mod load;
 pub mod peers;
 pub mod progress;

@@ -1,6 +1,7 @@
 //! Traffic with the skew of a real platform's (see `traces/README.md`).
 
 use rand::Rng;
+use rand_distr::weighted::WeightedAliasIndex;
 
 use crate::{
     functions::Function,
@@ -32,4 +33,16 @@ pub fn skewed_calls(functions: &[Function], longest_run_s: f64, rng: &mut impl R
         }
     });
     calls.collect()
+}
+
+/// Makes all runs longer or shorter in proportion, so that an invoke lasts `mean_s` on average.
+pub fn stretch_runs(calls: &mut [Call], mean_s: f64, rng: &mut impl Rng) {
+    const DRAWS: usize = 200_000;
+    let popularity =
+        WeightedAliasIndex::new(calls.iter().map(|call| call.weight).collect()).expect("some are called");
+    // The ceilings stay where they are, so one pass falls short.
+    for _ in 0..4 {
+        let total_s: f64 = (0..DRAWS).map(|_| calls[rng.sample(&popularity)].run_s.draw(rng)).sum();
+        calls.iter_mut().for_each(|call| call.run_s.median *= mean_s * DRAWS as f64 / total_s);
+    }
 }

@@ -1,10 +1,40 @@
+use std::io;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::net::unix::pipe;
 
 /// The clock that times in messages are read from. It is never stepped, and unlike `Instant` it goes on
 /// while the machine is suspended.
 pub fn since_boot() -> Duration {
-    let time = clock_gettime(ClockId::Boottime);
+    let time = time::clock_gettime(ClockId::Boottime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// A timer that is exact to some microseconds. Tokio's can be 2 ms late.
+pub struct Alarm(pipe::Receiver);
+
+impl Alarm {
+    pub fn new() -> io::Result<Self> {
+        let timer =
+            time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        // A timer reads like a pipe, which is how tokio takes a descriptor without `unsafe`.
+        pipe::Receiver::from_owned_fd_unchecked(timer).map(Self)
+    }
+
+    /// Replaces any earlier setting.
+    pub fn set(&self, after: Duration) -> io::Result<()> {
+        // Zero would switch it off.
+        let it_value = after.max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?;
+        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        Ok(time::timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once).map(drop)?)
+    }
+
+    /// May return early, for an earlier setting.
+    pub async fn rung(&self) -> io::Result<()> {
+        self.0.readable().await?;
+        // Setting the timer again empties it, so there is no need to read.
+        self.0.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into())).ok();
+        Ok(())
+    }
 }

@@ -31,7 +31,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let NodeConfig { node, settings, .. } = &config;
     metrics::gauge!("lanternfish_simulated_sandboxes").set(u8::from(settings.simulated_sandboxes));
     if settings.simulated_sandboxes {
-        links::serve(Worker::new(node, settings, Simulated), &config, &identity, listener).await
+        links::serve(Worker::new(node, settings, Simulated::new()?), &config, &identity, listener).await
     } else {
         links::serve(
             Worker::new(node, settings, Real::open(&config, &identity)?),

@@ -37,7 +37,7 @@ impl Backend for Meddled {
         drop(self.code_arrives.acquire().await);
         stage.set(Stage::Init);
         drop(self.init_ends.acquire().await);
-        Simulated.start(version, stage).await
+        Simulated::new().unwrap().start(version, stage).await
     }
 
     fn kill_all_at(&self, time: Option<Time>) {

@@ -17,7 +17,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 use tokio::process::Command;
 
-use crate::{api::Api, clock, cpu};
+use crate::{api::Api, clock, cpu, histogram::Histogram};
 use network::Network;
 pub use own::{OwnCluster, Shape};
 
@@ -179,6 +179,16 @@ impl Cluster {
     pub async fn metric(&self, role: Role, prefix: &str) -> Result<f64> {
         let nodes = self.with_role(role)?;
         Ok(try_join_all(nodes.iter().map(|node| self.metric_of(node, prefix))).await?.iter().sum())
+    }
+
+    /// One histogram, over all of a role's nodes.
+    pub async fn histogram(&self, role: Role, name: &str) -> Result<Histogram> {
+        let mut histogram = Histogram::default();
+        for page in try_join_all(self.with_role(role)?.iter().map(|node| self.api.get(&node.metrics))).await?
+        {
+            histogram.add(&page, name);
+        }
+        Ok(histogram)
     }
 
     /// The sum of every Prometheus series that starts with `prefix`.

@@ -6,9 +6,10 @@ use anyhow::Result;
 use rand::{Rng, rngs::SmallRng};
 use rand_distr::{Exp1, weighted::WeightedAliasIndex};
 use tokio::task::spawn_local;
+use wire::Alarm;
 
 use super::{Pace, lane::Lane};
-use crate::clock::{self, Alarm, micros, now_us};
+use crate::clock::{self, micros, now_us};
 
 /// Waking more often than this costs more than the invokes do. The delay counts against the platform.
 const SHORTEST_SLEEP_US: u64 = 100;
@@ -24,7 +25,7 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
     let popularity = Rc::new(WeightedAliasIndex::new(stream.calls.iter().map(|call| call.weight).collect())?);
     let start_us = start_us + micros(stream.after_s);
     let alarm = Alarm::new()?;
-    alarm.ring_at(start_us).await?;
+    clock::ring_at(&alarm, start_us).await?;
 
     match stream.pace {
         Pace::Open(ref curve) => {
@@ -32,7 +33,7 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
             for due_s in arrivals(curve, 1.0 / lanes as f64, &mut rng) {
                 let due_us = start_us + micros(due_s);
                 if due_us > woke_us {
-                    alarm.ring_at(due_us.max(woke_us + SHORTEST_SLEEP_US)).await?;
+                    clock::ring_at(&alarm, due_us.max(woke_us + SHORTEST_SLEEP_US)).await?;
                     tokio::task::coop::consume_budget().await;
                     woke_us = now_us();
                 }

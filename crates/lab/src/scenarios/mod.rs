@@ -5,6 +5,7 @@ mod chaos;
 mod cold;
 mod failover;
 mod onsale;
+mod region;
 mod stale_host;
 mod warm;
 
@@ -27,6 +28,8 @@ pub enum Scenario {
     StaleHost,
     /// Aliases move, limits fall and functions go, while the news can't get everywhere.
     Alias,
+    /// 40,000 tenants on 3,000 full hosts, at the highest rate that they hold.
+    Region,
     /// Random faults of every role, under load and changes.
     Chaos,
 }
@@ -40,6 +43,7 @@ impl Scenario {
             Self::Failover => failover::run(options).await?,
             Self::StaleHost => stale_host::run(options).await?,
             Self::Alias => alias::run(options).await?,
+            Self::Region => region::run(options).await?,
             Self::Chaos => chaos::run(options).await?,
         };
         Ok(lab.close(self.to_possible_value().expect("none is hidden").get_name().into()))

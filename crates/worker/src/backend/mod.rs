@@ -1,5 +1,6 @@
 //! All that the worker asks of sandboxes. Another kind of isolation, a microVM say, would plug in here.
 
+mod alarms;
 mod real;
 mod simulated;
 mod turns;

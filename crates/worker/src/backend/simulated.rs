@@ -2,6 +2,7 @@
 //! the lab's handlers do (see [`model::probe`]), and echo any other payload.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,12 +11,22 @@ use model::probe::{self, Witness};
 use model::{Invocation, Outcome, Runtime, Version};
 use tokio::time::sleep;
 
+use super::alarms::Alarms;
 use super::{Backend, Failure, Sandbox, Stage};
 use crate::now;
 
-pub struct Simulated;
+pub struct Simulated {
+    alarms: Rc<Alarms>,
+}
+
+impl Simulated {
+    pub fn new() -> std::io::Result<Self> {
+        Ok(Self { alarms: Alarms::start()? })
+    }
+}
 
 pub struct Timer {
+    alarms: Rc<Alarms>,
     witness: Witness,
     timeout_s: u32,
     timed_out: bool,
@@ -29,7 +40,7 @@ impl Backend for Simulated {
         sleep(start_time(version.runtime).mul_f64(rand::random_range(0.8..1.4))).await;
         let stamp = version.environment.get(probe::STAMP_VARIABLE).and_then(|stamp| stamp.0.parse().ok());
         let witness = Witness::new(stamp.unwrap_or(0), rand::random());
-        Ok(Timer { witness, timeout_s: version.timeout_s, timed_out: false })
+        Ok(Timer { alarms: self.alarms.clone(), witness, timeout_s: version.timeout_s, timed_out: false })
     }
 
     /// Timers stop when their process does, and a run that wakes after its end has timed out.
@@ -59,8 +70,8 @@ impl Sandbox for Timer {
         if time < end {
             let mut evidence = self.witness.begin(&request, time.0);
             let wake = end.min(time + Duration::from_micros(request.sleep_us));
-            while time < wake {
-                sleep(wake - time).await;
+            if time < wake {
+                self.alarms.sleep_until(wake).await;
                 time = now();
             }
             if time < end {
