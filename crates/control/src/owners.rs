@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lease::message::{Answer, PartitionStatus, Query};
-use model::{PartitionId, PlacementId, Revision, Role, Topology};
+use model::{PartitionId, PlacementId, Revision, Role, Topology, VersionId};
 use tokio::sync::{broadcast, watch};
 use tokio::time::timeout;
 
@@ -21,6 +21,7 @@ pub struct Owners {
     /// Has a receiver for each link that is up.
     queries: broadcast::Sender<Query>,
     statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
+    counts: broadcast::Sender<(VersionId, u32)>,
     /// By partition.
     applied: Arc<[watch::Sender<Revision>]>,
 }
@@ -30,6 +31,7 @@ impl Owners {
         let owners = Self {
             queries: broadcast::Sender::new(4096),
             statuses: broadcast::Sender::new(256),
+            counts: broadcast::Sender::new(4096),
             applied: (0..topology.partitions).map(|_| watch::Sender::default()).collect(),
         };
         for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
@@ -59,6 +61,21 @@ impl Owners {
     /// The node bids once, if it is linked.
     pub fn ask_to_take_over(&self, partition: PartitionId, node: PlacementId) {
         _ = self.queries.send(Query::TakeOver { partition, node });
+    }
+
+    /// How many of a version's sandboxes are initialized. With no owner to say, none count.
+    pub async fn initialized(&self, partition: PartitionId, version: VersionId) -> u32 {
+        let mut counts = self.counts.subscribe();
+        _ = self.queries.send(Query::Initialized { partition, version });
+        let ours = async {
+            loop {
+                match counts.recv().await {
+                    Ok((counted, sandboxes)) if counted == version => return sandboxes,
+                    _ => {}
+                }
+            }
+        };
+        timeout(STATUS_WITHIN, ours).await.unwrap_or(0)
     }
 
     /// What each node that answers in time says that it owns.
@@ -91,6 +108,7 @@ impl Owners {
                             applied.send_modify(|applied| *applied = revision.max(*applied));
                         }
                     }
+                    Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Err(_closed) => return,
                 },

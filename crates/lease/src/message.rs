@@ -254,6 +254,13 @@ pub enum Order {
         seat: SeatNumber,
         serial: Serial,
     },
+    /// Use up this serial to start a sandbox in the seat, unless it is running. The seat is reported free
+    /// when the init ends, but may be leased before that.
+    Prepare {
+        seat: SeatNumber,
+        serial: Serial,
+        version: Arc<Version>,
+    },
     /// Answer at once. The link is ordered, so every run that has ended is then known to have.
     Recount {
         pool: Pool,
@@ -269,6 +276,11 @@ pub enum Query {
         partition: PartitionId,
         revision: Revision,
     },
+    /// How many of this version's sandboxes are initialized? Only the partition's owner answers.
+    Initialized {
+        partition: PartitionId,
+        version: VersionId,
+    },
     Status,
     /// An operator wants this node, and no other that hears this, to bid for the partition.
     TakeOver {
@@ -280,7 +292,14 @@ pub enum Query {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// Holds for every earlier revision too.
-    Applied { partition: PartitionId, revision: Revision },
+    Applied {
+        partition: PartitionId,
+        revision: Revision,
+    },
+    Initialized {
+        version: VersionId,
+        sandboxes: u32,
+    },
     /// One for each partition that this node believes it owns.
     Status(Vec<PartitionStatus>),
 }

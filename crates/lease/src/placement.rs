@@ -1,7 +1,7 @@
 //! One placement node: for each partition, either its owner or a candidate to become it.
 
 use crate::{Time, candidate::Candidate, message::*, owner::Owner, time::AwakeClock};
-use model::{Catalog, CellWrite, Epoch, HostSpec, PartitionId, PlacementId, Revision};
+use model::{Catalog, CellWrite, Epoch, HostSpec, PartitionId, PlacementId, Revision, VersionId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
@@ -174,6 +174,13 @@ impl Placement {
         match self.partitions.get(usize::from(partition.0))? {
             Standing::Owner(owner) => owner.applied(now),
             Standing::Candidate(_) => None,
+        }
+    }
+
+    pub fn initialized(&self, partition: PartitionId, version: VersionId, now: Time) -> Option<u32> {
+        match self.partitions.get(usize::from(partition.0))? {
+            Standing::Owner(owner) if owner.is_serving(now) => Some(owner.initialized(version)),
+            _ => None,
         }
     }
 

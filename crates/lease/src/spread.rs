@@ -44,7 +44,7 @@ impl Spread {
     }
 
     /// Every position in the stretch, starting from one that `dice` picks.
-    pub fn positions(self, dice: u32) -> impl Iterator<Item = usize> {
+    pub fn positions(self, dice: u32) -> impl Iterator<Item = usize> + Clone {
         (0..self.width).map(move |step| (self.first + (dice as usize + step) % self.width) % self.ring_size)
     }
 }

@@ -21,6 +21,9 @@ pub struct Function {
     /// By qualifier.
     #[serde(default)]
     pub event_policies: BTreeMap<String, EventPolicy>,
+    /// By qualifier.
+    #[serde(default)]
+    pub provisioned: BTreeMap<String, Provisioned>,
 }
 
 impl Function {
@@ -39,10 +42,30 @@ impl Function {
         }
     }
 
+    /// Divides sandboxes among the versions that a qualifier leads to, as its invokes are divided.
+    pub fn share_out(&self, qualifier: &Qualifier, sandboxes: u32) -> Vec<(&Arc<Version>, u32)> {
+        let canary = match qualifier {
+            Qualifier::Alias(name) => self.aliases.get(name).and_then(|alias| alias.canary),
+            Qualifier::Version(_) => None,
+        };
+        let parts = canary.map_or(0, |canary| canary.parts_per_million);
+        let tried = (u64::from(sandboxes) * u64::from(parts)).div_ceil(1_000_000) as u32;
+        // The highest roll of the dice picks the main version, and the lowest the canary.
+        let shares = [(999_999, sandboxes - tried), (0, tried)].into_iter().filter(|&(_, share)| share > 0);
+        shares.filter_map(|(dice, share)| Some((self.resolve(qualifier, dice)?, share))).collect()
+    }
+
     /// `$LATEST` first, then the published ones, oldest to newest.
     pub fn versions(&self) -> impl Iterator<Item = &Arc<Version>> {
         std::iter::once(&self.latest).chain(self.published.values())
     }
+}
+
+/// Sandboxes that are kept initialized whether or not they are used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Provisioned {
+    pub sandboxes: u32,
+    pub modified_unix_ms: u64,
 }
 
 /// All that a worker needs to start a sandbox, and all that Lambda's API tells of it.

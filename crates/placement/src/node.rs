@@ -109,6 +109,10 @@ impl Node {
         unapplied.push_back(Unapplied { partition, revision, asked_at: now, control });
     }
 
+    pub fn initialized(&self, partition: PartitionId, version: model::VersionId) -> Option<u32> {
+        self.placement.borrow().initialized(partition, version, now())
+    }
+
     pub fn status(&self) -> Vec<PartitionStatus> {
         self.placement.borrow().status(now())
     }

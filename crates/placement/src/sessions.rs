@@ -60,6 +60,11 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
     while let Ok(query) = receiver.recv().await {
         match query {
             Query::Applied { partition, revision } => node.await_applied(partition, revision, sender.clone()),
+            Query::Initialized { partition, version } => {
+                if let Some(sandboxes) = node.initialized(partition, version) {
+                    sender.send(&Answer::Initialized { version, sandboxes });
+                }
+            }
             Query::Status => sender.send(&Answer::Status(node.status())),
             Query::TakeOver { partition, node: heir } => {
                 node.step(|placement, now, out| placement.take_over(partition, heir, now, out));

@@ -1,10 +1,11 @@
 //! The worker's logical hosts: each one's side of the protocol, kept in step with what its seats hold.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
-use lease::message::{FromWorker, Incarnation, Lease, Refusal, SeatNumber, SeatState, ToHost};
+use lease::message::{FromWorker, Incarnation, Lease, Refusal, SeatNumber, SeatState, Serial, ToHost};
 use lease::{HostEffect, Seating, Time};
-use model::{HostId, Node, PlacementId};
+use model::{HostId, Node, PlacementId, Version};
 use rustc_hash::FxHashMap;
 
 use crate::backend::Sandbox;
@@ -16,26 +17,32 @@ pub struct Hosts<S>(RefCell<State<S>>);
 /// Sends a message on the link to one placement node.
 pub type Outbox = Box<dyn Fn(&FromWorker)>;
 
+/// Begins a start that no invoke is waiting for.
+pub type Starter<S> = Box<dyn Fn(HostId, SeatNumber, Serial, Arc<Version>) -> Option<Occupant<S>>>;
+
 struct State<S> {
+    starter: Starter<S>,
     hosts: FxHashMap<HostId, Host<S>>,
     placements: FxHashMap<PlacementId, Outbox>,
     effects: Vec<HostEffect>,
 }
 
 struct Host<S> {
+    id: HostId,
     protocol: lease::Host,
     seats: Vec<Option<Occupant<S>>>,
 }
 
 impl<S: Sandbox> Hosts<S> {
-    pub fn new(node: &Node, seats: u16) -> Self {
+    pub fn new(node: &Node, seats: u16, starter: Starter<S>) -> Self {
         let incarnation = Incarnation(rand::random());
         let host = |id| Host {
+            id,
             protocol: lease::Host::new(id, incarnation, node.address, seats, now()),
             seats: (0..seats).map(|_| None).collect(),
         };
         let hosts = node.hosts.iter().map(|spec| (spec.id, host(spec.id))).collect();
-        Self(RefCell::new(State { hosts, placements: FxHashMap::default(), effects: Vec::new() }))
+        Self(RefCell::new(State { starter, hosts, placements: FxHashMap::default(), effects: Vec::new() }))
     }
 
     /// Admits a lease and gives it the seat's sandbox, if that is one of its version.
@@ -53,6 +60,10 @@ impl<S: Sandbox> Hosts<S> {
             host.protocol.finish(lease.seat, occupant.is_some(), now(), out);
             host.seats[usize::from(lease.seat)] = occupant;
         });
+    }
+
+    pub fn prepared(&self, host: HostId, seat: SeatNumber, serial: Serial, is_ready: bool) {
+        self.on_host(host, |host, out| host.protocol.prepared(seat, serial, is_ready, out));
     }
 
     pub fn handle(&self, from: PlacementId, message: ToHost) {
@@ -123,24 +134,29 @@ impl<S: Sandbox> Hosts<S> {
         id: HostId,
         step: impl FnOnce(&mut Host<S>, &mut Vec<HostEffect>) -> T,
     ) -> Option<T> {
-        let State { hosts, placements, effects } = &mut *self.0.borrow_mut();
+        let State { starter, hosts, placements, effects } = &mut *self.0.borrow_mut();
         let host = hosts.get_mut(&id)?;
         let result = step(host, effects);
-        host.carry_out(effects, placements);
+        host.carry_out(effects, placements, starter);
         Some(result)
     }
 
     fn on_every_host(&self, step: impl Fn(&mut Host<S>, &mut Vec<HostEffect>)) {
-        let State { hosts, placements, effects } = &mut *self.0.borrow_mut();
+        let State { starter, hosts, placements, effects } = &mut *self.0.borrow_mut();
         for host in hosts.values_mut() {
             step(host, effects);
-            host.carry_out(effects, placements);
+            host.carry_out(effects, placements, starter);
         }
     }
 }
 
 impl<S> Host<S> {
-    fn carry_out(&mut self, effects: &mut Vec<HostEffect>, placements: &FxHashMap<PlacementId, Outbox>) {
+    fn carry_out(
+        &mut self,
+        effects: &mut Vec<HostEffect>,
+        placements: &FxHashMap<PlacementId, Outbox>,
+        starter: &Starter<S>,
+    ) {
         for effect in effects.drain(..) {
             match effect {
                 HostEffect::Send(to, message) => {
@@ -151,6 +167,9 @@ impl<S> Host<S> {
                 HostEffect::Broadcast(message) => {
                     let message = FromWorker::Host(message);
                     placements.values().for_each(|send| send(&message));
+                }
+                HostEffect::Start(seat, serial, version) => {
+                    self.seats[usize::from(seat)] = starter(self.id, seat, serial, version);
                 }
                 HostEffect::Stop(seat) => self.seats[usize::from(seat)] = None,
             }

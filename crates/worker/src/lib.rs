@@ -14,7 +14,7 @@ mod stopping;
 mod upkeep;
 
 use std::cell::Cell;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use anyhow::Result;
 use model::{Node, NodeConfig, Settings};
@@ -22,6 +22,7 @@ use model::{Node, NodeConfig, Settings};
 use backend::{Backend, Real, Simulated};
 use guard::Guard;
 use hosts::Hosts;
+use seat::{Occupant, Start};
 
 /// Serves until it fails or gets SIGTERM. Must be called inside a [`tokio::task::LocalSet`].
 pub async fn run(config: NodeConfig) -> Result<()> {
@@ -55,10 +56,19 @@ struct Worker<B: Backend> {
 
 impl<B: Backend> Worker<B> {
     fn new(node: &Node, settings: &Settings, backend: B) -> Rc<Self> {
-        let hosts = Hosts::new(node, settings.sandboxes_per_host);
-        let runs = metrics::counter!("lanternfish_worker_runs_total");
-        let (guard, owed) = Default::default();
-        Rc::new(Self { backend, hosts, guard, has_room: Cell::new(true), owed, runs })
+        Rc::new_cyclic(|this: &Weak<Self>| {
+            let this = this.clone();
+            let starter = move |host, seat, serial, version| {
+                metrics::counter!("lanternfish_sandboxes_started_ahead_total").increment(1);
+                let worker = this.upgrade()?;
+                let ended = move |is_ready| worker.hosts.prepared(host, seat, serial, is_ready);
+                Some(Occupant::Starting(Start::begin(this.upgrade()?, version, ended)))
+            };
+            let hosts = Hosts::new(node, settings.sandboxes_per_host, Box::new(starter));
+            let runs = metrics::counter!("lanternfish_worker_runs_total");
+            let (guard, owed) = Default::default();
+            Self { backend, hosts, guard, has_room: Cell::new(true), owed, runs }
+        })
     }
 }
 

@@ -56,7 +56,7 @@ impl<B: Backend> Worker<B> {
             (Some(Occupant::Starting(start)), _) => Box::pin(wait_for(start, seat, run, deadline)).await?,
             (None, Some(_)) if !self.has_room.get() => return Err(Failure::Refused(Refusal::NoRoom)),
             (None, Some(version)) => {
-                let start = Start::begin(self.clone(), version.clone());
+                let start = Start::begin(self.clone(), version.clone(), |_| {});
                 Box::pin(wait_for(start, seat, run, deadline)).await?
             }
             (None, None) => return Err(Failure::Refused(Refusal::Gone)),

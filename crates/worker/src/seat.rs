@@ -41,7 +41,12 @@ impl<S: Sandbox> Occupant<S> {
 }
 
 impl<S: Sandbox> Start<S> {
-    pub fn begin<B: Backend<Sandbox = S>>(worker: Rc<Worker<B>>, version: Arc<Version>) -> Self {
+    /// `ended` is told whether it went well.
+    pub fn begin<B: Backend<Sandbox = S>>(
+        worker: Rc<Worker<B>>,
+        version: Arc<Version>,
+        ended: impl FnOnce(bool) + 'static,
+    ) -> Self {
         let stage = Rc::<Cell<Stage>>::default();
         let (progress, timeout_s) = (stage.clone(), version.timeout_s);
         let task = spawn_local(async move {
@@ -54,6 +59,7 @@ impl<S: Sandbox> Start<S> {
                 }
                 Err(_) => metrics::counter!("lanternfish_sandbox_start_failures_total", &labels).increment(1),
             }
+            ended(result.is_ok());
             result
         });
         Self { task: AbortOnDropHandle::new(task), stage, timeout_s }

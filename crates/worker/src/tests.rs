@@ -211,6 +211,25 @@ async fn an_init_that_outlasts_its_invoke_serves_the_next() {
 }
 
 #[tokio::test]
+async fn a_sandbox_started_ahead_serves_a_lease_that_comes_before_or_after_its_init() {
+    with_admitted_worker(async |rig| {
+        let version = Arc::new(Version { id: VersionId(1), ..Version::default() });
+        rig.serial.set(1);
+        for seat in [0, 1] {
+            rig.order(Order::Prepare { seat, serial: Serial(1), version: version.clone() });
+        }
+        rig.invoke(0, 1).await;
+
+        let is_ready = News::Free { seat: 1, serial: Serial(1), holds: Some(VersionId(1)) };
+        until(|| rig.heard.borrow().iter().any(|message| message.news == is_ready)).await;
+        rig.invoke(1, 1).await;
+
+        assert_eq!(rig.worker.backend.starts.get(), 2);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn code_that_does_not_arrive_is_not_blamed_on_the_function() {
     with_admitted_worker(async |rig| {
         let _store_is_down = rig.worker.backend.code_arrives.acquire().await;

@@ -59,6 +59,9 @@ async fn reserve(named: Named, Body(request): Body<Reservation>) -> Reply {
             )));
         }
         named.function_in(account)?.reserved_concurrency = Some(wanted);
+        if wanted > 0 {
+            super::provisioned::check_limits(account)?;
+        }
         Ok(Json(json!({ "ReservedConcurrentExecutions": wanted })))
     };
     named.caller.edit(edit).await

@@ -113,6 +113,7 @@ async fn delete(named: Named, Path(InPath { alias: name }): Path<InPath>) -> Res
         function.urls.retain(|url| url.alias.as_ref() != Some(&name));
         if function.aliases.remove(&name).is_some() {
             function.event_policies.remove(&name);
+            function.provisioned.remove(&name);
         }
         Ok(StatusCode::NO_CONTENT)
     };

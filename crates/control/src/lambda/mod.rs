@@ -7,6 +7,7 @@ mod event_policies;
 mod functions;
 mod layers;
 mod named;
+mod provisioned;
 mod tags;
 mod upload;
 mod urls;
@@ -26,6 +27,7 @@ pub fn routes() -> Routes {
         .merge(event_policies::routes())
         .merge(functions::routes())
         .merge(layers::routes())
+        .merge(provisioned::routes())
         .merge(tags::routes())
         .merge(urls::routes())
         .merge(versions::routes())

@@ -80,6 +80,7 @@ pub fn delete(function: &mut Function, number: VersionNumber) -> Result<()> {
     }
     function.published.remove(&published);
     function.event_policies.remove(&number.to_string());
+    function.provisioned.remove(&number.to_string());
     Ok(())
 }
 

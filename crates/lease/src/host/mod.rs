@@ -4,8 +4,8 @@ mod contact;
 
 use crate::{Time, message::*, table::Table};
 use contact::Contact;
-use model::{Epoch, HostId, PlacementId};
-use std::net::SocketAddr;
+use model::{Epoch, HostId, PlacementId, Version};
+use std::{net::SocketAddr, sync::Arc};
 
 /// One logical host of a worker.
 ///
@@ -38,6 +38,8 @@ pub enum HostEffect {
     Broadcast(FromHost),
     /// Destroy the idle sandbox in this seat. The seat may be used again at once.
     Stop(SeatNumber),
+    /// Destroy whatever the seat holds, start a sandbox there, and call [`Host::prepared`] when that ends.
+    Start(SeatNumber, Serial, Arc<Version>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -118,6 +120,22 @@ impl Host {
         }
     }
 
+    /// Notes that a start which was ordered ahead has ended. Does nothing if a lease has come since.
+    pub fn prepared(
+        &mut self,
+        number: SeatNumber,
+        serial: Serial,
+        is_ready: bool,
+        out: &mut Vec<HostEffect>,
+    ) {
+        if !is_ready {
+            return self.clear(number, serial, out);
+        }
+        if self.seats[usize::from(number)].serial == serial {
+            self.tell_free(number, out);
+        }
+    }
+
     pub fn handle(&mut self, from: PlacementId, message: ToHost, now: Time, out: &mut Vec<HostEffect>) {
         // A host that restarted may have forgotten a higher epoch, so it listens only to an owner that
         // names its incarnation. An owner does that only after asking etcd (rule 5).
@@ -143,6 +161,7 @@ impl Host {
             Order::Ack { stamp } => self.contact.heard(stamp),
             Order::Revoke { seat, serial } => self.revoke(seat, serial, out),
             Order::Clear { seat, serial } => self.clear(seat, serial, out),
+            Order::Prepare { seat, serial, version } => self.prepare(seat, serial, version, now, out),
             Order::Recount { pool, round } => self.tell_owner(News::Recounted { pool, round }, out),
         }
     }
@@ -186,6 +205,24 @@ impl Host {
         if seat.serial < serial && !matches!(seat.state, SeatState::Running { .. }) {
             seat.serial = serial;
             self.tell_free(number, out);
+        }
+    }
+
+    fn prepare(
+        &mut self,
+        number: SeatNumber,
+        serial: Serial,
+        version: Arc<Version>,
+        now: Time,
+        out: &mut Vec<HostEffect>,
+    ) {
+        if !self.has_room {
+            return self.revoke(number, serial, out);
+        }
+        let Some(seat) = self.seats.get_mut(usize::from(number)) else { return };
+        if seat.serial < serial && !matches!(seat.state, SeatState::Running { .. }) {
+            *seat = SeatReport { serial, state: SeatState::Idle { version: version.id, since: now } };
+            out.push(HostEffect::Start(number, serial, version));
         }
     }
 

@@ -3,7 +3,11 @@
 //! A change takes effect only once the tenant's [`Allowances`] in etcd cover it (rule 4). Until then the
 //! previous configuration stays in force, so an etcd outage at the wrong moment stops nobody.
 
-use crate::{Time, table::Table};
+use crate::{
+    Time,
+    message::{Claim, Pool},
+    table::Table,
+};
 use imbl::ordmap::DiffItem;
 use model::*;
 use std::{
@@ -16,6 +20,7 @@ pub struct Accounts {
     partition: PartitionId,
     in_force: Table<TenantId, Terms>,
     versions: Table<VersionId, ()>,
+    pub provisions: Table<VersionId, Provision>,
     /// Tenants whose record must grow, with the last revision at which we were up to date with them.
     pub unrecorded: BTreeMap<TenantId, Revision>,
     /// Tenants whose record can shrink, once the runs granted up to this time have ended.
@@ -30,12 +35,22 @@ pub struct Terms {
     pub lapsed: Vec<FunctionId>,
 }
 
+/// How many sandboxes to keep for a version, through whichever aliases, and the pool that they would run in.
+#[derive(Clone, Debug, Hash)]
+pub struct Provision {
+    pub version: Arc<Version>,
+    pub sandboxes: u32,
+    pub pool: Pool,
+    pub limit: u32,
+}
+
 impl Accounts {
     pub fn new(partition: PartitionId, catalog: &Catalog, now: Time) -> Self {
         let mut accounts = Self {
             partition,
             in_force: Table::default(),
             versions: Table::default(),
+            provisions: Table::default(),
             unrecorded: BTreeMap::new(),
             unsettled: BTreeMap::new(),
         };
@@ -128,10 +143,26 @@ impl Accounts {
         }
         for version in self.in_force.remove(&tenant).iter().flat_map(versions) {
             self.versions.remove(&version);
+            self.provisions.remove(&version);
         }
         if let Some(terms) = terms {
             self.versions.extend(versions(&terms).map(|version| (version, ())));
+            terms.account.functions.values().for_each(|function| self.note_provisions(&terms, function));
             self.in_force.insert(tenant, terms);
+        }
+    }
+
+    fn note_provisions(&mut self, terms: &Terms, function: &Function) {
+        let reserved = function.reserved_concurrency;
+        let claim =
+            Claim { tenant: terms.account.tenant.id, function: function.id, reserved: reserved.is_some() };
+        let (pool, limit) = (claim.pool(), reserved.unwrap_or(terms.shared_limit));
+        for (qualifier, provisioned) in &function.provisioned {
+            for (version, share) in function.share_out(&qualifier.as_str().into(), provisioned.sandboxes) {
+                let none = Provision { version: version.clone(), sandboxes: 0, pool, limit };
+                let provision = self.provisions.entry(version.id).or_insert(none);
+                provision.sandboxes = provision.sandboxes.saturating_add(share).min(limit);
+            }
         }
     }
 }

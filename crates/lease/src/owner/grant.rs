@@ -36,9 +36,9 @@ pub enum Place {
 pub struct Wish<'a> {
     terms: &'a Terms,
     function: &'a Function,
-    version: &'a Arc<Version>,
-    claim: Claim,
-    limit: u32,
+    pub version: &'a Arc<Version>,
+    pub claim: Claim,
+    pub limit: u32,
 }
 
 enum Setback {
@@ -62,7 +62,10 @@ impl Owner {
         turn: &mut Turn,
     ) -> Result<(), Pool> {
         let response = match self.grant(caller, acquire, place, turn) {
-            Ok(grant) => Response::Granted(self.partition, acquire.ticket, grant),
+            Ok(grant) => {
+                self.follow_ramp(acquire, grant.lease.version, grant.start.is_some(), turn);
+                Response::Granted(self.partition, acquire.ticket, grant)
+            }
             Err(Setback::Denied(denial)) => Response::Denied(acquire.ticket, denial),
             Err(Setback::Full(pool)) => return Err(pool),
         };
@@ -226,10 +229,11 @@ impl Owner {
     }
 
     /// The best of a few hosts: one that need not evict, and then one with the least starting and running.
-    fn cold_seat(&self, hosts: impl Iterator<Item = MemberIndex>) -> Option<SeatId> {
+    fn cold_seat(&self, hosts: impl Iterator<Item = MemberIndex> + Clone) -> Option<SeatId> {
+        let hosts = hosts.filter(|&index| self.members[index].has_room);
         let mut best = None;
         let mut with_empty_seats = 0;
-        for index in hosts.filter(|&index| self.members[index].has_room) {
+        for index in hosts.clone() {
             let (load, seats) = (self.seats.load(index), self.seats.of(index).len() as u32);
             let must_evict = load.resident == seats;
             let cost = (must_evict, load.cold, load.leased, load.resident);
@@ -241,6 +245,8 @@ impl Owner {
                 break;
             }
         }
-        self.seats.cheapest(best?.1)
+        // The best may turn out to hold only sandboxes that are provisioned or starting.
+        let mut hosts = std::iter::once(best?.1).chain(hosts);
+        hosts.find_map(|index| self.seats.cheapest(index, |version, _| !self.must_keep(version)))
     }
 }

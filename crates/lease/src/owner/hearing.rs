@@ -30,8 +30,12 @@ impl Owner {
                 if self.seats.get(id).is_some_and(|seat| seat.serial == serial) {
                     let state =
                         holds.map_or(State::Empty, |version| State::Idle { version, since: turn.now });
-                    if let State::Leased(run) = self.seats.set(id, serial, state) {
-                        self.serve_waiters(run.claim.pool(), turn);
+                    match self.seats.set(id, serial, state) {
+                        State::Leased(run) => self.serve_waiters(run.claim.pool(), turn),
+                        State::Starting { version, .. } if holds != Some(version) => {
+                            self.ahead.start_failed(version, turn.now);
+                        }
+                        _ => {}
                     }
                 }
             }

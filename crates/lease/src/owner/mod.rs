@@ -1,6 +1,7 @@
 //! The owner of one partition, for one epoch. All that it knows comes from the catalog and from hosts.
 
 mod accounts;
+mod ahead;
 mod authority;
 mod grant;
 mod hearing;
@@ -16,6 +17,7 @@ mod sweep;
 
 use crate::{Effect, PlacementConfig, Time, message::*, placement::Turn, spread, table::Table};
 use accounts::Accounts;
+use ahead::Ahead;
 use authority::Authority;
 use inheritance::Inheritance;
 use member::{Member, MemberIndex};
@@ -45,6 +47,7 @@ pub struct Owner {
     /// The committed roster, in the order that allowances refer to.
     ring: Vec<MemberIndex>,
     seats: Seats,
+    ahead: Ahead,
     recounts: Recounts,
     /// While the first reports are coming in: when the last one did, on the awake clock.
     gathering: Option<Time>,
@@ -74,6 +77,7 @@ impl Owner {
             member_index: Table::default(),
             ring: Vec::new(),
             seats: Seats::default(),
+            ahead: Ahead::default(),
             recounts: Recounts::default(),
             gathering: Some(turn.awake),
             announced: false,
@@ -108,6 +112,7 @@ impl Owner {
         self.renew_authority(turn);
         self.suspect(turn);
         self.sweep(turn);
+        self.provision(turn);
         self.advance_recounts(turn);
         self.record(turn);
 

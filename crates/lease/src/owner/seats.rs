@@ -13,8 +13,7 @@ use model::{FunctionId, VersionId};
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Seats {
     hosts: Vec<HostSeats>,
-    /// For each version, the newest of its idle seats. They form a circular list.
-    newest_idle: Table<VersionId, SeatId>,
+    versions: Table<VersionId, Stock>,
     pools: Table<Pool, Usage>,
     /// Runs of each function, in whichever pool they were granted.
     functions: Table<FunctionId, u32>,
@@ -32,6 +31,22 @@ pub struct Load {
     pub leased: u32,
     /// Leases that began with a cold start.
     pub cold: u32,
+}
+
+/// One version's sandboxes.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Stock {
+    /// The head of a circular list: idle seats from newest to oldest, then those starting, soonest first.
+    first: Option<SeatId>,
+    pub idle: u32,
+    pub starting: u32,
+    pub running: u32,
+}
+
+impl Stock {
+    pub fn total(self) -> u32 {
+        self.idle + self.starting + self.running
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -72,7 +87,22 @@ pub enum State {
         version: VersionId,
         since: Time,
     },
+    /// Ordered ahead of any invoke. It can be leased, and the invoke then waits for the rest of its init.
+    Starting {
+        version: VersionId,
+        since: Time,
+    },
     Leased(Run),
+}
+
+impl State {
+    pub fn version(self) -> Option<VersionId> {
+        match self {
+            Self::Empty => None,
+            Self::Idle { version, .. } | Self::Starting { version, .. } => Some(version),
+            Self::Leased(run) => Some(run.version),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -118,26 +148,37 @@ impl Seats {
         self.functions.count(&function)
     }
 
-    /// Newest first, so that surplus sandboxes age out.
+    pub fn stock(&self, version: VersionId) -> Stock {
+        self.versions.get(&version).copied().unwrap_or_default()
+    }
+
+    pub fn is_full(&self, member: MemberIndex) -> bool {
+        self.load(member).resident as usize == self.of(member).len()
+    }
+
+    /// Newest first, so that surplus sandboxes age out. Those that are still starting come last.
     pub fn idle(&self, version: VersionId) -> impl Iterator<Item = SeatId> {
-        let newest = self.newest_idle.get(&version).copied();
+        let newest = self.stock(version).first;
         std::iter::successors(newest, move |&id| Some(self[id].older).filter(|&older| Some(older) != newest))
     }
 
     /// Sends the idle seats that are newer than this one to the back, so they aren't looked at every time.
     pub fn skip_to(&mut self, id: SeatId) {
         if let State::Idle { version, .. } = self[id].state {
-            self.newest_idle.insert(version, id);
+            self.versions.entry(version).or_default().first = Some(id);
         }
     }
 
-    /// Where a new sandbox costs least: an empty seat, or else the one that has been idle longest.
-    pub fn cheapest(&self, member: MemberIndex) -> Option<SeatId> {
-        let idle_since =
-            |id| if let State::Idle { since, .. } = self[id].state { Some((since, id)) } else { None };
-        let oldest =
-            || self.ids(member).filter_map(idle_since).min_by_key(|&(since, _)| since).map(|(_, id)| id);
-        self.ids(member).find(|&id| matches!(self[id].state, State::Empty)).or_else(oldest)
+    /// Where a new sandbox costs least: an empty seat, or else the one idle longest of those that `may_go`.
+    pub fn cheapest(&self, member: MemberIndex, may_go: impl Fn(VersionId, Time) -> bool) -> Option<SeatId> {
+        if !self.is_full(member) {
+            return self.ids(member).find(|&id| matches!(self[id].state, State::Empty));
+        }
+        let idle_since = |id| match self[id].state {
+            State::Idle { version, since } if may_go(version, since) => Some((since, id)),
+            _ => None,
+        };
+        self.ids(member).filter_map(idle_since).min_by_key(|&(since, _)| since).map(|(_, id)| id)
     }
 
     pub fn add_host(&mut self) -> MemberIndex {
@@ -158,36 +199,51 @@ impl Seats {
         let previous = self[id].state;
         match previous {
             State::Empty => self.hosts[id.member()].load.resident += 1,
-            State::Idle { version, .. } => self.unlink(id, version),
+            State::Idle { version, .. } => self.unlink(id, version).idle -= 1,
+            State::Starting { version, .. } => self.unlink(id, version).starting -= 1,
             State::Leased(run) => self.uncount(id.member(), &run),
         }
         match state {
             State::Empty => self.hosts[id.member()].load.resident -= 1,
-            State::Idle { version, .. } => self.link(id, version),
+            State::Idle { version, .. } => {
+                let stock = self.append(id, version);
+                (stock.first, stock.idle) = (Some(id), stock.idle + 1);
+            }
+            State::Starting { version, .. } => self.append(id, version).starting += 1,
             State::Leased(run) => self.count(id.member(), &run),
         }
-        let seat = self.seat_mut(id);
+        if let Some(version) = previous.version()
+            && state.version() != Some(version)
+            && self.stock(version).total() == 0
+        {
+            self.versions.remove(&version);
+        }
+        let seat = seat_in(&mut self.hosts, id);
         (seat.serial, seat.state) = (serial, state);
         previous
     }
 
-    fn link(&mut self, id: SeatId, version: VersionId) {
-        let (older, newer) = match self.newest_idle.insert(version, id) {
-            Some(newest) => (newest, self[newest].newer),
-            None => (id, id),
-        };
-        (self.seat_mut(id).older, self.seat_mut(id).newer) = (older, newer);
-        (self.seat_mut(older).newer, self.seat_mut(newer).older) = (id, id);
+    /// Puts a seat last in its version's list. The list is a circle, so that is also just before the first.
+    fn append(&mut self, id: SeatId, version: VersionId) -> &mut Stock {
+        let stock = self.versions.entry(version).or_default();
+        let first = *stock.first.get_or_insert(id);
+        let last = if first == id { id } else { seat_in(&mut self.hosts, first).newer };
+        let seat = seat_in(&mut self.hosts, id);
+        (seat.older, seat.newer) = (first, last);
+        seat_in(&mut self.hosts, first).newer = id;
+        seat_in(&mut self.hosts, last).older = id;
+        stock
     }
 
-    fn unlink(&mut self, id: SeatId, version: VersionId) {
+    fn unlink(&mut self, id: SeatId, version: VersionId) -> &mut Stock {
         let Seat { older, newer, .. } = self[id];
-        (self.seat_mut(older).newer, self.seat_mut(newer).older) = (newer, older);
-        if older == id {
-            self.newest_idle.remove(&version);
-        } else if let Some(newest) = self.newest_idle.get_mut(&version).filter(|newest| **newest == id) {
-            *newest = older;
+        seat_in(&mut self.hosts, older).newer = newer;
+        seat_in(&mut self.hosts, newer).older = older;
+        let stock = self.versions.entry(version).or_default();
+        if stock.first == Some(id) {
+            stock.first = (older != id).then_some(older);
         }
+        stock
     }
 
     fn count(&mut self, member: MemberIndex, run: &Run) {
@@ -198,6 +254,7 @@ impl Seats {
         usage.total += 1;
         usage.by_host.increment(member);
         self.functions.increment(run.claim.function);
+        self.versions.entry(run.version).or_default().running += 1;
     }
 
     fn uncount(&mut self, member: MemberIndex, run: &Run) {
@@ -211,11 +268,12 @@ impl Seats {
             self.pools.remove(&run.claim.pool());
         }
         self.functions.decrement(&run.claim.function);
+        self.versions.entry(run.version).or_default().running -= 1;
     }
+}
 
-    fn seat_mut(&mut self, id: SeatId) -> &mut Seat {
-        &mut self.hosts[id.member()].seats[usize::from(id.number)]
-    }
+fn seat_in(hosts: &mut [HostSeats], id: SeatId) -> &mut Seat {
+    &mut hosts[id.member()].seats[usize::from(id.number)]
 }
 
 impl std::ops::Index<SeatId> for Seats {

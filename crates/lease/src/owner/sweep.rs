@@ -69,9 +69,9 @@ impl Owner {
                 State::Leased(run) if run.holder.is_some() && turn.now - run.granted_at >= UNUSED_AFTER => {
                     self.revoke(id, turn);
                 }
-                State::Idle { version, since } if member.is_heard() => {
+                State::Idle { version, since } | State::Starting { version, since } if member.is_heard() => {
                     let is_unwanted = member.order.is_some() || self.accounts.is_obsolete(version);
-                    if is_unwanted || turn.now - since >= self.keep_alive {
+                    if is_unwanted || (turn.now - since >= self.keep_alive && !self.must_keep(version)) {
                         self.seats.set(id, serial, State::Empty);
                         self.order(index, Order::Clear { seat: id.number, serial }, turn);
                     }

@@ -1,0 +1,128 @@
+//! Lambda's provisioned concurrency: sandboxes that the partition's owner keeps ready for a version or alias.
+
+use axum::{Json, http::StatusCode, routing::get};
+use futures::future::join_all;
+use model::{Account, Function, Provisioned, Qualifier, VersionNumber};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Reply, named::Named};
+use crate::error::{Error, Result};
+use crate::request::{Body, Paging, Query, in_range};
+use crate::{Routes, timestamp, unix_ms};
+
+pub fn routes() -> Routes {
+    let path = "/2019-09-30/functions/{function}/provisioned-concurrency";
+    Routes::new().route(path, get(read_or_list).put(put).delete(delete))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Request {
+    provisioned_concurrent_executions: i64,
+}
+
+async fn put(named: Named, Body(request): Body<Request>) -> Result<(StatusCode, Json<Value>)> {
+    let key = key(&named)?;
+    let wanted = request.provisioned_concurrent_executions;
+    let sandboxes = in_range("provisionedConcurrentExecutions", wanted, 1..=i32::MAX.into())? as u32;
+    let provisioned = Provisioned { sandboxes, modified_unix_ms: unix_ms() };
+    let edit = |account: &mut Account| {
+        let function = named.function_in(account)?;
+        if named.version_in(function)?.number == VersionNumber::Latest {
+            let message =
+                "Provisioned Concurrency Configs cannot be applied to unpublished function versions.";
+            return Err(Error::invalid(message));
+        }
+        function.provisioned.insert(key.clone(), provisioned);
+        check_limits(account)
+    };
+    named.caller.edit(edit).await?;
+    Ok((StatusCode::ACCEPTED, Json(describe(provisioned, 0))))
+}
+
+/// No more may be provisioned than may run.
+pub fn check_limits(account: &Account) -> Result<()> {
+    let mut unreserved = 0;
+    for function in account.functions.values() {
+        let provisioned: u64 = function.provisioned.values().map(|config| u64::from(config.sandboxes)).sum();
+        match function.reserved_concurrency {
+            None => unreserved += provisioned,
+            Some(reserved) if provisioned > reserved.into() && reserved > 0 => {
+                return Err(Error::invalid(format!(
+                    "{} would have {provisioned} provisioned but only {reserved} reserved concurrent executions",
+                    function.name
+                )));
+            }
+            // Reserving none is how a function is stopped in an emergency, so nothing stands in its way.
+            Some(_) => {}
+        }
+    }
+    let limit = account.unreserved_concurrency();
+    if unreserved > limit.into() {
+        return Err(Error::invalid(format!(
+            "Functions without reserved concurrency would have {unreserved} provisioned executions, \
+             but the account has only {limit} unreserved. Provision less, or ask the operator for a higher limit."
+        )));
+    }
+    Ok(())
+}
+
+/// Lambda gives both calls one path, and the listing has no qualifier.
+async fn read_or_list(named: Named, Query(paging): Query<Paging>) -> Reply {
+    let function = named.read().await?;
+    let Some(qualifier) = &named.qualifier else {
+        let keys = function.provisioned.keys().map(|key| (key.clone(), key));
+        let mut page = paging.page("ProvisionedConcurrencyConfigs", keys, |key| json!(key))?;
+        let items = page["ProvisionedConcurrencyConfigs"].as_array_mut().expect("a page holds a list");
+        let fill = async |item: &mut Value| {
+            let key = item.as_str().unwrap_or_default().to_owned();
+            *item = progress(&named, &function, &key).await?;
+            item["FunctionArn"] = named.arn_of(key).into();
+            Ok(())
+        };
+        join_all(items.iter_mut().map(fill)).await.into_iter().collect::<Result<()>>()?;
+        return Ok(Json(page));
+    };
+    named.version_in(&function)?;
+    progress(&named, &function, &qualifier.to_string()).await.map(Json)
+}
+
+async fn delete(named: Named) -> Result<StatusCode> {
+    let key = key(&named)?;
+    let edit = |function: &mut Function| {
+        named.version_in(function)?;
+        function.provisioned.remove(&key);
+        Ok(StatusCode::NO_CONTENT)
+    };
+    named.edit(edit).await
+}
+
+/// The configuration, with how much of it the owner has ready.
+async fn progress(named: &Named, function: &Function, key: &str) -> Result<Value> {
+    let provisioned = *function.provisioned.get(key).ok_or_else(|| {
+        let message = "No Provisioned Concurrency Config found for this function";
+        Error::new(StatusCode::NOT_FOUND, "ProvisionedConcurrencyConfigNotFoundException", message)
+    })?;
+    let partition = named.caller.account().await?.tenant.partition;
+    let mut ready = 0;
+    for (version, wanted) in function.share_out(&key.into(), provisioned.sandboxes) {
+        ready += named.caller.control.owners.initialized(partition, version.id).await.min(wanted);
+    }
+    Ok(describe(provisioned, ready))
+}
+
+fn describe(provisioned: Provisioned, ready: u32) -> Value {
+    json!({
+        "RequestedProvisionedConcurrentExecutions": provisioned.sandboxes,
+        "AllocatedProvisionedConcurrentExecutions": ready,
+        "AvailableProvisionedConcurrentExecutions": ready,
+        "Status": if ready < provisioned.sandboxes { "IN_PROGRESS" } else { "READY" },
+        "LastModified": timestamp(provisioned.modified_unix_ms),
+    })
+}
+
+fn key(named: &Named) -> Result<String> {
+    let missing = || Error::malformed("qualifier", "name a version or an alias");
+    named.qualifier.as_ref().map(Qualifier::to_string).ok_or_else(missing)
+}

@@ -1,0 +1,178 @@
+//! Starting sandboxes before they are asked for: ahead of a ramp, and for provisioned concurrency.
+//!
+//! No run comes of it, so no limit is touched and nothing here matters to safety. None of it is durable: a
+//! successor counts what the hosts report, and makes up the difference.
+
+use super::{
+    Owner,
+    accounts::Provision,
+    seats::{SeatId, State},
+};
+use crate::{
+    Time,
+    message::{Acquire, Order, Serial},
+    placement::Turn,
+    spread::Spread,
+    table::Table,
+};
+use model::{Version, VersionId};
+use std::{sync::Arc, time::Duration};
+
+/// A rising version is kept as many spare sandboxes as its concurrency rose in about this long. That is also
+/// about how many are wasted when the rise ends.
+const LEAD: Duration = Duration::from_millis(500);
+/// Up to this many runs at once are no sign of a ramp.
+const MERE_NOISE: u32 = 3;
+/// For each new peak: one to replace the spare that was taken, and two to get ahead.
+const MOST_STARTS_PER_PEAK: u32 = 3;
+const RAMP_OVER_AFTER: Duration = Duration::from_secs(5);
+/// A guess never displaces a sandbox that was used more recently than this.
+const IN_USE: Duration = Duration::from_secs(10);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
+const PROVISION_EVERY: Duration = Duration::from_millis(100);
+/// Provisioning is in no hurry, so it leaves most of a host's start budget to invokes that are waiting.
+const PROVISIONING_PER_HOST: u32 = 2;
+/// Provisioned sandboxes on a host that has been silent this long are replaced.
+const STRANDED_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Ahead {
+    ramps: Table<VersionId, Ramp>,
+    paused_until: Table<VersionId, Time>,
+    /// Each provisioned version's sandboxes on hosts that can't be used.
+    stranded: Table<VersionId, u32>,
+    provisioned_at: Time,
+    /// Goes round the hosts, so that a version's sandboxes are spread as evenly as its allowances.
+    next_host: u32,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Ramp {
+    peak: u32,
+    peak_at: Time,
+    /// In thousandths of a run. Each new peak adds to it, and it fades over [`LEAD`].
+    recent_rise: u64,
+}
+
+impl Ahead {
+    pub fn start_failed(&mut self, version: VersionId, now: Time) {
+        self.paused_until.insert(version, now + PAUSE_AFTER_FAILURE);
+    }
+
+    /// How many spares a version should have, if `running` is a new peak.
+    fn spares_at(&mut self, version: VersionId, running: u32, cold: bool, now: Time) -> Option<u32> {
+        if cold && running > MERE_NOISE {
+            self.ramps.entry(version).or_insert(Ramp { peak: running, peak_at: now, recent_rise: 1000 });
+        }
+        let ramp = self.ramps.get_mut(&version).filter(|ramp| running > ramp.peak)?;
+        let faded =
+            u128::from(ramp.recent_rise) * LEAD.as_micros() / (LEAD + (now - ramp.peak_at)).as_micros();
+        *ramp = Ramp { peak: running, peak_at: now, recent_rise: faded as u64 + 1000 };
+        Some((ramp.recent_rise / 1000) as u32)
+    }
+}
+
+impl Owner {
+    /// Called for every lease. Only real runs raise a peak, so starts that fail can't feed on themselves.
+    pub(super) fn follow_ramp(&mut self, acquire: &Acquire, version: VersionId, cold: bool, turn: &mut Turn) {
+        if !cold && !self.ahead.ramps.contains_key(&version) {
+            return;
+        }
+        let stock = self.seats.stock(version);
+        let Some(spares) = self.ahead.spares_at(version, stock.running, cold, turn.now) else { return };
+        let Ok(wish) = self.resolve(acquire) else { return };
+        let lacking = (stock.running + spares).min(wish.limit).saturating_sub(stock.total());
+        let (version, spread) =
+            (wish.version.clone(), Spread::new(wish.claim.pool(), wish.limit, self.ring.len()));
+        self.start_ahead(&version, spread, lacking.min(MOST_STARTS_PER_PEAK), turn);
+    }
+
+    pub(super) fn provision(&mut self, turn: &mut Turn) {
+        self.ahead.ramps.retain(|_, ramp| turn.now - ramp.peak_at < RAMP_OVER_AFTER);
+        self.ahead.paused_until.retain(|_, until| turn.now < *until);
+        if self.accounts.provisions.is_empty()
+            || turn.now - self.ahead.provisioned_at < PROVISION_EVERY
+            || !self.is_serving(turn.now)
+        {
+            return;
+        }
+        self.ahead.provisioned_at = turn.now;
+        self.ahead.stranded = self.count_stranded(turn);
+        let at_once = PROVISIONING_PER_HOST * self.ring.len() as u32;
+        let lacking = |(&version, provision): (_, &Provision)| {
+            let lacking = provision.sandboxes.saturating_sub(self.usable(version));
+            let count = lacking.min(at_once.saturating_sub(self.seats.stock(version).starting));
+            (count > 0).then(|| (provision.clone(), count))
+        };
+        for (provision, count) in self.accounts.provisions.iter().filter_map(lacking).collect::<Vec<_>>() {
+            let spread = Spread::new(provision.pool, provision.limit, self.ring.len());
+            self.start_ahead(&provision.version, spread, count, turn);
+        }
+    }
+
+    /// True if giving up one of this version's sandboxes would leave fewer than are provisioned.
+    pub(super) fn must_keep(&self, version: VersionId) -> bool {
+        self.accounts
+            .provisions
+            .get(&version)
+            .is_some_and(|provision| self.usable(version) <= provision.sandboxes)
+    }
+
+    /// How many of a version's sandboxes are initialized, whether idle or running.
+    pub fn initialized(&self, version: VersionId) -> u32 {
+        self.usable(version).saturating_sub(self.seats.stock(version).starting)
+    }
+
+    fn usable(&self, version: VersionId) -> u32 {
+        self.seats.stock(version).total().saturating_sub(self.ahead.stranded.count(&version))
+    }
+
+    fn count_stranded(&self, turn: &Turn) -> Table<VersionId, u32> {
+        let mut stranded = Table::default();
+        for (index, member) in self.members.iter().enumerate() {
+            if member.order.is_some() || turn.awake - member.heard_at >= STRANDED_AFTER {
+                let versions = self.seats.of(index).iter().filter_map(|seat| seat.state.version());
+                versions
+                    .filter(|version| self.accounts.provisions.contains_key(version))
+                    .for_each(|version| stranded.increment(version));
+            }
+        }
+        stranded
+    }
+
+    fn start_ahead(&mut self, version: &Arc<Version>, spread: Spread, count: u32, turn: &mut Turn) {
+        if self.ahead.paused_until.contains_key(&version.id) {
+            return;
+        }
+        for _ in 0..count {
+            let Some((skipped, id)) = self.seat_for_a_guess(version.id, spread, turn.now) else {
+                // Looking costs most when there is nothing to find.
+                return self.ahead.start_failed(version.id, turn.now);
+            };
+            self.ahead.next_host = self.ahead.next_host.wrapping_add(skipped + 1);
+            let serial = Serial(self.seats[id].serial.0 + 1);
+            self.seats.set(id, serial, State::Starting { version: version.id, since: turn.now });
+            self.order(
+                id.member(),
+                Order::Prepare { seat: id.number, serial, version: version.clone() },
+                turn,
+            );
+        }
+    }
+
+    /// An empty seat on the next host that has one, or else a stale one. Says how many hosts were passed over.
+    fn seat_for_a_guess(&self, version: VersionId, spread: Spread, now: Time) -> Option<(u32, SeatId)> {
+        let hosts = || {
+            let hosts = (0..).zip(spread.positions(self.ahead.next_host).map(|position| self.ring[position]));
+            hosts.filter(|&(_, index)| {
+                let member = &self.members[index];
+                member.takes_leases() && member.has_room && !member.shunned
+            })
+        };
+        let is_stale = |held, since| held != version && now - since >= IN_USE && !self.must_keep(held);
+        let with_room = hosts().filter(|&(_, index)| !self.seats.is_full(index));
+        with_room
+            .chain(hosts())
+            .find_map(|(skipped, index)| Some((skipped, self.seats.cheapest(index, is_stale)?)))
+    }
+}
