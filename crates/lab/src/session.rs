@@ -56,6 +56,12 @@ pub struct Options {
     /// Change a setting of the cluster that the lab starts, as `lanternfish up --set` does.
     #[arg(long, value_name = "NAME=VALUE")]
     pub set: Vec<String>,
+    /// For `onsale`: what to change about the sale.
+    #[arg(long)]
+    pub variant: Option<crate::scenarios::Variant>,
+    /// For `onsale`: draw concurrency and wait over time, as SVG.
+    #[arg(long, value_name = "FILE")]
+    pub plot: Option<PathBuf>,
 }
 
 pub struct Lab {

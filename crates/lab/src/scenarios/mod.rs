@@ -12,6 +12,8 @@ mod warm;
 use anyhow::Result;
 use clap::ValueEnum;
 
+pub use onsale::Variant;
+
 use crate::{cluster::Shape, report::Report, session::Options};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]

@@ -26,8 +26,8 @@ const MERE_NOISE: u32 = 3;
 /// For each new peak: one to replace the spare that was taken, and two to get ahead.
 const MOST_STARTS_PER_PEAK: u32 = 3;
 const RAMP_OVER_AFTER: Duration = Duration::from_secs(5);
-/// A guess never displaces a sandbox that was used more recently than this.
-const IN_USE: Duration = Duration::from_secs(10);
+/// Neither a guess nor a hog displaces a sandbox that was used more recently than this.
+pub const IN_USE: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const PROVISION_EVERY: Duration = Duration::from_millis(100);
 /// Provisioning is in no hurry, so it leaves most of a host's start budget to invokes that are waiting.

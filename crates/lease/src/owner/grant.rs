@@ -3,23 +3,26 @@
 use super::{
     Owner,
     accounts::Terms,
+    ahead::IN_USE,
     member::MemberIndex,
     seats::{Run, SeatId, State},
 };
 use crate::{
-    CallerId, Effect,
+    CallerId, Effect, Time,
     message::*,
     placement::Turn,
     spread::Spread,
     time::{LEASE_SLACK, surely_over},
 };
-use model::{Function, InvokeError, Qualifier, Version};
+use model::{Function, InvokeError, Qualifier, Version, VersionId};
 use std::sync::Arc;
 
 /// How many idle seats are looked at before a cold start is preferred.
 const WARM_CHOICES: usize = 256;
 /// How many hosts with an empty seat are compared for a cold start.
 const COLD_CHOICES: usize = 4;
+/// A version is a hog beside another if it has twice as many sandboxes, and this many more.
+const HOG_MARGIN: u32 = 16;
 
 /// Where an acquire stands in the queue of those that found their pool full.
 #[derive(Clone, Copy, PartialEq)]
@@ -213,8 +216,9 @@ impl Owner {
         let hosts = || spread.positions(dice).map(|position| self.ring[position]);
         let among = |fit: &dyn Fn(MemberIndex) -> bool| {
             let warm = self.seats.idle(wish.version.id).take(WARM_CHOICES).find(|id| fit(id.member()));
-            warm.map(|id| (id, false))
-                .or_else(|| Some((self.cold_seat(hosts().filter(|&index| fit(index)))?, true)))
+            warm.map(|id| (id, false)).or_else(|| {
+                Some((self.cold_seat(wish.version.id, hosts().filter(|&index| fit(index)), turn.now)?, true))
+            })
         };
         // A host that callers complain of is chosen last, but chosen (rule 7).
         among(&|index| is_allowed(index) && is_trusted(index)).or_else(|| among(&is_allowed)).ok_or_else(
@@ -229,7 +233,12 @@ impl Owner {
     }
 
     /// The best of a few hosts: one that need not evict, and then one with the least starting and running.
-    fn cold_seat(&self, hosts: impl Iterator<Item = MemberIndex> + Clone) -> Option<SeatId> {
+    fn cold_seat(
+        &self,
+        version: VersionId,
+        hosts: impl Iterator<Item = MemberIndex> + Clone,
+        now: Time,
+    ) -> Option<SeatId> {
         let hosts = hosts.filter(|&index| self.members[index].has_room);
         let mut best = None;
         let mut with_empty_seats = 0;
@@ -245,8 +254,13 @@ impl Owner {
                 break;
             }
         }
-        // The best may turn out to hold only sandboxes that are provisioned or starting.
-        let mut hosts = std::iter::once(best?.1).chain(hosts);
-        hosts.find_map(|index| self.seats.cheapest(index, |version, _| !self.must_keep(version)))
+        // A stampede that has filled the cell must not go on to take the sandboxes that others are using.
+        let is_hog =
+            |held| self.seats.stock(version).total() > 2 * self.seats.stock(held).total() + HOG_MARGIN;
+        let may_go = |held, since| !self.must_keep(held) && (now - since >= IN_USE || !is_hog(held));
+        let others =
+            hosts.filter(|&index| (self.seats.load(index).leased as usize) < self.seats.of(index).len());
+        let mut choices = std::iter::once(best?.1).chain(others.take(COLD_CHOICES));
+        choices.find_map(|index| self.seats.cheapest(index, may_go))
     }
 }

@@ -45,7 +45,7 @@ impl World {
         let node = Node::Worker(index);
         self.kill_sandboxes(node);
         self.agenda.cancel_all(
-            |event| matches!(event, Event::GuardFires(at, _) | Event::WorkerTends(at, _) if at == node),
+            |event| matches!(event, Event::GuardFires(at, _) | Event::WorkerTends(at, _) | Event::InitEnds(at, ..) if at == node),
         );
         let incarnation = Incarnation(self.machines[&node].lives << 32);
         let host = |id| Host::new(id, incarnation, node.address(), self.setup.seats, self.clock(node));
@@ -99,6 +99,16 @@ impl World {
             (Phase::Killed, _) => Reply::Done(ticket, Outcome::unknown("Its sandbox was killed")),
         };
         self.finish(node, place, reply);
+    }
+
+    /// Of a sandbox that was started ahead.
+    pub fn init_ends(&mut self, node: Node, place: Place, serial: Serial) {
+        let is_ready = !self.luck.percent(self.setup.weather.failed_start_percent);
+        let worker = self.worker(node);
+        if !is_ready && worker.hosts[&place.0].seats()[usize::from(place.1)].serial == serial {
+            worker.sandboxes.remove(&place);
+        }
+        self.host(place.0, |host, _, out| host.prepared(place.1, serial, is_ready, out));
     }
 
     pub fn handler_answers(&mut self, node: Node, place: Place) {
@@ -198,6 +208,12 @@ impl World {
                     for to in self.setup.placement_nodes() {
                         self.send_to(node, to, Packet::FromHost(news.clone()));
                     }
+                }
+                HostEffect::Start(seat, serial, version) => {
+                    let sandbox = (version.id, self.now);
+                    self.worker(node).sandboxes.insert((id, seat), sandbox);
+                    let init = self.luck.span(&[100]);
+                    self.after(init, Event::InitEnds(node, (id, seat), serial));
                 }
                 HostEffect::Stop(seat) => {
                     if let Some((version, used_at)) = self.worker(node).sandboxes.remove(&(id, seat))

@@ -103,9 +103,11 @@ impl World {
             self.close(port);
         }
         self.agenda.cancel_all(|event| match event {
-            Event::Tick(at) | Event::Watch(at) | Event::WorkerTends(at, _) | Event::CallWakes(at, _) => {
-                at == node
-            }
+            Event::Tick(at)
+            | Event::Watch(at)
+            | Event::WorkerTends(at, _)
+            | Event::InitEnds(at, ..)
+            | Event::CallWakes(at, _) => at == node,
             Event::ReadEpoch(at, ..) | Event::EpochArrives(at, ..) => at == node,
             _ => false,
         });

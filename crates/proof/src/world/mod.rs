@@ -78,6 +78,7 @@ pub enum Event {
     Upkeep,
     HandlerAnswers(Node, Place),
     WorkerTends(Node, Place),
+    InitEnds(Node, Place, lease::message::Serial),
     GuardFires(Node, Place),
     CallWakes(Node, CallId),
     ClientSends(usize),
@@ -153,6 +154,7 @@ impl World {
             Event::Upkeep => self.keep_links_up(),
             Event::HandlerAnswers(node, place) => self.handler_answers(node, place),
             Event::WorkerTends(node, place) => self.worker_tends(node, place),
+            Event::InitEnds(node, place, serial) => self.init_ends(node, place, serial),
             Event::GuardFires(node, _) => self.guard_fires(node),
             Event::CallWakes(node, call) => self.call_wakes(node, call),
             Event::ClientSends(client) => self.client_sends(client),
@@ -168,7 +170,10 @@ impl World {
             Event::Land(node, _) | Event::ReadEpoch(node, ..) => passable(node, Node::Etcd),
             Event::EpochArrives(node, ..) | Event::Start(node @ Node::Placement(_)) => from_etcd(node),
             Event::Watch(node) => from_etcd(node).max(self.etcd.deaf_until(node)),
-            Event::Tick(node) | Event::WorkerTends(node, _) | Event::CallWakes(node, _) => awake(node),
+            Event::Tick(node)
+            | Event::WorkerTends(node, _)
+            | Event::InitEnds(node, ..)
+            | Event::CallWakes(node, _) => awake(node),
             // Sandboxes and the kernel go on while their worker is stopped.
             Event::HandlerAnswers(..) | Event::GuardFires(..) => self.now,
             Event::Start(_) | Event::Upkeep | Event::ClientSends(_) => self.now,
