@@ -174,7 +174,12 @@ def decimal_as_number(value):
 # `json` imports `re`, and that doubles the time to start. Its C half does all that a well-formed invoke needs.
 scan_json = _json.make_scanner(
     SimpleNamespace(
-        strict=True, object_hook=None, object_pairs_hook=None, parse_float=float, parse_int=int, parse_constant=float
+        strict=True,
+        object_hook=None,
+        object_pairs_hook=None,
+        parse_float=float,
+        parse_int=int,
+        parse_constant=float,
     )
 )
 
@@ -194,7 +199,9 @@ def from_json(data):
 
 def to_json(value):
     quote = _json.encode_basestring_ascii
-    return "".join(_json.make_encoder({}, decimal_as_number, quote, None, ": ", ", ", False, False, True)(value, 0))
+    return "".join(
+        _json.make_encoder({}, decimal_as_number, quote, None, ": ", ", ", False, False, True)(value, 0)
+    )
 
 
 def report(error, request_id):
@@ -202,7 +209,11 @@ def report(error, request_id):
     import traceback
 
     error_type = error.error_type if isinstance(error, Fault) else type(error).__name__
-    frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename != report.__code__.co_filename]
+    frames = [
+        frame
+        for frame in traceback.extract_tb(error.__traceback__)
+        if frame.filename != report.__code__.co_filename
+    ]
     stack = traceback.format_list(frames)
     trace = "Traceback (most recent call last):\n" + "".join(stack) if stack else ""
     os.write(2, f"[ERROR] {error_type}: {error}\n{trace}".encode(errors="replace"))

@@ -29,13 +29,8 @@ def workers_total(cluster, metric):
     return sum(float(value) for page in pages for value in re.findall(rf"^{metric}\S* (\S+)$", page, re.M))
 
 
-def hosts(cluster):
-    live = (partition["live"] or {"hosts": []} for partition in cluster.status()["partitions"])
-    return [host for partition in live for host in partition["hosts"]]
-
-
 def resident(cluster):
-    return sum(host["resident"] for host in hosts(cluster) if host["condition"] == "serving")
+    return sum(host["resident"] for host in cluster.status()["hosts"] if host["condition"] == "serving")
 
 
 def test_a_burst_shares_one_zip_and_gets_sandboxes_ahead_which_then_age_out(own_cluster):
@@ -47,7 +42,9 @@ def test_a_burst_shares_one_zip_and_gets_sandboxes_ahead_which_then_age_out(own_
     results = at_once(24, lambda _: tenant.invoke(event={"sleep_s": 3}).result)
 
     assert {result["says"] for result in results} == {"hello"}
-    assert workers_total(cluster, "lanternfish_code_origin_bytes_total") < len(code) * len(cluster.nodes("worker"))
+    assert workers_total(cluster, "lanternfish_code_origin_bytes_total") < len(code) * len(
+        cluster.nodes("worker")
+    )
     assert workers_total(cluster, "lanternfish_sandboxes_started_ahead_total") > 0
     eventually(lambda: resident(cluster) == 0)
 
@@ -116,7 +113,7 @@ def test_provisioned_sandboxes_follow_the_alias_and_outlive_idleness_a_worker_an
     all_are_ready("new")
 
     cluster.signal(cluster.nodes("worker")[0], signal.SIGKILL)
-    eventually(lambda: any(host["condition"] != "serving" for host in hosts(cluster)))
+    eventually(lambda: any(host["condition"] != "serving" for host in cluster.status()["hosts"]))
     all_are_ready("new")
 
     owner = cluster.status()["partitions"][0]["owner"]
@@ -147,8 +144,12 @@ def test_provisioning_is_listed_and_held_to_lambdas_rules(tenant, client):
     assert provision("1", 2)["RequestedProvisionedConcurrentExecutions"] == 2
     with refused(400, "InvalidParameterValueException", "reserved"):
         client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=1)
-    [listed] = client.list_provisioned_concurrency_configs(FunctionName="sample")["ProvisionedConcurrencyConfigs"]
+    [listed] = client.list_provisioned_concurrency_configs(FunctionName="sample")[
+        "ProvisionedConcurrencyConfigs"
+    ]
     assert (listed["FunctionArn"], listed["RequestedProvisionedConcurrentExecutions"]) == (f"{arn}:1", 2)
 
     client.delete_function(FunctionName="sample", Qualifier="1")
-    assert not client.list_provisioned_concurrency_configs(FunctionName="sample")["ProvisionedConcurrencyConfigs"]
+    assert not client.list_provisioned_concurrency_configs(FunctionName="sample")[
+        "ProvisionedConcurrencyConfigs"
+    ]

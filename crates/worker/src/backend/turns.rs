@@ -72,7 +72,7 @@ mod tests {
     async fn arrive(tenants: Vec<u64>, takes: Duration) -> Vec<(bool, Duration)> {
         let (turns, began) = (&Turns::new(4), Instant::now());
         let start = async |tenant| {
-            let result = turns.take(TenantId(tenant), sleep(takes).map(Ok)).await;
+            let result = turns.take(TenantId(tenant), async { sleep(takes).await }.map(Ok)).await;
             (result.is_ok(), began.elapsed())
         };
         join_all(tenants.into_iter().map(start)).await
