@@ -38,7 +38,10 @@ impl Launch {
             }
             // V8's four helper threads would share one core, and each takes one of the machine's pids.
             Runtime::Node => {
-                (image.node.clone(), vec!["--v8-pool-size=1".into(), format!("{RUNTIME_DIR}/bootstrap.cjs")])
+                // It would otherwise trust only the authorities that were compiled into it.
+                let trust = if image.ca_bundle.is_some() { "--use-openssl-ca" } else { "--use-bundled-ca" };
+                let script = format!("{RUNTIME_DIR}/bootstrap.cjs");
+                (image.node.clone(), vec!["--v8-pool-size=1".into(), trust.into(), script])
             }
             Runtime::Provided => {
                 // A layer may bring the runtime, for a function that is only a script.

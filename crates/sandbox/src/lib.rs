@@ -23,8 +23,8 @@ mod sandbox;
 mod sys;
 mod warden;
 
-pub use cgroup::Memory;
-pub use helper::enter_if_helper;
+pub use cgroup::{Memory, in_own_cgroup};
+pub use helper::{RuntimeApi, enter_if_helper};
 pub use launch::Folders;
 pub use machine::{Blank, Machine, StartError, clean_up};
 pub use output::{Output, OutputSink};

@@ -75,7 +75,7 @@ impl Machine {
         let cgroup = cgroup::make_root(&dir)?;
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
         let deadline = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
-        let rootless = !rustix::process::geteuid().is_root();
+        let rootless = !helper::can_give_out_user_ids();
         if rootless {
             tracing::warn!("not root, so all sandboxes share this user's ID; see docs/security.md");
         }
@@ -123,6 +123,9 @@ impl Machine {
         channel.set_nonblocking(true)?;
         let channel = UnixStream::from_std(channel)?;
         let pidfd = receipt(&channel).await?.context("the sandbox did not name its init")?;
+        // Linux 6.16 can refuse descriptors. Before that, the worker pays for closing any that a tenant sends.
+        const SO_PASSRIGHTS: i32 = 83;
+        let _ = sys::set_socket_option(&channel, libc::SOL_SOCKET, SO_PASSRIGHTS, &0_i32.to_ne_bytes());
         let init = Init(sys::watch(pidfd)?);
         Ok(Blank { machine: self.clone(), tenant, init, channel, output, cgroup })
     }

@@ -178,7 +178,7 @@ impl Sandbox {
                 "Runtime.OutOfMemory",
                 format!("{} (the limit is {} MB)", exit_message(status), self.memory_mb),
             ),
-            // Init reports every exit of the runtime. So init itself was killed, which tenants can't do.
+            // Init reports every exit of the runtime, so init was killed (or the tenant shut the channel).
             (Failure::Exited(None), _) => return Outcome::unknown("The sandbox was killed"),
             (Failure::Exited(status), _) => ("Runtime.ExitError", exit_message(status)),
         };

@@ -122,7 +122,11 @@ impl Machine {
     fn spawn(&self, name: &str) -> Result<Child> {
         fs::create_dir_all(self.dir.join("logs"))?;
         let log = File::options().create(true).append(true).open(self.log_file(name))?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let program = std::env::current_exe()?;
+        let mut command = match self.node(name)?.role {
+            Role::Worker => sandbox::in_own_cgroup(&program),
+            _ => Command::new(program),
+        };
         command.args(["node", "run", name, "--dir"]).arg(&self.dir);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // A group of its own keeps the terminal's Ctrl-C from it, so that nodes stop in order.

@@ -6,7 +6,7 @@
 
 mod tree;
 
-pub use tree::{OwnedCgroup, make_root, remove_recorded};
+pub use tree::{OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};

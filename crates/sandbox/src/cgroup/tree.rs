@@ -5,6 +5,7 @@ use anyhow::{Context, bail, ensure};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
@@ -19,8 +20,8 @@ const RECORD_FILE: &str = "cgroup.json";
 const PROCESSES_LEAF: &str = "lanternfish-nodes";
 const PATIENCE: Duration = Duration::from_secs(30);
 
-const DELEGATION_ADVICE: &str = "run as root, or in a delegated cgroup: \
-    put `systemd-run --user --scope -p Delegate=yes` before the command";
+const DELEGATION_ADVICE: &str = "a worker needs root, or a cgroup of its own with the cpu, memory and pids \
+    controllers (systemd's Delegate=yes); see \"Without root\" in docs/security.md";
 
 /// A cgroup that is removed, in the background and before its parent, when this is dropped.
 pub struct OwnedCgroup {
@@ -28,6 +29,21 @@ pub struct OwnedCgroup {
     children: AtomicU64,
     janitor: Sender<Cgroup>,
     _parent: Option<Arc<OwnedCgroup>>,
+}
+
+/// A command for starting a worker. Where systemd manages cgroup v2, a login session's cgroup is not the
+/// user's to divide, so it asks systemd for one that is. The worker keeps the command's pid.
+pub fn in_own_cgroup(program: &Path) -> Command {
+    let is_root = rustix::process::geteuid().is_root();
+    let runtime_dir = if is_root { Some("/run".into()) } else { std::env::var_os("XDG_RUNTIME_DIR") };
+    let has_manager = runtime_dir.is_some_and(|dir| Path::new(&dir).join("systemd/private").exists());
+    if !has_manager || !Path::new("/sys/fs/cgroup/cgroup.controllers").exists() {
+        return Command::new(program);
+    }
+    let mut command = Command::new("systemd-run");
+    command.arg(if is_root { "--system" } else { "--user" });
+    command.args(["--scope", "--quiet", "--collect", "-pDelegate=yes", "-pTasksMax=infinity"]).arg(program);
+    command
 }
 
 /// Makes the cgroup for all of a worker's sandboxes, once those of its predecessors in `state_dir` are gone.

@@ -94,6 +94,12 @@ fn build(
     Ok(Running { runtime, children, network, api })
 }
 
+/// The root of a user namespace, as in an unprivileged container, has only a few.
+pub fn can_give_out_user_ids() -> bool {
+    let all_are_mapped = |map: String| map.split_whitespace().eq(["0", "0", "4294967295"]);
+    process::geteuid().is_root() && fs::read_to_string("/proc/self/uid_map").is_ok_and(all_are_mapped)
+}
+
 /// Keeps its capabilities for now.
 fn become_own_user(output: BorrowedFd) -> anyhow::Result<()> {
     let pid_on_machine: u32 = fs::read_link("/proc/self")?.to_string_lossy().parse()?;

@@ -11,18 +11,21 @@ mod seccomp;
 mod syscalls;
 
 pub use egress::EgressPolicy;
+pub use init::can_give_out_user_ids;
 pub use root::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_DIR};
-pub use runtime_api::RUNTIME_API;
+pub use runtime_api::{RUNTIME_API, RuntimeApi};
 
 use crate::cgroup::Cgroup;
 use crate::image::Image;
 use crate::sys;
 use anyhow::{Context, anyhow};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, PidfdFlags, Signal, WaitOptions};
 use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::{net::UnixStream, process::CommandExt};
@@ -65,7 +68,8 @@ pub fn enter_if_helper() {
 /// Starts the guard. Returns the socket on which the spawner takes orders; closing it ends them both.
 pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<OwnedFd> {
     let (socket, far_socket) = UnixStream::pair()?;
-    let mut guard = Command::new("/proc/self/exe")
+    let program = program(setup.rootless).context("opening this program")?;
+    let mut guard = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()))
         .arg0(PROGRAM_NAME)
         .env_clear()
         .stdin(OwnedFd::from(far_socket))
@@ -87,10 +91,24 @@ pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<Owned
     Ok(socket.into())
 }
 
+/// A tenant can name `/proc/self/exe` as its interpreter, and so open the file that the helper runs. Without
+/// root the tenant's user owns that file and could change its mode, so the helper runs a copy in memory.
+fn program(rootless: bool) -> io::Result<File> {
+    let mut original = File::open("/proc/self/exe")?;
+    if !rootless {
+        return Ok(original);
+    }
+    let mut copy = File::from(memfd_create(PROGRAM_NAME, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    io::copy(&mut original, &mut copy)?;
+    fcntl_add_seals(&copy, SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK)?;
+    Ok(copy)
+}
+
 /// Stays outside the sandboxes' pid namespace. Killing its pid 1, the spawner, makes the kernel kill the rest.
 fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
     // Whatever stops or interrupts the worker's process group must miss the guard.
     process::setsid()?;
+    rustix::thread::set_name(c"sandbox-helper")?;
     let (setup, [deadline]) = sys::receive(worker)?;
     let mould = Mould::new(setup).map_err(|error| format!("{error:#}"));
     sys::send(worker, &mould.as_ref().map(drop), &[])?;
@@ -124,7 +142,7 @@ impl Mould {
         process::umask(0o022.into());
         if setup.rootless {
             let (user, group) = (process::geteuid().as_raw(), process::getegid().as_raw());
-            let proc = std::fs::File::open("/proc/self")?;
+            let proc = File::open("/proc/self")?;
             jail::enter_user_namespace(&proc, UnshareFlags::NEWNS, user, group).context(
                 "making a user namespace; run as root, or check the sysctls user.max_user_namespaces and \
                  kernel.apparmor_restrict_unprivileged_userns",

@@ -24,9 +24,8 @@ const DNS_MESSAGE_BYTES: usize = 4096;
 const DNS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What libraries set before they connect.
-const CARRIED_OPTIONS: [(i32, i32); 9] = [
+const CARRIED_OPTIONS: [(i32, i32); 8] = [
     (libc::SOL_SOCKET, libc::SO_KEEPALIVE),
-    (libc::SOL_SOCKET, libc::SO_LINGER),
     (libc::SOL_SOCKET, libc::SO_RCVTIMEO),
     (libc::SOL_SOCKET, libc::SO_SNDTIMEO),
     (libc::IPPROTO_TCP, libc::TCP_NODELAY),

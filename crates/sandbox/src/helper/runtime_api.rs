@@ -5,8 +5,8 @@ use super::http::{self, Request};
 use crate::channel::{self, Event, Kind, Token};
 use bytes::Bytes;
 use model::Outcome;
-use std::io::{self, BufReader};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{mem, thread};
@@ -55,7 +55,10 @@ impl RuntimeApi {
     pub fn accept(self: &Arc<Self>, listener: &TcpListener) {
         let Ok((connection, _)) = listener.accept() else { return };
         let this = self.clone();
-        let _ = thread::Builder::new().spawn(move || this.serve(&connection));
+        let _ = thread::Builder::new().spawn(move || {
+            connection.set_nodelay(true)?;
+            this.serve(BufReader::new(&connection), &connection)
+        });
     }
 
     pub fn report_exit(&self, status: i32) -> io::Result<()> {
@@ -66,11 +69,10 @@ impl RuntimeApi {
         }
     }
 
-    fn serve(&self, connection: &TcpStream) -> io::Result<()> {
-        connection.set_nodelay(true)?;
-        let mut input = BufReader::new(connection);
+    /// Serves one connection to its end.
+    pub fn serve(&self, mut input: impl BufRead, mut output: impl Write) -> io::Result<()> {
         loop {
-            let mut request = Request::read(&mut input, connection)?;
+            let mut request = Request::read(&mut input, &mut output)?;
             let path = mem::take(&mut request.path);
             let route: Vec<_> = path.strip_prefix("/2018-06-01/runtime/").unwrap_or("").split('/').collect();
             let is_last = request.is_last;
@@ -82,9 +84,9 @@ impl RuntimeApi {
                 _ => Err(Refusal::NotFound),
             };
             match handled {
-                Ok(Some(event)) => self.deliver(&event, connection)?,
-                Ok(None) => http::respond(connection, "202 Accepted", &[], br#"{"status":"OK"}"#)?,
-                Err(refusal) => refusal.respond(connection)?,
+                Ok(Some(event)) => self.deliver(&event, &mut output)?,
+                Ok(None) => http::respond(&mut output, "202 Accepted", &[], br#"{"status":"OK"}"#)?,
+                Err(refusal) => refusal.respond(&mut output)?,
             }
             if is_last {
                 return Ok(());
@@ -108,7 +110,7 @@ impl RuntimeApi {
         Ok(Ok(event))
     }
 
-    fn deliver(&self, event: &Event, connection: &TcpStream) -> io::Result<()> {
+    fn deliver(&self, event: &Event, output: impl Write) -> io::Result<()> {
         let headers = [
             ("Lambda-Runtime-Aws-Request-Id", event.request_id.as_str()),
             ("Lambda-Runtime-Deadline-Ms", &event.deadline_ms.to_string()),
@@ -116,7 +118,7 @@ impl RuntimeApi {
             ("Lambda-Runtime-Trace-Id", &event.trace),
             ("Lambda-Runtime-Client-Context", &event.client_context),
         ];
-        http::respond(connection, "200 OK", &headers, &event.payload)
+        http::respond(output, "200 OK", &headers, &event.payload)
     }
 
     fn finish(&self, id: &str, request: Request, is_error: bool) -> io::Result<Result<(), Refusal>> {
@@ -163,7 +165,7 @@ fn error_in(request: Request) -> Bytes {
 }
 
 impl Refusal {
-    fn respond(self, connection: &TcpStream) -> io::Result<()> {
+    fn respond(self, output: impl Write) -> io::Result<()> {
         let (status, error_type, message) = match self {
             Self::NotFound => ("404 Not Found", "NotFound", "The Runtime API has no such call"),
             Self::WrongRequest => {
@@ -172,6 +174,6 @@ impl Refusal {
             Self::WrongState => ("403 Forbidden", "InvalidStateTransition", "That call is out of turn"),
             Self::TooLarge => ("413 Content Too Large", "RequestEntityTooLarge", "The response is too large"),
         };
-        http::respond(connection, status, &[], &Outcome::function_error(error_type, message).payload)
+        http::respond(output, status, &[], &Outcome::function_error(error_type, message).payload)
     }
 }

@@ -81,8 +81,8 @@ fn checked_calls() -> Vec<(c_long, Code)> {
     // Not the requests that list the interfaces of a socket's network, nor those of file systems.
     let requests = [FIONREAD, FIONBIO, FIOCLEX, FIONCLEX, TIOCOUTQ].map(|request| request as i32);
     let requests = [&requests[..], &[SIOCATMARK]].concat();
-    // TCP Fast Open connects without `connect`.
-    let no_fast_open = |flags| if_any_bit(flags, MSG_FASTOPEN, fail(EOPNOTSUPP), allow());
+    // TCP Fast Open connects without `connect`. Out-of-band data is little used, and has had many bugs.
+    let plain_send = |flags| if_any_bit(flags, MSG_FASTOPEN | MSG_OOB, fail(EOPNOTSUPP), allow());
 
     let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], allow(), fail(EPROTONOSUPPORT));
     let stream_or_datagram = if_any_bit(1, 0xc, fail(ESOCKTNOSUPPORT), tcp_or_udp);
@@ -96,10 +96,14 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         (SYS_ioctl, if_one_of(1, &requests, allow(), supervisor_requests())),
         (SYS_socket, if_one_of(0, &[AF_UNIX], allow(), internet)),
         (SYS_socketpair, if_one_of(0, &[AF_UNIX], allow(), fail(EAFNOSUPPORT))),
+        (SYS_prlimit64, if_one_of(0, &[0], allow(), fail(EPERM))),
+        // These can sleep holding the lock of the log's pipe, and with it the worker. On EINVAL libraries copy.
+        (SYS_sendfile, fail(EINVAL)),
+        (SYS_splice, fail(EINVAL)),
         (SYS_setsockopt, socket_options()),
-        (SYS_sendto, no_fast_open(3)),
-        (SYS_sendmsg, no_fast_open(2)),
-        (SYS_sendmmsg, no_fast_open(3)),
+        (SYS_sendto, plain_send(3)),
+        (SYS_sendmsg, plain_send(2)),
+        (SYS_sendmmsg, plain_send(3)),
     ]
 }
 
@@ -113,15 +117,18 @@ fn supervisor_requests() -> Code {
 fn socket_options() -> Code {
     #[rustfmt::skip]
     let levels: [(i32, &[i32]); 4] = [
-        (SOL_SOCKET, &[SO_REUSEADDR, SO_REUSEPORT, SO_KEEPALIVE, SO_LINGER, SO_BROADCAST, SO_SNDBUF, SO_RCVBUF,
+        (SOL_SOCKET, &[SO_REUSEADDR, SO_REUSEPORT, SO_KEEPALIVE, SO_BROADCAST, SO_SNDBUF, SO_RCVBUF,
             SO_RCVLOWAT, SO_SNDTIMEO, SO_RCVTIMEO, SO_OOBINLINE, SO_PASSCRED]),
         (IPPROTO_TCP, &[TCP_NODELAY, TCP_CORK, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_KEEPCNT, TCP_SYNCNT,
             TCP_QUICKACK, TCP_USER_TIMEOUT, TCP_NOTSENT_LOWAT, TCP_DEFER_ACCEPT]),
         (IPPROTO_IP, &[IP_TOS, IP_TTL, IP_RECVERR, IP_PKTINFO, IP_MTU_DISCOVER, IP_BIND_ADDRESS_NO_PORT]),
         (IPPROTO_IPV6, &[IPV6_V6ONLY, IPV6_TCLASS, IPV6_UNICAST_HOPS, IPV6_RECVERR, IPV6_RECVPKTINFO]),
     ];
+    // SO_LINGER succeeds and does nothing. Closing a lingering socket blocks, and one could be sent to the worker.
+    let linger = if_one_of(2, &[SO_LINGER], fail(0), fail(ENOPROTOOPT));
+    let refuse = if_one_of(1, &[SOL_SOCKET], linger, fail(ENOPROTOOPT));
     levels.iter().fold(fail(ENOPROTOOPT), |otherwise, (level, names)| {
-        if_one_of(1, &[*level], if_one_of(2, names, allow(), fail(ENOPROTOOPT)), otherwise)
+        if_one_of(1, &[*level], if_one_of(2, names, allow(), refuse.clone()), otherwise)
     })
 }
 
