@@ -19,12 +19,21 @@ def archive(compression):
     return out.getvalue()
 
 
+NEXT = b"GET /2018-06-01/runtime/invocation/next HTTP/1.1\r\n\r\n"
+POST = b"POST /2018-06-01/runtime/invocation/00000000-0000-0000-0000-000000000000/"
+
 SEEDS = {
     "frame": [bytes([link, 3, 4, 0, 0, 0, 0]) for link in range(8)],
     "reply": [b"\1\0\0\0\2\0\0\0{}" + bytes(8)],
     "route": [
         b"/2015-03-31/functions/pay%3Alive/invocations?Qualifier=live",
         b"/2015-03-31/functions/arn:aws:lambda:local-1:000000000042:function:pay:$LATEST/invocations",
+    ],
+    "runtime_api": [
+        NEXT + POST + b"error HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n{}\xff" + NEXT,
+        NEXT + POST + b"response HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n"
+        b"Lambda-Runtime-Function-Error-Type: Broke\r\n\r\n" + NEXT,
+        b"POST /2018-06-01/runtime/init/error HTTP/1.0\r\nConnection: close\r\n\r\n",
     ],
     "signature": [
         b"POST /a%3Ab?x=1&y=%20 HTTP/1.1\r\nHost: h\r\nX-Amz-Date: 20300101T000000Z\r\n"
