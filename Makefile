@@ -2,7 +2,7 @@ BIN := target/release
 VENV := target/venv
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help build up test lint test-rust test-cluster fuzz
+.PHONY: help build up test lint test-rust test-cluster fuzz test-vm
 .DELETE_ON_ERROR:
 
 help: ## List the targets
@@ -35,6 +35,10 @@ test-cluster: build $(VENV)/installed ## Run tests/ against real clusters; ARGS 
 
 fuzz: ## Fuzz every parser of outside bytes for ten minutes
 	fuzz/run
+
+test-vm: build $(VENV)/installed ## Test sandboxes on cgroup v2, as root and not, in an emulated Debian machine
+	@scripts/need --install mmdebstrap mke2fs node qemu-system-x86_64
+	tests/vm/run
 
 $(BIN)/etcd: PACKAGE = go.etcd.io/etcd/server/v3
 $(BIN)/nats-server: PACKAGE = github.com/nats-io/nats-server/v2

@@ -48,13 +48,23 @@ def cluster():
 @pytest.fixture
 def own_cluster():
     """Starts a cluster for this test alone, given more flags for `lanternfish up`."""
+    yield from clusters()
+
+
+@pytest.fixture(scope="module")
+def module_cluster():
+    """The same for a whole file, which should be an `xdist_group` so that one process runs it."""
+    yield from clusters()
+
+
+def clusters():
     started = []
 
-    def start(*flags):
+    def start(*flags, **options):
         folder = Path(tempfile.mkdtemp(prefix="own-", dir=os.environ["LANTERNFISH_TEST_DIR"]))
         folder.chmod(0o755)
         started.append(Cluster(folder))
-        return started[-1].up(*flags)
+        return started[-1].up(*flags, **options)
 
     yield start
     for cluster in started:

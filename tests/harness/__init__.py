@@ -5,5 +5,5 @@ from .code import RUNTIMES, sample_code, zip_of
 from .http2 import Http2, dial
 from .load import Load
 from .machines import Machines
-from .support import ROOT, at_once, browse, eventually, exclusively, refused, require, run
+from .support import ROOT, at_once, browse, eventually, exclusively, refused, require, run, skip_unless
 from .tenant import ROLE, Answer, Caller, Tenant

@@ -23,11 +23,12 @@ class Cluster:
     def __init__(self, folder):
         self.dir = folder
 
-    def cli(self, *arguments, **options):
-        return run(BINARY, *arguments, "--dir", self.dir, **options)
+    def cli(self, *arguments, through=(), **options):
+        """`through` is a command that runs ours, such as `nsenter`."""
+        return run(*through, BINARY, *arguments, "--dir", self.dir, **options)
 
-    def up(self, *flags):
-        self.cli("up", "--port", 0, "--detach", *flags)
+    def up(self, *flags, **options):
+        self.cli("up", "--port", 0, "--detach", *flags, **options)
         return self
 
     def down(self):

@@ -24,9 +24,13 @@ def run(*command, env=None, check=True, **options):
 
 
 def require(program):
-    """Skips a test that lacks a program, except in CI, where that is a failure."""
-    if not shutil.which(program):
-        (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(f"{program} is not installed")
+    skip_unless(shutil.which(program), f"{program} is not installed")
+
+
+def skip_unless(possible, reason):
+    """Skips a test that can't run here, except in CI, where that is a failure."""
+    if not possible:
+        (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(reason)
 
 
 def eventually(condition, within=60):

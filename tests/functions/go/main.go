@@ -7,6 +7,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -18,6 +20,7 @@ import (
 type event struct {
 	Echo         any
 	Print, Throw string
+	Fetch        string
 	SleepMs      int `json:"sleep_ms"`
 	Exit         *int
 	Hoard        bool
@@ -44,6 +47,15 @@ func handler(ctx context.Context, event event) (map[string]any, error) {
 	}
 	for event.Hoard {
 		hoard = append(hoard, bytes.Repeat([]byte{1}, 1<<24))
+	}
+	if event.Fetch != "" {
+		response, err := http.Get(event.Fetch)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		event.Echo = string(body)
 	}
 	invoke, _ := lambdacontext.FromContext(ctx)
 	deadline, _ := ctx.Deadline()

@@ -1,0 +1,111 @@
+"""Uses the network, fairly or not, as the event says. tests/test_network.py says what must happen."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import os
+import socket
+import struct
+import subprocess
+import threading
+import time
+import urllib.request
+
+libc = ctypes.CDLL(None)
+
+
+def handler(event, context):
+    try:
+        return globals()[event["do"]](*event["with"])
+    except OSError as error:
+        return errno.errorcode.get(error.errno, str(error))
+
+
+def fetch(url):
+    return urllib.request.urlopen(url, timeout=20).read().decode()
+
+
+def curl(url):
+    return subprocess.run(["curl", "-sS", url], capture_output=True, text=True, check=True).stdout
+
+
+def connect(host, port):
+    socket.create_connection((host, port)).close()
+    return "connected"
+
+
+def send_datagram(host, port):
+    socket.socket(type=socket.SOCK_DGRAM).sendto(b"hello", (host, port))
+
+
+def talk_to_itself():
+    os.chdir("/tmp")
+    heard = []
+    for family, address in [(socket.AF_INET, ("127.0.0.1", 0)), (socket.AF_UNIX, "relative.sock")]:
+        server, client = socket.create_server(address, family=family), socket.socket(family)
+        client.connect(server.getsockname())
+        client.send(b"hello")
+        heard.append(server.accept()[0].recv(5).decode())
+    return heard
+
+
+def connect_with_options(host, port):
+    client = socket.socket()
+    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    client.setblocking(False)
+    client.connect_ex((host, port))
+    fd = client.fileno()
+    return [
+        client.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY),
+        os.get_blocking(fd),
+        os.get_inheritable(fd),
+    ]
+
+
+def unconnected_outer_socket(host):
+    """A refused connection leaves a socket of the machine's network that is ready for another use."""
+    outer = socket.socket()
+    assert outer.connect_ex((host, 1)) == errno.ECONNREFUSED
+    return outer
+
+
+def misuse(how, public, port):
+    outer = unconnected_outer_socket(public)
+    return {
+        "connect again": lambda: outer.connect(("127.0.0.1", port)),
+        "bind": lambda: outer.bind(("0.0.0.0", 4444)),
+        "listen": lambda: outer.listen(),
+        "fast open": lambda: outer.sendto(b"GET /\r\n\r\n", socket.MSG_FASTOPEN, ("127.0.0.1", port)),
+        "pick an interface": lambda: outer.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo"),
+        "list the interfaces": lambda: fcntl.ioctl(outer, 0x8912, bytes(16)),
+    }[how]()
+
+
+def race(public, port, attempts):
+    """Changes the address and the socket under `connect`. Returns where the connections really went."""
+    choices = [
+        struct.pack("=H", socket.AF_INET) + struct.pack(">H4s8x", port, socket.inet_aton(host))
+        for host in (public, "127.0.0.1")
+    ]
+    address, victim = ctypes.create_string_buffer(16), socket.socket()
+    candidates, peers = [victim.dup()], set()
+
+    def meddle():
+        while candidates:
+            for choice in choices:
+                for candidate in list(candidates):
+                    libc.memcpy(address, choice, 16)
+                    libc.dup2(candidate.fileno(), victim.fileno())
+
+    threading.Thread(target=meddle).start()
+    while attempts > 0 or not peers:
+        attempts -= 1
+        candidates[:] = sockets = [socket.socket(), unconnected_outer_socket(public)]
+        time.sleep(0.0001)
+        libc.connect(victim.fileno(), address, 16)
+        for each in (*sockets, victim):
+            with contextlib.suppress(OSError):
+                peers.add(each.getpeername()[0])
+    candidates.clear()
+    return sorted(peers)

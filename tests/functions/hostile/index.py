@@ -1,0 +1,283 @@
+"""Attacks on the sandbox, each a function named by the event. tests/test_hostile.py says what must happen.
+
+Run as a program, this makes one attack from outside any sandbox, to show that it works where nothing stops it.
+"""
+
+import contextlib
+import ctypes
+import errno
+import json
+import os
+import signal
+import socket
+import struct
+import sys
+import threading
+import time
+import uuid
+from pathlib import Path
+
+SANDBOX = uuid.uuid4().hex
+libc = ctypes.CDLL(None, use_errno=True)
+kept = []
+
+
+def handler(event, context):
+    try:
+        return {"sandbox": SANDBOX, "got": globals()[event["attack"]](*event["arguments"])}
+    except OSError as error:
+        return {"sandbox": SANDBOX, "error": errno.errorcode[error.errno]}
+
+
+def nothing():
+    return "nothing"
+
+
+# Files, processes and sockets of others.
+
+
+def read(path):
+    return Path(path).read_text(errors="replace")
+
+
+def write(path):
+    os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+
+
+def listing(path):
+    return sorted(os.listdir(path))
+
+
+def find(root, name):
+    return [folder for folder, _, files in os.walk(root) if name in files]
+
+
+def read_through_link(path):
+    link = f"/tmp/{uuid.uuid4().hex}"
+    os.symlink(path, link)
+    try:
+        return read(link)
+    finally:
+        os.unlink(link)
+
+
+def read_memory(pid, address):
+    buffer = ctypes.create_string_buffer(32)
+    ours, theirs = struct.pack("PN", ctypes.addressof(buffer), 32), struct.pack("PN", address, 32)
+    checked(libc.process_vm_readv(pid, ours, 1, theirs, 1, 0))
+    return buffer.raw.decode()
+
+
+def send_signal(pid, number):
+    os.kill(pid, number)
+
+
+def connect_tcp(port):
+    socket.create_connection(("127.0.0.1", port)).close()
+
+
+def connect_unix(address):
+    socket.socket(socket.AF_UNIX).connect(address)
+
+
+def hold(secret):
+    """What the neighbour does: it puts a secret wherever one can be put."""
+    Path("/tmp/secret").write_text(secret)
+    kept.extend([ctypes.create_string_buffer(secret.encode()), socket.create_server(("127.0.0.1", 0))])
+    kept.append(socket.create_server("\0" + secret, family=socket.AF_UNIX))
+    return {"address": ctypes.addressof(kept[0]), "port": kept[1].getsockname()[1]}
+
+
+def inheritance():
+    descriptors = [fd for fd in range(1024) if os.path.lexists(f"/proc/self/fd/{fd}")]
+    return {"descriptors": descriptors, "environment": dict(os.environ), "host": socket.gethostname()}
+
+
+# The kernel.
+
+
+def system_call(number, *arguments):
+    return checked(libc.syscall(*map(ctypes.c_long, (number, *arguments, 0, 0, 0, 0, 0, 0))))
+
+
+def merge_pages():
+    import mmap
+
+    mmap.mmap(-1, 4096, mmap.MAP_PRIVATE).madvise(mmap.MADV_MERGEABLE)
+
+
+def call_as_32_bit():
+    """getpid through `int 0x80`, where the calls have other numbers than those that the filter knows."""
+    import mmap
+
+    code = mmap.mmap(-1, 4096, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+    code.write(bytes.fromhex("b814000000 cd80 c3"))
+    if not (child := os.fork()):
+        ctypes.CFUNCTYPE(ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(code)))()
+        os._exit(0)
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+
+def checked(result):
+    if result == -1:
+        raise OSError(ctypes.get_errno(), "")
+    return result
+
+
+# Bombs.
+
+
+def until_refused(step):
+    count = 0
+    try:
+        while True:
+            kept.append(step())
+            count += 1
+    except OSError as error:
+        return [errno.errorcode[error.errno], count]
+    except RuntimeError:
+        return ["EAGAIN", count]
+
+
+def fork_many():
+    return until_refused(lambda: os.posix_spawn("/usr/bin/sleep", ["sleep", "600"], {}))
+
+
+def fork_bomb():
+    print("forking")
+    os.system("f() { f & f; }; f 2>/dev/null")
+    time.sleep(600)
+
+
+def start_threads():
+    return until_refused(lambda: threading.Thread(target=time.sleep, args=[600]).start())
+
+
+def open_files():
+    return until_refused(lambda: os.open("/dev/null", os.O_RDONLY))
+
+
+def fill_tmp():
+    file = os.open("/tmp/filler", os.O_WRONLY | os.O_CREAT)
+    return until_refused(lambda: os.write(file, bytes(2**20)))
+
+
+def make_files():
+    return until_refused(lambda: os.mknod(f"/tmp/{len(kept)}"))
+
+
+def hoard(kind):
+    print("hoarding")
+    file = os.memfd_create("hoard")
+    until_refused({"heap": lambda: b"x" * 2**24, "memfd": lambda: os.write(file, bytes(2**20))}[kind])
+
+
+def flood_log(seconds):
+    end, written = time.monotonic() + seconds, 0
+    while time.monotonic() < end or written < 50e6:
+        written += os.write(1, (b"x" * 999 + b"\n") * 60)
+    return written
+
+
+def burn_cpu(processes):
+    """Returns how many cores they got in each second, stopping once that has twice been no more than one."""
+    children = [os.fork() or spin() for _ in range(processes)]
+    cores = []
+    while len(cores) < 4 or max(cores[-2:]) > 1.2:
+        before, began = cpu_seconds(children), time.monotonic()
+        time.sleep(1)
+        cores.append((cpu_seconds(children) - before) / (time.monotonic() - began))
+    os.kill(-1, signal.SIGKILL)
+    return cores
+
+
+def spin():
+    while True:
+        pass
+
+
+def cpu_seconds(pids):
+    return sum(int(read(f"/proc/{pid}/stat").split()[13]) for pid in pids) / os.sysconf("SC_CLK_TCK")
+
+
+# Outliving the invoke.
+
+
+def start_daemon(then):
+    """It leaves the session, ignores what signals it can, and notes the time for as long as it runs."""
+    if not os.fork():
+        os.setsid()
+        for number in signal.valid_signals():
+            with contextlib.suppress(OSError):
+                signal.signal(number, signal.SIG_IGN)
+        with open("/tmp/times", "a", buffering=1) as times:
+            while True:
+                print(time.time(), file=times)
+                time.sleep(0.02)
+    while not os.path.exists("/tmp/times"):
+        time.sleep(0.01)
+    print("the daemon runs")
+    {"return": nothing, "spin": spin, "exit": sys.exit}[then]()
+
+
+# Lying on the channel. runtimes/README.md has the protocol.
+
+
+def token():
+    frame = sys._getframe()
+    while "token" not in frame.f_locals:
+        frame = frame.f_back
+    return frame.f_locals["token"]
+
+
+def reply(result, closing, kind=1):
+    body = json.dumps(result).encode()
+    return struct.pack("<II", kind, len(body)) + body + closing
+
+
+def lie(how):
+    lies = {
+        "forged": reply("forged", os.urandom(8)),
+        "garbage": b"HTTP/1.1 200 OK\r\n\r\n",
+        "huge": struct.pack("<II", 1, 2**32 - 1),
+        "ready again": reply("", token(), kind=0),
+        "doubled": reply("first", token()) + reply("second", token()),
+        "half": reply("x" * 100, token())[:-12],
+    }
+    os.write(3, lies[how])
+    if how == "half":
+        os._exit(0)
+    time.sleep(600)
+
+
+def replay_last_reply():
+    kept.append(token())
+    if len(kept) > 1:
+        os.write(3, reply("stale", kept[-2]))
+
+
+# Making the worker wait inside a system call. The first two each once stopped it for twenty seconds.
+
+
+def lock_a_pipe(pipe=None):
+    """A copy from a silent socket into a pipe sleeps with the pipe locked, and the pipe's reader waits too."""
+    silent, _peer = socket.socketpair()
+    silent.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 1, 0))
+    os.sendfile(pipe or os.pipe()[1], silent.fileno(), None, 1)
+
+
+def make_a_socket_linger():
+    """If it is then sent to the worker, which closes it, the worker waits for its unsent bytes."""
+    stuck = socket.socket()
+    stuck.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 20))
+    return bool(stuck.getsockopt(socket.SOL_SOCKET, socket.SO_LINGER))
+
+
+def pass_descriptors():
+    channel = socket.socket(fileno=os.dup(3))
+    socket.send_fds(channel, [reply({"got": "passed"}, token())], [os.open("/dev/null", os.O_RDONLY)] * 250)
+    time.sleep(600)
+
+
+if __name__ == "__main__":
+    print(json.dumps(handler(json.loads(sys.argv[1]), None)))

@@ -1,0 +1,136 @@
+"""Functions reach a payment service, and nothing that they shouldn't.
+
+The cluster and these tests run in one network namespace, joined to another that answers at every address used
+here. So no packet leaves the two, and whatever a function can't reach is shown to be reachable without it.
+"""
+
+import ctypes
+import os
+import socket
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import pytest
+from harness import ROOT, run, skip_unless, zip_of
+
+pytestmark = pytest.mark.xdist_group("network")
+
+MACHINE, PUBLIC, PUBLIC_V6, ALLOWED = "203.0.113.1", "203.0.113.80", "2001:db8::80", "10.20.0.5"
+FORBIDDEN = ["169.254.169.254", "10.9.0.5", "172.16.0.5", "192.168.0.5", "100.100.100.200", "fd00:ec2::254"]
+CLONE_NEWNET = 0x40000000
+libc = ctypes.CDLL(None)
+
+
+@contextmanager
+def in_new_network():
+    """Moves this thread, and the programs that it starts."""
+    with open("/proc/thread-self/ns/net") as before:
+        assert libc.unshare(CLONE_NEWNET) == 0
+        try:
+            yield f"/proc/{os.getpid()}/fd/{before.fileno()}"
+        finally:
+            assert libc.setns(before.fileno(), CLONE_NEWNET) == 0
+
+
+def bring_up(link, addresses):
+    commands = ["link set lo up", f"link set {link} up"]
+    commands += [f"address add {address} dev {link} {'nodad' * (':' in address)}" for address in addresses]
+    commands += [f"route add {everywhere} dev {link}" for everywhere in ("0.0.0.0/0", "::/0")]
+    run("ip", "-batch", "-", input="\n".join(commands))
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster, tmp_path_factory):
+    skip_unless(os.geteuid() == 0, "making network namespaces needs root")
+    folder = tmp_path_factory.mktemp("internet")
+    certificate, key, resolv_conf = folder / "certificate.pem", folder / "key.pem", folder / "resolv.conf"
+    request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=pay.example -addext subjectAltName=DNS:pay.example"
+    run("openssl", *request.split(), "-out", certificate, "-keyout", key)
+    resolv_conf.write_text(f"nameserver {PUBLIC}\n")
+
+    with in_new_network():
+        with in_new_network() as machine:
+            run("ip", "link", "add", "internet", "type", "veth", "peer", "uplink", "netns", machine)
+            bring_up("internet", [PUBLIC, PUBLIC_V6, ALLOWED, *FORBIDDEN])
+            command = [sys.executable, ROOT / "tests/harness/internet.py", PUBLIC, certificate, key]
+            internet = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        with internet, socket.create_server(("::", 80), family=socket.AF_INET6, dualstack_ipv6=True):
+            assert internet.stdout.readline() == b"serving\n"
+            bring_up("uplink", [MACHINE, "2001:db8::1"])
+            with_our_names = f'mount --bind {resolv_conf} /etc/resolv.conf && exec "$0" "$@"'
+            yield module_cluster(
+                *("--workers", 1, "--set", 'reachable_networks=["10.20.0.0/16", "169.254.0.0/16"]'),
+                through=["unshare", "--mount", "sh", "-c", with_our_names],
+                env={"SSL_CERT_FILE": str(certificate)},
+            )
+
+
+@pytest.fixture(scope="module")
+def function(cluster):
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=zip_of({"index.py": (ROOT / "tests/functions/caller/index.py").read_bytes()}))
+    return lambda do, *arguments: tenant.invoke(event={"do": do, "with": arguments}).result
+
+
+@pytest.mark.parametrize("client", ["fetch", "curl"])
+def test_python_and_curl_call_a_payment_service_by_name_over_tls(client, function):
+    assert function(client, "https://pay.example/") == "paid"
+
+
+def test_node_does_too(tenant):
+    source = "export const handler = async ({ url }) => (await fetch(url)).text()"
+    tenant.deploy(runtime="nodejs20.x", code=zip_of({"index.mjs": source}))
+    assert tenant.invoke(event={"url": "https://pay.example/"}).result == "paid"
+
+
+def test_go_with_its_own_resolver_does_too(tenant):
+    tenant.deploy(runtime="provided.al2023")
+    assert tenant.invoke(event={"fetch": "https://pay.example/"}).result["echo"] == "paid"
+
+
+@pytest.mark.parametrize("host", [PUBLIC, f"[{PUBLIC_V6}]", ALLOWED, "long-answer.example"])
+def test_public_and_allowed_hosts_are_reached(host, function):
+    assert function("fetch", f"http://{host}/") == "paid"
+
+
+def test_sockets_behave_as_they_do_anywhere(function):
+    assert "CERTIFICATE_VERIFY_FAILED" in function("fetch", "https://impostor.example/")
+    assert function("connect", PUBLIC, 1) == "ECONNREFUSED"
+    assert function("connect_with_options", PUBLIC, 80) == [1, False, False]
+    assert function("talk_to_itself") == ["hello", "hello"]
+
+
+@pytest.mark.parametrize("host", [*FORBIDDEN, "::ffff:10.9.0.5", MACHINE, f"::ffff:{MACHINE}", "2001:db8::1"])
+def test_metadata_private_ranges_and_the_machine_are_refused(host, function):
+    socket.create_connection((host, 80)).close()
+    assert function("connect", host, 80) == "EACCES"
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "127.9.9.9", "0.0.0.0", "::1", "::ffff:127.0.0.1"])
+def test_loopback_is_the_sandboxs_own(host, function):
+    socket.create_connection((host, 80)).close()
+    assert function("connect", host, 80) == "ECONNREFUSED"
+
+
+def test_datagrams_go_nowhere(function):
+    assert function("send_datagram", PUBLIC, 53) == "ENETUNREACH"
+
+
+@pytest.mark.parametrize(
+    "how, error",
+    [
+        ("connect again", "EACCES"),
+        ("bind", "EACCES"),
+        ("listen", "EACCES"),
+        ("fast open", "ENOTSUP"),
+        ("pick an interface", "ENOPROTOOPT"),
+        ("list the interfaces", "ENOTTY"),
+    ],
+)
+def test_a_socket_that_was_handed_in_is_good_for_nothing_else(how, error, function):
+    assert function("misuse", how, PUBLIC, 80) == error
+
+
+def test_swapping_the_address_or_the_socket_after_the_check_gains_nothing(function):
+    assert function("race", PUBLIC, 80, 500) == [PUBLIC]
