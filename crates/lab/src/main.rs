@@ -5,6 +5,9 @@ use clap::Parser;
 use lab::{load::remote, scenarios::Scenario, session::Options};
 use tokio::signal::unix::{SignalKind, signal};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Puts a Lanternfish cluster under load and faults, and checks every answer against the promises.
 #[derive(Parser)]
 #[command(version)]

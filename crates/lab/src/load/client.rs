@@ -3,7 +3,7 @@
 use std::{cell::Cell, time::Duration};
 
 use anyhow::Result;
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use http::{
     Request, Uri,
     uri::{Authority, PathAndQuery, Scheme},
@@ -33,10 +33,11 @@ enum Pool {
     Http2(http2::Pool),
 }
 
+#[derive(Default)]
 pub struct Reply {
     pub status: u16,
     pub function_error: bool,
-    pub body: Bytes,
+    pub body: BytesMut,
 }
 
 pub enum Lost {
@@ -70,7 +71,7 @@ impl Client {
     pub async fn connect_ahead(&self) {
         let connections = self.endpoints.iter().map(async |endpoint| match &endpoint.pool {
             Pool::Http1(pool) => pool.connect_ahead().await,
-            Pool::Http2(pool) => pool.connect_ahead().await,
+            Pool::Http2(pool) => pool.connect_ahead(),
         });
         futures::future::join_all(connections).await;
     }

@@ -68,7 +68,7 @@ async fn exchange(stream: &mut TcpStream, message: Vec<u8>) -> Result<(Reply, bo
         ensure!(stream.read_buf(&mut buffer).await? > 0, "the connection closed");
         if let Some(head) = Head::parse(&buffer)?.filter(|head| buffer.len() >= head.bytes + head.body_bytes)
         {
-            let body = buffer.freeze().slice(head.bytes..);
+            let body = buffer.split_off(head.bytes);
             return Ok((
                 Reply { status: head.status, function_error: head.function_error, body },
                 head.keep_alive,

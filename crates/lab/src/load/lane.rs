@@ -24,7 +24,7 @@ use super::{
     pace,
 };
 use crate::{
-    clock::{micros, now_us},
+    clock::{self, micros, now_us},
     record::{Entry, Outcome, Run},
 };
 
@@ -73,9 +73,13 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
     let streams = (0..lane.plan.load.streams.len())
         .map(|index| pace::follow(lane.clone(), index, start_us, SmallRng::from_rng(&mut seeds)));
     invokes.block_on(&runtime, async {
-        tokio::join!(lane.client.connect_ahead(), futures::future::try_join_all(streams)).1
+        tokio::join!(lane.client.connect_ahead(), futures::future::try_join_all(streams)).1?;
+        // Every invoke in flight holds the lane.
+        while Rc::strong_count(&lane) > 1 {
+            clock::sleep(0.01).await;
+        }
+        anyhow::Ok(())
     })?;
-    runtime.block_on(invokes);
     Ok(lane.harvest.take())
 }
 
@@ -163,7 +167,7 @@ impl Lane {
             _ => return Err(Outcome::Refused),
         }
         if let Some((_, answer)) = &self.plan.load.peer {
-            return (reply.body == answer).then(Run::default).ok_or(Outcome::WrongAnswer);
+            return (reply.body == answer.as_bytes()).then(Run::default).ok_or(Outcome::WrongAnswer);
         }
         let evidence: probe::Evidence = serde_json::from_slice(&reply.body).or(Err(Outcome::WrongAnswer))?;
         let probe::Evidence { token, digest, stamp, sandbox, run, previous, start_us, end_us, pad } =

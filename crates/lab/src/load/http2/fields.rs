@@ -1,0 +1,138 @@
+//! Header compression (RFC 7541), for a client that wants only the status and whether the function failed.
+
+use std::collections::VecDeque;
+
+use anyhow::{Context, Result, anyhow};
+use bytes::{Buf, BufMut, Bytes};
+use httlib_huffman::DecoderSpeed;
+use http::Request;
+
+use crate::load::client::Reply;
+
+const FIRST_DYNAMIC_INDEX: usize = 62;
+/// An entry takes at least 32 of the table's 4,096 bytes. Keeping more than the server does is harmless.
+const MOST_ENTRIES: usize = 128;
+/// Static entries 8 to 14.
+const STATUSES: [u16; 7] = [200, 204, 206, 304, 400, 404, 500];
+
+/// What the entries of the server's table mean to us, newest first.
+#[derive(Default)]
+pub struct Fields(VecDeque<Field>);
+
+#[derive(Clone, Copy)]
+enum Field {
+    Status(u16),
+    FunctionError,
+    Other,
+}
+
+/// A POST. The authority is entered in the server's table once; the rest differs too often to be worth it.
+pub fn encode(request: &Request<Bytes>, is_first: bool) -> Vec<u8> {
+    const POST: u8 = 0x83;
+    const HTTP: u8 = 0x86;
+    const NEW_AUTHORITY: u8 = 0x41;
+    const SAME_AUTHORITY: u8 = 0x80 | FIRST_DYNAMIC_INDEX as u8;
+    const PATH: u8 = 0x04;
+    const LITERAL: u8 = 0x00;
+
+    let mut block = Vec::with_capacity(512);
+    block.put_slice(&[POST, HTTP, if is_first { NEW_AUTHORITY } else { SAME_AUTHORITY }]);
+    if is_first {
+        put_text(&mut block, request.uri().authority().map_or("", |host| host.as_str()).as_bytes());
+    }
+    block.put_u8(PATH);
+    put_text(&mut block, request.uri().path_and_query().map_or("/", |path| path.as_str()).as_bytes());
+    for (name, value) in request.headers() {
+        block.put_u8(LITERAL);
+        put_text(&mut block, name.as_ref());
+        put_text(&mut block, value.as_bytes());
+    }
+    block
+}
+
+impl Fields {
+    pub fn decode(&mut self, mut block: &[u8], reply: &mut Reply) -> Result<()> {
+        while let Some(&first) = block.first() {
+            let field = match first {
+                0x80.. => self.at(integer(&mut block, 7)?)?,
+                0x40.. => {
+                    let field = self.literal(&mut block, 6)?;
+                    self.0.truncate(MOST_ENTRIES);
+                    self.0.push_front(field);
+                    field
+                }
+                0x20.. => integer(&mut block, 5).map(|_table_size| Field::Other)?,
+                _ => self.literal(&mut block, 4)?,
+            };
+            match field {
+                Field::Status(status) => reply.status = status,
+                Field::FunctionError => reply.function_error = true,
+                Field::Other => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn at(&self, index: usize) -> Result<Field> {
+        Ok(match index {
+            8..=14 => Field::Status(STATUSES[index - 8]),
+            FIRST_DYNAMIC_INDEX.. => *self.0.get(index - FIRST_DYNAMIC_INDEX).context("no such field")?,
+            _ => Field::Other,
+        })
+    }
+
+    fn literal(&self, block: &mut &[u8], prefix_bits: u8) -> Result<Field> {
+        let name = match integer(block, prefix_bits)? {
+            0 => match &text(block)?()?[..] {
+                b":status" => Field::Status(0),
+                b"x-amz-function-error" => Field::FunctionError,
+                _ => Field::Other,
+            },
+            index => self.at(index)?,
+        };
+        let value = text(block)?;
+        Ok(if let Field::Status(_) = name {
+            Field::Status(String::from_utf8(value()?)?.parse()?)
+        } else {
+            name
+        })
+    }
+}
+
+/// Steps over a string, and returns the means to decode it.
+fn text<'a>(block: &mut &'a [u8]) -> Result<impl FnOnce() -> Result<Vec<u8>> + use<'a>> {
+    let is_coded = block.first().is_some_and(|first| first & 0x80 != 0);
+    let length = integer(block, 7)?;
+    let bytes = block.split_off(..length).context("a field is cut short")?;
+    Ok(move || {
+        if !is_coded {
+            return Ok(bytes.to_vec());
+        }
+        let mut decoded = Vec::new();
+        httlib_huffman::decode(bytes, &mut decoded, DecoderSpeed::FourBits)
+            .map_err(|error| anyhow!("{error}"))?;
+        Ok(decoded)
+    })
+}
+
+fn integer(block: &mut &[u8], prefix_bits: u8) -> Result<usize> {
+    let full = (1 << prefix_bits) - 1;
+    let mut value = usize::from(block.try_get_u8()? & full);
+    let (mut more, mut shift) = (value == usize::from(full), 0);
+    while more && shift < 32 {
+        let byte = block.try_get_u8()?;
+        value += usize::from(byte & 0x7f) << shift;
+        (more, shift) = (byte & 0x80 != 0, shift + 7);
+    }
+    Ok(value)
+}
+
+fn put_text(block: &mut Vec<u8>, text: &[u8]) {
+    block.put_u8(text.len().min(0x7f) as u8);
+    let mut rest = text.len().checked_sub(0x7f);
+    while let Some(value) = rest {
+        rest = Some(value >> 7).filter(|&higher| higher > 0);
+        block.put_u8(value as u8 & 0x7f | if rest.is_some() { 0x80 } else { 0 });
+    }
+    block.put_slice(text);
+}

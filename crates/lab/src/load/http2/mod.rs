@@ -1,0 +1,61 @@
+//! HTTP/2 by prior knowledge, on as many connections as the invokes in flight need.
+//!
+//! This is only as much of the protocol as a load generator needs. With a general client the generator
+//! cost as much as the front-end that it measured (see `journal/region.md`).
+
+mod connection;
+mod fields;
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use bytes::Bytes;
+use http::Request;
+
+use super::client::{Lost, Reply};
+use connection::Connection;
+
+/// A front-end gives each connection to one of its threads, so a lane spreads over a few.
+const FIRST_CONNECTIONS: usize = 4;
+/// A connection stays the choice for this many invokes, so that they can share a write.
+const IN_A_ROW: usize = 16;
+
+pub struct Pool {
+    host: String,
+    connections: RefCell<Vec<Rc<Connection>>>,
+    turn: Cell<usize>,
+}
+
+impl Pool {
+    pub fn new(host: &str) -> Self {
+        Self { host: host.into(), connections: RefCell::default(), turn: Cell::new(0) }
+    }
+
+    pub fn connect_ahead(&self) {
+        self.connections.borrow_mut().resize_with(FIRST_CONNECTIONS, || Connection::open(&self.host));
+    }
+
+    pub async fn send(&self, request: Request<Bytes>) -> Result<Reply, Lost> {
+        let reply = self.choose().send(request);
+        reply.await.expect("a connection answers for all its streams")
+    }
+
+    /// The next connection with a stream to spare.
+    fn choose(&self) -> Rc<Connection> {
+        let mut connections = self.connections.borrow_mut();
+        self.turn.update(|turn| turn + 1);
+        for _ in 0..connections.len() {
+            let index = self.turn.get() / IN_A_ROW % connections.len();
+            if connections[index].is_closing() {
+                connections[index] = Connection::open(&self.host);
+            }
+            if connections[index].has_room() {
+                return connections[index].clone();
+            }
+            self.turn.update(|turn| turn + IN_A_ROW);
+        }
+        connections.push_mut(Connection::open(&self.host)).clone()
+    }
+}
