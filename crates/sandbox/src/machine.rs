@@ -9,6 +9,7 @@ use crate::warden::Warden;
 use crate::{OutputSink, Sandbox, sys};
 use anyhow::{Context, anyhow};
 use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::collections::HashMap;
@@ -17,7 +18,7 @@ use std::io::{self, PipeReader};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream as BlockingStream;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 use tokio::io::{AsyncWriteExt, Interest, unix::AsyncFd};
 use tokio::net::UnixStream;
@@ -38,10 +39,15 @@ struct Inner {
     cgroup: Arc<OwnedCgroup>,
     tenants: Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>,
     builders: Semaphore,
+    /// Each is alone in a tenant's cgroup that no tenant has yet.
+    spares: Mutex<Vec<(Arc<OwnedCgroup>, Ordered)>>,
     warden: Warden,
     bytecode: Shelf,
     _lock: File,
 }
+
+/// A sandbox that has been asked for: its cgroup, the channel on which its init will answer, and its output.
+type Ordered = (Arc<OwnedCgroup>, BlockingStream, PipeReader);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -94,6 +100,7 @@ impl Machine {
             cgroup,
             tenants: Mutex::default(),
             builders: Semaphore::new(CGROUP_BUILDERS),
+            spares: Mutex::default(),
             warden: Warden::start(),
             bytecode: Shelf::default(),
             _lock: lock,
@@ -130,6 +137,22 @@ impl Machine {
         Ok(Blank { machine: self.clone(), tenant, init, channel, output, cgroup })
     }
 
+    /// Builds a blank ahead, unless `most` are waiting already. [`prepare`](Self::prepare) gives one to a tenant
+    /// that has no sandbox here yet. Any other's would be in the wrong cgroup, and moving it is slower than building.
+    pub async fn add_spare(&self, most: usize) -> anyhow::Result<()> {
+        if self.0.spares().len() >= most {
+            return Ok(());
+        }
+        let inner = self.0.clone();
+        let build = move || {
+            let tenant = inner.cgroup.add_tenant()?;
+            let ordered = inner.order_in(&tenant)?;
+            inner.spares().push((tenant, ordered));
+            Ok(())
+        };
+        tokio::task::spawn_blocking(build).await?
+    }
+
     /// Reads a few small files in `/proc` and `/sys`.
     pub fn memory(&self) -> Memory {
         self.0.cgroup.memory_around()
@@ -157,9 +180,26 @@ fn state_dir(data_dir: &Path) -> PathBuf {
 }
 
 impl Inner {
-    /// Asks the spawner for an init, which will answer on the channel. It blocks.
-    fn order(&self, tenant: TenantId) -> anyhow::Result<(Arc<OwnedCgroup>, BlockingStream, PipeReader)> {
-        let cgroup = self.cgroup_of(tenant)?.add_sandbox()?;
+    /// Takes a spare, or else asks the spawner for an init. It blocks.
+    fn order(&self, tenant: TenantId) -> anyhow::Result<Ordered> {
+        let mut tenants = self.tenants.lock().expect("no builder panics");
+        if tenants.len() == tenants.capacity() {
+            tenants.retain(|_, cgroup| cgroup.strong_count() > 0);
+        }
+        let (cgroup, spare) = match tenants.get(&tenant).and_then(Weak::upgrade) {
+            Some(cgroup) => (cgroup, None),
+            None => match self.take_spare() {
+                Some((cgroup, spare)) => (cgroup, Some(spare)),
+                None => (self.cgroup.add_tenant()?, None),
+            },
+        };
+        tenants.insert(tenant, Arc::downgrade(&cgroup));
+        drop(tenants);
+        spare.map_or_else(|| self.order_in(&cgroup), Ok)
+    }
+
+    fn order_in(&self, tenant: &Arc<OwnedCgroup>) -> anyhow::Result<Ordered> {
+        let cgroup = tenant.add_sandbox()?;
         let (channel, far_channel) = BlockingStream::pair()?;
         let (output, far_output) = io::pipe()?;
         sys::send(&self.spawner, &Cgroup::clone(&cgroup), &[far_channel.as_fd(), far_output.as_fd()])
@@ -167,17 +207,17 @@ impl Inner {
         Ok((cgroup, channel, output))
     }
 
-    fn cgroup_of(&self, tenant: TenantId) -> anyhow::Result<Arc<OwnedCgroup>> {
-        let mut tenants = self.tenants.lock().expect("no builder panics");
-        if let Some(cgroup) = tenants.get(&tenant).and_then(Weak::upgrade) {
-            return Ok(cgroup);
-        }
-        if tenants.len() == tenants.capacity() {
-            tenants.retain(|_, cgroup| cgroup.strong_count() > 0);
-        }
-        let cgroup = self.cgroup.add_tenant()?;
-        tenants.insert(tenant, Arc::downgrade(&cgroup));
-        Ok(cgroup)
+    /// The oldest that is alive. The guard kills spares too.
+    fn take_spare(&self) -> Option<(Arc<OwnedCgroup>, Ordered)> {
+        let mut spares = self.spares();
+        spares.retain(|(_, (_, channel, _))| {
+            poll(&mut [PollFd::new(channel, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(0)
+        });
+        (!spares.is_empty()).then(|| spares.remove(0))
+    }
+
+    fn spares(&self) -> MutexGuard<'_, Vec<(Arc<OwnedCgroup>, Ordered)>> {
+        self.spares.lock().expect("no builder panics")
     }
 }
 

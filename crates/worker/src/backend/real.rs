@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures::TryFutureExt;
@@ -19,6 +19,9 @@ use store::nats::{CodeStore, LogSink};
 use super::turns::Turns;
 use super::{Backend, Failure, Sandbox, Stage};
 use crate::code::{self, Cache, Relay, Unpacked};
+
+const SPARES: usize = 8;
+const SPARE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Real {
     machine: Machine,
@@ -39,6 +42,7 @@ impl Real {
     /// Returns once the sandboxes of this worker's last life are dead. It does not wait for the store.
     pub fn open(config: &NodeConfig, identity: &wire::Identity) -> Result<Self> {
         let machine = Machine::open(config)?;
+        tokio::task::spawn_local(keep_spares(machine.clone()));
         let cache_limit = config.settings.code_cache_mb << 20;
         let cache_root = config.data_dir.join("code");
         let relay = Relay::new(CodeStore::connect(config)?, identity.clone(), config, cache_root.clone());
@@ -126,6 +130,16 @@ impl From<StartError> for Failure {
                 Self::Refused(Refusal::StartFailed)
             }
         }
+    }
+}
+
+/// Replaces them on a timer, not as they are taken: building then would slow the very start that took one.
+async fn keep_spares(machine: Machine) {
+    loop {
+        if let Err(error) = machine.add_spare(SPARES).await {
+            tracing::warn!("can't build a spare sandbox: {error:#}");
+        }
+        tokio::time::sleep(SPARE_EVERY).await;
     }
 }
 

@@ -42,13 +42,14 @@ pub fn draw(sale: &Sale, invokes: &Invokes, path: &Path) -> Result<()> {
     let mut mesh = chart.configure_mesh();
     mesh.max_light_lines(0).y_label_formatter(&|ms| ms.to_string());
     mesh.x_desc("seconds since the sale opened").y_desc("added wait, ms").draw()?;
-    let warm = |entry: &&Entry| standing_by(entry) && !entry.was_cold();
-    let groups: [(_, _, &dyn Fn(&&Entry) -> bool); 2] =
-        [("buyers", BUYERS, &buying), ("bystanders, warm", BYSTANDERS, &warm)];
-    for (name, colour, belongs) in groups {
+    let buyers: Vec<_> = invokes.all().filter(buying).collect();
+    let warm: Vec<_> = invokes.all().filter(|entry| standing_by(entry) && !entry.was_cold()).collect();
+    for (name, colour, entries) in [("buyers", BUYERS, buyers), ("bystanders, warm", BYSTANDERS, warm)] {
         for (percent, pen) in [(99.0, colour.stroke_width(2)), (50.0, colour.mix(0.5).stroke_width(1))] {
             let points = steps().filter_map(|at| {
-                let waits = stats::added_ms(invokes.due(opens_s + at..opens_s + at + STEP_S).filter(belongs));
+                let step = invokes.start.plus_us(opens_s + at)..invokes.start.plus_us(opens_s + at + STEP_S);
+                let waits =
+                    stats::added_ms(entries.iter().copied().filter(|entry| step.contains(&entry.due_us)));
                 let ms = waits.percentile(percent).clamp(WAITS_MS.start, WAITS_MS.end);
                 (!ms.is_nan()).then_some((at + STEP_S / 2.0, ms))
             });
