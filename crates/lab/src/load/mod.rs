@@ -27,6 +27,8 @@ pub struct Load {
     pub streams: Vec<Stream>,
     /// One connection for each invoke in flight, in place of HTTP/2.
     pub http1: bool,
+    /// Gives each stream lanes of its own, so that the generator's work on one can't delay another.
+    pub apart: bool,
     /// For measuring a server that is not Lanternfish: where it is, and the answer that it must give.
     pub peer: Option<(String, String)>,
 }

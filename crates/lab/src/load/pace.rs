@@ -20,8 +20,15 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
     if stream.calls.is_empty() {
         return Ok(());
     }
-    let lanes = lane.plan.lanes_per_machine * lane.plan.machines;
-    let my_clients = |clients| (lane.share..clients).step_by(lanes);
+    let (mut share, mut lanes) = (lane.share, lane.plan.lanes_per_machine * lane.plan.machines);
+    let streams = lane.plan.load.streams.len();
+    if lane.plan.load.apart && lanes >= streams {
+        if share % streams != index {
+            return Ok(());
+        }
+        (share, lanes) = (share / streams, (lanes - index).div_ceil(streams));
+    }
+    let my_clients = |clients| (share..clients).step_by(lanes);
     let popularity = Rc::new(WeightedAliasIndex::new(stream.calls.iter().map(|call| call.weight).collect())?);
     let start_us = start_us + micros(stream.after_s);
     let alarm = Alarm::new()?;

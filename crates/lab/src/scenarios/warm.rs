@@ -1,10 +1,12 @@
 //! An echo over HTTP/1.1: one client for latency, and many for throughput and CPU. Then the cost of standing
 //! idle, and what the largest payloads do to the small ones beside them.
 //!
-//! The unprefixed figures are Python's. Peers get the same signed requests from the same generator.
+//! The unprefixed figures are Python's. Peers get the same signed requests from the same generator, and run
+//! on the same cores as the cluster. Those are few enough for the peak to keep them busy.
 
 use anyhow::Result;
 use model::{Role, limits};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::scaled;
 use crate::{
@@ -19,27 +21,30 @@ use crate::{
     stats,
 };
 
+const SERVER_CORES: usize = 8;
 const CLIENTS: usize = 256;
 const LARGE_CLIENTS: usize = 16;
 
 pub async fn run(options: &Options) -> Result<Lab> {
     let scale = options.scale.unwrap_or(1.0);
     let (threads, clients) = (scaled(4, scale, 1), scaled(CLIENTS, scale, 2));
-    let shape = Shape { frontend_threads: threads, workers: 2 * threads, ..Shape::default() };
-    let lab = Lab::open(options, shape, threads).await?;
+    let cores = Cores::divide(scaled(SERVER_CORES, scale, 1))?;
+    let shape = Shape { frontend_threads: threads.div_ceil(2), workers: threads, ..Shape::default() };
+    let lab = cores.serving(Lab::open(options, shape, threads)).await?;
+    lab.report("server_cores", cores.servers.count().into());
 
     let functions = lab.deploy_all([Runtime::Python, Runtime::Native, Runtime::Node].map(Spec::new)).await?;
     let [python, native, node] = [0, 1, 2].map(|index| &functions[index]);
     measure(&lab, "", clients, python, None).await?;
     idle(&lab).await?;
-    measure(&lab, "nginx_", clients, python, Some(Peer::nginx(2 * threads).await?)).await?;
+    measure(&lab, "nginx_", clients, python, Some(cores.serving(Peer::nginx(threads)).await?)).await?;
     measure(&lab, "native_", clients, native, None).await?;
     measure(&lab, "node_", clients, node, None).await?;
     large_beside_small(&lab, scaled(LARGE_CLIENTS, scale, 1), python, native).await?;
-    if let peer @ Some(_) = Peer::workerd().await? {
+    if let peer @ Some(_) = cores.serving(Peer::workerd()).await? {
         measure(&lab, "workerd_", clients, python, peer).await?;
     }
-    if let peer @ Some(_) = Peer::functions_framework().await? {
+    if let peer @ Some(_) = cores.serving(Peer::functions_framework()).await? {
         measure(&lab, "functions_framework_", clients, python, peer).await?;
     }
     Ok(lab)
@@ -141,7 +146,8 @@ async fn large_beside_small(lab: &Lab, clients: usize, large: &Function, small: 
 
     let alone = lab.drive("small alone", Load::from(trickle.clone()).over_http1()).await?;
     lab.report("small_alone_p99_ms", stats::added_ms(alone.all()).percentile(99.0));
-    let both = lab.drive("large and small", Load::of([flood, trickle]).over_http1()).await?;
+    let both =
+        lab.drive("large and small", Load { apart: true, ..Load::of([flood, trickle]) }.over_http1()).await?;
     let of = |function: &Function| {
         let index = function.index;
         both.all().filter(move |entry| entry.function == index)
@@ -155,6 +161,35 @@ async fn large_beside_small(lab: &Lab, clients: usize, large: &Function, small: 
         lab.report(&format!("{role}_peak_mb"), most);
     }
     Ok(())
+}
+
+struct Cores {
+    servers: CpuSet,
+    generator: CpuSet,
+}
+
+impl Cores {
+    /// On a machine that can't spare so many, servers and generator share all that there are.
+    fn divide(for_servers: usize) -> Result<Self> {
+        let all = sched_getaffinity(None)?;
+        if all.count() as usize <= for_servers {
+            return Ok(Self { servers: all, generator: all });
+        }
+        let (mut servers, mut generator) = (CpuSet::new(), all);
+        for core in (0..CpuSet::MAX_CPU).rev().filter(|core| all.is_set(*core)).take(for_servers) {
+            servers.set(core);
+            generator.unset(core);
+        }
+        Ok(Self { servers, generator })
+    }
+
+    /// Processes inherit their cores from the thread that starts them, and so do the generator's lanes.
+    async fn serving<T>(&self, start: impl Future<Output = Result<T>>) -> Result<T> {
+        sched_setaffinity(None, &self.servers)?;
+        let started = start.await;
+        sched_setaffinity(None, &self.generator)?;
+        started
+    }
 }
 
 fn pids(lab: &Lab, role: Role) -> Result<Vec<i32>> {
