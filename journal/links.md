@@ -16,7 +16,7 @@ be answered by any worker. The protocol's version is the ALPN name, so a mismatc
 The listener therefore sends one byte once it has read the caller's last record, and sends no session tickets.
 
 **Order.** The plan was that any large message might be overtaken. But a host's report can be large, and must not be
-overtaken by the news that follows it. So `send` is strictly ordered, and only `send_bulky` cuts a message into parts of
+overtaken by the news that follows it. So `send` is strictly ordered, and only a message's *cargo* is cut into parts of
 64 KiB. `TCP_NOTSENT_LOWAT` keeps the kernel from building the same queue again below us.
 
 **Silence** is counted in beats of our own timer, and only while we are waiting to read. A process that is stopped for

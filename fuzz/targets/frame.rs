@@ -3,6 +3,7 @@
 
 use std::fmt::Debug;
 
+use bytes::Bytes;
 use lease::message::*;
 use serde::{Serialize, de::DeserializeOwned};
 use wire::frame::{Decoder, Encoder, Frame};
@@ -27,19 +28,19 @@ fn check<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8], read
     assert_eq!(decode::<T>(bytes, read_size), messages);
 
     let (mut encoder, mut again) = (Encoder::default(), Vec::new());
-    messages.iter().for_each(|message| encoder.push(message).unwrap());
+    messages.iter().for_each(|(message, cargo)| encoder.push(message, cargo).unwrap());
     encoder.next_batch(&mut again);
     assert_eq!(decode::<T>(&again, read_size), messages);
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8], read_size: usize) -> Vec<T> {
+fn decode<T: DeserializeOwned>(bytes: &[u8], read_size: usize) -> Vec<(T, Bytes)> {
     let (mut decoder, mut messages) = (Decoder::default(), Vec::new());
     for read in bytes.chunks(read_size) {
         decoder.buffer().extend_from_slice(read);
         loop {
             match decoder.next_frame() {
-                Ok(Some(Frame::Message(message))) => messages.push(message),
-                Ok(Some(Frame::Ping { .. })) => {}
+                Ok(Some(Frame::Message(message, cargo))) => messages.push((message, cargo)),
+                Ok(Some(Frame::Part | Frame::Ping { .. })) => {}
                 Ok(None) => break,
                 Err(_) => return messages,
             }

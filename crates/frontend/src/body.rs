@@ -48,6 +48,11 @@ impl Upload<'_> {
                 return Err(ApiError::over_budget());
             }
             hash.update(&piece);
+            if length > PIECE_BYTES {
+                // Growing by doubling would stall the thread with long copies.
+                body.reserve(piece.len() + self.incoming.size_hint().lower().min(limit as u64) as usize);
+                tokio::task::yield_now().await;
+            }
             // A copy, since the piece would pin the connection's whole read buffer for as long as the run.
             body.extend_from_slice(&piece);
         }

@@ -2,7 +2,7 @@
 
 use crate::{now, owners::Owners};
 use lease::{CallEvent, Reach, Time, message::*, time::WORKER_LINK_SILENCE};
-use model::Invocation;
+use model::{Invocation, Outcome};
 use rustc_hash::FxHashMap;
 use std::{cell::RefCell, net::SocketAddr, rc::Rc, time::Duration};
 use tokio::{
@@ -107,13 +107,8 @@ impl Worker {
             };
             *last_ticket += 1;
             let (ticket, lease, start) = (*last_ticket, grant.lease, grant.start.clone());
-            link.send_bulky(&Errand::Run(Box::new(Run {
-                ticket,
-                lease,
-                start,
-                budget,
-                invocation: invocation.clone(),
-            })));
+            let run = Run { ticket, lease, start, budget, invocation: invocation.without_payload() };
+            link.send_with_cargo(&Errand::Run(Box::new(run)), &invocation.payload);
             runs.insert(ticket, done);
             Sent { worker: self, ticket }
         };
@@ -127,7 +122,7 @@ impl Worker {
             state.reach.linked();
             state.offer(now());
         }
-        while let Ok(reply) = receiver.recv().await {
+        while let Ok((reply, payload)) = receiver.recv_with_cargo().await {
             let now = now();
             self.state.borrow_mut().reach.heard(now);
             match reply {
@@ -135,7 +130,9 @@ impl Worker {
                     self.judge(|reach| reach.accepted(now));
                     self.answered.notify_waiters();
                 }
-                Reply::Done(ticket, outcome) => self.finish(ticket, CallEvent::Done(outcome)),
+                Reply::Done(ticket, outcome) => {
+                    self.finish(ticket, CallEvent::Done(Outcome { payload, ..outcome }))
+                }
                 Reply::Refused(ticket, refusal) => self.finish(ticket, CallEvent::Refused(refusal)),
             }
         }

@@ -6,6 +6,8 @@
 //! | caller to worker | [`Errand`] | [`Reply`] |
 //! | worker to placement | [`FromWorker`] | [`ToHost`] |
 //! | control to placement | [`Query`] | [`Answer`] |
+//!
+//! The payload of a run, and that of its outcome, travel beside the message as the link's cargo.
 
 use crate::Time;
 use model::*;

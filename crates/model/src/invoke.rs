@@ -26,6 +26,18 @@ pub struct Invocation {
     pub payload: Bytes,
 }
 
+impl Invocation {
+    pub fn without_payload(&self) -> Self {
+        Self {
+            qualifier: self.qualifier.clone(),
+            client_context: self.client_context.clone(),
+            trace: self.trace.clone(),
+            payload: Bytes::new(),
+            ..*self
+        }
+    }
+}
+
 /// How a run ended, once it had started or may have. The client gets 200 either way.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Outcome {

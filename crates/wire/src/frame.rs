@@ -2,6 +2,9 @@
 //!
 //! A frame opens with a little-endian `u32`: a kind in the low two bits and a number in the rest.
 //! The number is the length of the body that follows, except in a ping, which has no body.
+//!
+//! A message may have *cargo*: bytes that travel beside it unencoded. Large cargo is only ever handled in
+//! parts, so it neither holds up the link nor stalls the thread with one long copy.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,16 +14,18 @@ use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The largest encoded message. It leaves room for a whole zip of code.
+/// The largest encoded message, and the largest cargo. It leaves room for a whole zip of code.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// The most that a bulky message puts on the link before other messages get a turn.
-const PART_BYTES: usize = 64 << 10;
+/// The most that cargo puts on the link before other messages get a turn.
+pub const PART_BYTES: usize = 64 << 10;
 
 const HEADER_BYTES: usize = 4;
+/// A message, and then all of its cargo.
 const WHOLE: u32 = 0;
-const PART: u32 = 1;
-const LAST_PART: u32 = 2;
+/// The length of a large cargo, and then its message. There is one under way at a time.
+const MANIFEST: u32 = 1;
+const PART: u32 = 2;
 /// Its number is the silence that its sender will put up with, in milliseconds.
 const PING: u32 = 3;
 
@@ -32,39 +37,31 @@ fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Erro
     io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
+fn check_size(bytes: usize) -> io::Result<()> {
+    if bytes > MAX_MESSAGE_BYTES { Err(invalid("a message is too large for a link")) } else { Ok(()) }
+}
+
 /// Messages waiting to be written.
 #[derive(Default)]
 pub struct Encoder {
     frames: Vec<u8>,
-    bulky: VecDeque<Bytes>,
-    bulky_bytes: usize,
+    /// Each large cargo, after its manifest if that has not left yet.
+    hold: VecDeque<(Vec<u8>, Bytes)>,
+    hold_bytes: usize,
 }
 
 impl Encoder {
-    /// Queues a message behind all others that were queued this way.
-    pub fn push(&mut self, message: &impl Serialize) -> io::Result<()> {
-        let start = self.frames.len();
-        self.frames.extend_from_slice(&[0; HEADER_BYTES]);
-        let encoded = postcard::to_io(message, &mut self.frames).map(drop).map_err(invalid);
-        let length = self.frames.len() - start - HEADER_BYTES;
-        if encoded.is_err() || length > MAX_MESSAGE_BYTES {
-            self.frames.truncate(start);
-            return encoded.and(Err(invalid("the message is too large for a link")));
+    /// Messages leave in order, but for those with more than [`PART_BYTES`] of cargo. After an error the
+    /// link is useless.
+    pub fn push(&mut self, message: &impl Serialize, cargo: &Bytes) -> io::Result<()> {
+        if cargo.len() <= PART_BYTES {
+            return push_frame(&mut self.frames, WHOLE, message, cargo);
         }
-        self.frames[start..][..HEADER_BYTES].copy_from_slice(&header(WHOLE, length));
-        Ok(())
-    }
-
-    /// Like [`push`](Self::push), but a large message leaves in parts, which later messages overtake.
-    pub fn push_bulky(&mut self, message: &impl Serialize) -> io::Result<()> {
-        let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
-        let size: usize = size.map_err(invalid)?;
-        if size <= PART_BYTES || size > MAX_MESSAGE_BYTES {
-            return self.push(message);
-        }
-        let encoded = postcard::to_io(message, Vec::with_capacity(size)).map_err(invalid)?;
-        self.bulky_bytes += encoded.len();
-        self.bulky.push_back(encoded.into());
+        check_size(cargo.len())?;
+        let mut manifest = Vec::new();
+        push_frame(&mut manifest, MANIFEST, &(cargo.len(), message), &[])?;
+        self.hold_bytes += manifest.len() + cargo.len();
+        self.hold.push_back((manifest, cargo.clone()));
         Ok(())
     }
 
@@ -73,80 +70,110 @@ impl Encoder {
     }
 
     pub fn buffered_bytes(&self) -> usize {
-        self.frames.len() + self.bulky_bytes
+        self.frames.len() + self.hold_bytes
     }
 
-    /// Replaces `batch` with what to write next: all whole messages, and one part of a bulky one.
+    /// Replaces `batch` with what to write next: all whole messages, and one part of a large cargo.
     pub fn next_batch(&mut self, batch: &mut Vec<u8>) {
         batch.clear();
         // One burst must not pin its memory for the life of the link.
         batch.shrink_to(4 * PART_BYTES);
         std::mem::swap(batch, &mut self.frames);
-        let Some(rest) = self.bulky.front_mut() else { return };
+        let Some((manifest, rest)) = self.hold.front_mut() else { return };
         let part = rest.split_to(rest.len().min(PART_BYTES));
-        let is_last = rest.is_empty();
-        batch.extend_from_slice(&header(if is_last { LAST_PART } else { PART }, part.len()));
+        self.hold_bytes -= manifest.len() + part.len();
+        batch.append(manifest);
+        batch.extend_from_slice(&header(PART, part.len()));
         batch.extend_from_slice(&part);
-        self.bulky_bytes -= part.len();
-        if is_last {
-            self.bulky.pop_front();
+        if rest.is_empty() {
+            self.hold.pop_front();
         }
     }
 }
 
-/// Bytes that were read and are not yet messages. It holds little more than what the peer really sent.
-#[derive(Default)]
-pub struct Decoder {
+fn push_frame(frames: &mut Vec<u8>, kind: u32, message: &impl Serialize, cargo: &[u8]) -> io::Result<()> {
+    let start = frames.len();
+    frames.extend_from_slice(&[0; HEADER_BYTES]);
+    postcard::to_io(message, &mut *frames).map_err(invalid)?;
+    frames.extend_from_slice(cargo);
+    let length = frames.len() - start - HEADER_BYTES;
+    frames[start..][..HEADER_BYTES].copy_from_slice(&header(kind, length));
+    check_size(length)
+}
+
+/// Bytes that were read and are not yet messages.
+pub struct Decoder<T> {
     unread: BytesMut,
-    parts: Vec<u8>,
+    arriving: Option<Box<Arriving<T>>>,
+}
+
+struct Arriving<T> {
+    message: T,
+    cargo: Vec<u8>,
+    length: usize,
 }
 
 #[derive(Debug, PartialEq)]
 pub enum Frame<T> {
-    Message(T),
-    Ping { silence: Duration },
+    Message(T, Bytes),
+    /// Some of a large cargo has come, but not all.
+    Part,
+    Ping {
+        silence: Duration,
+    },
 }
 
-impl Decoder {
+impl<T> Default for Decoder<T> {
+    fn default() -> Self {
+        Self { unread: BytesMut::new(), arriving: None }
+    }
+}
+
+impl<T: DeserializeOwned> Decoder<T> {
     /// The buffer to append to, with room for a read.
     pub fn buffer(&mut self) -> &mut BytesMut {
-        if self.unread.capacity() - self.unread.len() < PART_BYTES / 4 {
+        // Starting again at the front keeps a quiet link within a few lines of the processor's cache.
+        if self.unread.is_empty() || self.unread.capacity() - self.unread.len() < PART_BYTES / 4 {
             self.unread.reserve(PART_BYTES);
         }
         &mut self.unread
     }
 
     /// The next frame, or `None` until more bytes have come. After an error the link is useless.
-    pub fn next_frame<T: DeserializeOwned>(&mut self) -> io::Result<Option<Frame<T>>> {
-        while let Some((header, rest)) = self.unread.split_first_chunk::<HEADER_BYTES>() {
-            let header = u32::from_le_bytes(*header);
-            let (kind, number) = (header & 3, (header >> 2) as usize);
-            if kind == PING {
-                self.unread.advance(HEADER_BYTES);
-                return Ok(Some(Frame::Ping { silence: Duration::from_millis(number as u64) }));
-            }
-            let earlier = if kind == WHOLE { 0 } else { self.parts.len() };
-            if earlier + number > MAX_MESSAGE_BYTES {
-                return Err(invalid("the peer's message is too large for a link"));
-            }
-            let Some(body) = rest.get(..number) else { break };
-            if kind != WHOLE {
-                self.parts.extend_from_slice(body);
-            }
-            let message = match kind {
-                WHOLE => Some(postcard::from_bytes(body)),
-                LAST_PART => Some(postcard::from_bytes(&std::mem::take(&mut self.parts))),
-                _ => None,
-            };
-            self.unread.advance(HEADER_BYTES + number);
-            if number > 4 * PART_BYTES {
-                // Let go of the allocation that grew to hold this frame.
-                self.unread = BytesMut::from(&self.unread[..]);
-            }
-            if let Some(message) = message {
-                return Ok(Some(Frame::Message(message.map_err(invalid)?)));
-            }
+    pub fn next_frame(&mut self) -> io::Result<Option<Frame<T>>> {
+        let Some((header, rest)) = self.unread.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+        let header = u32::from_le_bytes(*header);
+        let (kind, number) = (header & 3, (header >> 2) as usize);
+        if kind == PING {
+            self.unread.advance(HEADER_BYTES);
+            return Ok(Some(Frame::Ping { silence: Duration::from_millis(number as u64) }));
         }
-        Ok(None)
+        check_size(number)?;
+        let Some(body) = rest.get(..number) else { return Ok(None) };
+        let frame = match (kind, &mut self.arriving) {
+            (WHOLE, _) => {
+                let (message, cargo) = postcard::take_from_bytes(body).map_err(invalid)?;
+                Frame::Message(message, Bytes::copy_from_slice(cargo))
+            }
+            (MANIFEST, None) => {
+                let (length, message) = postcard::from_bytes(body).map_err(invalid)?;
+                check_size(length)?;
+                self.arriving =
+                    Some(Box::new(Arriving { message, cargo: Vec::with_capacity(length), length }));
+                Frame::Part
+            }
+            (PART, Some(arriving)) if arriving.cargo.len() + number <= arriving.length => {
+                arriving.cargo.extend_from_slice(body);
+                let whole = self.arriving.take_if(|arriving| arriving.cargo.len() == arriving.length);
+                whole.map_or(Frame::Part, |whole| Frame::Message(whole.message, whole.cargo.into()))
+            }
+            _ => return Err(invalid("the parts of a cargo do not match its manifest")),
+        };
+        self.unread.advance(HEADER_BYTES + number);
+        if number > 4 * PART_BYTES {
+            // Let go of the allocation that grew to hold this frame.
+            self.unread = BytesMut::from(&self.unread[..]);
+        }
+        Ok(Some(frame))
     }
 }

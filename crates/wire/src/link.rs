@@ -9,12 +9,14 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
+use bytes::{Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-use crate::frame::{Decoder, Encoder, Frame};
+use crate::frame::{Decoder, Encoder, Frame, PART_BYTES};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -40,6 +42,7 @@ pub fn link<Out: Serialize, In: DeserializeOwned>(
         encoder,
         batch: Vec::new(),
         written: 0,
+        read_in_a_row: 0,
         pulse: Pulse { period: beat_period(limits.silence), ..Pulse::default() },
         closed: None,
         writer: None,
@@ -47,7 +50,7 @@ pub fn link<Out: Serialize, In: DeserializeOwned>(
     }));
     tokio::task::spawn_local(drive(shared.clone()));
     let sender = Sender { shared: shared.clone(), message: PhantomData };
-    (sender, Receiver { shared, decoder: Decoder::default(), message: PhantomData })
+    (sender, Receiver { shared, decoder: Decoder::default() })
 }
 
 /// The sending half of a link. Sending on a closed link does nothing; the [`Receiver`] says why it closed.
@@ -59,12 +62,12 @@ pub struct Sender<Out> {
 impl<Out: Serialize> Sender<Out> {
     /// Queues a message. It leaves, in order, once the tasks that are ready on this thread have run.
     pub fn send(&self, message: &Out) {
-        self.shared.borrow_mut().queue(|encoder| encoder.push(message));
+        self.send_with_cargo(message, &Bytes::new());
     }
 
-    /// Queues a message that may be large. If it is, later messages overtake it rather than wait for it.
-    pub fn send_bulky(&self, message: &Out) {
-        self.shared.borrow_mut().queue(|encoder| encoder.push_bulky(message));
+    /// Queues a message with bytes that may be many. If they are, later messages overtake it.
+    pub fn send_with_cargo(&self, message: &Out, cargo: &Bytes) {
+        self.shared.borrow_mut().queue(message, cargo);
     }
 }
 
@@ -95,26 +98,30 @@ impl<Out> Clone for Sender<Out> {
 /// The receiving half of a link. Dropping it closes the link.
 pub struct Receiver<In> {
     shared: Rc<RefCell<Shared>>,
-    decoder: Decoder,
-    message: PhantomData<fn() -> In>,
+    decoder: Decoder<In>,
 }
 
 impl<In: DeserializeOwned> Receiver<In> {
     /// The next message, or why the link closed. Cancelling this loses nothing.
     pub async fn recv(&mut self) -> io::Result<In> {
+        Ok(self.recv_with_cargo().await?.0)
+    }
+
+    pub async fn recv_with_cargo(&mut self) -> io::Result<(In, Bytes)> {
         poll_fn(|context| self.poll_recv(context)).await
     }
 
-    fn poll_recv(&mut self, context: &mut Context) -> Poll<io::Result<In>> {
+    fn poll_recv(&mut self, context: &mut Context) -> Poll<io::Result<(In, Bytes)>> {
         let mut shared = self.shared.borrow_mut();
         loop {
             let step = match self.decoder.next_frame() {
-                Ok(Some(Frame::Message(message))) => return Poll::Ready(Ok(message)),
+                Ok(Some(Frame::Message(message, cargo))) => return Poll::Ready(Ok((message, cargo))),
+                Ok(Some(Frame::Part)) => continue,
                 Ok(Some(Frame::Ping { silence })) => {
                     shared.keep_pace_with(silence);
                     continue;
                 }
-                Ok(None) => ready!(shared.poll_read(context, &mut self.decoder)),
+                Ok(None) => ready!(shared.poll_read(context, self.decoder.buffer())),
                 Err(error) => Err(error),
             };
             if let Err(error) = step {
@@ -141,6 +148,8 @@ struct Shared {
     encoder: Encoder,
     batch: Vec<u8>,
     written: usize,
+    /// Bytes since the receiver last gave way. A peer with a backlog must not have the thread to itself.
+    read_in_a_row: usize,
     pulse: Pulse,
     closed: Option<io::Error>,
     writer: Option<Waker>,
@@ -185,11 +194,11 @@ impl Shared {
         self.encoder.buffered_bytes() + self.batch.len() - self.written
     }
 
-    fn queue(&mut self, push: impl FnOnce(&mut Encoder) -> io::Result<()>) {
+    fn queue(&mut self, message: &impl Serialize, cargo: &Bytes) {
         if self.closed.is_some() {
             return;
         }
-        if let Err(error) = push(&mut self.encoder) {
+        if let Err(error) = self.encoder.push(message, cargo) {
             self.close(error);
         } else if self.buffered_bytes() > self.limits.max_buffered_bytes {
             self.close(io::Error::new(io::ErrorKind::QuotaExceeded, "the peer is not keeping up"));
@@ -213,18 +222,27 @@ impl Shared {
                 count => self.written += count,
             }
             self.pulse.spoke = true;
+            if self.written == self.batch.len() && self.written > PART_BYTES {
+                return let_others_run(context);
+            }
         }
     }
 
-    fn poll_read(&mut self, context: &mut Context, decoder: &mut Decoder) -> Poll<io::Result<()>> {
+    fn poll_read(&mut self, context: &mut Context, buffer: &mut BytesMut) -> Poll<io::Result<()>> {
         let Some(stream) = &mut self.stream else {
             return Poll::Ready(Err(io::ErrorKind::NotConnected.into()));
         };
-        let Poll::Ready(count) = pin!(stream.read_buf(decoder.buffer())).poll(context)? else {
+        if self.read_in_a_row > PART_BYTES {
+            self.read_in_a_row = 0;
+            return let_others_run(context);
+        }
+        let Poll::Ready(count) = pin!(stream.read_buf(buffer)).poll(context)? else {
+            self.read_in_a_row = 0;
             self.pulse.waited.get_or_insert_default();
             self.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
+        self.read_in_a_row += count;
         self.pulse.waited = None;
         Poll::Ready(match count {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link")),
@@ -266,6 +284,12 @@ impl Shared {
         let first = self.closed.get_or_insert(reason);
         io::Error::new(first.kind(), first.to_string())
     }
+}
+
+/// Resumes once the thread has looked at its sockets and run whatever they woke.
+fn let_others_run<T>(context: &mut Context) -> Poll<T> {
+    let _ = pin!(yield_now()).poll(context);
+    Poll::Pending
 }
 
 fn wake(waker: &mut Option<Waker>) {

@@ -40,15 +40,15 @@ fn messages_of_any_size_arrive_in_order() {
 }
 
 #[test]
-fn a_small_message_overtakes_bulky_ones_under_way() {
+fn small_cargo_overtakes_large_cargo_that_is_under_way() {
     run(async {
         let ((sender, _open), (_, mut receiver)) = pair(LIMITS, LIMITS);
-        sender.send_bulky(&message(1 << 20));
-        sender.send_bulky(&message(200_000));
+        sender.send_with_cargo(&message(1), &message(1 << 20));
+        sender.send_with_cargo(&message(2), &message(200_000));
         tokio::task::yield_now().await;
-        sender.send_bulky(&message(10));
-        for length in [10, 1 << 20, 200_000] {
-            assert_eq!(receiver.recv().await.unwrap(), message(length));
+        sender.send_with_cargo(&message(3), &message(10));
+        for (label, length) in [(3, 10), (1, 1 << 20), (2, 200_000)] {
+            assert_eq!(receiver.recv_with_cargo().await.unwrap(), (message(label), message(length)));
         }
     });
 }

@@ -77,10 +77,11 @@ async fn follow<B: Backend>(
 /// Runs go on if the link breaks: killing a checkout half way helps nobody.
 async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
     let (sender, mut receiver) = wire::link::<Reply, Errand>(stream, CALLER_LINK);
-    while let Ok(errand) = receiver.recv().await {
+    while let Ok((errand, payload)) = receiver.recv_with_cargo().await {
         match errand {
             Errand::Offer => sender.send(&Reply::Ready),
-            Errand::Run(run) => {
+            Errand::Run(mut run) => {
+                run.invocation.payload = payload;
                 let (reply, sender, worker) = (worker.begin(run), sender.clone(), worker.clone());
                 worker.owed.begin();
                 spawn_local(async move {
@@ -96,13 +97,13 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
 }
 
 /// A large result waits for room rather than overflow the link, which would fail every run on it.
-async fn send_reply(sender: &Sender<Reply>, reply: Reply) {
-    if let Reply::Done(_, outcome) = &reply
-        && outcome.payload.len() > SMALL_REPLY_BYTES
-    {
-        until_room(sender, outcome.payload.len() + KEPT_FOR_SMALL_REPLIES).await;
+async fn send_reply(sender: &Sender<Reply>, mut reply: Reply) {
+    let Reply::Done(_, outcome) = &mut reply else { return sender.send(&reply) };
+    let payload = std::mem::take(&mut outcome.payload);
+    if payload.len() > SMALL_REPLY_BYTES {
+        Box::pin(until_room(sender, payload.len() + KEPT_FOR_SMALL_REPLIES)).await;
     }
-    sender.send_bulky(&reply);
+    sender.send_with_cargo(&reply, &payload);
 }
 
 async fn until_room(sender: &Sender<Reply>, bytes: usize) {
