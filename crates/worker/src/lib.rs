@@ -12,6 +12,7 @@ mod run;
 mod seat;
 mod stopping;
 mod upkeep;
+mod waiting;
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -47,6 +48,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
 struct Worker<B: Backend> {
     backend: B,
     hosts: Hosts<B::Sandbox>,
+    waiting: waiting::Waiting<B::Sandbox>,
     guard: Guard,
     /// False while memory is short and no idle sandbox is left to evict.
     has_room: Cell<bool>,
@@ -67,7 +69,15 @@ impl<B: Backend> Worker<B> {
             let hosts = Hosts::new(node, settings.sandboxes_per_host, Box::new(starter));
             let runs = metrics::counter!("lanternfish_worker_runs_total");
             let (guard, owed) = Default::default();
-            Self { backend, hosts, guard, has_room: Cell::new(true), owed, runs }
+            Self {
+                backend,
+                hosts,
+                waiting: waiting::Waiting::new(),
+                guard,
+                has_room: Cell::new(true),
+                owed,
+                runs,
+            }
         })
     }
 }

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use crate::backend::{Backend, Failure, Sandbox, Stage};
 use crate::seat::{Occupant, Start};
+use crate::waiting::Waiting;
 use crate::{Worker, now};
 
 /// If a start is still waiting on us this near the deadline, the invoke is refused while the caller is
@@ -53,11 +54,13 @@ impl<B: Backend> Worker<B> {
         let mut sandbox = match (seat.take().and_then(Occupant::if_usable), &run.start) {
             (Some(Occupant::Ready(sandbox)), _) => sandbox,
             // Boxed, so that warm invokes don't carry the size of a cold one's state.
-            (Some(Occupant::Starting(start)), _) => Box::pin(wait_for(start, seat, run, deadline)).await?,
+            (Some(Occupant::Starting(start)), _) => {
+                Box::pin(wait_for(&self.waiting, start, seat, run, deadline)).await?
+            }
             (None, Some(_)) if !self.has_room.get() => return Err(Failure::Refused(Refusal::NoRoom)),
             (None, Some(version)) => {
                 let start = Start::begin(self.clone(), version.clone(), |_| {});
-                Box::pin(wait_for(start, seat, run, deadline)).await?
+                Box::pin(wait_for(&self.waiting, start, seat, run, deadline)).await?
             }
             (None, None) => return Err(Failure::Refused(Refusal::Gone)),
         };
@@ -73,7 +76,7 @@ impl<B: Backend> Worker<B> {
         let outcome = sandbox.invoke(&run.invocation, deadline).await;
 
         if sandbox.is_usable() {
-            *seat = Some(Occupant::Ready(sandbox));
+            *seat = self.waiting.trade(run.lease.version, sandbox);
         } else {
             Box::pin(sandbox.destroy()).await;
         }
@@ -83,24 +86,26 @@ impl<B: Backend> Worker<B> {
 
 /// An init that is still going at the deadline is left in the seat, for the next invoke.
 async fn wait_for<S: Sandbox>(
-    mut start: Start<S>,
+    waiting: &Waiting<S>,
+    start: Start<S>,
     seat: &mut Option<Occupant<S>>,
     run: &Run,
     deadline: Time,
 ) -> Result<S, Failure> {
+    let (stage, timeout_s) = (start.stage.clone(), start.timeout_s);
+    let waiter = waiting.join(run.lease.version, start);
     let left = deadline - now();
-    if let Ok(result) = timeout(left - LAST_CALL.min(left / 4), start.done()).await {
+    if let Ok(result) = timeout(left - LAST_CALL.min(left / 4), waiter.served()).await {
         return result;
     }
-    match start.stage() {
+    match stage.get() {
         Stage::FetchingCode => return Err(Failure::Refused(Refusal::CodeUnavailable)),
         Stage::AwaitingTurn => return Err(Failure::Refused(Refusal::NoRoom)),
         Stage::Init => {}
     }
-    if let Ok(result) = timeout(deadline - now(), start.done()).await {
+    if let Ok(result) = timeout(deadline - now(), waiter.served()).await {
         return result;
     }
-    let timed_out = Outcome::timed_out(run.invocation.request_id, start.timeout_s);
-    *seat = Some(Occupant::Starting(start));
-    Err(Failure::Init(timed_out))
+    *seat = waiter.leave();
+    Err(Failure::Init(Outcome::timed_out(run.invocation.request_id, timeout_s)))
 }

@@ -22,7 +22,7 @@ pub enum Occupant<S> {
 /// A task of its own, so that an init can outlast the invoke that asked for it (rule 10).
 pub struct Start<S> {
     task: AbortOnDropHandle<Result<S, Failure>>,
-    stage: Rc<Cell<Stage>>,
+    pub stage: Rc<Cell<Stage>>,
     pub timeout_s: u32,
 }
 
@@ -68,9 +68,5 @@ impl<S: Sandbox> Start<S> {
     /// Cancelling this loses nothing. Once it has returned it must not be called again.
     pub async fn done(&mut self) -> Result<S, Failure> {
         (&mut self.task).await.expect("a start is aborted only by dropping it")
-    }
-
-    pub fn stage(&self) -> Stage {
-        self.stage.get()
     }
 }

@@ -230,6 +230,22 @@ async fn a_sandbox_started_ahead_serves_a_lease_that_comes_before_or_after_its_i
 }
 
 #[tokio::test]
+async fn an_invoke_that_waits_for_a_start_takes_a_sandbox_that_comes_free_first() {
+    with_admitted_worker(async |rig| {
+        let first = rig.invoke(0, 1).await;
+        let slow_init = rig.worker.backend.init_ends.acquire().await;
+
+        let (_, waiting) = tokio::join!(rig.worker.begin(rig.lease(0, 1, BRIEF, AMPLE)), rig.invoke(1, 1));
+
+        assert_eq!(waiting, first);
+        drop(slow_init);
+        assert_ne!(rig.invoke(0, 1).await, first);
+        assert_eq!(rig.worker.backend.starts.get(), 2);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn code_that_does_not_arrive_is_not_blamed_on_the_function() {
     with_admitted_worker(async |rig| {
         let _store_is_down = rig.worker.backend.code_arrives.acquire().await;
