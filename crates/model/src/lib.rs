@@ -28,10 +28,3 @@ pub use log::*;
 pub use tenant::*;
 pub use topology::*;
 pub use url::*;
-
-/// For one experiment: `LANTERNFISH_WITHOUT=ahead,spares` turns those designs off.
-pub fn without(design: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("LANTERNFISH_WITHOUT").unwrap_or_default());
-    OFF.split(',').any(|off| off == design)
-}

@@ -128,9 +128,7 @@ impl Sandbox {
         let mut outcome =
             match timeout(limits::INIT_TIMEOUT, exchange).await.unwrap_or(Err(Failure::TimedOut)) {
                 Ok((Kind::Ready, offered)) if self.in_step => {
-                    if let Some(bytecode) =
-                        bytecode.as_ref().filter(|_| !offered.is_empty() && !model::without("bytecode"))
-                    {
+                    if let Some(bytecode) = bytecode.as_ref().filter(|_| !offered.is_empty()) {
                         bytecode.get_or_init(|| offered);
                     }
                     self._bytecode = bytecode;

@@ -131,7 +131,6 @@ impl Record {
         let deeper = |state| matches!(state, IDLE | DROWSY).then_some(state + 1);
         match shared.state.fetch_update(Relaxed, Relaxed, deeper) {
             Err(FROZEN) => return Ok(()),
-            Ok(DROWSY) if model::without("freezing") => shared.state.store(BUSY, Relaxed),
             Ok(DROWSY) => shared.cgroup.set_frozen(true)?,
             _ if self.measured.is_some_and(|(then, _)| round < then + MEASURE_EVERY) => return Ok(()),
             _ => {}

@@ -42,7 +42,7 @@ impl<S: Sandbox> Waiting<S> {
     /// Returns what is to be left in the seat of a run that has ended.
     pub fn trade(&self, version: VersionId, sandbox: S) -> Option<Occupant<S>> {
         let mut lines = self.0.borrow_mut();
-        let line = lines.get_mut(&version).filter(|_| !model::without("trade"));
+        let line = lines.get_mut(&version);
         let first =
             line.and_then(|line| std::iter::from_fn(|| line.pop_front()).find_map(|place| place.upgrade()));
         let Some(place) = first else { return Some(Occupant::Ready(sandbox)) };

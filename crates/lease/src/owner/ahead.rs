@@ -75,7 +75,7 @@ impl Ahead {
 impl Owner {
     /// Called for every lease. Only real runs raise a peak, so starts that fail can't feed on themselves.
     pub(super) fn follow_ramp(&mut self, acquire: &Acquire, version: VersionId, cold: bool, turn: &mut Turn) {
-        if (!cold && !self.ahead.ramps.contains_key(&version)) || model::without("ahead") {
+        if !cold && !self.ahead.ramps.contains_key(&version) {
             return;
         }
         let stock = self.seats.stock(version);

@@ -136,7 +136,7 @@ impl From<StartError> for Failure {
 /// Replaces them on a timer, not as they are taken: building then would slow the very start that took one.
 async fn keep_spares(machine: Machine) {
     loop {
-        if let Err(error) = machine.add_spare(if model::without("spares") { 0 } else { SPARES }).await {
+        if let Err(error) = machine.add_spare(SPARES).await {
             tracing::warn!("can't build a spare sandbox: {error:#}");
         }
         tokio::time::sleep(SPARE_EVERY).await;

@@ -29,7 +29,7 @@ pub struct Turns {
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
-        let per_tenant = if model::without("turns") { 10_000 } else { (cores / 2).max(2) };
+        let per_tenant = (cores / 2).max(2);
         Self { per_tenant, common: Semaphore::new(2 * per_tenant), tenants: RefCell::default() }
     }
 

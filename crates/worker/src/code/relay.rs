@@ -67,7 +67,7 @@ impl<O: Origin> Relay<O> {
     /// The zip, checked against its hash.
     pub async fn zip(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
         // For a zip of one chunk, meeting a peer costs more than the store is spared.
-        if code.zip_bytes > CHUNK_BYTES as u64 && !model::without("peers") {
+        if code.zip_bytes > CHUNK_BYTES as u64 {
             match self.gather(tenant, code).await {
                 Ok(zip) => return Ok(zip),
                 Err(error) => tracing::warn!(hash = %code.hash, "peers failed to supply code: {error:#}"),
@@ -152,14 +152,10 @@ impl<O: Origin> Relay<O> {
 fn ancestors(workers: &[SocketAddr], us: SocketAddr, chunk: Chunk) -> Vec<SocketAddr> {
     // The tree is the list of workers read as a heap, from a starting point that moves with each chunk.
     let [a, b, c, d, ..] = chunk.code.hash.0;
-    let root = (u32::from_le_bytes([a, b, c, d]) as usize
-        + chunk.index * if model::without("stripes") { 0 } else { STRIDE })
-        % workers.len();
+    let root = (u32::from_le_bytes([a, b, c, d]) as usize + chunk.index * STRIDE) % workers.len();
     let position = workers.iter().position(|&worker| worker == us).unwrap_or(root);
     let rank = (position + workers.len() - root) % workers.len();
-    let ranks = std::iter::successors(Some(rank), |rank| {
-        Some(rank.checked_sub(1)? / if model::without("stripes") { 2 } else { CHILDREN })
-    });
+    let ranks = std::iter::successors(Some(rank), |rank| Some(rank.checked_sub(1)? / CHILDREN));
     ranks.skip(1).map(|rank| workers[(root + rank) % workers.len()]).collect()
 }
 
