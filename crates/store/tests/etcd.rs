@@ -119,7 +119,7 @@ async fn time_to_load_a_region_and_to_leave_a_paused_member() {
     futures::future::join_all(fill).await;
     for member in 0..3 {
         let began = Instant::now();
-        assert_eq!(Mirror::start(&cluster.config).await.unwrap().catalog().accounts.len(), 30_000);
+        assert_eq!(Mirror::start(&cluster.config).await.unwrap().catalog().accounts.len(), 30_000 + member);
         println!("loaded 210,000 keys in {:?}", began.elapsed());
 
         cluster.signal(member, Signal::STOP);
