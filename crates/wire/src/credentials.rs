@@ -66,7 +66,7 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         write_private(dir, AUTHORITY_FILE, &self.certificate)?;
         write_private(dir, KEY_FILE, &key.serialize_pem())?;
         write_private(dir, CERTIFICATE_FILE, &params.signed_by(&key, &self.issuer)?.pem())
@@ -78,7 +78,7 @@ fn create_authority(dir: &Path) -> anyhow::Result<()> {
     params.distinguished_name.push(DnType::CommonName, "Lanternfish cluster authority");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     // The certificate goes last: its presence says that the authority is complete.
     write_private(dir, AUTHORITY_KEY_FILE, &key.serialize_pem())?;
     write_private(dir, AUTHORITY_FILE, &params.self_signed(&key)?.pem())
@@ -96,4 +96,9 @@ fn write_private(dir: &Path, name: &str, contents: &str) -> anyhow::Result<()> {
         std::fs::File::open(dir)?.sync_all()
     };
     write().with_context(|| format!("writing {}", dir.join(name).display()))
+}
+
+/// rcgen's default is P-384, with which a handshake costs several times as much.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
