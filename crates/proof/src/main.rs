@@ -1,7 +1,10 @@
 //! Longer runs than the tests make, and the replay of a seed.
 
 use clap::Parser;
-use proof::simulation;
+use proof::{
+    checking::{SCOPES, check},
+    simulation::{simulate, sweep},
+};
 use std::process::ExitCode;
 
 /// Simulates and model-checks the lease protocol.
@@ -16,23 +19,29 @@ enum Command {
     },
     /// Run one seed, and print all that happens
     Replay { seed: u64 },
+    /// Visit every state of each small scope, or of the one named
+    Check {
+        scope: Option<String>,
+        /// How many of a scope's moves one history may hold, beyond what the tests allow
+        #[arg(long, default_value_t = 1)]
+        deeper: usize,
+    },
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Simulate { from, seeds } => simulation::sweep(from..from.saturating_add(seeds)),
-        Command::Replay { seed } => {
-            simulation::simulate(seed, true).map_err(|violation| violation.to_string())
+        Command::Simulate { from, seeds } => {
+            sweep(from..from.saturating_add(seeds)).map(|tally| println!("{tally:?}"))
+        }
+        Command::Replay { seed } => simulate(seed, true).map(drop).map_err(|violation| violation.to_string()),
+        Command::Check { scope: wanted, deeper } => {
+            let mut scopes =
+                SCOPES.iter().filter(|(name, _)| wanted.as_ref().is_none_or(|wanted| wanted == name));
+            scopes.try_for_each(|(name, scope)| {
+                check(scope().deeper(deeper)).map(|states| println!("{name}: {states} states"))
+            })
         }
     };
-    match outcome {
-        Ok(tally) => {
-            println!("No promise was broken. {tally:?}");
-            ExitCode::SUCCESS
-        }
-        Err(failure) => {
-            println!("{failure}");
-            ExitCode::FAILURE
-        }
-    }
+    println!("{}", outcome.as_ref().map_or_else(String::as_str, |()| "No promise was broken."));
+    if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,7 +1,7 @@
 //! Promise 3, from both sides: no more runs than the limit, and no 429 with fewer.
 
 use super::{CallId, Granted, Judge, Promise, Record};
-use crate::world::Name;
+use crate::world::{Name, Node};
 use lease::{Time, message::*};
 use model::{Account, Ending, TenantId};
 use std::time::Duration;
@@ -39,7 +39,16 @@ impl Judge {
     /// One thing is excused. An owner can't tell a lease that is on its way from one that a broken or stalled
     /// link has left without an invoke, so that counts as an invoke for a moment.
     pub(super) fn check_429(&mut self, call: CallId) {
-        let Record { name, floor, asked_at, ref rivals, .. } = *self.call(call);
+        let record @ Record { name, asks, .. } = self.call(call);
+        if !asks.values().any(|(asked_at, rivals)| self.was_full(record, *asked_at, rivals)) {
+            self.condemn(
+                Promise::NoFalse429,
+                format!("{call} got 429 for {name}, with too few in flight: {asks:?}"),
+            );
+        }
+    }
+
+    fn was_full(&self, &Record { name, floor, .. }: &Record, asked_at: Time, rivals: &[CallId]) -> bool {
         let recent = self.in_transit.iter().filter(|&&(.., until)| asked_at <= until);
         let holders: Vec<_> = recent.map(|&(_, holder, _)| holder).collect();
         let holds_one = |rival: &CallId| holders.contains(rival) && self.call(*rival).run.is_none();
@@ -49,7 +58,7 @@ impl Judge {
             let mut accounts = self.history.since(name.tenant, rival.floor);
             accounts.any(|account| matches!(pool_of(rival.name, account), Some((Pool::Shared(_), _))))
         };
-        let pools = self.history.since(name.tenant, floor).filter_map(|account| pool_of(name, account));
+        let mut pools = self.history.since(name.tenant, floor).filter_map(|account| pool_of(name, account));
         let is_full = |(pool, limit)| {
             let contends = |rival: &&Record| match pool {
                 Pool::Reserved(_) => rival.name == name,
@@ -57,13 +66,10 @@ impl Judge {
             };
             rivals.iter().map(|&rival| self.call(rival)).filter(contends).count() >= limit
         };
-        if !pools.into_iter().any(is_full) {
-            let evidence = format!("{call} got 429 for {name} with only {rivals:?} in flight");
-            self.condemn(Promise::NoFalse429, evidence);
-        }
+        pools.any(is_full)
     }
 
-    pub fn requested(&mut self, request: &Request, now: Time) {
+    pub fn requested(&mut self, node: Node, request: &Request, now: Time) {
         let acquire = match request {
             Request::Acquire(_, acquire) => acquire,
             Request::Unused(_, lease) => {
@@ -78,8 +84,7 @@ impl Judge {
         let is_rival =
             |&other: &CallId| other != call && self.call(other).name.tenant == acquire.target.tenant;
         let rivals = self.contenders.keys().copied().filter(is_rival).collect();
-        let record = self.record(call);
-        (record.asked_at, record.rivals) = (now, rivals);
+        self.record(call).asks.insert(node, (now, rivals));
     }
 
     pub fn presented(&mut self, lease: &Lease) {

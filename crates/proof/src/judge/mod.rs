@@ -4,9 +4,9 @@
 mod history;
 mod limits;
 
-use crate::world::Name;
+use crate::world::{Name, Node};
 use history::History;
-use lease::{Time, message::*, time::at_most};
+use lease::{Time, message::*, time::DRIFT};
 use model::{
     Answer, Catalog, Ending, Epoch, HostId, InvokeError, PartitionId, Revision, VersionId, VersionNumber,
 };
@@ -73,9 +73,8 @@ pub struct Record {
     /// The lease that it ran under.
     run: Option<Granted>,
     finished: bool,
-    /// When its acquire last reached a placement node, and its tenant's other contenders at that moment.
-    asked_at: Time,
-    rivals: Vec<CallId>,
+    /// When its acquire last reached each placement node, and its tenant's other contenders at that moment.
+    asks: BTreeMap<Node, (Time, Vec<CallId>)>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -117,8 +116,7 @@ impl Judge {
             leases: Vec::new(),
             run: None,
             finished: false,
-            asked_at: now,
-            rivals: Vec::new(),
+            asks: BTreeMap::new(),
         });
         self.contenders.insert(call, None);
         call
@@ -172,7 +170,7 @@ impl Judge {
     pub fn timed_out(&mut self, call: CallId, now: Time) {
         self.killed(call);
         let Record { arrived, timeouts: (timeout, _), .. } = *self.call(call);
-        if at_most(now - arrived) + SHORT_MEASURE < timeout {
+        if now - arrived + SHORT_MEASURE < timeout - timeout / DRIFT {
             let evidence = format!("{call} was timed out after {:?} of its {timeout:?}", now - arrived);
             self.condemn(Promise::NoRunCutShort, evidence);
         }
@@ -187,7 +185,7 @@ impl Judge {
         now: Time,
     ) {
         let Record { name, arrived, timeouts: (_, timeout), floor, run, finished, .. } = *self.call(call);
-        if now - arrived > at_most(timeout) && now - awake_since > Duration::from_millis(1) {
+        if now - arrived > timeout + timeout / DRIFT && now - awake_since > Duration::from_millis(1) {
             self.condemn(
                 Promise::OneAnswerInTime,
                 format!("{call} took {:?} of its {timeout:?}", now - arrived),
@@ -239,6 +237,11 @@ impl Judge {
 }
 
 impl Record {
+    /// Where it ran.
+    pub fn host(&self) -> Option<HostId> {
+        self.run.map(|run| run.lease.host)
+    }
+
     pub fn succeeded(&self) -> bool {
         matches!(&self.answer, Some(Ok(answer)) if answer.outcome.ending == Ending::Success)
     }

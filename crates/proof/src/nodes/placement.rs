@@ -62,7 +62,7 @@ impl World {
                 self.place(node, |placement, now, out| placement.caller_lost(caller, now, out));
             }
             (_, Packet::Request(request)) => {
-                self.judge.requested(&request, self.now);
+                self.judge.requested(node, &request, self.now);
                 self.place(node, |placement, now, out| placement.request(caller, request, now, out));
             }
             (worker, Packet::Opened) => {

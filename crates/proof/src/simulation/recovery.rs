@@ -20,57 +20,60 @@ pub fn expect(world: &mut World) {
             world.change(Change::Order(host, None));
         }
     }
-    eventually(world, LONGEST_FAULT + PATIENCE, Promise::ServiceResumes, is_out_of_service);
+    world.eventually(LONGEST_FAULT + PATIENCE, Promise::ServiceResumes, World::outage);
     world.dismiss_clients();
-    eventually(world, PATIENCE, Promise::NothingLeaks, leak);
-    eventually(world, PATIENCE, Promise::ServiceResumes, is_out_of_service);
+    world.eventually(PATIENCE, Promise::NothingLeaks, World::unfinished_business);
+    world.eventually(PATIENCE, Promise::NothingLeaks, World::stale_record);
+    world.eventually(PATIENCE, Promise::ServiceResumes, World::outage);
     for name in [PATIENT].into_iter().chain(GREEDY) {
         fill(world, name);
     }
 }
 
-fn eventually(
-    world: &mut World,
-    within: Duration,
-    promise: Promise,
-    complaint: fn(&World) -> Option<String>,
-) {
-    let end = world.now + within;
-    while world.judge.verdict.is_none()
-        && let Some(complaint) = complaint(world)
-    {
-        if world.now >= end {
-            world.judge.condemn(promise, complaint);
+impl World {
+    /// Lets time pass until there is no more complaint, or condemns the world for the one that is left.
+    pub fn eventually(&mut self, within: Duration, promise: Promise, complaint: fn(&Self) -> Option<String>) {
+        let end = self.now + within;
+        while self.judge.verdict.is_none()
+            && let Some(complaint) = complaint(self)
+        {
+            if self.now >= end {
+                self.judge.condemn(promise, complaint);
+            }
+            self.run_for(LOOK_EVERY);
         }
-        world.run_for(LOOK_EVERY);
     }
-}
 
-fn is_out_of_service(world: &World) -> Option<String> {
-    if !world.is_calm() {
-        return Some("a node has not come back".into());
+    /// What stands between the world and full service.
+    pub fn outage(&self) -> Option<String> {
+        let statuses = self.statuses();
+        let serving = statuses.iter().filter(|status| status.serving).flat_map(|status| &status.hosts);
+        let hosts = serving.filter(|host| host.condition == Condition::Serving).count();
+        if !self.is_calm() {
+            Some("a node or a link has not come back".into())
+        } else if statuses.len() != usize::from(self.setup.partitions) || hosts != self.setup.hosts().count()
+        {
+            Some(format!("not every host is serving one owner: {statuses:?}"))
+        } else {
+            (!self.judge.history.is_all_acknowledged()).then(|| "a change has not been acknowledged".into())
+        }
     }
-    let statuses = world.statuses();
-    let serving = statuses.iter().filter(|status| status.serving).flat_map(|status| &status.hosts);
-    let hosts = serving.filter(|host| host.condition == Condition::Serving).count();
-    let is_whole =
-        statuses.len() == usize::from(world.setup.partitions) && hosts == world.setup.hosts().count();
-    let unacknowledged = !world.judge.history.is_all_acknowledged();
-    (!is_whole || unacknowledged)
-        .then(|| format!("changes are unacknowledged: {unacknowledged}; {statuses:?}"))
-}
 
-fn leak(world: &World) -> Option<String> {
-    let catalog = &world.etcd.catalog;
-    let statuses = world.statuses();
-    let call = world.callers.values().flat_map(|caller| caller.calls()).next();
-    let slot = statuses.iter().flat_map(|status| &status.hosts).find(|host| host.running > 0);
-    let roster = catalog.cells.values().find(|stored| !stored.cell.past_rosters.is_empty());
-    let record = catalog.allowances.values().find(|record| !record.moving.is_empty());
-    None.or(call.map(|call| format!("{call} has no answer")))
-        .or(slot.map(|host| format!("a slot is still taken: {host:?}")))
-        .or(roster.map(|stored| format!("an old roster is still recorded: {stored:?}")))
-        .or(record.map(|record| format!("an old allowance is still recorded: {record:?}")))
+    pub fn unfinished_business(&self) -> Option<String> {
+        let statuses = self.statuses();
+        let call = self.callers.values().flat_map(|caller| caller.calls()).next();
+        let slot = statuses.iter().flat_map(|status| &status.hosts).find(|host| host.running > 0);
+        call.map(|call| format!("{call} has no answer"))
+            .or(slot.map(|host| format!("a slot is taken: {host:?}")))
+    }
+
+    fn stale_record(&self) -> Option<String> {
+        let catalog = &self.etcd.catalog;
+        let cell = catalog.cells.values().find(|stored| !stored.cell.past_rosters.is_empty());
+        let record = catalog.allowances.values().find(|record| !record.moving.is_empty());
+        cell.map(|cell| format!("{cell:?} is out of date"))
+            .or(record.map(|record| format!("{record:?} is out of date")))
+    }
 }
 
 /// A function can use all of its limit, as far as one host has seats for it, and no more.

@@ -12,15 +12,29 @@ pub const LONGEST_FAULT: Duration = Duration::from_secs(14);
 
 type Blow = fn(&mut World);
 
-const BLOWS: [Blow; 14] = [
-    kill, restart, pause, split, isolate, cut, lag, break_link, deafen, usurp, evict, change, change, operate,
+const BLOWS: [Blow; 15] = [
+    kill,
+    restart,
+    pause,
+    split,
+    isolate,
+    cut,
+    lag,
+    break_link,
+    deafen,
+    usurp,
+    schism,
+    evict,
+    change,
+    stall_a_change,
+    operate,
 ];
 
 /// Returns the number of blows struck.
 pub fn rage(world: &mut World) -> u64 {
     // Each storm has only some kinds of blow. With all of them at once, too little is running to go wrong.
     let mut blows: Vec<Blow> = BLOWS.into_iter().filter(|_| world.luck.percent(40)).collect();
-    blows.push(world.luck.pick(&BLOWS));
+    blows.extend([change as Blow, world.luck.pick(&BLOWS)]);
     let gaps = world.luck.pick::<&[u64]>(&[&[5, 100, 1000], &[5, 400, 4000], &[0, 0, 20, 3000]]);
     let calm = world.luck.span(&[500, 3000, 3000]);
     world.run_for(calm);
@@ -107,6 +121,31 @@ fn usurp(world: &mut World) {
     }
     let usurper = Node::Placement(world.luck.below(world.setup.placements.into()) as u16);
     world.inflict(Fault::Usurp(usurper, partition));
+}
+
+/// The owner goes on unawares, with some of the workers and callers, for long enough to do harm.
+fn schism(world: &mut World) {
+    let (partition, span) = (partition(world), world.luck.up_to(LONGEST_FAULT));
+    let owner = world.owner(partition);
+    let rivals: Vec<_> = world.setup.placement_nodes().filter(|&node| node != owner).collect();
+    let followers = world.setup.worker_nodes().chain(world.setup.caller_nodes());
+    let loyal = followers.filter(|_| world.luck.percent(50)).collect();
+    let usurper = world.luck.pick(&rivals);
+    world.inflict(Fault::Deafen(owner, span));
+    world.inflict(Fault::Cut(rivals, loyal, span));
+    world.inflict(Fault::Usurp(usurper, partition));
+}
+
+/// The owner sees a change, but what it writes in return lands late, and it may never see that.
+fn stall_a_change(world: &mut World) {
+    let (owner, delay) = (placement(world), world.luck.span(&[100, 3000]));
+    world.inflict(Fault::Cut(vec![owner], vec![Node::Etcd], delay));
+    world.luck.pick(&[change, change, operate])(world);
+    if world.luck.percent(50) {
+        world.run_for(delay / 2);
+        let fault = Fault::Deafen(owner, span(world));
+        world.inflict(fault);
+    }
 }
 
 fn evict(world: &mut World) {

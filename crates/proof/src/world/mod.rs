@@ -21,7 +21,7 @@ use crate::{
 };
 use agenda::Agenda;
 use etcd::Etcd;
-use lease::Time;
+use lease::{Time, message::Serial};
 use model::{Epoch, PartitionId, Revision};
 use net::Net;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -78,7 +78,7 @@ pub enum Event {
     Upkeep,
     HandlerAnswers(Node, Place),
     WorkerTends(Node, Place),
-    InitEnds(Node, Place, lease::message::Serial),
+    InitEnds(Node, Place, Serial),
     GuardFires(Node, Place),
     CallWakes(Node, CallId),
     ClientSends(usize),
@@ -144,7 +144,7 @@ impl World {
             Event::Land(node, write) => self.land(node, write),
             Event::ReadEpoch(node, partition, asked_at) => self.read_epoch(node, partition, asked_at),
             Event::EpochArrives(node, partition, asked_at, epoch) => {
-                self.place(node, |placement, _, _| placement.confirmed(partition, asked_at, epoch))
+                self.place(node, |placement, _now, _| placement.confirmed(partition, asked_at, epoch))
             }
             Event::Watch(node) => self.watch(node),
             Event::Start(node) => self.start(node),
@@ -226,13 +226,15 @@ impl Machine {
     fn new(node: Node, drift: bool, luck: &mut Luck) -> Self {
         // The fastest clock and the slowest are as far apart as the protocol allows.
         let most = if drift { 1_000_000 / (2 * u64::from(lease::time::DRIFT) + 1) } else { 0 };
+        // Without luck, they are the worst way round: an owner's runs fast, and a host's slow.
+        let worst = if matches!(node, Node::Placement(_)) { 2 * most } else { 0 };
         Self {
             is_up: node == Node::Etcd,
             paused_until: Time(0),
             lives: 0,
             pardoned_at: Revision(0),
             clock_at_zero: luck.pick(&[100_000_000, 5_000_000, 86_400_000_000]),
-            microseconds_a_second: 1_000_000 - most + luck.pick(&[most, 0, 2 * most, 0, 2 * most]),
+            microseconds_a_second: 1_000_000 - most + luck.pick(&[worst, worst, 0, most, 2 * most]),
         }
     }
 }

@@ -1,0 +1,122 @@
+//! The scopes: each is small enough to search, and aimed at one part of the protocol.
+
+use super::{Move, Scope};
+use crate::{
+    stories::{CHECKOUT, FIRST, SECOND, ms, secs},
+    world::{Change, Event, Fault, Node, Setup, World},
+};
+use model::{HostId, HostOrder, PartitionId};
+use std::time::Duration;
+
+type Named = (&'static str, fn() -> Scope);
+
+pub const SCOPES: &[Named] = &[
+    ("slot", racing_for_a_slot),
+    ("link", racing_a_broken_link),
+    ("takeover", racing_a_takeover),
+    ("restart", racing_a_restart),
+    ("changes", racing_changes),
+    ("faults", faults_in_any_order),
+];
+
+const WORKER: Node = Node::Worker(0);
+const CALLER: Node = Node::Caller(0);
+
+fn racing_for_a_slot() -> Scope {
+    let moves = vec![
+        invoke(0),
+        invoke(1),
+        invoke(0),
+        Move::Inflict(Fault::Evict(WORKER)),
+        Move::Inflict(Fault::Kill(Node::Caller(1), secs(1))),
+    ];
+    races(Setup { placements: 1, workers: 2, callers: 2, ..Setup::default() }, 3, moves)
+}
+
+fn racing_a_broken_link() -> Scope {
+    let moves = vec![
+        invoke(0),
+        invoke(0),
+        Move::Inflict(Fault::Break(WORKER, FIRST)),
+        Move::Fire(Event::Upkeep),
+        Move::Fire(Event::Tick(WORKER)),
+        Move::Inflict(Fault::Break(CALLER, WORKER)),
+        Move::Inflict(Fault::Break(CALLER, FIRST)),
+    ];
+    races(Setup { placements: 1, workers: 1, callers: 1, ..Setup::default() }, 4, moves)
+}
+
+fn racing_a_takeover() -> Scope {
+    let moves = vec![
+        invoke(0),
+        invoke(0),
+        Move::Inflict(Fault::Usurp(SECOND, PartitionId(0))),
+        Move::Fire(Event::Tick(SECOND)),
+        Move::Change(Change::Deploy { name: CHECKOUT, timeout_s: 1 }),
+    ];
+    races(Setup { placements: 2, workers: 1, callers: 1, ..Setup::default() }, 3, moves)
+}
+
+fn racing_a_restart() -> Scope {
+    let moves = vec![
+        invoke(0),
+        invoke(0),
+        Move::Inflict(Fault::Kill(WORKER, Duration::ZERO)),
+        Move::Fire(Event::Upkeep),
+        Move::Fire(Event::Tick(WORKER)),
+        Move::Fire(Event::Tick(FIRST)),
+    ];
+    races(Setup { placements: 1, workers: 1, callers: 1, ..Setup::default() }, 4, moves)
+}
+
+fn racing_changes() -> Scope {
+    let moves = vec![
+        invoke(0),
+        invoke(0),
+        Move::Change(Change::Deploy { name: CHECKOUT, timeout_s: 2 }),
+        Move::Change(Change::Reserve(CHECKOUT, Some(0))),
+        Move::Change(Change::Reserve(CHECKOUT, None)),
+        Move::Change(Change::Delete(CHECKOUT)),
+    ];
+    races(Setup { placements: 1, workers: 1, callers: 1, ..Setup::default() }, 3, moves)
+}
+
+/// Each caller can reach only one of the two placement nodes, so a deposed owner always has a customer.
+fn faults_in_any_order() -> Scope {
+    let mut start = World::selling(Setup { placements: 2, workers: 2, ..Setup::default() }, 1, 1);
+    start.separate(&[Node::Caller(0)], &[SECOND], secs(5));
+    let cut = |one, other| Move::Inflict(Fault::Cut(vec![one], other, secs(5)));
+    let moves = vec![
+        Move::Invoke(CALLER, CHECKOUT, secs(5)),
+        Move::Invoke(Node::Caller(1), CHECKOUT, ms(100)),
+        Move::Wait(ms(500)),
+        Move::Wait(ms(2100)),
+        Move::Inflict(Fault::Usurp(SECOND, PartitionId(0))),
+        cut(Node::Etcd, vec![FIRST]),
+        cut(SECOND, vec![WORKER]),
+        Move::Inflict(Fault::Pause(WORKER, secs(5))),
+        Move::Inflict(Fault::Kill(WORKER, ms(10))),
+        Move::Change(Change::Deploy { name: CHECKOUT, timeout_s: 1 }),
+        Move::Change(Change::Order(HostId(0), Some(HostOrder::Drain))),
+    ];
+    Scope { start, moves, most_moves: 5, interleaved: false }
+}
+
+/// One function with a limit of one, and a warm sandbox.
+fn races(setup: Setup, most_moves: usize, moves: Vec<Move>) -> Scope {
+    let mut start = World::selling(setup, 1, 1);
+    start.invoke_at(CALLER, CHECKOUT, Duration::ZERO);
+    start.run_for(ms(1));
+    Scope { start, moves, most_moves, interleaved: true }
+}
+
+fn invoke(caller: u16) -> Move {
+    Move::Invoke(Node::Caller(caller), CHECKOUT, Duration::ZERO)
+}
+
+#[test]
+fn no_state_of_any_scope_breaks_a_promise() {
+    for (name, scope) in SCOPES {
+        super::check(scope()).unwrap_or_else(|violation| panic!("{name}: {violation}"));
+    }
+}

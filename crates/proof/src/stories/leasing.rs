@@ -1,0 +1,189 @@
+//! One owner, and the seats and slots that it hands out (rules 2, 6 and 7).
+
+use super::cast::*;
+
+#[test]
+fn a_warm_sandbox_is_used_before_a_new_one_is_started() {
+    let mut world = World::selling(workers(3), 5, 1);
+    (0..10).for_each(|_| assert_eq!(world.try_to_buy(), Ok(Success)));
+    assert_eq!(world.judge.cold_starts, 1);
+}
+
+#[test]
+fn an_invoke_over_the_limit_is_refused_and_not_queued() {
+    let mut world = World::selling(workers(3), 2, 10);
+    world.buy_for_good(2);
+
+    let excess = world.buy(ms(1));
+
+    assert_eq!(world.judge.call(excess).answer, Some(Err(FunctionAtLimit)));
+}
+
+/// A receipt that is asked for when a lease is granted near the limit would not have covered this run.
+#[test]
+fn a_run_granted_far_from_the_limit_causes_no_429_when_it_ends_at_the_limit() {
+    let mut world = World::selling(workers(3), 10, 10);
+    let first = world.buy(ms(200));
+    world.lag(world.worker_of(first), FIRST, ms(20));
+    world.buy_for_good(9);
+
+    assert_eq!(world.outcome(first), Ok(Success));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
+fn a_recount_does_not_speak_for_an_invoke_that_came_after_it_began() {
+    let mut world = World::selling(workers(1), 1, 10);
+    let first = world.buy(ms(10));
+    world.lag(A, FIRST, ms(40));
+    let excess = world.buy(ms(1));
+
+    assert_eq!(world.outcome(first), Ok(Success));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+    assert_eq!(world.outcome(excess), Err(FunctionAtLimit));
+}
+
+#[test]
+fn a_host_that_returns_during_a_recount_is_not_taken_to_have_answered() {
+    let mut world = World::selling(workers(3), 2, 10);
+    let slow = world.occupy();
+    let ending = world.buy(ms(120));
+    world.lag(FIRST, slow, ms(90));
+    world.lag(world.worker_of(ending), FIRST, ms(150));
+
+    assert_eq!(world.outcome(ending), Ok(Success));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
+fn a_lease_that_never_reached_its_caller_causes_no_429() {
+    let mut world = World::selling(workers(3), 1, 1);
+    world.inflict(Fault::Cut(vec![FIRST], vec![CALLER], FOR_GOOD));
+    assert_eq!(world.try_to_buy(), Err(Unavailable));
+
+    let again = world.buy_at(OTHER_CALLER, ms(1));
+
+    assert_eq!(world.outcome(again), Ok(Success));
+}
+
+#[test]
+fn a_dead_caller_leaks_no_slot() {
+    let mut world = World::selling(workers(3), 1, 900);
+    world.inflict(Fault::Cut(vec![CALLER], vec![A, B, C], FOR_GOOD));
+    world.buy(ms(1));
+    assert!(world.unfinished_business().is_some());
+
+    world.inflict(Fault::Kill(CALLER, FOR_GOOD));
+    world.wait(ms(1));
+
+    assert_eq!(world.unfinished_business(), None);
+}
+
+#[test]
+fn a_lease_on_its_way_is_not_forgotten_when_its_host_reports_again() {
+    let mut world = World::selling(workers(3), 1, 10);
+    let warming = world.buy(Duration::ZERO);
+    let worker = world.worker_of(warming);
+    world.lag(CALLER, worker, ms(200));
+    world.buy(FOR_GOOD);
+
+    world.inflict(Fault::Break(worker, FIRST));
+    world.wait(ms(100));
+    world.deploy();
+    world.restart_all_but(worker);
+    let other = world.buy_at(OTHER_CALLER, secs(1));
+
+    assert!(matches!(world.outcome(other), Ok(Success) | Err(FunctionAtLimit)));
+}
+
+#[test]
+fn late_news_of_a_seat_does_not_free_its_next_lease() {
+    let mut world = World::selling(Setup { keep_alive: secs(1), ..workers(2) }, 1, 10);
+    world.order(&[B], Some(HostOrder::Drain));
+    world.try_to_buy().unwrap();
+    world.lag(A, FIRST, ms(50));
+    while world.sandboxes() > 0 {
+        world.wait(ms(1));
+    }
+
+    world.occupy();
+    world.order(&[B], None);
+    world.wait(ms(100));
+    world.order(&[A], Some(HostOrder::Drain));
+
+    assert_eq!(world.try_to_buy(), Err(FunctionAtLimit));
+}
+
+#[test]
+fn a_stopped_worker_keeps_a_slot_until_the_kernel_must_have_killed_the_run() {
+    let mut world = World::selling(Setup { drift: true, ..workers(3) }, 1, 300);
+    let worker = world.occupy();
+    world.inflict(Fault::Pause(worker, FOR_GOOD));
+    world.wait(secs(295));
+
+    let tries = (0..20).take_while(|_| world.try_to_buy() == Err(HostsSilent)).count();
+
+    assert!((5..20).contains(&tries), "the slot was free after {tries} tries");
+}
+
+#[test]
+fn late_heartbeats_do_not_cut_a_run_short() {
+    let mut world = World::selling(Setup { placements: 1, ..workers(1) }, 1, 3);
+    world.lag(A, FIRST, secs(2));
+    world.wait(secs(3));
+
+    let checkout = world.buy(ms(2500));
+
+    assert_eq!(world.outcome(checkout), Ok(Success));
+}
+
+#[test]
+fn no_lease_is_written_on_a_clock_that_was_only_ever_read_late() {
+    let mut world = World::selling(Setup { placements: 1, ..workers(1) }, 1, 3);
+    world.lag(A, FIRST, secs(2));
+    world.inflict(Fault::Kill(A, ms(10)));
+    world.wait(secs(5));
+
+    let checkout = world.buy(ms(2500));
+
+    assert_eq!(world.outcome(checkout), Err(Unavailable));
+}
+
+#[test]
+fn a_silent_host_gets_no_lease_after_150_ms_and_keeps_its_sandbox() {
+    let mut world = World::selling(workers(3), 5, 10);
+    let warming = world.buy(Duration::ZERO);
+    let warm = world.worker_of(warming);
+
+    world.inflict(Fault::Pause(warm, secs(1)));
+    world.wait(ms(150));
+    assert_ne!(world.occupy(), warm);
+
+    world.wait(secs(1));
+    assert_eq!((world.occupy(), world.judge.cold_starts), (warm, 2));
+}
+
+#[test]
+fn a_sandbox_is_stopped_when_it_has_idled_long_enough_or_its_version_is_gone() {
+    let mut world = World::selling(Setup { keep_alive: secs(5), ..workers(3) }, 1, 1);
+    world.try_to_buy().unwrap();
+    world.wait(secs(4));
+    assert_eq!(world.sandboxes(), 1);
+    world.wait(secs(2));
+    assert_eq!(world.sandboxes(), 0);
+
+    world.try_to_buy().unwrap();
+    world.deploy();
+    world.wait(secs(1));
+    assert_eq!(world.sandboxes(), 0);
+}
+
+#[test]
+fn a_change_is_in_force_and_acknowledged_at_once() {
+    let mut world = World::selling(workers(3), 1, 1);
+    world.change(Change::Delete(CHECKOUT));
+    world.wait(Duration::ZERO);
+
+    assert!(world.is_acknowledged());
+    assert_eq!(world.try_to_buy(), Err(NotFound));
+}

@@ -1,0 +1,124 @@
+//! How one owner follows another, and how the first comes to stop (rules 3, 5 and 9).
+
+use super::cast::*;
+
+#[test]
+fn a_takeover_is_quick_and_loses_no_run_and_no_sandbox() {
+    for fault in [Fault::Kill, Fault::PowerOff, Fault::Pause] {
+        let mut world = World::selling(workers(3), 2, 10);
+        let running = world.buy(secs(3));
+        world.try_to_buy().unwrap();
+
+        world.inflict(fault(FIRST, FOR_GOOD));
+        let meanwhile = world.buy(ms(1));
+        world.wait(ms(500));
+
+        assert!(world.judge.call(meanwhile).succeeded());
+        assert_eq!((world.outcome(running), world.judge.cold_starts), (Ok(Success), 2));
+    }
+}
+
+#[test]
+fn one_host_that_hears_no_owner_causes_no_takeover() {
+    let mut world = World::selling(workers(3), 1, 1);
+    world.inflict(Fault::Cut(vec![FIRST], vec![A], FOR_GOOD));
+    world.wait(secs(20));
+    assert_eq!(world.epoch(), 1);
+}
+
+#[test]
+fn an_owner_grants_for_as_long_as_etcd_is_down() {
+    let mut world = World::selling(workers(3), 1, 1);
+    world.inflict(Fault::Pause(Node::Etcd, FOR_GOOD));
+    world.wait(secs(600));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
+fn a_write_that_lands_after_its_owner_was_deposed_changes_nothing() {
+    let mut world = World::selling(workers(3), 1, 1);
+    world.inflict(Fault::Cut(vec![FIRST], vec![Node::Etcd], secs(3)));
+    world.reserve(Some(2));
+
+    world.inflict(Fault::Kill(FIRST, FOR_GOOD));
+    world.wait(ms(2010));
+
+    assert_eq!(world.epoch(), 2);
+}
+
+#[test]
+fn nothing_is_acknowledged_while_a_predecessor_may_still_grant() {
+    let mut world = World::selling(workers(3), 1, 1);
+    world.schism(&[A]);
+    world.deploy();
+    assert_eq!(world.try_to_buy(), Ok(Success));
+
+    world.wait(secs(2));
+    assert!(world.is_acknowledged());
+}
+
+#[test]
+fn half_a_roster_is_not_enough_to_keep_an_owner() {
+    let mut world = World::selling(workers(4), 1, 1);
+    world.schism(&[A, B]);
+    world.deploy();
+    world.wait(secs(3));
+    assert_eq!(world.try_to_buy(), Err(Unavailable));
+}
+
+#[test]
+fn less_than_half_is_not_enough_to_succeed_one() {
+    let mut world = World::selling(workers(3), 1, 1);
+    world.schism(&[A, B]);
+    world.deploy();
+    world.wait(secs(3));
+    assert_eq!((world.try_to_buy(), world.is_acknowledged()), (Ok(Success), false));
+}
+
+#[test]
+fn a_late_answer_from_etcd_is_no_proof() {
+    let mut world = World::selling(workers(3), 1, 2);
+    world.lag(Node::Etcd, FIRST, secs(3));
+    world.separate(&[FIRST], &[B, C], FOR_GOOD);
+    // The owner has a second before it turns to etcd, and must still be the owner then.
+    world.separate(&[SECOND, THIRD], &[B, C], ms(1200));
+    world.wait(ms(1190));
+
+    world.schism(&[A]);
+    world.deploy();
+    world.wait(ms(2200));
+
+    assert_eq!((world.is_acknowledged(), world.try_to_buy()), (true, Err(Unavailable)));
+}
+
+#[test]
+fn late_heartbeats_are_no_proof() {
+    let mut world = World::selling(workers(3), 3, 2);
+    world.lag(B, FIRST, secs(3));
+    world.lag(C, FIRST, secs(3));
+    world.wait(ms(100));
+
+    world.schism(&[A]);
+    world.deploy();
+    world.wait(ms(2200));
+
+    assert_eq!((world.is_acknowledged(), world.try_to_buy()), (true, Err(Unavailable)));
+}
+
+#[test]
+fn a_restarted_host_ignores_the_roll_call_of_an_owner_that_is_already_deposed() {
+    let mut world = World::selling(workers(1), 1, 3);
+    world.lag(Node::Etcd, SECOND, secs(4));
+    world.separate(&[CALLER], &[THIRD], FOR_GOOD);
+    for usurper in [SECOND, THIRD] {
+        world.inflict(Fault::Usurp(usurper, PARTITION));
+        world.wait(ms(10));
+    }
+    world.deploy();
+    world.wait(secs(3));
+
+    world.separate(&[A], &[FIRST, THIRD], FOR_GOOD);
+    world.inflict(Fault::Kill(A, ms(10)));
+
+    assert_eq!((world.is_acknowledged(), world.try_to_buy()), (true, Err(Unavailable)));
+}
