@@ -1,7 +1,7 @@
 //! Sandboxes end when they must, whatever becomes of their worker, and leave nothing behind.
 
 use crate::bench::{Bench, config, eventually, invoke, result};
-use rustix::process::{Signal, getpid, kill_process};
+use rustix::process::{Pid, Signal, getpid, kill_process};
 use serde_json::json;
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -17,7 +17,9 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         the_switch_kills_all_and_then_lets_more_start,
         the_switch_works_while_the_worker_is_stopped,
         a_killed_worker_takes_its_sandboxes_and_cgroups_with_it,
+        a_new_worker_kills_what_the_last_ones_guard_could_not,
         a_second_worker_in_one_directory_is_refused,
+        a_worker_that_cannot_isolate_says_why,
     ]
 }
 
@@ -108,6 +110,32 @@ async fn a_killed_worker_takes_its_sandboxes_and_cgroups_with_it(bench: &Bench) 
     worker.kill().and_then(|()| worker.wait()).unwrap();
     let root = cgroup.ancestors().nth(2).unwrap();
     eventually("all is gone", || process_named(&name).is_none() && !root.exists()).await;
+}
+
+async fn a_new_worker_kills_what_the_last_ones_guard_could_not(bench: &Bench) {
+    let name = unique_name();
+    let (mut worker, cgroup) = start_worker(bench, &name, "wait").await;
+    // Otherwise the runtime would see its channel close, and leave by itself.
+    eventually("it is frozen", || is_frozen(&cgroup)).await;
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", worker.id())).unwrap();
+    let guard = Pid::from_raw(children.trim().parse().unwrap()).unwrap();
+    kill_process(guard, Signal::STOP).unwrap();
+    worker.kill().and_then(|()| worker.wait()).unwrap();
+    let survived = process_named(&name).is_some();
+
+    let successor = sandbox::Machine::open(&config(&bench.dir.join(&name)));
+    let is_gone = process_named(&name).is_none();
+    kill_process(guard, Signal::CONT).unwrap();
+    successor.unwrap();
+    assert_eq!((survived, is_gone), (true, true));
+}
+
+async fn a_worker_that_cannot_isolate_says_why(bench: &Bench) {
+    let without_networks = r#"echo 0 >/proc/sys/user/max_net_namespaces && exec "$0" worker here wait"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "sh", "-c", without_networks]).arg(std::env::current_exe().unwrap());
+    let said = String::from_utf8(command.current_dir(&bench.dir).output().unwrap().stderr).unwrap();
+    assert!(said.contains("can't isolate") && said.contains("making namespaces"), "{said}");
 }
 
 async fn a_second_worker_in_one_directory_is_refused(bench: &Bench) {
