@@ -1,0 +1,41 @@
+# Outbound network: init makes the connection and hands in the socket
+
+**The problem.** A checkout calls a payment service. In our first measurements a veth pair for each sandbox cut one
+kernel from 1,300 starts a second to 320, because every link change takes the one RTNL lock. Making it only on first
+use would spare the functions that never connect, but the sale's function does connect, in every sandbox.
+
+**What we measured.** Three designs, with one Python client and one server a veth away. A quiet 32-core AMD EPYC
+virtual machine, Linux 7.3; median and range of three runs of `scripts/compare-networks.py` (added in a43c815, since
+removed). The first is our real sandbox. The other two are the stock tools on a bare network namespace, with no policy.
+
+| | Set-up for a sandbox | Set-ups a second, 16 at a time | Connect, ask, answer (µs) | One stream (MB/s) |
+|---|---|---|---|---|
+| No sandbox | | | 192 (190–194) | 1,901 (1,588–2,186) |
+| **Handed-in socket** | none | | 605 (556–656) | 1,781 (1,776–1,993) |
+| veth and NAT | 9.7 ms (8.8–10.4) | 228 (208–234) | 230 (199–237) | 1,971 (1,695–2,120) |
+| User-mode stack (slirp4netns) | 3.6 ms (2.8–4.1) | 579 (539–623) | 604 (550–615) | 439 (417–452) |
+
+About 5 ms of the veth's set-up is starting the `ip` program, so netlink would do better than this, though not better
+than the 800 a second that we measured for bare pairs.
+
+**The choice.** The handed-in socket costs 0.4 ms more for each connection, which a TLS handshake dwarfs, and nothing
+for each byte or each start. It needs no root, no addresses to allocate, and no firewall rules on the user's machine.
+The veth wins once a sandbox has made ten or twenty connections, but it needs all three, and it pays during the
+stampede, when we can least afford it. The user-mode stack needs another process for each sandbox, and lost on
+throughput.
+
+**What it costs us.** No UDP but DNS. A socket registered with `epoll` before `connect` is not the one that ends up
+connected. And the tenant holds a socket of the machine's own network, which shaped the rest:
+
+- The usual way to supervise a call is to check it and tell the kernel to go on. Then a second thread can swap the
+  address, or `dup2` the machine's socket over a harmless one, after the check. So init never says "go on". It takes its
+  own reference to the socket and its own copy of the address, and makes every `connect`, `bind` and `listen` itself,
+  even those on loopback. `test_swapping_the_address_or_the_socket_after_the_check_gains_nothing` runs that race.
+- A socket whose connection was refused can be used again: to listen, to connect by TCP Fast Open, or to list the
+  machine's interfaces. Socket options, `ioctl`s and send flags are therefore filtered too.
+
+We considered, and did not build, a locked packet filter on the socket in place of making every call ourselves. It
+would have left bare SYNs and squatting on the machine's ports open.
+
+**A wrong guess.** We expected `SSL_CERT_FILE` to be enough for every runtime. Node ignores it without
+`--use-openssl-ca`; its test failed while Python's, curl's and Go's passed.

@@ -1,0 +1,44 @@
+# A sandbox is two processes, and the worker speaks one protocol
+
+**The problem.** The worker is one event loop that holds many tenants' payloads and up to 5,000 sandboxes, within
+20,000 descriptors. It must not be forked, must not block, and should parse as little of tenants' bytes as it can.
+
+**An init in every sandbox.** The cheaper design makes the runtime pid 1. But pid 1 ignores its own `SIGKILL` and
+`abort`, and collects orphans. And something has to serve the Runtime API and make outbound connections: in the
+worker, or in one broker, that work would be charged to nobody and a bug would reach every tenant. So each sandbox has
+a small init, in its own cgroups. With 150 idle Python sandboxes, one init held 136 kB of private memory and 100 kB of
+page tables, in a sandbox charged 4.7 MB. It also takes a pid, and it puts one more hop in a custom runtime's invoke.
+In return the worker has three descriptors for each sandbox and reads one kind of frame.
+
+**The token comes last.** Init reports the runtime's exit on the same socket. With the token in the header, a runtime
+that died a few bytes before the end of a result would have had it completed by that report, and we would have
+answered success. As a trailer it proves both whose the reply is and that it is whole.
+
+**Errors wait for the runtime's next move.** aws-lambda-go reports a panic and then exits. Passed on at once, that
+error would leave a dying sandbox to be leased again. Init holds it until the runtime either asks for another event or
+ends. Results are not held.
+
+**User IDs are pids.** A sandbox's is a constant plus its init's pid on the machine. That is unique among all the
+workers there, with nothing to allocate, record or give back after a crash.
+
+**Freezing is lazy, and by cgroup v2 even where the controllers are v1.** Freezing after every invoke would put a
+global kernel lock on the warm path, so a thread freezes what has been idle for 0.4 to 0.8 s. Processes frozen by v1
+can't be killed, which would defeat the guard; `SIGSTOP` can be undone by a timer that sends `SIGCONT`. CPU quotas are
+lazy too: setting one in every sandbox had made 5,000 starts take 14 s in place of 4.
+
+**The guard reads a timer that the worker sets.** Moving the deadline is one system call and wakes nobody. A timer
+that sent the guard `SIGKILL` would work even with the guard stopped, but only the guard could move it. The guard is in
+a session of its own instead, and a new worker kills its predecessor's cgroups whatever became of the guard.
+
+## What we got wrong
+
+We believed that non-blocking descriptors could not block the worker. Reading our own filter for what a tenant could do
+to the two that it shares with the worker, we found two ways, tried them, and both worked:
+
+| Attack | The worker stood still for | Fix |
+|---|---|---|
+| `sendfile` from a silent socket into the log pipe sleeps with the pipe's lock held. `read` waits for that lock, `O_NONBLOCK` or not | 21 s | `sendfile` and `splice` fail with `EINVAL`, on which libraries copy by hand |
+| A socket with `SO_LINGER` and unsent bytes, sent on the channel. The worker's read drops it, and that last close lingers | 21 s | `SO_LINGER` does nothing; Linux 6.16 and later also refuse descriptors on the channel |
+
+The attacker had asked for 20 s. None of the first 76 hostile tests had caught either: they looked for ways out and for
+things to use up, not for ways to make someone else wait.
