@@ -35,12 +35,17 @@ pub fn draw(sale: &Sale, invokes: &Invokes, path: &Path) -> Result<()> {
     let running: Vec<_> = steps().map(running).collect();
     let most = running.iter().map(|&(_, runs)| runs).max().unwrap_or(0);
     let mut chart = frame(&above).build_cartesian_2d(span.clone(), 0..most + most / 10 + 1)?;
-    chart.configure_mesh().max_light_lines(0).y_desc("checkouts running").draw()?;
+    chart
+        .configure_mesh()
+        .light_line_style(TRANSPARENT)
+        .max_light_lines(1)
+        .y_desc("checkouts running")
+        .draw()?;
     chart.draw_series(LineSeries::new(running, BUYERS.stroke_width(2)))?;
 
     let mut chart = frame(&below).build_cartesian_2d(span.clone(), WAITS_MS.log_scale())?;
     let mut mesh = chart.configure_mesh();
-    mesh.max_light_lines(0).y_label_formatter(&|ms| ms.to_string());
+    mesh.light_line_style(TRANSPARENT).max_light_lines(1).y_label_formatter(&|ms| ms.to_string());
     mesh.x_desc("seconds since the sale opened").y_desc("added wait, ms").draw()?;
     let buyers: Vec<_> = invokes.all().filter(buying).collect();
     let warm: Vec<_> = invokes.all().filter(|entry| standing_by(entry) && !entry.was_cold()).collect();
