@@ -113,8 +113,8 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     let _ = Arc::unwrap_or_clone(wire::crypto_provider()).install_default();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = tokio::task::LocalSet::new().block_on(&runtime, dispatch(command));
+    let runtime = tokio::runtime::LocalRuntime::new()?;
+    let outcome = runtime.block_on(dispatch(command));
     runtime.shutdown_background();
     outcome
 }

@@ -92,7 +92,7 @@ impl Attempt<'_> {
             ..Invocation::default()
         };
         let invoker = &self.desk.services.invoker;
-        let mut answer = pin!(invoker.invoke(partition, target, invocation, Instant::now(), run_timeout));
+        let mut answer = pin!(invoker.invoke(partition, target, &invocation, Instant::now(), run_timeout));
         if let Ok(answer) = timeout(LONG_RUN, &mut answer).await {
             return answer;
         }

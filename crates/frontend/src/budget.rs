@@ -84,6 +84,10 @@ impl Charge {
         }
     }
 
+    pub fn holder(&self) -> Holder {
+        self.holder
+    }
+
     pub fn hand_to(&mut self, holder: Holder) -> Standing {
         let bytes = self.bytes;
         if holder != self.holder {

@@ -14,11 +14,11 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::auth::{Caller, Keys};
 use crate::body::{Download, OVERHEAD_BYTES, Upload};
-use crate::budget::{Budget, Holder, Standing};
+use crate::budget::{Budget, Charge, Holder, Standing};
 use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error::ApiError;
-use crate::invoke::{self, Invokes};
+use crate::invoke::{self, Invokes, Order};
 use crate::proxy::Proxy;
 use crate::route::Route;
 use crate::url::{self, Urls};
@@ -57,23 +57,15 @@ impl Gateway {
         request: Request<Incoming>,
     ) -> io::Result<Response<Download>> {
         let request_id = RequestId::random();
-        let (request, incoming) = request.into_parts();
         let mut charge = self.budget.open(connection.holder());
-        let standing = charge.set(OVERHEAD_BYTES);
-        let is_connections_only = request.version != Version::HTTP_2 || connection.take_first_turn();
-        let mut upload =
-            Upload { incoming, connection: &connection, charge: &mut charge, is_connections_only };
-
-        let answer = match standing {
-            Standing::FarOver if !is_connections_only => return Err(io::ErrorKind::QuotaExceeded.into()),
-            Standing::Over if !is_connections_only => Err(ApiError::over_budget()),
-            _ => match self.answer(&request, request_id, &mut upload).await {
-                Ok(response) => Ok(response),
-                Err(error) => {
-                    upload.discard().await;
-                    Err(error)
-                }
-            },
+        let (received, stand_in) = self.receive(request, request_id, &connection, &mut charge).await?;
+        let answer = match received {
+            Ok(Received::Invoke(order)) => {
+                let _running = connection.run_for(charge.holder());
+                self.invokes.carry_out(order).await
+            }
+            Ok(Received::Answered(response)) => Ok(response),
+            Err(error) => Err(error),
         };
         let mut response = answer.unwrap_or_else(|error| {
             error.count();
@@ -83,31 +75,58 @@ impl Gateway {
         let length = response.body().len();
         if charge.set(OVERHEAD_BYTES + length) == Standing::FarOver && length > OVERHEAD_BYTES {
             metrics::counter!("lanternfish_frontend_shed_total", "what" => "answer").increment(1);
-            response = match Route::of(&request.method, &request.uri) {
-                _ if url::Address::of(&request).is_some() => url::failed(),
-                Route::Manage { .. } => ApiError::over_budget().into_response(),
-                _ => invoke::result_dropped(response),
-            };
+            response = stand_in(response);
             charge.set(OVERHEAD_BYTES);
         }
         response.headers_mut().insert(REQUEST_ID, header_of(request_id));
         Ok(response.map(|rest| Download { rest, connection, charge: Some(charge) }))
     }
 
-    async fn answer(
+    /// Does all but wait for a synchronous invoke, and lets go of the request. Hundreds of thousands of
+    /// invokes may be waiting, and whatever they hold has left the processor's cache by the time they end.
+    async fn receive(
         &self,
+        request: Request<Incoming>,
+        request_id: RequestId,
+        connection: &Connection,
+        charge: &mut Charge,
+    ) -> io::Result<(Result<Received, ApiError>, StandIn)> {
+        let (request, incoming) = request.into_parts();
+        let (url, route) = (url::Address::of(&request), Route::of(&request.method, &request.uri));
+        let stand_in: StandIn = match route {
+            _ if url.is_some() => |_| url::failed(),
+            Route::Invoke { .. } => invoke::result_dropped,
+            Route::Manage { .. } => |_| ApiError::over_budget().into_response(),
+        };
+        let is_connections_only = request.version != Version::HTTP_2 || connection.take_first_turn();
+        match charge.set(OVERHEAD_BYTES) {
+            Standing::FarOver if !is_connections_only => return Err(io::ErrorKind::QuotaExceeded.into()),
+            Standing::Over if !is_connections_only => return Ok((Err(ApiError::over_budget()), stand_in)),
+            _ => {}
+        }
+        let mut upload = Upload { incoming, connection, charge, is_connections_only };
+        let received = self.follow(url, route, &request, request_id, &mut upload).await;
+        if received.is_err() {
+            upload.discard().await;
+        }
+        Ok((received, stand_in))
+    }
+
+    async fn follow(
+        &self,
+        url: Option<url::Address<'_>>,
+        route: Route<'_>,
         request: &Parts,
         request_id: RequestId,
         upload: &mut Upload<'_>,
-    ) -> Result<Response<Bytes>, ApiError> {
+    ) -> Result<Received, ApiError> {
         if self.requires_tls && !upload.connection.is_private.get() {
             return Err(ApiError::denied("This endpoint serves only HTTPS."));
         }
-        if let Some(address) = url::Address::of(request) {
+        if let Some(address) = url {
             let urls = Urls { directory: &self.directory, keys: &self.keys, invokes: &self.invokes };
-            return Box::pin(urls.serve(address, request, request_id, upload)).await;
+            return Box::pin(urls.serve(address, request, request_id, upload)).await.map(Received::Answered);
         }
-        let route = Route::of(&request.method, &request.uri);
         let (caller, body) =
             self.keys.authenticate(&self.directory, request, upload, route.body_limit()).await?;
         let holder = Holder::Known(caller.principal());
@@ -117,19 +136,32 @@ impl Gateway {
         let _running = upload.connection.run_for(holder);
         match (route, caller) {
             (Route::Invoke { function }, Caller::Tenant(account)) => {
-                self.invokes.serve(&self.directory, account, function, request, request_id, body).await
+                self.invokes.receive(&self.directory, account, function, request, request_id, body).await
             }
             (Route::Invoke { .. }, Caller::Operator) => {
                 Err(ApiError::denied("The operator has no functions. Sign with a tenant's key."))
             }
             (Route::Manage { .. }, caller) => {
-                Box::pin(self.proxy.forward(caller.principal(), request, request_id, body)).await
+                let forward = self.proxy.forward(caller.principal(), request, request_id, body);
+                Box::pin(forward).await.map(Received::Answered)
             }
         }
     }
 }
 
+pub enum Received {
+    Invoke(Order),
+    Answered(Response<Bytes>),
+}
+
+/// What to send in place of an answer that there is no memory for.
+type StandIn = fn(Response<Bytes>) -> Response<Bytes>;
+
 pub fn header_of(request_id: RequestId) -> HeaderValue {
     let mut text = [0; uuid::fmt::Hyphenated::LENGTH];
-    HeaderValue::from_str(request_id.0.hyphenated().encode_lower(&mut text)).expect("a UUID is ASCII")
+    let text = request_id.0.hyphenated().encode_lower(&mut text);
+    let mut header = HeaderValue::from_str(text).expect("a UUID is ASCII");
+    // It never repeats, so this keeps it from pushing headers that do out of HTTP/2's table.
+    header.set_sensitive(true);
+    header
 }

@@ -20,6 +20,7 @@ use tokio::task::JoinError;
 
 use crate::directory::Directory;
 use crate::error::{ApiError, JSON};
+use crate::gateway::Received;
 use crate::route;
 
 const INVOCATION_TYPE: HeaderName = HeaderName::from_static("x-amz-invocation-type");
@@ -47,6 +48,14 @@ pub struct Invokes {
     platform_errors: Counter,
 }
 
+/// A synchronous invoke that has passed every check.
+pub struct Order {
+    account: Arc<Account>,
+    target: Target,
+    invocation: Invocation,
+    arrived: Instant,
+}
+
 impl Invokes {
     pub fn new(config: &NodeConfig, identity: &wire::Identity, events: EventQueue) -> Self {
         let ended = |ending| metrics::counter!("lanternfish_frontend_invokes_total", "ending" => ending);
@@ -60,7 +69,7 @@ impl Invokes {
         }
     }
 
-    pub async fn serve(
+    pub async fn receive(
         &self,
         directory: &Directory,
         account: Arc<Account>,
@@ -68,7 +77,7 @@ impl Invokes {
         request: &Parts,
         request_id: RequestId,
         body: Bytes,
-    ) -> Result<Response<Bytes>, ApiError> {
+    ) -> Result<Received, ApiError> {
         let arrived = Instant::now();
         let target = route::target(function, request.uri.query(), account.tenant.id, &self.region)?;
         let invocation = Invocation {
@@ -79,18 +88,27 @@ impl Invokes {
             wants_log_tail: wants_log_tail(&request.headers)?,
             payload: json_payload(body).await?,
         };
-        let not_run = |error| ApiError::not_run(error, || self.arn(&target));
         match request.headers.get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
             None | Some(b"RequestResponse") => {
-                self.run(&account, &target, invocation, arrived).await.map(respond).map_err(not_run)
+                Ok(Received::Invoke(Order { account, target, invocation, arrived }))
             }
             // Boxed, so as not to enlarge the future of every synchronous invoke.
-            Some(b"Event") => Box::pin(self.enqueue(directory, &account, &target, invocation)).await,
-            Some(b"DryRun") => dry_run(directory, &target, request_id).await.map_err(not_run),
+            Some(b"Event") => {
+                Box::pin(self.enqueue(directory, &account, &target, invocation)).await.map(Received::Answered)
+            }
+            Some(b"DryRun") => match dry_run(directory, &target, request_id).await {
+                Ok(response) => Ok(Received::Answered(response)),
+                Err(error) => Err(ApiError::not_run(error, || self.arn(&target))),
+            },
             Some(_) => {
                 Err(ApiError::validation("invocationType", "Member must be Event, RequestResponse or DryRun"))
             }
         }
+    }
+
+    pub async fn carry_out(&self, order: Order) -> Result<Response<Bytes>, ApiError> {
+        let answer = self.run(&order.account, &order.target, &order.invocation, order.arrived).await;
+        answer.map(respond).map_err(|error| ApiError::not_run(error, || self.arn(&order.target)))
     }
 
     /// The partition's owner says whether the function exists. Our catalog only hints at its timeout.
@@ -98,7 +116,7 @@ impl Invokes {
         &self,
         account: &Account,
         target: &Target,
-        invocation: Invocation,
+        invocation: &Invocation,
         arrived: Instant,
     ) -> Result<Answer, InvokeError> {
         let timeout =

@@ -30,6 +30,7 @@ use rustix::process::{Resource, getrlimit};
 use store::Mirror;
 use store::nats::events::EventQueue;
 use tokio::net::TcpListener;
+use tokio::runtime::LocalRuntime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
@@ -53,17 +54,18 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         threads.push(Thread { handover, load: Arc::default() });
         let (config, mirror, events, report) =
             (config.clone(), mirror.clone(), events.clone(), report.clone());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name(format!("serve-{index}")).spawn(move || {
-            tokio::task::LocalSet::new().block_on(&runtime, async {
-                match Gateway::new(&config, mirror, events) {
-                    Ok(gateway) => {
-                        let _ = report.send(Ok(())).await;
-                        server::serve(Rc::new(gateway), arrivals, most_connections).await;
-                    }
-                    Err(error) => _ = report.send(Err(error)).await,
-                }
-            })
+            let serve = || {
+                LocalRuntime::new()?.block_on(async {
+                    let gateway = Rc::new(Gateway::new(&config, mirror, events)?);
+                    let _ = report.try_send(Ok(()));
+                    server::serve(gateway, arrivals, most_connections).await;
+                    anyhow::Ok(())
+                })
+            };
+            if let Err(error) = serve() {
+                let _ = report.try_send(Err(error));
+            }
         })?;
     }
     drop(report);

@@ -97,7 +97,8 @@ async fn converse(
 ) -> io::Result<()> {
     let service = service_fn(|request: http::Request<_>| {
         let (is_http1, connection) = (request.version() < http::Version::HTTP_2, connection.clone());
-        gateway.clone().serve(connection.clone(), request).map_ok(move |mut response| {
+        // Boxed, because the server moves a future several times before it first polls it.
+        Box::pin(gateway.clone().serve(connection.clone(), request)).map_ok(move |mut response| {
             if is_http1 && connection.is_leaving.get() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use wire::Identity;
 use workers::Workers;
 
-/// One thread's links to every placement node and worker. It must live inside a `LocalSet`.
+/// One thread's links to every placement node and worker. It must live where `spawn_local` works.
 pub struct Invoker {
     owners: Rc<Owners>,
     workers: Workers,
@@ -43,7 +43,7 @@ impl Invoker {
         &self,
         partition: PartitionId,
         target: &Target,
-        invocation: Invocation,
+        invocation: &Invocation,
         arrived: Instant,
         timeout_hint: Duration,
     ) -> Result<Answer, InvokeError> {
@@ -69,7 +69,7 @@ impl Invoker {
                 }
                 Step::Send { budget, until } => {
                     let worker = self.workers.at(grant().worker);
-                    let run = worker.run(grant(), budget, &invocation);
+                    let run = worker.run(grant(), budget, invocation);
                     timeout(until - now, run).await.unwrap_or(CallEvent::TimeUp)
                 }
                 Step::Finish(result) => return result,

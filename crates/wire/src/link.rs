@@ -27,7 +27,7 @@ pub struct Limits {
     pub silence: Duration,
 }
 
-/// Turns a stream into a link. Must be called inside a [`tokio::task::LocalSet`].
+/// Turns a stream into a link. Must be called where [`tokio::task::spawn_local`] works.
 ///
 /// The link lives until it fails, [`Sender::close`] is called or the [`Receiver`] is dropped.
 pub fn link<Out: Serialize, In: DeserializeOwned>(

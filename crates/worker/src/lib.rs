@@ -25,7 +25,7 @@ use guard::Guard;
 use hosts::Hosts;
 use seat::{Occupant, Start};
 
-/// Serves until it fails or gets SIGTERM. Must be called inside a [`tokio::task::LocalSet`].
+/// Serves until it fails or gets SIGTERM. Must be called where [`tokio::task::spawn_local`] works.
 pub async fn run(config: NodeConfig) -> Result<()> {
     let identity = wire::Identity::load(&config)?;
     // Bound first: a second worker of the same name must fail before it clears away the first's sandboxes.

@@ -137,7 +137,7 @@ impl Urls<'_> {
             payload,
             ..Invocation::default()
         };
-        let answer = self.invokes.run(&url.account, &url.target, invocation, arrived).await;
+        let answer = self.invokes.run(&url.account, &url.target, &invocation, arrived).await;
         let outcome = answer.map_err(|error| ApiError::not_run(error, || address.host.to_owned()))?.outcome;
         let response = match outcome.ending {
             Ending::Success => off_thread_if_large(outcome.payload, event::response).await.ok().flatten(),
