@@ -117,9 +117,11 @@ async fn a_new_worker_kills_what_the_last_ones_guard_could_not(bench: &Bench) {
     let (mut worker, cgroup) = start_worker(bench, &name, "wait").await;
     // Otherwise the runtime would see its channel close, and leave by itself.
     eventually("it is frozen", || is_frozen(&cgroup)).await;
-    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", worker.id())).unwrap();
-    let guard = Pid::from_raw(children.trim().parse().unwrap()).unwrap();
-    kill_process(guard, Signal::STOP).unwrap();
+    let guard = only_child_of(Pid::from_child(&worker));
+    let helpers = [guard, only_child_of(guard)];
+    helpers.iter().for_each(|helper| kill_process(*helper, Signal::STOP).unwrap());
+    let is_stopped = |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
+    eventually("both have stopped", || helpers.iter().all(is_stopped)).await;
     worker.kill().and_then(|()| worker.wait()).unwrap();
     let survived = process_named(&name).is_some();
 
@@ -128,6 +130,11 @@ async fn a_new_worker_kills_what_the_last_ones_guard_could_not(bench: &Bench) {
     kill_process(guard, Signal::CONT).unwrap();
     successor.unwrap();
     assert_eq!((survived, is_gone), (true, true));
+}
+
+fn only_child_of(parent: Pid) -> Pid {
+    let children = fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap();
+    Pid::from_raw(children.trim().parse().unwrap()).unwrap()
 }
 
 async fn a_worker_that_cannot_isolate_says_why(bench: &Bench) {
