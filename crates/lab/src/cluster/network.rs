@@ -46,7 +46,7 @@ impl Network {
     /// The lab must have [entered](enter) a namespace of its own.
     pub(super) async fn new() -> Result<Self> {
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
-        ip(Command::new("ip"), &format!("link set lo up\naddress add {ROUTER}/32 dev lo")).await?;
+        ip(Command::new("ip"), "link set lo up").await?;
         Ok(Self { machines: BTreeMap::new() })
     }
 
@@ -62,11 +62,11 @@ impl Network {
         let address = Ipv4Addr::from_bits(ROUTER.to_bits() + 1 + self.machines.len() as u32);
         self.machines.insert(name.into(), Machine { address, _keeper: keeper, keeper_pid: pid });
         let outside = format!(
-            "link add to{pid} up type veth peer name eth0 netns {pid}\nroute add {address} dev to{pid}"
+            "link add to{pid} up type veth peer name eth0 netns {pid}\naddress add {ROUTER}/32 dev to{pid}\nroute add {address} dev to{pid}"
         );
         ip(Command::new("ip"), &outside).await?;
         let inside = format!(
-            "link set lo up\nlink set eth0 up\naddress add {address} peer {ROUTER} dev eth0\nroute add default via {ROUTER}"
+            "link set lo up\nlink set eth0 up\naddress add {address}/32 dev eth0\nroute add default via {ROUTER} dev eth0 onlink"
         );
         ip(self.command_on(name, "ip"), &inside).await?;
         Ok(address)
