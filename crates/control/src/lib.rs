@@ -52,6 +52,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         url_base: url_base(&config),
         topology: config.topology,
     });
+    store::nats::start_upkeep(&config, control.mirror.clone())?;
     keys::enter_operator_key(&control, &config.credentials_dir).await?;
 
     let routes = Router::new()

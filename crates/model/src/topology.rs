@@ -141,6 +141,8 @@ pub struct Settings {
     pub log_retention_hours: u32,
     /// The disk that logs may take on each store. Beyond it the oldest go.
     pub log_store_mb: u64,
+    /// One tenant's share of that. Beyond it that tenant's oldest go.
+    pub log_quota_mb: u64,
 }
 
 impl Default for Settings {
@@ -162,7 +164,7 @@ impl Default for Settings {
             events_per_tenant_per_s: 5000,
             event_retry_ms: 60_000,
             log_retention_hours: 7 * 24,
-            log_store_mb: 4096,
+            log_store_mb: 4096, log_quota_mb: 256,
         }
     }
 }

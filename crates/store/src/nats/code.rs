@@ -16,7 +16,7 @@ const CHUNKS_IN_FLIGHT: usize = 4;
 
 #[derive(Clone)]
 pub struct CodeStore {
-    pub(super) servers: Servers,
+    servers: Servers,
 }
 
 impl CodeStore {
@@ -55,7 +55,7 @@ impl CodeStore {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Blob {
     pub tenant: TenantId,
     pub code: Code,
@@ -113,12 +113,16 @@ impl Blob {
         stream::iter(0..self.chunks()).map(write).buffered(CHUNKS_IN_FLIGHT).try_collect().await
     }
 
-    pub fn chunks(self) -> usize {
+    fn chunks(self) -> usize {
         (self.code.zip_bytes as usize).div_ceil(CHUNK_BYTES)
     }
 
-    pub fn subject(self, chunk: usize) -> String {
-        format!("code.{}.{}.{chunk}", self.tenant, self.code.hash)
+    pub fn name(self) -> String {
+        format!("code.{}.{}", self.tenant, self.code.hash)
+    }
+
+    fn subject(self, chunk: usize) -> String {
+        format!("{}.{chunk}", self.name())
     }
 
     pub fn patience(self) -> Duration {

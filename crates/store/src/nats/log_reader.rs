@@ -25,7 +25,7 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct LogReader {
-    pub(super) servers: Servers,
+    servers: Servers,
 }
 
 #[derive(Clone, Debug, Default)]

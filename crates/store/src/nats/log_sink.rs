@@ -22,7 +22,7 @@ const FLUSH_EVERY: Duration = Duration::from_millis(100);
 /// What may wait in a worker, for one tenant and for all. Lines beyond it are dropped.
 const TENANT_BYTES: usize = 8 << 20;
 const TOTAL_BYTES: usize = 64 << 20;
-const BATCH_BYTES: usize = 256 << 10;
+pub(super) const BATCH_BYTES: usize = 256 << 10;
 const BATCHES_IN_FLIGHT: usize = 128;
 /// How long after its `sent_ms` a batch may still be stored.
 pub(super) const WRITE_PATIENCE: Duration = Duration::from_secs(1);

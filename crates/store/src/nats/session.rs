@@ -9,6 +9,7 @@ use model::Role;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::{
+    collections::BTreeMap,
     net::SocketAddr,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
@@ -31,6 +32,22 @@ pub(super) struct Stored {
     /// By the server's clock.
     pub unix_ms: u64,
     pub payload: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Extent {
+    #[serde(rename = "first_seq")]
+    pub first: u64,
+    #[serde(rename = "last_seq")]
+    pub last: u64,
+    pub bytes: u64,
+}
+
+#[derive(Deserialize)]
+struct Info<State> {
+    state: State,
+    #[serde(default)]
+    total: usize,
 }
 
 #[derive(Debug, Deserialize, thiserror::Error)]
@@ -112,6 +129,29 @@ impl Session {
                 self.api::<Value>(&format!("STREAM.UPDATE.{name}"), stream).await.map(drop)
             }
             result => result.map(drop),
+        }
+    }
+
+    pub async fn extent(&self, stream: &str) -> Result<Extent> {
+        Ok(self.api::<Info<_>>(&format!("STREAM.INFO.{stream}"), &json!({})).await?.state)
+    }
+
+    /// How many messages each matching subject has.
+    pub async fn subjects(&self, stream: &str, filter: &str) -> Result<BTreeMap<String, u64>> {
+        #[derive(Deserialize)]
+        struct State {
+            #[serde(default)]
+            subjects: BTreeMap<String, u64>,
+        }
+        let mut subjects = BTreeMap::new();
+        loop {
+            let request = json!({ "subjects_filter": filter, "offset": subjects.len() });
+            let mut page = self.api::<Info<State>>(&format!("STREAM.INFO.{stream}"), &request).await?;
+            let known = subjects.len();
+            subjects.append(&mut page.state.subjects);
+            if subjects.len() >= page.total || subjects.len() == known {
+                return Ok(subjects);
+            }
         }
     }
 

@@ -13,7 +13,7 @@ mod replica;
 pub use bus::{Bus, Heartbeat, Inquiry, Responder};
 pub use queue::{AcceptError, EventQueue};
 pub use record::{BatchId, Failure, Progress, Record, Slot, Writer};
-pub use replica::{Entry, Extent, Replica, Replicas};
+pub use replica::{Entry, Replica, Replicas};
 
 use model::TenantId;
 

@@ -3,12 +3,11 @@
 use super::{Record, Shard, record};
 use crate::nats::{
     servers::{Servers, within},
-    session::{Session, Start, Stored},
+    session::{Extent, Session, Start, Stored},
 };
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt};
 use model::NodeConfig;
-use serde::Deserialize;
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -48,23 +47,9 @@ pub struct Entry {
     pub records: Vec<Record>,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
-pub struct Extent {
-    #[serde(rename = "first_seq")]
-    pub first: u64,
-    #[serde(rename = "last_seq")]
-    pub last: u64,
-    pub bytes: u64,
-}
-
 impl Replica {
     pub async fn extent(&self) -> Result<Extent> {
-        #[derive(Deserialize)]
-        struct Info {
-            state: Extent,
-        }
-        let call = format!("STREAM.INFO.{}", self.shard.stream());
-        Ok(within(PATIENCE, self.session.api::<Info>(&call, &json!({}))).await?.state)
+        within(PATIENCE, self.session.extent(&self.shard.stream())).await
     }
 
     /// The positions of new entries, as they are stored. Some may be missed.

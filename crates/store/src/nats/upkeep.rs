@@ -1,0 +1,168 @@
+//! Chores that keep the code and log stores whole and bounded. Any number of nodes may do them at once.
+
+use super::{
+    code::Blob,
+    log_sink::BATCH_BYTES,
+    servers::{Server, Servers, spawn, within},
+    session::Session,
+};
+use crate::Mirror;
+use anyhow::{Result, ensure};
+use futures::{StreamExt, future::join_all, stream};
+use model::{NodeConfig, TenantId};
+use serde_json::{Value, json};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY: Duration = Duration::from_secs(1);
+/// How soon a write that one server missed, though it stayed connected, is made good.
+const LOOK_EVERY: Duration = Duration::from_secs(60);
+/// How often every copy is read back and checked against its hash, besides whenever a server connects.
+const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// How long code must go unused before it is deleted: far longer than any upload, start or backup takes.
+const GRACE: Duration = Duration::from_secs(3600);
+const REPAIRS_AT_ONCE: usize = 4;
+
+/// Runs in the background from now on.
+pub fn start_upkeep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
+    let servers = Servers::connect(config)?;
+    let log_quota = config.settings.log_quota_mb << 20;
+    spawn(async move {
+        let look_after = |server| {
+            let chores = CodeChores { servers: &servers, mirror: &mirror, server };
+            futures::future::join(chores.forever(), enforce_log_quota(server, log_quota))
+        };
+        join_all(servers.iter().map(look_after)).await;
+    });
+    Ok(())
+}
+
+struct CodeChores<'a> {
+    servers: &'a Servers,
+    mirror: &'a Mirror,
+    server: &'a Server,
+}
+
+/// What is known of one server's disk, for as long as one session lasts.
+#[derive(Default)]
+struct Disk {
+    sound: HashSet<Blob>,
+    /// Zips that nothing used at some time, and the stream's last sequence number at that time.
+    unused: Option<(Instant, u64, HashSet<String>)>,
+}
+
+impl CodeChores<'_> {
+    async fn forever(self) {
+        let whole = metrics::gauge!("lanternfish_code_store_whole", "store" => self.server.name.to_string());
+        loop {
+            whole.set(0);
+            let session = self.server.session().await;
+            let (mut disk, scrubbed) = (Disk::default(), Instant::now());
+            while scrubbed.elapsed() < SCRUB_EVERY {
+                let done = self.round(&session, &mut disk).await;
+                whole.set(u8::from(done.is_ok()));
+                let done = done.inspect_err(|error| tracing::warn!(store = %self.server.name, "code: {error:#}"));
+                if timeout(if done.is_ok() { LOOK_EVERY } else { RETRY }, session.closed()).await.is_ok() {
+                    break;
+                }
+            }
+        }
+    }
+
+    async fn round(&self, session: &Session, disk: &mut Disk) -> Result<()> {
+        // Repair can do with an old catalog. Deleting can't.
+        let newest = self.mirror.catch_up().await.ok();
+        let catalog = newest.clone().unwrap_or_else(|| self.mirror.catalog());
+        let used: HashSet<_> = catalog.code().map(|(tenant, code)| Blob { tenant, code }).collect();
+        disk.sound.retain(|blob| used.contains(blob));
+
+        let unchecked: Vec<_> = used.difference(&disk.sound).copied().collect();
+        let repair = |blob| async move { self.make_sound(session, blob).await.map(|()| blob) };
+        let results: Vec<_> = stream::iter(unchecked).map(repair).buffer_unordered(REPAIRS_AT_ONCE).collect().await;
+        disk.sound.extend(results.iter().flatten());
+        if newest.is_some() {
+            delete_unused(session, &used.iter().map(|blob| blob.name()).collect(), disk).await?;
+        }
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    async fn make_sound(&self, session: &Session, blob: Blob) -> Result<()> {
+        if within(blob.patience(), blob.read(session)).await.is_ok() {
+            return Ok(());
+        }
+        ensure!(session.is_open(), "the connection was lost");
+        let zip = blob.read_any(self.servers).await?;
+        within(blob.patience(), blob.write(session, &zip)).await?;
+        metrics::counter!("lanternfish_code_repairs_total").increment(1);
+        Ok(())
+    }
+}
+
+/// Deletes the zips that were unused in every round for [`GRACE`]. An upload of the same zip meanwhile
+/// has higher sequence numbers, and so is spared.
+async fn delete_unused(session: &Session, used: &HashSet<String>, disk: &mut Disk) -> Result<()> {
+    if let Some((since, last, unused)) = &mut disk.unused {
+        unused.retain(|name| !used.contains(name));
+        if since.elapsed() < GRACE {
+            return Ok(());
+        }
+        for name in unused.iter() {
+            purge(session, "CODE", json!({ "filter": format!("{name}.*"), "seq": *last + 1 })).await?;
+        }
+    }
+    let last = within(PATIENCE, session.extent("CODE")).await?.last;
+    let first_chunks = within(PATIENCE, session.subjects("CODE", "code.*.*.0")).await?;
+    let names = first_chunks.keys().filter_map(|subject| subject.strip_suffix(".0"));
+    let unused = names.filter(|name| !used.contains(*name)).map(str::to_owned).collect();
+    disk.unused = Some((Instant::now(), last, unused));
+    Ok(())
+}
+
+/// Deletes the oldest lines of each tenant that is over its quota, so that its flood can't push other
+/// tenants' lines out of the store.
+async fn enforce_log_quota(server: &Server, quota: u64) {
+    let mut counted_at = 0;
+    loop {
+        sleep(RETRY).await;
+        let session = server.session().await;
+        let round = async {
+            // Counting takes a moment with many tenants, so wait until one may have added much.
+            let extent = session.extent("LOGS").await?;
+            if extent.bytes > quota && extent.last.abs_diff(counted_at) >= quota / 8 / BATCH_BYTES as u64 {
+                for (tenant, keep) in over_quota(&session.subjects("LOGS", "log.>").await?, quota) {
+                    purge(&session, "LOGS", json!({ "filter": format!("log.{tenant}.>"), "keep": keep })).await?;
+                }
+                counted_at = extent.last;
+            }
+            Ok(())
+        };
+        let started = Instant::now();
+        if let Err(error) = within(PATIENCE, round).await {
+            tracing::warn!(store = %server.name, "can't enforce the log quota: {error:#}");
+        }
+        // However many functions there are, counting keeps the server busy a twentieth of the time at most.
+        sleep(PATIENCE.min(started.elapsed() * 20)).await;
+    }
+}
+
+/// How many batches each such tenant may keep. A log's subject ends in its batches' size, rounded up.
+fn over_quota(subjects: &BTreeMap<String, u64>, quota: u64) -> Vec<(TenantId, u64)> {
+    let mut tenants = BTreeMap::<TenantId, (u64, u64)>::new();
+    for (subject, count) in subjects {
+        let ["log", tenant, _function, size] = subject.split('.').collect::<Vec<_>>()[..] else { continue };
+        let (Ok(tenant), Ok(size)) = (tenant.parse(), size.parse::<u32>()) else { continue };
+        let (batches, bytes) = tenants.entry(tenant).or_default();
+        *batches += count;
+        *bytes += count * u64::from(size);
+    }
+    let over = tenants.into_iter().filter(|(_, (_, bytes))| *bytes > quota);
+    over.map(|(tenant, (batches, bytes))| (tenant, (quota / bytes.div_ceil(batches)).max(1))).collect()
+}
+
+async fn purge(session: &Session, stream: &str, request: Value) -> Result<()> {
+    within(PATIENCE, session.api::<Value>(&format!("STREAM.PURGE.{stream}"), &request)).await.map(drop)
+}
