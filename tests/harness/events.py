@@ -8,7 +8,9 @@ HANDLER = """
 import json, os, time
 
 def handler(event, context):
-    print("ran", json.dumps({"id": context.aws_request_id, "version": context.function_version, "event": event}))
+    event.pop("pad", None)
+    run = {"id": context.aws_request_id, "version": context.function_version, "event": event}
+    print("ran", json.dumps(run))
     time.sleep(event.get("sleep", 0))
     if "fail" in event or "BROKEN" in os.environ:
         raise RuntimeError("out of stamps")

@@ -50,7 +50,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
         tenants_dealt: AtomicUsize::new(rand::random::<u16>().into()),
         url_base: url_base(&config),
-        topology: config.topology,
+        topology: config.topology.clone(),
     });
     store::nats::start_upkeep(&config, control.mirror.clone())?;
     keys::enter_operator_key(&control, &config.credentials_dir).await?;

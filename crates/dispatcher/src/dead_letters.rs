@@ -7,7 +7,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use model::{DeadLetter, DeadLetterAction, DeadLetterPage, RequestId};
 use std::ops::Bound;
 use store::nats::{
-    events::{Inquiry, Progress, Record, Responder, Slot},
+    events::{Inquiry, Progress, Purpose, Record, Responder, Slot},
     unix_ms,
 };
 
@@ -99,7 +99,8 @@ async fn save(desk: &Desk, servers: usize, changes: &[Record]) -> Result<()> {
         return Ok(());
     }
     let replicas = (0..servers).filter_map(|server| desk.replica(server));
-    let writes: FuturesUnordered<_> = replicas.map(async |replica| replica.append(changes).await).collect();
+    let writes: FuturesUnordered<_> =
+        replicas.map(async |replica| replica.append(Purpose::Drain, changes).await).collect();
     let majority = servers / 2 + 1;
     let saved = writes.filter(|written| std::future::ready(written.is_ok())).take(majority).count().await;
     ensure!(saved == majority, "too few stores took the change, so it may not last");

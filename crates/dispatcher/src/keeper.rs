@@ -14,7 +14,7 @@ use std::{
     cell::RefMut,
     time::{Duration, Instant},
 };
-use store::nats::events::{BatchId, Entry, Record, Replica};
+use store::nats::events::{BatchId, Entry, Purpose, Record, Replica};
 use tokio::time::{sleep, timeout};
 
 /// Notes are gathered for this long, to spare the disk. Losing them only repeats runs.
@@ -26,6 +26,8 @@ const TIDY_EVERY: Duration = Duration::from_secs(2);
 /// Small, because new events wait while a copy is synced.
 const COPY_WEIGHT: u64 = 1 << 20;
 const MOST_COPIES: usize = 512;
+/// How much is copied forward before a trim, so that compaction works on a nearly full disk.
+const COMPACTION_STEP: u64 = 8 << 20;
 /// Garbage that a replica may hold beyond as much again as it needs.
 const SLACK_BYTES: u64 = 32 << 20;
 
@@ -112,26 +114,34 @@ impl Keeper<'_> {
     }
 
     /// One write at a time, so that a copy is never older than a note that comes before it in the log.
-    /// A failed write does not end this: trimming is what a full disk needs most.
+    /// A refused write does not end this, since the replica is still good for reading and trimming.
     async fn write(&self) -> Result<()> {
-        let (mut tidied, mut excess_bytes) = (Instant::now(), 0);
+        let (mut tidy_at, mut repair_at, mut to_compact) = (Instant::now(), Instant::now(), 0_u64);
         loop {
-            let noted = self.write_notes().await;
+            let noted = self.write_notes().await.is_ok();
             ensure!(self.view().notes.len() < MOST_UNWRITTEN_NOTES, "it takes no writes");
-            let mut copied = 0;
-            if noted.is_ok() && self.view().history_read {
-                let mut batches: Vec<_> = self.view().missing(Instant::now()).take(MOST_COPIES).collect();
-                if batches.is_empty() && excess_bytes > 0 {
-                    batches = self.view().oldest().take(MOST_COPIES).collect();
+            let (now, mut copied) = (Instant::now(), 0);
+            if noted && self.view().history_read && now >= repair_at {
+                let missing = self.view().missing(now).take(MOST_COPIES).collect();
+                match self.copy(Purpose::Add, missing).await {
+                    Ok(weight) => copied += weight,
+                    Err(_full) => repair_at = now + TIDY_EVERY,
                 }
-                copied = self.copy(batches).await.unwrap_or(0);
-                excess_bytes = if copied == 0 { 0 } else { excess_bytes - copied.min(excess_bytes) };
             }
-            if tidied.elapsed() >= TIDY_EVERY {
-                excess_bytes = self.tidy().await?;
-                tidied = Instant::now();
+            if noted && to_compact > 0 {
+                let oldest = self.view().oldest().take(MOST_COPIES).collect();
+                let weight = self.copy(Purpose::Drain, oldest).await.unwrap_or(0);
+                copied += weight;
+                to_compact = if weight == 0 { 0 } else { to_compact.saturating_sub(weight) };
+                if weight > 0 && to_compact == 0 {
+                    tidy_at = now;
+                }
             }
-            if noted.is_err() || (copied == 0 && self.view().notes.len() < MOST_NOTES) {
+            if now >= tidy_at {
+                to_compact = self.tidy().await?.min(COMPACTION_STEP);
+                tidy_at = Instant::now() + TIDY_EVERY;
+            }
+            if !noted || (copied == 0 && self.view().notes.len() < MOST_NOTES) {
                 sleep(NOTE_EVERY).await;
             }
         }
@@ -140,14 +150,15 @@ impl Keeper<'_> {
     async fn write_notes(&self) -> Result<()> {
         let notes: Vec<_> = self.view().notes.iter().take(MOST_NOTES).cloned().collect();
         if !notes.is_empty() {
-            self.replica.append(&notes).await?;
+            self.replica.append(Purpose::Drain, &notes).await?;
             self.view().notes.drain(..notes.len());
+            metrics::counter!("lanternfish_event_notes_written_total").increment(notes.len() as u64);
         }
         Ok(())
     }
 
     /// Appends copies of the first of these batches, and returns their weight.
-    async fn copy(&self, batches: Vec<BatchId>) -> Result<u64> {
+    async fn copy(&self, purpose: Purpose, batches: Vec<BatchId>) -> Result<u64> {
         let fetch = |batch| async move { (batch, body(self.desk, batch).await) };
         let mut bodies = stream::iter(batches).map(fetch).buffered(4);
         let (mut copies, mut weight) = (Vec::new(), 0);
@@ -165,7 +176,7 @@ impl Keeper<'_> {
         }
         drop(bodies);
         if !copies.is_empty() {
-            let position = self.replica.append(&copies).await?;
+            let position = self.replica.append(purpose, &copies).await?;
             self.enter(Entry { position, records: copies }, Part::History);
         }
         Ok(weight)
@@ -190,7 +201,7 @@ impl Keeper<'_> {
         }
         let garbage_before = self.view().garbage_before();
         let retired = self.desk.ledger.borrow().retired();
-        if let Err(error) = self.replica.append(&retired).await {
+        if let Err(error) = self.replica.append(Purpose::Drain, &retired).await {
             tracing::warn!(server = self.server, "an event log takes no writes: {error:#}");
         }
         self.replica.trim(garbage_before).await?;

@@ -164,7 +164,8 @@ impl Default for Settings {
             events_per_tenant_per_s: 5000,
             event_retry_ms: 60_000,
             log_retention_hours: 7 * 24,
-            log_store_mb: 4096, log_quota_mb: 256,
+            log_store_mb: 4096,
+            log_quota_mb: 256,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What a NATS node needs beside the stock server. Its own monitor speaks no Prometheus and tells anyone the
 //! names of tenants' functions, so it stays on the loopback, and a companion process publishes the figures.
+//! The companion is also the [`Warden`] of the server's disk.
 
 use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -11,9 +12,9 @@ use metrics::gauge;
 use model::{Node, NodeConfig, READY_GAUGE};
 use rustix::process::{Signal, getpgid, getpgrp, getppid, set_parent_process_death_signal};
 use serde_json::Value;
+use store::nats::Warden;
 
 use super::telemetry;
-use crate::files;
 use crate::machine::Machine;
 
 /// Each of our gauges, and where the monitor has its value.
@@ -29,9 +30,7 @@ const FIGURES: [(&str, &str); 6] = [
 /// Starts the companion, and returns the server's arguments. The servers are independent of each other, so
 /// there is no vote for a start gate to guard.
 pub async fn prepare(machine: &Machine, config: &NodeConfig) -> Result<Vec<OsString>> {
-    let node = Node { metrics: monitor_address(&config.node), ..config.node.clone() };
-    let path = config.credentials_dir.join("nats.conf");
-    files::replace(&path, store::nats::server_config(&NodeConfig { node, ..config.clone() }))?;
+    let path = warden(config).first_config()?;
     let mut companion = Command::new(std::env::current_exe()?);
     companion.args(["node", "monitor", &config.node.name, "--dir"]).arg(&machine.dir).spawn()?;
     Ok(vec!["--config".into(), path.into()])
@@ -41,10 +40,12 @@ pub async fn prepare(machine: &Machine, config: &NodeConfig) -> Result<Vec<OsStr
 pub async fn monitor(config: &NodeConfig) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // The server may have died before that call, and left us to a parent of another process group.
-    if getpgid(getppid()).ok() != Some(getpgrp()) {
+    let Some(server) = getppid().filter(|parent| getpgid(Some(*parent)).ok() == Some(getpgrp())) else {
         return Ok(());
-    }
+    };
+    telemetry::start_logging();
     telemetry::serve_metrics(config)?;
+    tokio::task::spawn_local(warden(config).watch(server));
     let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
     let get = async |page| {
         let url = format!("http://{}/{page}", monitor_address(&config.node));
@@ -63,6 +64,11 @@ pub async fn monitor(config: &NodeConfig) -> Result<()> {
         }
         tokio::time::sleep(pause).await;
     }
+}
+
+fn warden(config: &NodeConfig) -> Warden {
+    let node = Node { metrics: monitor_address(&config.node), ..config.node.clone() };
+    Warden::new(NodeConfig { node, ..config.clone() })
 }
 
 /// On the node's spare port.

@@ -7,10 +7,20 @@ use std::time::Duration;
 
 const CLIENTS: [Role; 4] = [Role::Control, Role::Worker, Role::Frontend, Role::Dispatcher];
 
+/// Which writes a server takes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Admits {
+    All,
+    /// Only those that help to empty a full disk.
+    Draining,
+    /// Its streams are closed.
+    Nothing,
+}
+
 /// The text of `nats-server`'s configuration file. Clients are known by the role in their certificate.
-pub fn server_config(config: &NodeConfig) -> String {
+pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
     let user = |role| json!({ "user": wire::role_hostname(role), "permissions": permissions(role) });
-    let file = json!({
+    let mut file = json!({
         "server_name": config.node.name,
         "listen": config.node.address,
         "http": config.node.metrics,
@@ -29,6 +39,15 @@ pub fn server_config(config: &NodeConfig) -> String {
             "max_file_store": 1_u64 << 50,
         },
     });
+    match admits {
+        Admits::All => {}
+        // Nobody listens there, which the writer is told at once.
+        Admits::Draining => {
+            file["mappings"] =
+                json!({ "event.*.new": "refused", "code.*.*.*": "refused", "log.*.*.*": "refused" });
+        }
+        Admits::Nothing => file["jetstream"] = false.into(),
+    }
     // NATS's own format is a superset of JSON.
     format!("{file:#}\n")
 }
@@ -37,13 +56,13 @@ pub fn server_config(config: &NodeConfig) -> String {
 /// least: they fetch code whose hash they were told, and add to the logs.
 fn permissions(role: Role) -> Value {
     let publish: &[&str] = match role {
-        Role::Worker => &["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>"],
-        Role::Control => &["$JS.API.>", "code.>", "dispatcher.inquiry.*"],
-        Role::Dispatcher => &["$JS.API.>", "event.*", "dispatcher.heartbeat", "inbox.control.>"],
-        _ => &["$JS.API.STREAM.CREATE.*", "event.*"],
+        Role::Worker => &["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>", "refused"],
+        Role::Control => &["$JS.API.>", "code.>", "refused", "dispatcher.inquiry.*"],
+        Role::Dispatcher => &["$JS.API.>", "event.>", "refused", "dispatcher.heartbeat", "inbox.control.>"],
+        _ => &["$JS.API.STREAM.CREATE.*", "event.*.new", "refused"],
     };
     let subscribe: &[&str] = match role {
-        Role::Dispatcher => &["stored.*", "dispatcher.>"],
+        Role::Dispatcher => &["stored.>", "dispatcher.>"],
         Role::Frontend => &["dispatcher.heartbeat"],
         _ => &[],
     };

@@ -14,14 +14,15 @@ mod log_sink;
 mod servers;
 mod session;
 mod upkeep;
+mod warden;
 
 pub use code::{CHUNK_BYTES, CodeStore};
-pub use config::server_config;
 pub use log_pattern::LogPattern;
 pub use log_reader::{LogCursor, LogPage, LogQuery, LogReader, StoredLine};
 pub use log_sink::LogSink;
 pub use session::Extent;
 pub use upkeep::start_upkeep;
+pub use warden::Warden;
 
 /// The time of day. Nothing's safety depends on it.
 pub fn unix_ms() -> u64 {

@@ -9,7 +9,7 @@ use super::{
 use crate::Mirror;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
-use model::{NodeConfig, TenantId};
+use model::{Account, NodeConfig, TenantId};
 use serde_json::{Value, json};
 use std::{
     collections::{BTreeMap, HashSet},
@@ -51,7 +51,7 @@ struct CodeChores<'a> {
 #[derive(Default)]
 struct Disk {
     sound: HashSet<Blob>,
-    /// Zips that nothing used at some time, and the stream's last sequence number at that time.
+    /// A time, the stream's last sequence number then, and the zips that nothing has used since.
     unused: Option<(Instant, u64, HashSet<String>)>,
 }
 
@@ -65,7 +65,8 @@ impl CodeChores<'_> {
             while scrubbed.elapsed() < SCRUB_EVERY {
                 let done = self.round(&session, &mut disk).await;
                 whole.set(u8::from(done.is_ok()));
-                let done = done.inspect_err(|error| tracing::warn!(store = %self.server.name, "code: {error:#}"));
+                let done =
+                    done.inspect_err(|error| tracing::warn!(store = %self.server.name, "code: {error:#}"));
                 if timeout(if done.is_ok() { LOOK_EVERY } else { RETRY }, session.closed()).await.is_ok() {
                     break;
                 }
@@ -77,12 +78,13 @@ impl CodeChores<'_> {
         // Repair can do with an old catalog. Deleting can't.
         let newest = self.mirror.catch_up().await.ok();
         let catalog = newest.clone().unwrap_or_else(|| self.mirror.catalog());
-        let used: HashSet<_> = catalog.code().map(|(tenant, code)| Blob { tenant, code }).collect();
+        let used: HashSet<_> = catalog.accounts.values().flat_map(|account| blobs(account)).collect();
         disk.sound.retain(|blob| used.contains(blob));
 
         let unchecked: Vec<_> = used.difference(&disk.sound).copied().collect();
         let repair = |blob| async move { self.make_sound(session, blob).await.map(|()| blob) };
-        let results: Vec<_> = stream::iter(unchecked).map(repair).buffer_unordered(REPAIRS_AT_ONCE).collect().await;
+        let results: Vec<_> =
+            stream::iter(unchecked).map(repair).buffer_unordered(REPAIRS_AT_ONCE).collect().await;
         disk.sound.extend(results.iter().flatten());
         if newest.is_some() {
             delete_unused(session, &used.iter().map(|blob| blob.name()).collect(), disk).await?;
@@ -100,6 +102,10 @@ impl CodeChores<'_> {
         metrics::counter!("lanternfish_code_repairs_total").increment(1);
         Ok(())
     }
+}
+
+fn blobs(account: &Account) -> impl Iterator<Item = Blob> {
+    account.zips().into_iter().map(|code| Blob { tenant: account.tenant.id, code })
 }
 
 /// Deletes the zips that were unused in every round for [`GRACE`]. An upload of the same zip meanwhile
@@ -134,7 +140,8 @@ async fn enforce_log_quota(server: &Server, quota: u64) {
             let extent = session.extent("LOGS").await?;
             if extent.bytes > quota && extent.last.abs_diff(counted_at) >= quota / 8 / BATCH_BYTES as u64 {
                 for (tenant, keep) in over_quota(&session.subjects("LOGS", "log.>").await?, quota) {
-                    purge(&session, "LOGS", json!({ "filter": format!("log.{tenant}.>"), "keep": keep })).await?;
+                    purge(&session, "LOGS", json!({ "filter": format!("log.{tenant}.>"), "keep": keep }))
+                        .await?;
                 }
                 counted_at = extent.last;
             }

@@ -40,21 +40,37 @@ impl Shard {
         format!("EVENTS_{}", self.0)
     }
 
-    fn subject(self) -> String {
-        format!("event.{}", self.0)
+    fn subjects(self) -> String {
+        format!("event.{}.*", self.0)
+    }
+
+    fn subject(self, purpose: Purpose) -> String {
+        match purpose {
+            Purpose::Add => format!("event.{}.new", self.0),
+            Purpose::Drain => format!("event.{}.drain", self.0),
+        }
     }
 
     /// Where a server says that it has stored another message.
     fn news_subject(self) -> String {
-        format!("stored.{}", self.0)
+        format!("stored.{}.>", self.0)
     }
 
     pub(super) fn stream_config(self) -> serde_json::Value {
         serde_json::json!({
             "name": self.stream(),
-            "subjects": [self.subject()],
+            "subjects": [self.subjects()],
             "allow_direct": true,
-            "republish": { "src": self.subject(), "dest": self.news_subject(), "headers_only": true },
+            "republish": { "src": format!("event.{}.>", self.0), "dest": self.news_subject(), "headers_only": true },
         })
     }
+}
+
+/// Why something is appended, which decides whether a nearly full server takes it.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// Events that the server does not have.
+    Add,
+    /// Notes and compaction, which let more be trimmed than they add.
+    Drain,
 }

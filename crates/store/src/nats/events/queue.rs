@@ -1,6 +1,6 @@
 //! The way into the queue. Events that arrive while one write is under way share the next.
 
-use super::{BatchId, Bus, Progress, Record, Shard, Writer, record};
+use super::{BatchId, Bus, Progress, Purpose, Record, Shard, Writer, record};
 use crate::nats::{
     servers::{Server, Servers, spawn},
     unix_ms,
@@ -115,7 +115,14 @@ async fn write(servers: &Servers, shard: Shard, batch: Record) -> bool {
     let message = record::encode(&[batch]);
     let append = |server: Server| {
         let message = message.clone();
-        async move { server.current().context("it is down")?.append(shard.subject(), message).await.map(drop) }
+        async move {
+            server
+                .current()
+                .context("it is down")?
+                .append(shard.subject(Purpose::Add), message)
+                .await
+                .map(drop)
+        }
     };
     let written = servers.write(WRITE_PATIENCE, append).await;
     written.inspect_err(|error| tracing::warn!("can't store events: {error:#}")).is_ok()

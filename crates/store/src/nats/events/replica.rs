@@ -1,6 +1,6 @@
 //! One server's copy of one shard's log.
 
-use super::{Record, Shard, record};
+use super::{Purpose, Record, Shard, record};
 use crate::nats::{
     servers::{Servers, within},
     session::{Extent, Session, Start, Stored},
@@ -61,7 +61,7 @@ impl Replica {
 
     /// The next megabyte or so. There is nothing both at the end and at an entry that can't be read.
     pub async fn read(&self, from: u64) -> Result<Vec<Entry>> {
-        let (stream, subject) = (self.shard.stream(), self.shard.subject());
+        let (stream, subject) = (self.shard.stream(), self.shard.subjects());
         let messages = within(PATIENCE, self.session.read(&stream, &subject, Start::Sequence(from))).await?;
         let entry = |message: Stored| {
             Ok(Entry { position: message.sequence, records: record::decode(&message.payload)? })
@@ -76,8 +76,8 @@ impl Replica {
     }
 
     /// Returns their position once they are synced to disk.
-    pub async fn append(&self, records: &[Record]) -> Result<u64> {
-        within(PATIENCE, self.session.append(self.shard.subject(), record::encode(records))).await
+    pub async fn append(&self, purpose: Purpose, records: &[Record]) -> Result<u64> {
+        within(PATIENCE, self.session.append(self.shard.subject(purpose), record::encode(records))).await
     }
 
     /// Deletes all that comes before `position`.

@@ -1,0 +1,200 @@
+"""Events, dead letters and code outlive what can happen to dispatchers and to the stores' disks."""
+
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import urllib.request
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from botocore.exceptions import ClientError
+from harness import eventually, refused, run
+from harness.events import dead_letters, deploy, runs, send
+
+STORES = ["nats-0", "nats-1", "nats-2"]
+
+
+class Scene:
+    """A function whose events wait in the queue, and whose code no worker has, until `release`."""
+
+    def __init__(self, cluster):
+        self.cluster, self.tenant, self.sent = cluster, cluster.new_tenant(), set()
+        deploy(self.tenant)
+        self.tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
+
+    def send(self, count=10, **event):
+        self.sent |= {send(self.tenant, event) for _ in range(count)}
+
+    def release(self):
+        """Every event that got a 202 must now run."""
+        self.tenant.client.delete_function_concurrency(FunctionName="mail")
+        eventually(lambda: self.sent <= {run["id"] for run in runs(self.tenant)})
+
+    def node(self, name):
+        return next(node for node in self.cluster.description["nodes"] if node["name"] == name)
+
+    def disk(self, name):
+        return Path(self.node(name)["data_dir"])
+
+    def kill(self, *names):
+        for name in names:
+            self.cluster.signal(self.node(name), signal.SIGKILL)
+            self.cluster.cli("node", "stop", name)
+
+    def start(self, *names):
+        for name in names:
+            self.cluster.cli("node", "start", name)
+
+    @contextmanager
+    def down(self, *names):
+        self.kill(*names)
+        yield
+        self.start(*names)
+
+    def metric(self, role, name):
+        pages = (urllib.request.urlopen(node["metrics"]).read().decode() for node in self.cluster.nodes(role))
+        return sum(float(value) for page in pages for value in re.findall(rf"^{name}\S* (\S+)$", page, re.M))
+
+    def until_copies(self, copies):
+        """Waits until so many stores have all events and all code."""
+        eventually(lambda: self.metric("dispatcher", "lanternfish_event_replicas_whole") == 8 * copies)
+        eventually(lambda: self.metric("control", "lanternfish_code_store_whole") == 2 * copies)
+
+    def replace_disk(self, name, change):
+        with self.down(name):
+            self.until_copies(2)
+            change(self.disk(name))
+        self.until_copies(3)
+
+
+@pytest.fixture
+def scene(own_cluster):
+    return Scene(own_cluster())
+
+
+def test_an_old_disk_in_the_majority_loses_nothing(scene, tmp_path):
+    a, b, c = STORES
+    with scene.down(b):
+        shutil.copytree(scene.disk(b), tmp_path / "old")
+    scene.kill(c)
+    scene.send()
+    scene.kill(a, b, "dispatcher-0", "dispatcher-1")
+    shutil.rmtree(scene.disk(b))
+    shutil.move(tmp_path / "old", scene.disk(b))
+
+    scene.start(b, c, "dispatcher-0", "dispatcher-1")
+    scene.until_copies(2)
+    scene.send()
+    scene.start(a)
+
+    scene.release()
+
+
+def test_every_disk_is_wiped_in_turn_and_repaired(scene):
+    deploy(scene.tenant, "broken")
+    scene.tenant.client.put_function_event_invoke_config(FunctionName="broken", MaximumRetryAttempts=0)
+    dead = send(scene.tenant, {"fail": True}, "broken")
+    eventually(lambda: dead_letters(scene.tenant))
+    scene.send()
+
+    for store in STORES:
+        scene.replace_disk(store, shutil.rmtree)
+    scene.kill("dispatcher-0", "dispatcher-1")
+    scene.start("dispatcher-0")
+
+    scene.release()
+    assert [letter["id"] for letter in dead_letters(scene.tenant)] == [dead]
+
+
+def flip_a_bit_in_every_file(disk):
+    for file in (path for path in (disk / "jetstream").rglob("*") if path.is_file()):
+        if content := bytearray(file.read_bytes()):
+            content[random.randrange(len(content))] ^= 1 << random.randrange(8)
+            file.write_bytes(content)
+
+
+def flip_a_bit_in_every_message(disk):
+    for file in disk.rglob("*.blk"):
+        file.write_bytes(file.read_bytes().replace(b"mail", b"mbil").replace(b"index.py", b"index.qy"))
+
+
+@pytest.mark.parametrize("damage", [flip_a_bit_in_every_file, flip_a_bit_in_every_message])
+def test_every_disk_is_damaged_in_turn_and_repaired(scene, damage):
+    scene.send()
+
+    for store in STORES:
+        scene.replace_disk(store, damage)
+    scene.kill("dispatcher-0", "dispatcher-1")
+    scene.start("dispatcher-0")
+
+    scene.release()
+
+
+@contextmanager
+def small_disks(scene):
+    if os.geteuid() != 0:
+        (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)("mounting a small disk takes root")
+    try:
+        for store in STORES:
+            scene.replace_disk(
+                store, lambda disk: run("mount", "-t", "tmpfs", "-o", "size=48m", "small", disk)
+            )
+        yield
+    finally:
+        for store in STORES:
+            subprocess.run(["umount", "--lazy", scene.disk(store)])
+
+
+def accepts(scene, **event):
+    try:
+        scene.send(1, **event)
+    except ClientError as error:
+        assert error.response["ResponseMetadata"]["HTTPStatusCode"] == 503
+        return False
+    return True
+
+
+def test_full_disks_refuse_events_lose_none_and_recover_by_themselves(scene):
+    with small_disks(scene):
+        # Something else takes all the room at a stroke, and later gives it back.
+        for store in STORES:
+            run("dd", "if=/dev/zero", f"of={scene.disk(store)}/hog", "bs=1M", check=False)
+        eventually(lambda: not accepts(scene, pad="x" * 500_000))
+        for store in STORES:
+            (scene.disk(store) / "hog").unlink()
+        eventually(lambda: accepts(scene))
+        scene.until_copies(3)
+
+        # The queue itself fills them, and must drain with nothing freed from outside.
+        eventually(lambda: not accepts(scene, pad="x" * 500_000))
+        scene.release()
+        eventually(lambda: accepts(scene, pad="x" * 500_000))
+
+
+def test_a_backlog_is_bounded_for_each_tenant(own_cluster):
+    scene = Scene(own_cluster("--set", "event_backlog_mb=1"))
+    neighbour = Scene(scene.cluster)
+
+    with refused(429, "TooManyRequestsException", "events purge"):
+        scene.send(100, pad="x" * 100_000)
+
+    neighbour.send()
+    neighbour.release()
+
+
+def test_a_long_run_is_not_started_again_when_its_dispatcher_dies(scene):
+    scene.send(1, sleep=20)
+    scene.release()
+    eventually(lambda: scene.metric("dispatcher", "lanternfish_event_notes_written_total") >= 3)
+
+    scene.kill("dispatcher-0", "dispatcher-1")
+    scene.start("dispatcher-0", "dispatcher-1")
+    scene.until_copies(3)
+    scene.send(1)
+    scene.release()
+
+    assert len(runs(scene.tenant)) == 2
