@@ -56,7 +56,10 @@ class Scene:
         self.start(*names)
 
     def metric(self, role, name):
-        pages = (urllib.request.urlopen(node["metrics"]).read().decode() for node in self.cluster.nodes(role))
+        try:
+            pages = [urllib.request.urlopen(it["metrics"]).read().decode() for it in self.cluster.nodes(role)]
+        except OSError:  # A node is still starting.
+            return 0
         return sum(float(value) for page in pages for value in re.findall(rf"^{name}\S* (\S+)$", page, re.M))
 
     def until_copies(self, copies):

@@ -60,3 +60,9 @@ def test_alias():
 
 def test_chaos():
     assert faults("chaos", "--scale", 0.2, "--stretch", 0.4)["faults"] > 0
+
+
+def test_async():
+    metrics = faults("async", "--scale", 0.02, "--stretch", 0.2, "--cases", "steady,nats,dispatcher,backlog")
+    assert metrics["lost"] == metrics["changed"] == 0
+    assert metrics["fault_accept_max_ms"] < NEVER

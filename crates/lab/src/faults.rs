@@ -31,6 +31,8 @@ const RIVALS_FOR_THE_CORE: usize = 3;
 pub enum Fault {
     /// SIGKILL. Healing starts the node again.
     Kill(String),
+    /// The same, but it comes back with an empty disk.
+    Wipe(String),
     /// SIGSTOP. A worker's sandboxes run on.
     Pause(String),
     Slow(String),
@@ -81,7 +83,9 @@ impl Lab {
 
     pub async fn inject(&self, fault: Fault) -> Result<Injected> {
         let victims: Vec<Node> = match &fault {
-            Fault::Kill(name) | Fault::Pause(name) | Fault::Slow(name) => vec![self.cluster.node(name)?],
+            Fault::Kill(name) | Fault::Wipe(name) | Fault::Pause(name) | Fault::Slow(name) => {
+                vec![self.cluster.node(name)?]
+            }
             Fault::Starve(names) => {
                 names.iter().map(|name| self.cluster.node(name)).collect::<Result<_>>()?
             }
@@ -98,7 +102,7 @@ impl Lab {
         });
         let mut threads = Vec::new();
         match &fault {
-            Fault::Kill(_) => {
+            Fault::Kill(_) | Fault::Wipe(_) => {
                 kill_process(pids[0], Signal::KILL).with_context(|| format!("{fault}: it had died"))?
             }
             Fault::Pause(_) => {
@@ -124,7 +128,9 @@ impl Lab {
     /// Returns at once, or when a killed node has been started, which need not mean that it serves.
     pub async fn heal(&self, Injected { fault, number, threads, .. }: Injected) -> Result<()> {
         match &fault {
-            Fault::Kill(name) => self.restart(name).await?,
+            Fault::Kill(name) | Fault::Wipe(name) => {
+                self.restart(name, matches!(fault, Fault::Wipe(_))).await?
+            }
             Fault::Pause(name) => kill_process(pid(&self.cluster.node(name)?)?, Signal::CONT)?,
             Fault::Cut(pairs) => self.set_cut(number, pairs, false).await?,
             Fault::Slow(_) | Fault::Starve(_) => {
@@ -147,10 +153,13 @@ impl Lab {
         futures::future::try_join_all(faults.into_iter().map(|fault| self.heal(fault))).await.map(drop)
     }
 
-    async fn restart(&self, name: &str) -> Result<()> {
+    async fn restart(&self, name: &str, wiped: bool) -> Result<()> {
         let node = self.cluster.node(name)?;
         // SIGKILL takes a moment, and a node that is still dying counts as running.
         self.cluster.lanternfish_on(&node, &format!("node stop {name}")).await?;
+        if wiped {
+            tokio::fs::remove_dir_all(node.data_dir.as_ref().context("its disk is elsewhere")?).await?;
+        }
         self.cluster.lanternfish_on(&node, &format!("node start {name}")).await
     }
 
@@ -196,6 +205,7 @@ impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Kill(name) => write!(f, "kill {name}"),
+            Self::Wipe(name) => write!(f, "kill and wipe {name}"),
             Self::Pause(name) => write!(f, "pause {name}"),
             Self::Slow(name) => write!(f, "slow {name} down"),
             Self::Starve(names) => write!(f, "starve {} of CPU", names.join(" and ")),

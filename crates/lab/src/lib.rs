@@ -13,6 +13,7 @@ pub mod histogram;
 pub mod load;
 pub mod peers;
 pub mod progress;
+pub mod receipts;
 pub mod record;
 pub mod report;
 pub mod scenarios;

@@ -2,7 +2,11 @@
 //!
 //! Times are on the lab's [clock](crate::clock), except a run's own start.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +21,19 @@ pub struct Record {
     pub faults: Vec<Fault>,
     /// How far the times from other machines' generators may be off.
     pub clock_error_us: u64,
+    /// By token.
+    pub receipts: HashMap<u64, Receipt>,
+    /// By function, for backlogs that were left undrained: how many events the queue says it has.
+    pub still_queued: HashMap<u32, u64>,
+}
+
+/// What handlers reported of one event's finished runs.
+#[derive(Clone, Copy)]
+pub struct Receipt {
+    pub first_us: u64,
+    pub runs: u32,
+    /// `None` if two runs disagree.
+    pub fingerprint: Option<u32>,
 }
 
 /// One invoke. It is small and flat because a run may keep tens of millions.
@@ -52,6 +69,10 @@ pub struct Run {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Outcome {
     Success,
+    /// 202, with the [fingerprint](model::probe::fingerprint) that the event's runs must have.
+    Accepted {
+        fingerprint: u32,
+    },
     /// Reported as a success, but not the answer to this request.
     WrongAnswer,
     /// 200 with `X-Amz-Function-Error`: it may have run.

@@ -3,9 +3,11 @@
 //! The lab's Python, Node and native handlers (`crates/lab/handlers`) and the worker's simulated
 //! sandboxes all answer alike, so one checker judges them all. Numbers stay below 2^53 for Node's sake.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
+
+use crate::RequestId;
 
 /// The environment variable that holds a function version's [`Evidence::stamp`].
 pub const STAMP_VARIABLE: &str = "PROBE_STAMP";
@@ -20,6 +22,9 @@ pub struct Request<'a> {
     pub sleep_us: u64,
     /// Whether to send `pad` back.
     pub echo: bool,
+    /// Where a simulated sandbox sends a [`Receipt`] before it answers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub report_to: Option<SocketAddr>,
     /// Letters and digits that give the payload its size.
     #[serde(borrow)]
     pub pad: Cow<'a, str>,
@@ -77,6 +82,32 @@ impl Witness {
             pad: if request.echo { request.pad.to_string().into() } else { "".into() },
         }
     }
+}
+
+/// A handler's word that it has finished a run of an event.
+pub struct Receipt {
+    pub token: u64,
+    pub fingerprint: u32,
+}
+
+impl Receipt {
+    pub const BYTES: usize = 16;
+
+    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
+        (u128::from(self.token) << 64 | u128::from(self.fingerprint)).to_be_bytes()
+    }
+}
+
+impl From<[u8; Self::BYTES]> for Receipt {
+    fn from(bytes: [u8; Self::BYTES]) -> Self {
+        let bits = u128::from_be_bytes(bytes);
+        Self { token: (bits >> 64) as u64, fingerprint: bits as u32 }
+    }
+}
+
+/// Differs if either the ID or the payload does.
+pub fn fingerprint(id: RequestId, pad: &str) -> u32 {
+    adler2::adler32_slice(id.0.as_bytes()).rotate_left(8) ^ digest(pad)
 }
 
 /// Adler-32, which takes a few lines in any language.

@@ -3,6 +3,7 @@
 //! No check assumes that two clocks agree, and none reports what could have an innocent explanation.
 
 mod answers;
+mod events;
 mod limits;
 mod sandboxes;
 #[cfg(test)]
@@ -24,6 +25,10 @@ pub struct Violation {
 /// Each variant names a promise of the README by its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Broken {
+    /// 1: an event that got a 202 never ran.
+    EventLost,
+    /// 1: an event ran with another ID or payload.
+    EventChanged,
     /// 2: a sandbox ran two invokes at once.
     DoubleBooked,
     /// 2: a sandbox ran another version's or another tenant's code.
@@ -57,6 +62,7 @@ pub fn check(record: &Record) -> Vec<Violation> {
     let runs = by_sandbox(entries.iter().copied());
     violations.extend(sandboxes::check(record, &runs));
     violations.extend(limits::over_limit(record, &runs));
+    violations.extend(events::check(record, &entries));
     violations.extend(limits::false_throttles(record, entries));
     violations
 }

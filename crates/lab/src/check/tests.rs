@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use super::{Broken, Broken::*, check};
-use crate::record::{Entry, Fault, FunctionHistory, Outcome, Record, Run, Timeline};
+use crate::record::{Entry, Fault, FunctionHistory, Outcome, Receipt, Record, Run, Timeline};
 
 const STAMP: u32 = 7;
 const MS: u64 = 1000;
@@ -203,4 +203,22 @@ fn a_503_for_an_invoke_that_ran() {
     let token = story.invoke(Outcome::Refused, 10..20).token;
     story.run(1, 30..40).run.previous = token;
     assert_eq!(story.broken(), [RanThoughRefused]);
+}
+
+#[test]
+fn an_event_that_never_ran_or_ran_as_another() {
+    let mut story = Story::with_limit(10);
+    let token = story.invoke(Outcome::Accepted { fingerprint: 5 }, 10..20).token;
+    assert_eq!(story.broken(), [EventLost]);
+    story.record.still_queued.insert(0, 1);
+    assert_eq!(story.broken(), []);
+    story.invoke(Outcome::Accepted { fingerprint: 6 }, 10..20);
+    assert_eq!(story.broken(), [EventLost]);
+
+    for (fingerprint, broken) in
+        [(Some(5), vec![]), (Some(4), vec![EventChanged]), (None, vec![EventChanged])]
+    {
+        story.record.receipts.insert(token, Receipt { first_us: 0, runs: 2, fingerprint });
+        assert_eq!(story.broken(), broken);
+    }
 }

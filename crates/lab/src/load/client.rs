@@ -8,6 +8,7 @@ use http::{
     Request, Uri,
     uri::{Authority, PathAndQuery, Scheme},
 };
+use model::RequestId;
 use tokio::net::TcpStream;
 
 use super::{Plan, http1, http2};
@@ -38,6 +39,8 @@ pub struct Reply {
     pub status: u16,
     pub function_error: bool,
     pub body: BytesMut,
+    /// Only of a 202.
+    pub event_id: Option<RequestId>,
 }
 
 pub enum Lost {

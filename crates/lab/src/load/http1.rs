@@ -70,7 +70,12 @@ async fn exchange(stream: &mut TcpStream, message: Vec<u8>) -> Result<(Reply, bo
         {
             let body = buffer.split_off(head.bytes);
             return Ok((
-                Reply { status: head.status, function_error: head.function_error, body },
+                Reply {
+                    status: head.status,
+                    function_error: head.function_error,
+                    event_id: head.event_id,
+                    body,
+                },
                 head.keep_alive,
             ));
         }
@@ -82,6 +87,7 @@ struct Head {
     body_bytes: usize,
     status: u16,
     function_error: bool,
+    event_id: Option<model::RequestId>,
     keep_alive: bool,
 }
 
@@ -97,6 +103,9 @@ impl Head {
                 .parse()?,
             status: response.code.unwrap_or_default(),
             function_error: header("x-amz-function-error").is_some(),
+            event_id: (response.code == Some(202))
+                .then(|| str::from_utf8(header("x-amzn-requestid")?.value).ok()?.parse().ok())
+                .flatten(),
             keep_alive: header("connection").is_none_or(|header| header.value != b"close"),
         }))
     }

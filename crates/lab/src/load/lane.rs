@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use http::{Request, uri::PathAndQuery};
+use http::{HeaderValue, Request, uri::PathAndQuery};
 use model::probe;
 use rand::{
     Rng, SeedableRng,
@@ -102,6 +102,9 @@ impl Lane {
         entry.answered_after_us = since_due_us();
 
         match reply.unwrap_or_else(|_| Err(Lost::Unanswered("silence".into()))) {
+            Ok(Reply { event_id: Some(id), .. }) if request.report_to.is_some() => {
+                entry.outcome = Outcome::Accepted { fingerprint: probe::fingerprint(id, &request.pad) };
+            }
             Ok(reply) => match self.verify(&request, &reply) {
                 Ok(run) => (entry.outcome, entry.run) = (Outcome::Success, run),
                 Err(outcome) => self.fail(&mut entry, outcome, reply.summary()),
@@ -109,9 +112,10 @@ impl Lane {
             Err(Lost::NotSent(why)) => self.fail(&mut entry, Outcome::NotSent, why),
             Err(Lost::Unanswered(why)) => self.fail(&mut entry, Outcome::Unanswered, why),
         }
-        if entry.succeeded() { &self.tally.succeeded } else { &self.tally.failed }.fetch_add(1, Relaxed);
+        let went_well = matches!(entry.outcome, Outcome::Success | Outcome::Accepted { .. });
+        if went_well { &self.tally.succeeded } else { &self.tally.failed }.fetch_add(1, Relaxed);
         self.harvest.borrow_mut().entries[entry.token as u32 as usize] = entry;
-        entry.succeeded()
+        went_well
     }
 
     fn draw(&self, stream: usize, call: usize, due_us: u64) -> (Entry, probe::Request<'_>) {
@@ -123,7 +127,7 @@ impl Lane {
         let entry =
             Entry { token, function: call.function, due_us, meant_us: sleep_us as u32, ..Entry::default() };
         harvest.entries.push(entry);
-        (entry, probe::Request { token, sleep_us, echo: call.echo, pad: pad.into() })
+        (entry, probe::Request { token, sleep_us, echo: call.echo, report_to: call.event, pad: pad.into() })
     }
 
     /// Like a load balancer, passes over front-ends that refuse the connection.
@@ -139,8 +143,11 @@ impl Lane {
             let endpoint = self.client.choose();
             entry.endpoint = endpoint as u16;
             tries_left -= 1;
-            match self.client.send(endpoint, self.sign(entry.function as usize, endpoint, body.clone())).await
-            {
+            let mut signed = self.sign(entry.function as usize, endpoint, body.clone());
+            if request.report_to.is_some() {
+                signed.headers_mut().insert("x-amz-invocation-type", HeaderValue::from_static("Event"));
+            }
+            match self.client.send(endpoint, signed).await {
                 Err(Lost::NotSent(_)) if tries_left > 0 => {}
                 result => return result,
             }

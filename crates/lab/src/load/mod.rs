@@ -12,6 +12,7 @@ mod tests;
 
 use std::{
     collections::BTreeMap,
+    net::SocketAddr,
     sync::{Arc, atomic::AtomicU64},
 };
 
@@ -60,6 +61,8 @@ pub struct Call {
     pub run_s: Spread,
     pub pad_bytes: Spread,
     pub echo: bool,
+    /// Makes it an event, whose runs are reported to this [collector](crate::receipts).
+    pub event: Option<SocketAddr>,
 }
 
 /// A log-normal distribution with a ceiling.
@@ -117,6 +120,7 @@ impl Call {
             run_s: Spread::fixed(0.0),
             pad_bytes: Spread::fixed(40.0),
             echo: true,
+            event: None,
         }
     }
 

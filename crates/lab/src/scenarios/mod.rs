@@ -3,6 +3,7 @@
 mod alias;
 mod chaos;
 mod cold;
+mod events;
 mod failover;
 mod onsale;
 mod region;
@@ -32,6 +33,8 @@ pub enum Scenario {
     Alias,
     /// 40,000 tenants on 3,000 full hosts, at the highest rate that they hold.
     Region,
+    /// Events, while every role is killed, paused, cut off and wiped, and beside a backlog of a million.
+    Async,
     /// Random faults of every role, under load and changes.
     Chaos,
 }
@@ -46,6 +49,7 @@ impl Scenario {
             Self::StaleHost => stale_host::run(options).await?,
             Self::Alias => alias::run(options).await?,
             Self::Region => region::run(options).await?,
+            Self::Async => events::run(options).await?,
             Self::Chaos => chaos::run(options).await?,
         };
         Ok(lab.close(self.to_possible_value().expect("none is hidden").get_name().into()))

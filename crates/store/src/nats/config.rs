@@ -46,7 +46,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
             file["mappings"] =
                 json!({ "event.*.new": "refused", "code.*.*.*": "refused", "log.*.*.*": "refused" });
         }
-        Admits::Nothing => file["jetstream"] = false.into(),
+        Admits::Nothing => file["jetstream"]["enabled"] = false.into(),
     }
     // NATS's own format is a superset of JSON.
     format!("{file:#}\n")

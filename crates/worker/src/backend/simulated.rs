@@ -2,14 +2,15 @@
 //! the lab's handlers do (see [`model::probe`]), and echo any other payload.
 
 use std::cell::Cell;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lease::Time;
-use model::probe::{self, Witness};
+use model::probe::{self, Receipt, Witness};
 use model::{Invocation, Outcome, Runtime, Version};
-use tokio::time::sleep;
+use tokio::{io::AsyncWriteExt, net::TcpStream, sync::Mutex, time::sleep};
 
 use super::alarms::Alarms;
 use super::{Backend, Failure, Sandbox, Stage};
@@ -76,6 +77,14 @@ impl Sandbox for Timer {
             }
             if time < end {
                 evidence.end_us = time.0;
+                if let Some(lab) = request.report_to {
+                    let fingerprint = probe::fingerprint(invocation.request_id, &request.pad);
+                    if let Err(error) =
+                        Box::pin(report(lab, Receipt { token: request.token, fingerprint })).await
+                    {
+                        return Outcome::function_error("Probe.NotReported", &error.to_string());
+                    }
+                }
                 let mut answer = Vec::with_capacity(256 + evidence.pad.len());
                 serde_json::to_writer(&mut answer, &evidence).expect("evidence is plain data");
                 return Outcome::success(answer.into());
@@ -94,4 +103,18 @@ impl Sandbox for Timer {
     }
 
     async fn destroy(self) {}
+}
+
+/// Once this returns the kernel has the receipt, and delivers it even if the worker is killed.
+async fn report(lab: SocketAddr, receipt: Receipt) -> std::io::Result<()> {
+    static CONNECTION: Mutex<Option<(SocketAddr, TcpStream)>> = Mutex::const_new(None);
+    let mut connection = CONNECTION.lock().await;
+    let mut stream = match connection.take() {
+        Some((address, stream)) if address == lab => stream,
+        _ => TcpStream::connect(lab).await?,
+    };
+    stream.set_nodelay(true)?;
+    stream.write_all(&receipt.to_bytes()).await?;
+    *connection = Some((lab, stream));
+    Ok(())
 }

@@ -23,6 +23,8 @@ pub struct Fields(VecDeque<Field>);
 enum Field {
     Status(u16),
     FunctionError,
+    /// Decoded only for a 202.
+    RequestId(Option<model::RequestId>),
     Other,
 }
 
@@ -56,17 +58,18 @@ impl Fields {
             let field = match first {
                 0x80.. => self.at(integer(&mut block, 7)?)?,
                 0x40.. => {
-                    let field = self.literal(&mut block, 6)?;
+                    let field = self.literal(&mut block, 6, reply.status)?;
                     self.0.truncate(MOST_ENTRIES);
                     self.0.push_front(field);
                     field
                 }
                 0x20.. => integer(&mut block, 5).map(|_table_size| Field::Other)?,
-                _ => self.literal(&mut block, 4)?,
+                _ => self.literal(&mut block, 4, reply.status)?,
             };
             match field {
                 Field::Status(status) => reply.status = status,
                 Field::FunctionError => reply.function_error = true,
+                Field::RequestId(id) => reply.event_id = id,
                 Field::Other => {}
             }
         }
@@ -81,20 +84,24 @@ impl Fields {
         })
     }
 
-    fn literal(&self, block: &mut &[u8], prefix_bits: u8) -> Result<Field> {
+    fn literal(&self, block: &mut &[u8], prefix_bits: u8, status: u16) -> Result<Field> {
         let name = match integer(block, prefix_bits)? {
             0 => match &text(block)?()?[..] {
                 b":status" => Field::Status(0),
                 b"x-amz-function-error" => Field::FunctionError,
+                b"x-amzn-requestid" => Field::RequestId(None),
                 _ => Field::Other,
             },
             index => self.at(index)?,
         };
         let value = text(block)?;
-        Ok(if let Field::Status(_) = name {
-            Field::Status(String::from_utf8(value()?)?.parse()?)
-        } else {
-            name
+        Ok(match name {
+            Field::Status(_) => Field::Status(String::from_utf8(value()?)?.parse()?),
+            Field::RequestId(_) if status == 202 => {
+                Field::RequestId(Some(String::from_utf8(value()?)?.parse()?))
+            }
+            Field::RequestId(_) => Field::RequestId(None),
+            _ => name,
         })
     }
 }
