@@ -25,7 +25,7 @@ const SWEEP: Duration = Duration::from_secs(1);
 
 /// One JSON object a line, or plain text on a terminal. `LANTERNFISH_LOG=debug` shows more.
 pub fn start_logging() {
-    let filter = EnvFilter::try_from_env("LANTERNFISH_LOG").unwrap_or_else(|_| "info,async_nats=warn".into());
+    let filter = EnvFilter::try_from_env("LANTERNFISH_LOG").unwrap_or_else(|_| "info,async_nats=off".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     // A full disk must not end a node for want of a log line.
     let logs = logs.log_internal_errors(false);

@@ -20,7 +20,11 @@ pub(super) enum Admits {
 /// The text of `nats-server`'s configuration file. Clients are known by the role in their certificate.
 pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
     let user = |role| json!({ "user": wire::role_hostname(role), "permissions": permissions(role) });
-    let mut file = json!({
+    // Nobody listens under "refused", which the writer is told at once. A reload changes mappings but does
+    // not remove them, so they are always there.
+    let prefix = if admits == Admits::All { "" } else { "refused." };
+    let unless_full = |subject| format!("{prefix}{subject}");
+    let file = json!({
         "server_name": config.node.name,
         "listen": config.node.address,
         "http": config.node.metrics,
@@ -32,22 +36,19 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
             "verify_and_map": true,
         },
         "authorization": { "users": CLIENTS.map(user) },
+        "mappings": {
+            "event.*.new": unless_full("event.{{wildcard(1)}}.new"),
+            "code.>": unless_full("code.>"),
+            "log.>": unless_full("log.>"),
+        },
         "jetstream": {
+            "enabled": admits != Admits::Nothing,
             "store_dir": config.data_dir,
             "sync_interval": "always",
             // The default is a share of what is free at each start, so a fuller disk would refuse streams.
             "max_file_store": 1_u64 << 50,
         },
     });
-    match admits {
-        Admits::All => {}
-        // Nobody listens there, which the writer is told at once.
-        Admits::Draining => {
-            file["mappings"] =
-                json!({ "event.*.new": "refused", "code.*.*.*": "refused", "log.*.*.*": "refused" });
-        }
-        Admits::Nothing => file["jetstream"]["enabled"] = false.into(),
-    }
     // NATS's own format is a superset of JSON.
     format!("{file:#}\n")
 }
@@ -56,10 +57,10 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
 /// least: they fetch code whose hash they were told, and add to the logs.
 fn permissions(role: Role) -> Value {
     let publish: &[&str] = match role {
-        Role::Worker => &["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>", "refused"],
-        Role::Control => &["$JS.API.>", "code.>", "refused", "dispatcher.inquiry.*"],
-        Role::Dispatcher => &["$JS.API.>", "event.>", "refused", "dispatcher.heartbeat", "inbox.control.>"],
-        _ => &["$JS.API.STREAM.CREATE.*", "event.*.new", "refused"],
+        Role::Worker => &["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>", "refused.>"],
+        Role::Control => &["$JS.API.>", "code.>", "refused.>", "dispatcher.inquiry.*"],
+        Role::Dispatcher => &["$JS.API.>", "event.>", "refused.>", "dispatcher.heartbeat", "inbox.control.>"],
+        _ => &["$JS.API.STREAM.CREATE.*", "event.*.new", "refused.>"],
     };
     let subscribe: &[&str] = match role {
         Role::Dispatcher => &["stored.>", "dispatcher.>"],

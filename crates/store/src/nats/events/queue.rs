@@ -13,7 +13,10 @@ use std::{
     sync::{Arc, Mutex},
     time::Duration,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
 
 const MOST_WAITING: usize = 8192;
 const BATCH_WEIGHT: u64 = 1 << 20;
@@ -95,7 +98,7 @@ async fn write_batches(
     let (accepted, refused) = (counter("accepted"), counter("not_stored"));
     while let Some(first) = waiting.recv().await {
         // An event on a minority would be refused and yet run, so don't write one knowingly.
-        let connected = tokio::time::timeout(CONNECT_PATIENCE, servers.majority_up()).await.is_ok();
+        let connected = timeout(CONNECT_PATIENCE, servers.majority_up()).await.is_ok();
         let (mut events, mut confirms, mut weight) = (Vec::new(), Vec::new(), 0);
         let mut next = Some(first);
         while let Some((event, confirm)) = next {
@@ -116,12 +119,9 @@ async fn write(servers: &Servers, shard: Shard, batch: Record) -> bool {
     let append = |server: Server| {
         let message = message.clone();
         async move {
-            server
-                .current()
-                .context("it is down")?
-                .append(shard.subject(Purpose::Add), message)
-                .await
-                .map(drop)
+            // A server that has only just come back may be needed, if another is going down.
+            let session = timeout(CONNECT_PATIENCE, server.session()).await.context("it is down")?;
+            session.append(shard.subject(Purpose::Add), message).await.map(drop)
         }
     };
     let written = servers.write(WRITE_PATIENCE, append).await;
