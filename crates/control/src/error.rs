@@ -56,6 +56,16 @@ impl Error {
         Self::new(StatusCode::TOO_MANY_REQUESTS, "TooManyRequestsException", "Rate Exceeded.")
     }
 
+    /// The same failure, as CloudWatch Logs' clients expect it.
+    pub fn for_cloudwatch(self) -> Response {
+        let code = match self.code {
+            "ServiceException" => "ServiceUnavailableException",
+            _ if self.status == StatusCode::BAD_REQUEST => "InvalidParameterException",
+            code => code,
+        };
+        (self.status, Json(json!({ "__type": code, "message": self.message }))).into_response()
+    }
+
     /// The cause names our machines, so it goes to the log and not to the caller.
     pub fn unavailable(message: &str, cause: &anyhow::Error) -> Self {
         tracing::warn!("{message}: {cause:#}");

@@ -127,7 +127,7 @@ async fn other_services(caller: Caller, request: Request) -> Result<Response> {
     match request.headers.get("x-amz-target") {
         None => Ok(sts::serve(&caller, &request.headers, &body)),
         Some(target) if target == "Logs_20140328.FilterLogEvents" => {
-            logs::filter_log_events(&caller, &body).await
+            Ok(logs::filter_log_events(&caller, &body).await.unwrap_or_else(Error::for_cloudwatch))
         }
         Some(_) => Err(error::unsupported(request.method, request.uri).await),
     }

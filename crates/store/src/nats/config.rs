@@ -58,7 +58,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
 fn permissions(role: Role) -> Value {
     let publish: &[&str] = match role {
         Role::Worker => &["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>", "refused.>"],
-        Role::Control => &["$JS.API.>", "code.>", "refused.>", "dispatcher.inquiry.*"],
+        Role::Control => &["$JS.API.>", "code.>", "log.>", "refused.>", "dispatcher.inquiry.*"],
         Role::Dispatcher => &["$JS.API.>", "event.>", "refused.>", "dispatcher.heartbeat", "inbox.control.>"],
         _ => &["$JS.API.STREAM.CREATE.*", "event.*.new", "refused.>"],
     };

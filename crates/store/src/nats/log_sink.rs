@@ -52,6 +52,14 @@ pub(super) struct Batch {
     pub lines: Vec<LogLine>,
 }
 
+impl Batch {
+    /// JetStream counts a subject's messages but not its bytes, so the subject ends in the size.
+    pub fn message(&self, log_subject: &str) -> (String, Bytes) {
+        let payload = postcard::to_stdvec(self).expect("lines can be encoded");
+        (format!("{log_subject}.{}", payload.len().next_power_of_two()), payload.into())
+    }
+}
+
 #[derive(Default)]
 struct Waiting {
     bytes: usize,
@@ -157,9 +165,7 @@ async fn store(servers: &Servers, subject: &str, mut batch: Batch) {
         if lacking.len() == servers.len() {
             batch.sent_ms = unix_ms();
         }
-        let payload = Bytes::from(postcard::to_stdvec(&batch).expect("lines can be encoded"));
-        // JetStream counts a subject's messages but not its bytes, so the subject tells the size.
-        let subject = format!("{subject}.{}", payload.len().next_power_of_two());
+        let (subject, payload) = batch.message(subject);
         let write = |&index: &usize| {
             let (session, subject, payload) = (servers[index].current()?, subject.clone(), payload.clone());
             let write = async move { session.append(subject, payload).await.map(|_| index) };

@@ -9,6 +9,7 @@ mod code;
 mod config;
 pub mod events;
 mod log_pattern;
+mod log_quota;
 mod log_reader;
 mod log_sink;
 mod servers;

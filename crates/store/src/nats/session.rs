@@ -117,7 +117,7 @@ impl Session {
         Ok(parse::<Confirmation>(&self.client.request(subject, payload).await?.payload)?.seq)
     }
 
-    pub async fn api<T: DeserializeOwned>(&self, call: &str, request: &Value) -> Result<T> {
+    async fn api<T: DeserializeOwned>(&self, call: &str, request: &Value) -> Result<T> {
         let reply = self.client.request(format!("$JS.API.{call}"), request.to_string().into()).await;
         reply.map_err(Into::into).and_then(|reply| parse(&reply.payload)).with_context(|| call.to_owned())
     }
@@ -134,6 +134,10 @@ impl Session {
 
     pub async fn extent(&self, stream: &str) -> Result<Extent> {
         Ok(self.api::<Info<_>>(&format!("STREAM.INFO.{stream}"), &json!({})).await?.state)
+    }
+
+    pub async fn purge(&self, stream: &str, which: Value) -> Result<()> {
+        self.api::<Value>(&format!("STREAM.PURGE.{stream}"), &which).await.map(drop)
     }
 
     /// How many messages each matching subject has.

@@ -2,20 +2,17 @@
 
 use super::{
     code::Blob,
-    log_sink::BATCH_BYTES,
+    log_quota,
     servers::{Server, Servers, spawn, within},
     session::Session,
 };
 use crate::Mirror;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
-use model::{Account, NodeConfig, TenantId};
-use serde_json::{Value, json};
-use std::{
-    collections::{BTreeMap, HashSet},
-    time::Duration,
-};
-use tokio::time::{Instant, sleep, timeout};
+use model::{Account, NodeConfig};
+use serde_json::json;
+use std::{collections::HashSet, time::Duration};
+use tokio::time::{Instant, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
@@ -34,7 +31,7 @@ pub fn start_upkeep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
     spawn(async move {
         let look_after = |server| {
             let chores = CodeChores { servers: &servers, mirror: &mirror, server };
-            futures::future::join(chores.forever(), enforce_log_quota(server, log_quota))
+            futures::future::join(chores.forever(), log_quota::enforce(server, log_quota))
         };
         join_all(servers.iter().map(look_after)).await;
     });
@@ -117,7 +114,11 @@ async fn delete_unused(session: &Session, used: &HashSet<String>, disk: &mut Dis
             return Ok(());
         }
         for name in unused.iter() {
-            purge(session, "CODE", json!({ "filter": format!("{name}.*"), "seq": *last + 1 })).await?;
+            within(
+                PATIENCE,
+                session.purge("CODE", json!({ "filter": format!("{name}.*"), "seq": *last + 1 })),
+            )
+            .await?;
         }
     }
     let last = within(PATIENCE, session.extent("CODE")).await?.last;
@@ -126,50 +127,4 @@ async fn delete_unused(session: &Session, used: &HashSet<String>, disk: &mut Dis
     let unused = names.filter(|name| !used.contains(*name)).map(str::to_owned).collect();
     disk.unused = Some((Instant::now(), last, unused));
     Ok(())
-}
-
-/// Deletes the oldest lines of each tenant that is over its quota, so that its flood can't push other
-/// tenants' lines out of the store.
-async fn enforce_log_quota(server: &Server, quota: u64) {
-    let mut counted_at = 0;
-    loop {
-        sleep(RETRY).await;
-        let session = server.session().await;
-        let round = async {
-            // Counting takes a moment with many tenants, so wait until one may have added much.
-            let extent = session.extent("LOGS").await?;
-            if extent.bytes > quota && extent.last.abs_diff(counted_at) >= quota / 8 / BATCH_BYTES as u64 {
-                for (tenant, keep) in over_quota(&session.subjects("LOGS", "log.>").await?, quota) {
-                    purge(&session, "LOGS", json!({ "filter": format!("log.{tenant}.>"), "keep": keep }))
-                        .await?;
-                }
-                counted_at = extent.last;
-            }
-            Ok(())
-        };
-        let started = Instant::now();
-        if let Err(error) = within(PATIENCE, round).await {
-            tracing::warn!(store = %server.name, "can't enforce the log quota: {error:#}");
-        }
-        // However many functions there are, counting keeps the server busy a twentieth of the time at most.
-        sleep(PATIENCE.min(started.elapsed() * 20)).await;
-    }
-}
-
-/// How many batches each such tenant may keep. A log's subject ends in its batches' size, rounded up.
-fn over_quota(subjects: &BTreeMap<String, u64>, quota: u64) -> Vec<(TenantId, u64)> {
-    let mut tenants = BTreeMap::<TenantId, (u64, u64)>::new();
-    for (subject, count) in subjects {
-        let ["log", tenant, _function, size] = subject.split('.').collect::<Vec<_>>()[..] else { continue };
-        let (Ok(tenant), Ok(size)) = (tenant.parse(), size.parse::<u32>()) else { continue };
-        let (batches, bytes) = tenants.entry(tenant).or_default();
-        *batches += count;
-        *bytes += count * u64::from(size);
-    }
-    let over = tenants.into_iter().filter(|(_, (_, bytes))| *bytes > quota);
-    over.map(|(tenant, (batches, bytes))| (tenant, (quota / bytes.div_ceil(batches)).max(1))).collect()
-}
-
-async fn purge(session: &Session, stream: &str, request: Value) -> Result<()> {
-    within(PATIENCE, session.api::<Value>(&format!("STREAM.PURGE.{stream}"), &request)).await.map(drop)
 }

@@ -5,10 +5,10 @@ use crate::nats::{
     servers::{Servers, within},
     session::{Extent, Session, Start, Stored},
 };
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::{Stream, StreamExt};
 use model::NodeConfig;
-use serde_json::{Value, json};
+use serde_json::json;
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -84,9 +84,7 @@ impl Replica {
     pub async fn trim(&self, position: u64) -> Result<()> {
         // To JetStream, a purge up to 0 means all of it.
         if position > 1 {
-            let call = format!("STREAM.PURGE.{}", self.shard.stream());
-            let request = json!({ "seq": position });
-            within(PATIENCE, self.session.api::<Value>(&call, &request)).await.context("trimming")?;
+            within(PATIENCE, self.session.purge(&self.shard.stream(), json!({ "seq": position }))).await?;
         }
         Ok(())
     }
