@@ -56,6 +56,9 @@ pub struct Options {
     /// Change a setting of the cluster that the lab starts, as `lanternfish up --set` does.
     #[arg(long, value_name = "NAME=VALUE")]
     pub set: Vec<String>,
+    /// For `warm`: measure only Python and nginx.
+    #[arg(long)]
+    pub brief: bool,
     /// For `onsale`: what to change about the sale.
     #[arg(long)]
     pub variant: Option<crate::scenarios::Variant>,

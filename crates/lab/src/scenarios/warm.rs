@@ -36,8 +36,11 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let functions = lab.deploy_all([Runtime::Python, Runtime::Native, Runtime::Node].map(Spec::new)).await?;
     let [python, native, node] = [0, 1, 2].map(|index| &functions[index]);
     measure(&lab, "", clients, python, None).await?;
-    idle(&lab).await?;
     measure(&lab, "nginx_", clients, python, Some(cores.serving(Peer::nginx(threads)).await?)).await?;
+    if options.brief {
+        return Ok(lab);
+    }
+    idle(&lab).await?;
     measure(&lab, "native_", clients, native, None).await?;
     measure(&lab, "node_", clients, node, None).await?;
     large_beside_small(&lab, scaled(LARGE_CLIENTS, scale, 1), python, native).await?;
