@@ -20,6 +20,7 @@ mod launch;
 mod machine;
 mod output;
 mod sandbox;
+mod socket;
 mod sys;
 mod warden;
 

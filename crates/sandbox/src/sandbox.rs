@@ -4,22 +4,24 @@ use crate::bytecode::Bytecode;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
 use crate::machine::Init;
 use crate::output::{Log, OutputSink};
+use crate::socket::Socket;
 use crate::warden::Ward;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limits};
-use std::io::{self, PipeReader};
+use std::io::PipeReader;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
+
+const LARGE_REPLY_BYTES: usize = 512 << 10;
 
 /// Runs one version of one function, one invoke at a time. Dropping it kills it.
 pub struct Sandbox {
     init: Init,
-    channel: UnixStream,
+    channel: Socket,
     log: Rc<Log>,
     ward: Ward,
     _bytecode: Option<Bytecode>,
@@ -55,7 +57,7 @@ impl Sandbox {
         let event = channel::event_head(invocation, token, SystemTime::now() + allowed);
         let exchange = async {
             // If the write fails the sandbox is dead, and the read will tell how it died.
-            let _ = self.channel.write_all_buf(&mut Buf::chain(&event[..], &invocation.payload[..])).await;
+            let _ = self.channel.write_all(&event, &invocation.payload).await;
             self.read_reply(token).await
         };
         let mut outcome = match timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut)) {
@@ -79,8 +81,7 @@ impl Sandbox {
 
     /// False once it has died, failed, or spoken out of turn. It costs no system call while all is well.
     pub fn is_usable(&mut self) -> bool {
-        let silent = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
-        self.in_step = self.in_step && self.channel.try_read(&mut [0]).is_err_and(silent);
+        self.in_step = self.in_step && self.channel.is_silent();
         self.in_step
     }
 
@@ -105,7 +106,7 @@ impl Sandbox {
     ) -> anyhow::Result<Self> {
         Ok(Self {
             init,
-            channel,
+            channel: Socket::new(channel)?,
             log: Log::follow(output, sink)?,
             ward,
             _bytecode: None,
@@ -121,7 +122,7 @@ impl Sandbox {
             if let Some(bytecode) = &bytecode {
                 let known = bytecode.get().map_or(&[][..], |known| known);
                 let length = (known.len() as u32).to_le_bytes();
-                let _ = self.channel.write_all_buf(&mut Buf::chain(&length[..], known)).await;
+                let _ = self.channel.write_all(&length, known).await;
             }
             self.read_reply(Token::NONE).await
         };
@@ -146,13 +147,18 @@ impl Sandbox {
 
     async fn read_reply(&mut self, token: Token) -> Result<(Kind, Bytes), Failure> {
         // The buffer grows with what arrives, not with what the sandbox says it will send.
-        let mut bytes = Vec::with_capacity(2048);
+        let mut bytes = Vec::new();
         let Reply { kind, body, length } = loop {
-            if !matches!(self.channel.read_buf(&mut bytes).await, Ok(1..)) {
+            if !matches!(self.channel.read(&mut bytes).await, Ok(1..)) {
                 return Err(Failure::Exited(None));
             }
             if let Some(reply) = Reply::parse(&bytes, token).map_err(Failure::Garbled)? {
                 break reply;
+            }
+            if bytes.len() > LARGE_REPLY_BYTES {
+                // Address space only. Growing by doubling would stall the worker with long copies.
+                bytes.reserve_exact((limits::RESPONSE_BYTES + LARGE_REPLY_BYTES).saturating_sub(bytes.len()));
+                tokio::task::yield_now().await;
             }
         };
         if kind == Kind::Exited {
