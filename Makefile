@@ -13,7 +13,7 @@ up: build ## Build, and run a local cluster with an example function until Ctrl-
 
 build: $(ENGINES) ## Leave the programs and the storage engines in target/release
 	@scripts/need cargo cc
-	cargo build --release --locked --workspace --bins
+	cargo build --release --locked --workspace --bins --exclude proof --exclude sabotage
 
 test: lint test-rust test-cluster ## Install what the tests need, and run them all
 

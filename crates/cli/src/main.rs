@@ -53,7 +53,7 @@ enum Command {
     /// Take a worker out of service, or bring it back
     #[command(subcommand)]
     Worker(operator::WorkerCommand),
-    /// Choose who owns a partition
+    /// Choose who owns a partition, and which tenants and hosts it has
     #[command(subcommand)]
     Partition(operator::PartitionCommand),
     /// Save the tenants, their keys, functions and code to a file

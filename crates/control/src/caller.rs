@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
+use anyhow::Context;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use model::{Account, Catalog, Principal, TenantId};
+use model::{Account, Catalog, PartitionId, Principal, Revision, TenantId};
 use store::Change;
 
 use crate::Control;
@@ -34,16 +35,29 @@ impl Caller {
             let old = self.account_in(catalog)?;
             let mut new = Account::clone(old);
             let answer = edit(&mut new)?;
-            Ok((Change::account(catalog.revision, old, &new), (new.tenant.partition, answer)))
+            Ok((
+                Change::account(catalog.revision, old, &new),
+                (new.moved.is_none().then_some(new.tenant.partition), answer),
+            ))
         };
-        let (revision, (partition, answer)) = {
+        let (revision, (settled_in, answer)) = {
             let _turn = self.desk.writing.lock().await;
             self.control.transact(plan).await?
         };
-        self.control.owners.confirm(partition, revision).await.map_err(|cause| {
+        self.confirm(settled_in, revision).await.map_err(|cause| {
             Error::unavailable("The change is saved, but invokes may not see it yet", &cause)
         })?;
         Ok(answer)
+    }
+
+    /// A tenant that has ever been moved may have changed hands between our reading and our writing.
+    async fn confirm(&self, settled_in: Option<PartitionId>, revision: Revision) -> anyhow::Result<()> {
+        if let Some(partition) = settled_in {
+            return self.control.owners.confirm(partition, revision).await;
+        }
+        let catalog = self.control.mirror.catch_up().await?;
+        let account = catalog.accounts.get(&self.id).context("the tenant is gone")?;
+        self.control.owners.confirm(account.home(), catalog.revision).await
     }
 
     pub fn account_in<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Account>> {

@@ -26,7 +26,9 @@ pub fn routes() -> Routes {
         .route("/lanternfish/v1/status", get(status))
         .route("/lanternfish/v1/tenants", get(list_tenants).post(create_tenant))
         .route("/lanternfish/v1/tenants/{name}", put(set_limit))
+        .route("/lanternfish/v1/tenants/{name}/partition", put(move_tenant))
         .route("/lanternfish/v1/hosts/{host}", put(order_host))
+        .route("/lanternfish/v1/hosts/{host}/partition", put(move_host))
         .route("/lanternfish/v1/partitions/{partition}", put(hand_over))
 }
 
@@ -91,6 +93,41 @@ async fn set_limit(
 }
 
 #[derive(Deserialize)]
+struct Destination {
+    partition: PartitionId,
+}
+
+/// The owners carry it out. Until they have, the tenant's summary has a `moving_from`.
+async fn move_tenant(
+    Operator(control): Operator,
+    Path(name): Path<String>,
+    Body(Destination { partition }): Body<Destination>,
+) -> Result<Json<TenantSummary>> {
+    in_range("partition", partition.0, 0..=control.topology.partitions - 1)?;
+    let tenant = Caller::admit(&control, tenant_named(&*control.catalog().await?, &name)?)?;
+    let edit = |account: &mut Account| {
+        account.move_to(partition);
+        Ok(Json(summary(account)))
+    };
+    tenant.edit(edit).await
+}
+
+async fn move_host(
+    Operator(control): Operator,
+    Path(host): Path<HostId>,
+    Body(Destination { partition }): Body<Destination>,
+) -> Result<StatusCode> {
+    in_range("partition", partition.0, 0..=control.topology.partitions - 1)?;
+    let plan = |catalog: &Catalog| {
+        let mut change = Change::operator(catalog.revision);
+        change.move_host(host, partition);
+        Ok((change, ()))
+    };
+    control.transact(plan).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize)]
 struct Order {
     /// `None` lets the host serve again.
     order: Option<HostOrder>,
@@ -141,6 +178,12 @@ async fn status(Operator(control): Operator) -> Json<Value> {
     let catalog = control.mirror.catalog();
     let name =
         |node: PlacementId| Some(&control.topology.with_role(Role::Placement).nth(node.0.into())?.name);
+    let named = |(tenant, runs): &(TenantId, u32)| {
+        Some(json!({ "tenant": catalog.accounts.get(tenant)?.tenant.name, "running": runs }))
+    };
+    let moved = catalog.accounts.values().filter(|account| account.moved.is_some());
+    let moving: Vec<_> =
+        moved.map(|account| summary(account)).filter(|it| it.moving_from.is_some()).collect();
     let describe = |partition| {
         let stored = &catalog.cell(partition).cell;
         let live = claims
@@ -154,6 +197,7 @@ async fn status(Operator(control): Operator) -> Json<Value> {
             "epoch": epoch,
             "owner": name(owner).filter(|_| epoch > Epoch(0)),
             "roster": stored.roster,
+            "busiest": live.map_or(Vec::new(), |(_, claim)| claim.busiest.iter().filter_map(named).collect()),
             "live": live.map(|(_, claim)| claim),
         })
     };
@@ -162,6 +206,8 @@ async fn status(Operator(control): Operator) -> Json<Value> {
         "revision": catalog.revision,
         "tenants": catalog.accounts.len(),
         "partitions": partitions,
+        "moving_tenants": moving,
+        "host_moves": catalog.host_moves.iter().collect::<BTreeMap<_, _>>(),
         "host_orders": catalog.host_orders.iter().collect::<BTreeMap<_, _>>(),
     }))
 }
@@ -175,5 +221,14 @@ pub fn tenant_named(catalog: &Catalog, name: &str) -> Result<TenantId> {
 
 fn summary(account: &Account) -> TenantSummary {
     let Tenant { id, name, partition, concurrency } = account.tenant.clone();
-    TenantSummary { name, id: id.to_string(), partition, concurrency, functions: account.functions.len() }
+    let not_yet_left = Some(account.home()).filter(|&home| home != partition);
+    let moving_from = not_yet_left.or(account.left_behind().map(|runs| runs.partition));
+    TenantSummary {
+        name,
+        id: id.to_string(),
+        partition,
+        moving_from,
+        concurrency,
+        functions: account.functions.len(),
+    }
 }

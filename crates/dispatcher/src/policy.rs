@@ -29,7 +29,7 @@ pub fn terms(catalog: &Catalog, event: &Event) -> Option<Terms> {
     let policy = |qualifier: String| function.event_policies.get(&qualifier);
     let policy = policy(qualifier.to_string()).or_else(|| policy(version.number.to_string()));
     Some(Terms {
-        partition: account.tenant.partition,
+        partition: account.home(),
         timeout: version.timeout(),
         policy: policy.cloned().unwrap_or_default(),
     })

@@ -121,8 +121,7 @@ impl Invokes {
     ) -> Result<Answer, InvokeError> {
         let timeout =
             version(account, target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
-        let answer =
-            self.invoker.invoke(account.tenant.partition, target, invocation, arrived, timeout).await?;
+        let answer = self.invoker.invoke(account.home(), target, invocation, arrived, timeout).await?;
         match answer.outcome.ending {
             Ending::Success => self.successes.increment(1),
             Ending::FunctionError => self.function_errors.increment(1),

@@ -50,8 +50,8 @@ impl Invoker {
         let waited = arrived.elapsed();
         let mut now = now();
         let arrived = Duration::from(now).saturating_sub(waited).into();
-        let (call, mut step) = Call::begin(invocation.request_id, arrived, timeout_hint, now);
-        let mut open = OpenCall { call, partition, owners: &self.owners };
+        let (call, mut step) = Call::begin(invocation.request_id, partition, arrived, timeout_hint, now);
+        let mut open = OpenCall { call, owners: &self.owners };
         loop {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
             let event = match step {
@@ -60,7 +60,7 @@ impl Invoker {
                         if !pause.is_zero() {
                             sleep(pause).await;
                         }
-                        self.owners.acquire(partition, target, invocation.request_id.dice()).await
+                        self.owners.acquire(open.call.partition(), target, invocation.request_id.dice()).await
                     };
                     timeout(until - now, acquire).await.unwrap_or(CallEvent::TimeUp)
                 }
@@ -84,14 +84,13 @@ impl Invoker {
 /// A call that gives its lease back if it is dropped half way.
 struct OpenCall<'a> {
     call: Call,
-    partition: PartitionId,
     owners: &'a Owners,
 }
 
 impl OpenCall<'_> {
     fn return_unused(&mut self) {
         if let Some(lease) = self.call.take_unused() {
-            self.owners.give_back(self.partition, lease);
+            self.owners.give_back(self.call.partition(), lease);
         }
     }
 }

@@ -2,7 +2,7 @@
 //! again only on proof that nothing ran (rules 8 and 10).
 
 use crate::{Time, message::*};
-use model::{Answer, Ending, InvokeError, Outcome, RequestId};
+use model::{Answer, Ending, InvokeError, Outcome, PartitionId, RequestId};
 use std::time::Duration;
 
 /// The worker times a run out this long before the deadline, so that its word arrives first.
@@ -21,6 +21,7 @@ const MOST_SHORTFALLS: u32 = 3;
 #[derive(Clone, Debug, Hash)]
 pub struct Call {
     request_id: RequestId,
+    partition: PartitionId,
     arrived: Time,
     timeout: Duration,
     grant: Option<Grant>,
@@ -64,10 +65,17 @@ pub enum CallEvent {
 }
 
 impl Call {
-    /// `timeout` is the caller's idea of the function's timeout. A grant brings the true one.
-    pub fn begin(request_id: RequestId, arrived: Time, timeout: Duration, now: Time) -> (Self, Step) {
+    /// `partition` and `timeout` are as far as the caller knows. An owner puts them right.
+    pub fn begin(
+        request_id: RequestId,
+        partition: PartitionId,
+        arrived: Time,
+        timeout: Duration,
+        now: Time,
+    ) -> (Self, Step) {
         let call = Self {
             request_id,
+            partition,
             arrived,
             timeout,
             grant: None,
@@ -112,6 +120,10 @@ impl Call {
                 self.retry(now)
             }
             CallEvent::Denied(Denial::NotNow) => self.retry(now),
+            CallEvent::Denied(Denial::Moved(partition)) => {
+                self.partition = partition;
+                self.retry(now)
+            }
             CallEvent::Denied(Denial::Because(InvokeError::HostsSilent))
                 if now < self.before_deadline(2 * SHORTEST_BUDGET).min(self.arrived + SILENCE_PATIENCE) =>
             {
@@ -120,6 +132,11 @@ impl Call {
             CallEvent::Denied(Denial::Because(error)) => Step::Finish(Err(error)),
             CallEvent::Refused(refusal) => self.refused(refusal, now),
         }
+    }
+
+    /// Whose owner to ask, and to give a lease back to.
+    pub fn partition(&self) -> PartitionId {
+        self.partition
     }
 
     /// The lease in hand, while the step is `Offer` or `Send`.

@@ -64,7 +64,7 @@ impl Candidate {
         let stored = catalog.cell(self.partition);
         let epoch = Epoch(stored.cell.epoch.0 + 1);
         let cell = Cell { epoch, owner: config.id, bid: config.bid, ..stored.cell.clone() };
-        let write = CellWrite { replaces: stored.revision, cell, allowances: Vec::new() };
+        let write = CellWrite::new(stored.revision, cell);
         turn.out.push(Effect::Write(self.partition, write));
     }
 

@@ -30,7 +30,7 @@ pub struct Lease {
     pub end: Time,
 }
 
-/// Drawn at random whenever a worker starts.
+/// Drawn at random whenever a worker starts. A host that changes partition takes the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
@@ -107,6 +107,8 @@ pub struct Grant {
 pub enum Denial {
     /// This node can't decide just now. Ask again, perhaps elsewhere.
     NotNow,
+    /// As far as this node knows, the tenant lives there.
+    Moved(PartitionId),
     Because(InvokeError),
 }
 
@@ -162,7 +164,8 @@ pub enum FromWorker {
 pub struct FromHost {
     pub host: HostId,
     pub incarnation: Incarnation,
-    /// `None` until the host has been admitted.
+    /// Both are `None` until the host has been admitted.
+    pub partition: Option<PartitionId>,
     pub epoch: Option<Epoch>,
     pub news: News,
 }
@@ -232,6 +235,7 @@ pub struct ToHost {
     pub host: HostId,
     /// `None` only in a fence that is meant for whichever incarnation has been admitted already.
     pub incarnation: Option<Incarnation>,
+    pub partition: PartitionId,
     pub epoch: Epoch,
     pub order: Order,
 }
@@ -263,6 +267,8 @@ pub enum Order {
         serial: Serial,
         version: Arc<Version>,
     },
+    /// Unless something is running, begin a new incarnation, which any partition may admit.
+    Release,
     /// Answer at once. The link is ordered, so every run that has ended is then known to have.
     Recount {
         pool: Pool,
@@ -313,6 +319,8 @@ pub struct PartitionStatus {
     pub serving: bool,
     pub tenants: u32,
     pub leases_granted: u64,
+    /// The few tenants with the most runs, and how many each has.
+    pub busiest: Vec<(TenantId, u32)>,
     pub hosts: Vec<HostStatus>,
 }
 

@@ -1,7 +1,7 @@
 //! One placement node: for each partition, either its owner or a candidate to become it.
 
 use crate::{Time, candidate::Candidate, message::*, owner::Owner, time::AwakeClock};
-use model::{Catalog, CellWrite, Epoch, HostSpec, PartitionId, PlacementId, Revision, VersionId};
+use model::{Catalog, CellWrite, Epoch, HostId, HostSpec, PartitionId, PlacementId, Revision, VersionId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
@@ -94,7 +94,16 @@ impl Placement {
         }
     }
 
-    pub fn hear(&mut self, partition: PartitionId, message: FromHost, now: Time, out: &mut Vec<Effect>) {
+    /// `first_partition` is the one that the host's worker named in its hello.
+    pub fn hear(
+        &mut self,
+        first_partition: PartitionId,
+        message: FromHost,
+        now: Time,
+        out: &mut Vec<Effect>,
+    ) {
+        let host = HostSpec { id: message.host, partition: first_partition };
+        let partition = message.partition.unwrap_or_else(|| self.catalog.partition_of(host));
         if let Some((owner, mut turn)) = self.owner(partition, now, out) {
             owner.hear(message, &mut turn);
         } else if let Some(Standing::Candidate(candidate)) = self.partitions.get_mut(usize::from(partition.0))
@@ -163,9 +172,11 @@ impl Placement {
         }
     }
 
-    pub fn host_lost(&mut self, HostSpec { id, partition }: HostSpec) {
-        if let Some(Standing::Owner(owner)) = self.partitions.get_mut(usize::from(partition.0)) {
-            owner.host_lost(id);
+    pub fn host_lost(&mut self, host: HostId) {
+        for standing in &mut self.partitions {
+            if let Standing::Owner(owner) = standing {
+                owner.host_lost(host);
+            }
         }
     }
 

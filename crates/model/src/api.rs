@@ -27,6 +27,9 @@ pub struct TenantSummary {
     /// Twelve digits, as in ARNs.
     pub id: String,
     pub partition: PartitionId,
+    /// Where it is still served, or still has runs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moving_from: Option<PartitionId>,
     pub concurrency: u32,
     pub functions: usize,
 }

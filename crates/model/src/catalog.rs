@@ -16,12 +16,22 @@ pub struct Catalog {
     pub cells: OrdMap<PartitionId, Arc<StoredCell>>,
     pub allowances: OrdMap<TenantId, Arc<Allowances>>,
     pub host_orders: OrdMap<HostId, HostOrder>,
+    /// Where an operator has sent a host. The others belong where the topology says.
+    pub host_moves: OrdMap<HostId, PartitionId>,
 }
 
 impl Catalog {
     /// A partition that has never had an owner has an empty cell.
     pub fn cell(&self, partition: PartitionId) -> Arc<StoredCell> {
         self.cells.get(&partition).cloned().unwrap_or_default()
+    }
+
+    /// The partition that a host should serve now. One that is moving must first leave its old roster.
+    pub fn partition_of(&self, host: HostSpec) -> PartitionId {
+        let Some(&destination) = self.host_moves.get(&host.id) else { return host.partition };
+        let mut others = self.cells.iter().filter(|&(&partition, _)| partition != destination);
+        let old = others.find(|(_, stored)| stored.cell.roster.contains(&host.id));
+        old.map_or(destination, |(&partition, _)| partition)
     }
 }
 
@@ -31,9 +41,26 @@ pub struct Account {
     pub tenant: Tenant,
     pub functions: BTreeMap<String, Arc<Function>>,
     pub layers: BTreeMap<String, Arc<Layer>>,
+    /// `None` until an operator first moves the tenant.
+    pub moved: Option<Home>,
 }
 
 impl Account {
+    /// The partition whose owner grants the tenant's leases.
+    pub fn home(&self) -> PartitionId {
+        self.moved.as_ref().map_or(self.tenant.partition, |home| home.partition)
+    }
+
+    pub fn left_behind(&self) -> Option<&LeftBehind> {
+        self.moved.as_ref()?.left_behind.as_ref()
+    }
+
+    /// Asks for a move. The tenant stays where it is until the owner there hands it over.
+    pub fn move_to(&mut self, partition: PartitionId) {
+        self.moved.get_or_insert(Home { partition: self.tenant.partition, left_behind: None });
+        self.tenant.partition = partition;
+    }
+
     /// Every zip that the account refers to.
     pub fn zips(&self) -> HashSet<Code> {
         let versions = self.functions.values().flat_map(|function| function.versions());

@@ -1,7 +1,7 @@
 //! The little that a partition's owner keeps in etcd: just enough for a successor to bound what a
 //! silent host may be running.
 
-use crate::{Epoch, FunctionId, HostId, PlacementId, Revision, TenantId};
+use crate::{Epoch, FunctionId, HostId, PartitionId, PlacementId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,10 +32,40 @@ pub struct Allowances {
     pub moving: BTreeSet<FunctionId>,
 }
 
+impl Allowances {
+    pub fn longest_timeout_s(&self) -> u32 {
+        self.reserved.values().map(|bound| bound.timeout_s).fold(self.shared.timeout_s, u32::max)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bound {
     pub limit: u32,
     pub timeout_s: u32,
+}
+
+/// Where a tenant that has been asked to move is. Only one partition's owner writes this at a time: the one
+/// that has runs left behind, or else the tenant's own.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Home {
+    pub partition: PartitionId,
+    pub left_behind: Option<LeftBehind>,
+}
+
+/// The most runs that a tenant may still have in the partition that it came from.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeftBehind {
+    pub partition: PartitionId,
+    pub runs: BTreeMap<FunctionId, Runs>,
+    /// The longest timeout that any of them has.
+    pub timeout_s: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Runs {
+    pub all: u32,
+    /// Those that were granted from the tenant's unreserved concurrency.
+    pub shared: u32,
 }
 
 /// One transaction, which commits only if the cell is still the one written at `replaces`.
@@ -43,13 +73,22 @@ pub struct Bound {
 pub struct CellWrite {
     pub replaces: Revision,
     pub cell: Cell,
-    /// `None` deletes. At most [`CellWrite::MOST_TENANTS`].
+    /// `None` deletes.
     pub allowances: Vec<(TenantId, Option<Allowances>)>,
+    pub homes: Vec<(TenantId, Home)>,
 }
 
 impl CellWrite {
     /// etcd takes 128 operations in a transaction.
     pub const MOST_TENANTS: usize = 120;
+
+    pub fn new(replaces: Revision, cell: Cell) -> Self {
+        Self { replaces, cell, allowances: Vec::new(), homes: Vec::new() }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.allowances.len() + self.homes.len() >= Self::MOST_TENANTS
+    }
 }
 
 /// What an operator has said about a host.

@@ -104,7 +104,7 @@ pub enum InvokeError {
     #[error("no host has room for another sandbox; retry later, or ask the operator to add workers")]
     OutOfCapacity,
     /// 503.
-    #[error("hosts that have fallen silent may be using the rest of the concurrency limit; retry later")]
+    #[error("hosts that are silent, or were left in a move, may be using the rest of the limit; retry later")]
     HostsSilent,
     /// 503.
     #[error("the function's code can't be fetched just now; retry later")]

@@ -8,7 +8,8 @@ use std::{fmt, str::FromStr};
 pub struct Tenant {
     pub id: TenantId,
     pub name: String,
-    /// A tenant lives in one cell, so that one owner counts all its limits.
+    /// A tenant lives in one cell, so that one owner counts all its limits. This is the one that the operator
+    /// chose; while a move is under way, [`Account::home`](crate::Account::home) is still the last.
     pub partition: PartitionId,
     /// The most runs at once, over all its functions.
     pub concurrency: u32,

@@ -34,7 +34,7 @@ pub async fn worker(node: Rc<Node>, topology: Rc<Topology>, stream: Stream) {
         let replaced = node.links.borrow_mut().hosts.insert(host.id, (link, sender.clone()));
         if let Some((_, stale)) = replaced {
             stale.close();
-            node.step(|placement, _, _| placement.host_lost(host));
+            node.step(|placement, _, _| placement.host_lost(host.id));
         }
     }
 
@@ -50,7 +50,7 @@ pub async fn worker(node: Rc<Node>, topology: Rc<Topology>, stream: Stream) {
     for host in hosts {
         if node.links.borrow().hosts.get(&host.id).is_some_and(|&(newest, _)| newest == link) {
             node.links.borrow_mut().hosts.remove(&host.id);
-            node.step(|placement, _, _| placement.host_lost(host));
+            node.step(|placement, _, _| placement.host_lost(host.id));
         }
     }
 }

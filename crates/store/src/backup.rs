@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io::{Read, Seek, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -55,7 +56,11 @@ pub async fn restore(config: &NodeConfig, file: impl Read + Seek, old_seal_key: 
     let mut archive = ZipArchive::new(file).context("this is not a backup")?;
     let old_seal = Seal::from_file(old_seal_key)?;
     let (records, saved) = read_backup(&mut archive, &old_seal)?;
-    if let Some(highest) = saved.accounts.values().map(|account| account.tenant.partition).max() {
+    let partitions = |account: &Arc<Account>| {
+        let last = account.left_behind().map(|runs| runs.partition);
+        account.tenant.partition.max(account.home()).max(last.unwrap_or_default())
+    };
+    if let Some(highest) = saved.accounts.values().map(partitions).max() {
         ensure!(highest.0 < config.topology.partitions, "the backup needs {} partitions", highest.0 + 1);
     }
 
@@ -95,10 +100,7 @@ async fn raise_epochs(etcd: &Etcd, partitions: u16, saved: &Catalog) -> Result<(
             let epoch = Epoch(now.cell.epoch.max(saved.cell(partition).cell.epoch).0 + unix_ms());
             // No placement node made this bid, so the hosts will ask for an owner.
             let cell = Cell { epoch, bid: rand::random(), ..now.cell.clone() };
-            if etcd
-                .swap_cell(partition, &CellWrite { replaces: now.revision, cell, allowances: Vec::new() })
-                .await?
-            {
+            if etcd.swap_cell(partition, &CellWrite::new(now.revision, cell)).await? {
                 break;
             }
             tokio::time::sleep(Duration::from_millis(50)).await;

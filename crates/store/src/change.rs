@@ -41,6 +41,9 @@ impl Change {
     pub fn account(seen: Revision, old: &Account, new: &Account) -> Self {
         let tenant = new.tenant.id;
         let mut change = Self::guarded_by(Key::Tenant(tenant), &new.tenant, seen);
+        if let (None, Some(home)) = (&old.moved, &new.moved) {
+            change.put(Key::Home(tenant), home);
+        }
         for (name, layer) in differences(&old.layers, &new.layers) {
             change.set(Key::Layer(tenant, name), layer);
         }
@@ -85,6 +88,10 @@ impl Change {
 
     pub fn set_host_order(&mut self, host: HostId, order: Option<HostOrder>) {
         self.set(Key::HostOrder(host), order.as_ref());
+    }
+
+    pub fn move_host(&mut self, host: HostId, partition: PartitionId) {
+        self.put(Key::HostMove(host), &partition);
     }
 
     fn guarded_by(key: Key, value: &impl Serialize, seen: Revision) -> Self {
@@ -154,6 +161,9 @@ impl Etcd {
         change.also_if.push(Compare::mod_revision(key.to_string(), CompareOp::Equal, write.replaces.0));
         for (tenant, allowances) in &write.allowances {
             change.set(Key::Allowances(*tenant), allowances.as_ref());
+        }
+        for (tenant, home) in &write.homes {
+            change.put(Key::Home(*tenant), home);
         }
         Ok(self.commit(change).await?.is_some())
     }

@@ -17,10 +17,13 @@ pub(crate) enum Key<'a> {
     Function(TenantId, &'a str),
     Version(TenantId, &'a str, u32),
     Layer(TenantId, &'a str),
+    /// Written once by control, and from then on by owners.
+    Home(TenantId),
     Access(&'a str),
     Cell(PartitionId),
     Allowances(TenantId),
     HostOrder(HostId),
+    HostMove(HostId),
     /// Keeps tenants' names unique. Not mirrored.
     TenantName(&'a str),
     /// Says that a key from a file has been entered, so that it is not entered again once revoked.
@@ -37,10 +40,12 @@ impl fmt::Display for Key<'_> {
             Self::Function(tenant, name) => write!(f, "tenant/{tenant}/function/{name}"),
             Self::Version(tenant, name, number) => write!(f, "tenant/{tenant}/function/{name}/{number}"),
             Self::Layer(tenant, name) => write!(f, "tenant/{tenant}/layer/{name}"),
+            Self::Home(tenant) => write!(f, "tenant/{tenant}/home"),
             Self::Access(id) => write!(f, "key/{id}"),
             Self::Cell(partition) => write!(f, "cell/{partition}"),
             Self::Allowances(tenant) => write!(f, "allowances/{tenant}"),
             Self::HostOrder(host) => write!(f, "host/{host}"),
+            Self::HostMove(host) => write!(f, "host/{host}/partition"),
             Self::TenantName(name) => write!(f, "name/{name}"),
             Self::Entered(id) => write!(f, "entered/{id}"),
             Self::Operator => f.write_str("operator"),
@@ -58,10 +63,12 @@ impl<'a> Key<'a> {
                 Self::Version(tenant.parse().ok()?, name, number.parse().ok()?)
             }
             ["tenant", tenant, "layer", name] => Self::Layer(tenant.parse().ok()?, name),
+            ["tenant", tenant, "home"] => Self::Home(tenant.parse().ok()?),
             ["key", id] => Self::Access(id),
             ["cell", partition] => Self::Cell(partition.parse().ok()?),
             ["allowances", tenant] => Self::Allowances(tenant.parse().ok()?),
             ["host", host] => Self::HostOrder(host.parse().ok()?),
+            ["host", host, "partition"] => Self::HostMove(host.parse().ok()?),
             _ => return None,
         })
     }
@@ -96,12 +103,16 @@ pub(crate) fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Rev
                 .layers
                 .insert(name.to_owned(), decode(json)?);
         }
+        Key::Home(tenant) => {
+            account(catalog, tenant).context("it has no tenant")?.moved = Some(decode(json)?)
+        }
         Key::Access(id) => _ = catalog.keys.insert(id.to_owned(), decode(json)?),
         Key::Cell(partition) => {
             catalog.cells.insert(partition, Arc::new(StoredCell { cell: decode(json)?, revision }));
         }
         Key::Allowances(tenant) => _ = catalog.allowances.insert(tenant, decode(json)?),
         Key::HostOrder(host) => _ = catalog.host_orders.insert(host, decode(json)?),
+        Key::HostMove(host) => _ = catalog.host_moves.insert(host, decode(json)?),
         Key::TenantName(_) | Key::Entered(_) | Key::Operator => {}
     }
     Ok(())
@@ -120,10 +131,12 @@ pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) {
         Some(Key::Layer(tenant, name)) => {
             account(catalog, tenant).map(|account| account.layers.remove(name));
         }
+        Some(Key::Home(tenant)) => _ = account(catalog, tenant).map(|account| account.moved.take()),
         Some(Key::Access(id)) => _ = catalog.keys.remove(id),
         Some(Key::Cell(partition)) => _ = catalog.cells.remove(&partition),
         Some(Key::Allowances(tenant)) => _ = catalog.allowances.remove(&tenant),
         Some(Key::HostOrder(host)) => _ = catalog.host_orders.remove(&host),
+        Some(Key::HostMove(host)) => _ = catalog.host_moves.remove(&host),
         Some(Key::TenantName(_) | Key::Entered(_) | Key::Operator) | None => {}
     }
 }

@@ -41,6 +41,7 @@ async fn each_swap_is_reported_truly_while_members_pause_in_turn() {
     for epoch in 1..=6 {
         let replaces = mirror.catch_up().await.unwrap().cell(partition).revision;
         let bid = |bid| CellWrite {
+            homes: Vec::new(),
             replaces,
             cell: Cell { epoch: Epoch(epoch), bid, ..Cell::default() },
             allowances: Vec::new(),

@@ -98,7 +98,13 @@ async fn with_admitted_worker(test: impl AsyncFnOnce(Rig)) {
 
 impl Rig {
     fn order(&self, order: Order) {
-        let message = ToHost { host: HOST, incarnation: Some(self.incarnation), epoch: Epoch(1), order };
+        let message = ToHost {
+            host: HOST,
+            incarnation: Some(self.incarnation),
+            partition: PartitionId(0),
+            epoch: Epoch(1),
+            order,
+        };
         self.worker.hosts.handle(OWNER, message);
     }
 

@@ -1,12 +1,13 @@
 //! `lanternfish status`: what each node says of itself, and what each partition's owner says of its hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::Result;
 use clap::Args;
 use futures::future::join_all;
 use lease::message::{Condition, PartitionStatus};
+use model::api::TenantSummary;
 use model::{Epoch, HostId, HostOrder, PartitionId, Role, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,7 @@ pub struct Status {
     pub nodes: Vec<NodeRow>,
     pub partitions: Vec<PartitionRow>,
     pub hosts: Vec<HostRow>,
+    pub moving_tenants: Vec<TenantSummary>,
     /// Why there are no partitions and hosts to show.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
@@ -63,12 +65,25 @@ pub struct PartitionRow {
     pub serving: bool,
     pub tenants: u32,
     pub leases_granted: u64,
+    pub running: u32,
+    /// Its runs for each serving seat, as a multiple of the region's. `None` if it has no such seat, or
+    /// nothing runs anywhere.
+    pub load: Option<f64>,
+    pub busiest: Vec<BusyTenant>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BusyTenant {
+    tenant: String,
+    running: u32,
 }
 
 #[derive(Serialize)]
 pub struct HostRow {
     pub id: HostId,
     pub partition: PartitionId,
+    /// Where it is going, once it is drained.
+    pub moving_to: Option<PartitionId>,
     pub worker: String,
     /// `None` if its partition's owner didn't answer.
     pub condition: Option<Condition>,
@@ -82,6 +97,8 @@ pub struct HostRow {
 struct Report {
     partitions: Vec<PartitionReport>,
     host_orders: BTreeMap<HostId, HostOrder>,
+    host_moves: BTreeMap<HostId, PartitionId>,
+    moving_tenants: Vec<TenantSummary>,
 }
 
 #[derive(Deserialize)]
@@ -89,6 +106,8 @@ struct PartitionReport {
     id: PartitionId,
     epoch: Epoch,
     owner: Option<String>,
+    roster: BTreeSet<HostId>,
+    busiest: Vec<BusyTenant>,
     live: Option<PartitionStatus>,
 }
 
@@ -106,7 +125,13 @@ impl Status {
         };
         let nodes = join_all(manifest.nodes.iter().map(node_row));
         let (nodes, report) = tokio::join!(nodes, operator.get::<Report>("/lanternfish/v1/status"));
-        let mut status = Self { nodes, partitions: Vec::new(), hosts: Vec::new(), error: None };
+        let mut status = Self {
+            nodes,
+            partitions: Vec::new(),
+            hosts: Vec::new(),
+            moving_tenants: Vec::new(),
+            error: None,
+        };
         match report {
             Ok(report) => status.add(&report, &Plan::read(dir)?.topology),
             Err(error) => status.error = Some(format!("{error:#}")),
@@ -119,28 +144,57 @@ impl Status {
         self.error.clone().map_or(Ok(self), |error| Err(anyhow::Error::msg(error)))
     }
 
+    fn moves(&self) -> impl Iterator<Item = String> {
+        let tenants = self.moving_tenants.iter().filter_map(
+            |TenantSummary { name, partition, moving_from, .. }| {
+                Some(format!("tenant {name}, from partition {} to {partition}", (*moving_from)?))
+            },
+        );
+        let hosts = self.hosts.iter().filter_map(|HostRow { id, partition, moving_to, .. }| {
+            Some(format!("host {id}, from partition {partition} to {}", (*moving_to)?))
+        });
+        tenants.chain(hosts)
+    }
+
     fn add(&mut self, report: &Report, topology: &Topology) {
-        self.partitions.extend(report.partitions.iter().map(|PartitionReport { id, epoch, owner, live }| {
+        self.moving_tenants.clone_from(&report.moving_tenants);
+        let runs_a_seat = |partitions: &[PartitionReport]| {
+            let hosts = || partitions.iter().flat_map(|report| &report.live).flat_map(|live| &live.hosts);
+            let seats: u32 =
+                hosts().filter(|host| host.condition == Condition::Serving).map(|host| host.seats).sum();
+            let running: u32 = hosts().map(|host| host.running).sum();
+            (running, f64::from(running) / f64::from(seats))
+        };
+        let (_, in_the_region) = runs_a_seat(&report.partitions);
+        self.partitions.extend(report.partitions.iter().map(|partition| {
+            let PartitionReport { id, epoch, owner, busiest, live, .. } = partition;
+            let (running, here) = runs_a_seat(std::slice::from_ref(partition));
+            let load = Some(here / in_the_region).filter(|load| load.is_finite());
             let (serving, tenants, leases_granted) = live
                 .as_ref()
                 .map(|live| (live.serving, live.tenants, live.leases_granted))
                 .unwrap_or_default();
-            PartitionRow { id: *id, owner: owner.clone(), epoch: *epoch, serving, tenants, leases_granted }
+            let (id, epoch, owner, busiest) = (*id, *epoch, owner.clone(), busiest.clone());
+            PartitionRow { id, owner, epoch, serving, tenants, leases_granted, running, load, busiest }
         }));
         let owners = || report.partitions.iter().filter_map(|partition| partition.live.as_ref());
         let known: BTreeMap<_, _> =
             owners().flat_map(|live| &live.hosts).map(|host| (host.host, host)).collect();
         for worker in topology.with_role(Role::Worker) {
             self.hosts.extend(worker.hosts.iter().map(|spec| {
+                let sent_to = report.host_moves.get(&spec.id).copied();
+                let on_roster =
+                    report.partitions.iter().find(|partition| partition.roster.contains(&spec.id));
+                let partition = on_roster.map(|partition| partition.id).or(sent_to).unwrap_or(spec.partition);
+                let moving_to = sent_to.filter(|&to| to != partition);
                 let host = known.get(&spec.id);
-                let unknown =
-                    owners().any(|live| live.partition == spec.partition).then_some(Condition::Outside);
+                let unknown = owners().any(|live| live.partition == partition).then_some(Condition::Outside);
                 let (seats, resident, running) =
                     host.map(|host| (host.seats, host.resident, host.running)).unwrap_or_default();
                 let condition = host.map(|host| host.condition).or(unknown);
-                let (id, partition, worker) = (spec.id, spec.partition, worker.name.clone());
+                let (id, worker) = (spec.id, worker.name.clone());
                 let order = report.host_orders.get(&id).copied();
-                HostRow { id, partition, worker, condition, order, seats, resident, running }
+                HostRow { id, partition, moving_to, worker, condition, order, seats, resident, running }
             }));
         }
     }
@@ -155,10 +209,10 @@ impl Status {
         if let Some(error) = &self.error {
             return println!("Partitions are unknown: {error}");
         }
-        let all_leases = self.partitions.iter().map(|row| row.leases_granted).sum::<u64>().max(1);
         let partition = |row: &PartitionRow| {
             let hosts = || self.hosts.iter().filter(|host| host.partition == row.id);
             let serving = hosts().filter(|host| host.condition == Some(Condition::Serving)).count();
+            let busiest = row.busiest.iter().map(|it| format!("{} ({})", it.tenant, it.running));
             [
                 row.id.to_string(),
                 row.owner.clone().unwrap_or("-".into()),
@@ -166,12 +220,15 @@ impl Status {
                 if row.serving { "serving" } else { "not serving" }.into(),
                 format!("{serving} of {}", hosts().count()),
                 row.tenants.to_string(),
-                hosts().map(|host| host.running).sum::<u32>().to_string(),
-                format!("{}%", 100 * row.leases_granted / all_leases),
+                row.running.to_string(),
+                row.load.map_or("-".into(), |load| format!("{load:.1}x")),
+                busiest.collect::<Vec<_>>().join(", "),
             ]
         };
-        let heading = ["PARTITION", "OWNER", "EPOCH", "STATE", "HOSTS", "TENANTS", "RUNNING", "LEASES"];
+        let heading =
+            ["PARTITION", "OWNER", "EPOCH", "STATE", "HOSTS", "TENANTS", "RUNNING", "LOAD", "BUSIEST"];
         table::print(heading, self.partitions.iter().map(partition));
+        self.moves().for_each(|what| println!("Moving: {what}"));
     }
 
     /// Hosts are summed by worker, as there may be thousands.

@@ -104,7 +104,7 @@ async fn progress(named: &Named, function: &Function, key: &str) -> Result<Value
         let message = "No Provisioned Concurrency Config found for this function";
         Error::new(StatusCode::NOT_FOUND, "ProvisionedConcurrencyConfigNotFoundException", message)
     })?;
-    let partition = named.caller.account().await?.tenant.partition;
+    let partition = named.caller.account().await?.home();
     let mut ready = 0;
     for (version, wanted) in function.share_out(&key.into(), provisioned.sandboxes) {
         ready += named.caller.control.owners.initialized(partition, version.id).await.min(wanted);

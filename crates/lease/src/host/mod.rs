@@ -4,7 +4,7 @@ mod contact;
 
 use crate::{Time, message::*, table::Table};
 use contact::Contact;
-use model::{Epoch, HostId, PlacementId, Version};
+use model::{Epoch, HostId, PartitionId, PlacementId, Version};
 use std::{net::SocketAddr, sync::Arc};
 
 /// One logical host of a worker.
@@ -23,6 +23,8 @@ pub struct Host {
     worker: SocketAddr,
     /// The highest epoch heard of and its owner; `None` until admitted.
     owner: Option<(Epoch, PlacementId)>,
+    /// That owner's. Epochs of different partitions can't be compared, so an incarnation has only one.
+    partition: Option<PartitionId>,
     contact: Contact,
     seats: Vec<SeatReport>,
     running: Table<Pool, u32>,
@@ -57,6 +59,7 @@ impl Host {
             incarnation,
             worker,
             owner: None,
+            partition: None,
             contact: Contact::new(now),
             seats: vec![SeatReport::default(); seats.into()],
             running: Table::default(),
@@ -141,12 +144,12 @@ impl Host {
         // names its incarnation. An owner does that only after asking etcd (rule 5).
         let meant_for_us =
             message.incarnation.map_or(self.owner.is_some(), |named| named == self.incarnation);
-        if !meant_for_us {
+        if !meant_for_us || self.partition.is_some_and(|ours| ours != message.partition) {
             return;
         }
         if matches!(message.order, Order::Fence { .. }) && self.epoch() < Some(message.epoch) {
             self.contact.owner_changed(self.owner.is_some());
-            self.owner = Some((message.epoch, from));
+            (self.owner, self.partition) = (Some((message.epoch, from)), Some(message.partition));
         }
         if self.epoch() != Some(message.epoch) {
             return;
@@ -162,6 +165,7 @@ impl Host {
             Order::Revoke { seat, serial } => self.revoke(seat, serial, out),
             Order::Clear { seat, serial } => self.clear(seat, serial, out),
             Order::Prepare { seat, serial, version } => self.prepare(seat, serial, version, now, out),
+            Order::Release => self.release(now, out),
             Order::Recount { pool, round } => self.tell_owner(News::Recounted { pool, round }, out),
         }
     }
@@ -234,6 +238,17 @@ impl Host {
         }
     }
 
+    fn release(&mut self, now: Time, out: &mut Vec<HostEffect>) {
+        if !self.running.is_empty() {
+            return;
+        }
+        (self.owner, self.partition, self.contact) = (None, None, Contact::new(now));
+        self.incarnation = Incarnation(self.incarnation.0.wrapping_add(1));
+        for number in 0..self.seats.len() {
+            self.clear(number as SeatNumber, self.seats[number].serial, out);
+        }
+    }
+
     fn heartbeat(&self, now: Time) -> Heartbeat {
         let complaining = self.contact.is_lost();
         Heartbeat {
@@ -258,6 +273,12 @@ impl Host {
     }
 
     fn envelope(&self, news: News) -> FromHost {
-        FromHost { host: self.id, incarnation: self.incarnation, epoch: self.epoch(), news }
+        FromHost {
+            host: self.id,
+            incarnation: self.incarnation,
+            partition: self.partition,
+            epoch: self.epoch(),
+            news,
+        }
     }
 }

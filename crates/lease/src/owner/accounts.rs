@@ -25,6 +25,10 @@ pub struct Accounts {
     pub unrecorded: BTreeMap<TenantId, Revision>,
     /// Tenants whose record can shrink, once the runs granted up to this time have ended.
     pub unsettled: BTreeMap<TenantId, Time>,
+    /// Tenants that are to move, and have no runs left from a move before.
+    pub leaving: BTreeSet<TenantId>,
+    /// Tenants that have moved, with what etcd says they still have here.
+    pub departed: BTreeMap<TenantId, LeftBehind>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -33,6 +37,19 @@ pub struct Terms {
     pub shared_limit: u32,
     /// Functions that have given up their reserved concurrency, and may still have runs from before.
     pub lapsed: Vec<FunctionId>,
+    /// The runs of the shared pool that may be left in the partition that the tenant came from.
+    shared_left_behind: u32,
+}
+
+impl Terms {
+    /// The most runs that a function's pool may have in the partition that the tenant came from (rule 11).
+    pub fn left_behind(&self, function: &Function) -> u32 {
+        let own = self.account.left_behind().and_then(|left| left.runs.get(&function.id));
+        match function.reserved_concurrency {
+            Some(_) => own.map_or(0, |runs| runs.all),
+            None => self.shared_left_behind,
+        }
+    }
 }
 
 /// How many sandboxes to keep for a version, through whichever aliases, and the pool that they would run in.
@@ -53,8 +70,11 @@ impl Accounts {
             provisions: Table::default(),
             unrecorded: BTreeMap::new(),
             unsettled: BTreeMap::new(),
+            leaving: BTreeSet::new(),
+            departed: BTreeMap::new(),
         };
-        for account in catalog.accounts.values().filter(|account| account.tenant.partition == partition) {
+        let is_of_concern = |account: &&Arc<Account>| account.home() == partition || account.moved.is_some();
+        for account in catalog.accounts.values().filter(is_of_concern) {
             accounts.review(account.tenant.id, catalog, None, Revision(0), now);
         }
         accounts
@@ -91,6 +111,14 @@ impl Accounts {
         self.unrecorded.is_empty() && !self.versions.contains_key(&version)
     }
 
+    /// Grants the tenant nothing more.
+    pub fn forget(&mut self, tenant: TenantId) {
+        self.unrecorded.remove(&tenant);
+        self.unsettled.remove(&tenant);
+        self.leaving.remove(&tenant);
+        self.put_in_force(tenant, None);
+    }
+
     fn review(
         &mut self,
         tenant: TenantId,
@@ -99,12 +127,21 @@ impl Accounts {
         seen: Revision,
         now: Time,
     ) {
-        let Some(account) = catalog.accounts.get(&tenant).filter(|it| it.tenant.partition == self.partition)
-        else {
-            self.unrecorded.remove(&tenant);
-            self.unsettled.remove(&tenant);
-            return self.put_in_force(tenant, None);
+        let account = catalog.accounts.get(&tenant);
+        match account.and_then(|it| it.left_behind()).filter(|left| left.partition == self.partition) {
+            Some(left_behind) => self.departed.insert(tenant, left_behind.clone()),
+            None => self.departed.remove(&tenant),
         };
+        let is_handed_over = in_flight.is_some_and(|write| write.homes.iter().any(|(id, _)| *id == tenant));
+        let Some(account) = account.filter(|account| account.home() == self.partition && !is_handed_over)
+        else {
+            return self.forget(tenant);
+        };
+        if account.tenant.partition != self.partition && account.left_behind().is_none() {
+            self.leaving.insert(tenant);
+        } else {
+            self.leaving.remove(&tenant);
+        }
         // A write that shrinks the record may be about to commit, so it must cover the change as well.
         let recorded = catalog.allowances.get(&tenant).cloned().unwrap_or_default();
         let proposed = in_flight.and_then(|write| write.allowances.iter().find(|(id, _)| *id == tenant));
@@ -125,11 +162,13 @@ impl Accounts {
         let unreserved =
             account.functions.values().filter(|function| function.reserved_concurrency.is_none());
         let lapsed = unreserved.map(|function| function.id).filter(|id| recorded.reserved.contains_key(id));
-        let shared_limit = account.unreserved_concurrency();
-        self.put_in_force(
-            tenant,
-            Some(Terms { account: account.clone(), shared_limit, lapsed: lapsed.collect() }),
-        );
+        let terms = Terms {
+            account: account.clone(),
+            shared_limit: account.unreserved_concurrency(),
+            lapsed: lapsed.collect(),
+            shared_left_behind: shared_left_behind(account),
+        };
+        self.put_in_force(tenant, Some(terms));
     }
 
     fn put_in_force(&mut self, tenant: TenantId, terms: Option<Terms>) {
@@ -189,6 +228,14 @@ pub fn widened(record: &Allowances, account: &Account) -> Allowances {
             function.versions().map(|version| version.timeout_s).fold(bound.timeout_s, u32::max);
     }
     wider
+}
+
+/// A run counts in the pool that it was granted in, and in the one that its function is in now.
+fn shared_left_behind(account: &Account) -> u32 {
+    let Some(LeftBehind { runs, .. }) = account.left_behind() else { return 0 };
+    let unreserved = account.functions.values().filter(|function| function.reserved_concurrency.is_none());
+    let lapsed = unreserved.filter_map(|function| runs.get(&function.id)).map(|runs| runs.all - runs.shared);
+    runs.values().map(|runs| runs.shared).chain(lapsed).sum()
 }
 
 fn tenant_of<V>(item: DiffItem<TenantId, V>) -> TenantId {

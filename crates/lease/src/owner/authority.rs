@@ -16,7 +16,7 @@ pub struct Authority {
     /// When we asked, on the last occasion that etcd confirmed our epoch.
     confirmed: Option<Time>,
     asked_at: Option<Time>,
-    /// A restarted host is waiting for us to ask.
+    /// A restarted host or a leaving tenant is waiting for us to ask.
     pub must_ask: bool,
     proof_until: Time,
     /// Known once we are established: by then no earlier owner has proof.
@@ -40,6 +40,10 @@ impl Authority {
     /// How long it is since any predecessor could grant a lease; `None` while one may.
     pub fn alone_for(&self, now: Time) -> Option<Duration> {
         self.alone_from.filter(|&from| from <= now).map(|from| now - from)
+    }
+
+    pub fn confirmed_within(&self, span: Duration, now: Time) -> bool {
+        self.confirmed.is_some_and(|asked_at| now - asked_at < span)
     }
 
     pub fn confirmed_after(&self, time: Time) -> bool {

@@ -127,10 +127,10 @@ impl Owner {
     pub(super) fn resolve(&self, Acquire { target, dice, .. }: &Acquire) -> Result<Wish<'_>, Denial> {
         const NOT_FOUND: Denial = Denial::Because(InvokeError::NotFound);
         let Some(terms) = self.accounts.terms(target.tenant) else {
-            return Err(if self.catalog.accounts.contains_key(&target.tenant) {
-                Denial::NotNow
-            } else {
-                NOT_FOUND
+            return Err(match self.catalog.accounts.get(&target.tenant).map(|account| account.home()) {
+                Some(home) if home != self.partition => Denial::Moved(home),
+                Some(_) => Denial::NotNow,
+                None => NOT_FOUND,
             });
         };
         let function = terms.account.functions.get(&target.function).ok_or(NOT_FOUND)?;
@@ -145,7 +145,9 @@ impl Owner {
     fn admit(&self, wish: &Wish, place: Place, turn: &Turn) -> Result<(), Setback> {
         let pool = wish.claim.pool();
         let known = self.known_runs(wish);
-        let unknown = self.inheritance.charge(wish.terms, wish.function, self.authority.alone_for(turn.now));
+        let inherited =
+            self.inheritance.charge(wish.terms, wish.function, self.authority.alone_for(turn.now));
+        let unknown = inherited.saturating_add(wish.terms.left_behind(wish.function));
         let others_wait =
             matches!(place, Place::Newcomer | Place::TurnedAway(_)) && self.recounts.has_waiters(pool);
         if !others_wait && known.saturating_add(unknown) < wish.limit {
@@ -171,7 +173,7 @@ impl Owner {
     /// A function that has changed pool brings along the runs that it had, and they count in both.
     fn known_runs(&self, wish: &Wish) -> u32 {
         if wish.claim.reserved {
-            return self.seats.runs_of(wish.claim.function);
+            return self.seats.runs_of(wish.claim);
         }
         self.pools_of(wish).filter_map(|pool| self.seats.usage(pool)).map(|usage| usage.total).sum()
     }
@@ -184,7 +186,7 @@ impl Owner {
 
     fn pools_of(&self, Wish { claim, terms, .. }: &Wish) -> impl Iterator<Item = Pool> {
         let in_own_pool = || self.seats.usage(claim.pool()).map_or(0, |usage| usage.total);
-        let left_shared = claim.reserved && self.seats.runs_of(claim.function) > in_own_pool();
+        let left_shared = claim.reserved && self.seats.runs_of(*claim) > in_own_pool();
         let lapsed =
             terms.lapsed.iter().filter(|_| !claim.reserved).map(|&function| Pool::Reserved(function));
         [claim.pool()].into_iter().chain(left_shared.then_some(Pool::Shared(claim.tenant))).chain(lapsed)

@@ -77,6 +77,7 @@ impl Owner {
         }
         if follows_us {
             self.order(index, Order::Ack { stamp: turn.now }, turn);
+            self.release_if_drained(index, turn);
         }
     }
 

@@ -6,11 +6,12 @@ use crate::{
     spread::{self, Spread},
     time::{LEASE_SLACK, surely_over},
 };
-use model::{Bound, Catalog, Function, HostId, PartitionId};
+use model::{Account, Allowances, Bound, Catalog, Function, HostId, PartitionId, TenantId};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 #[derive(Clone, Debug, Hash)]
 pub struct Inheritance {
+    partition: PartitionId,
     /// As it was at the takeover. No predecessor can have granted by anything newer.
     catalog: Option<Arc<Catalog>>,
     /// The size of each roster that runs may have been granted under.
@@ -26,14 +27,16 @@ impl Inheritance {
         let rings: Vec<_> = cell.past_rosters.iter().chain([&cell.roster]).map(spread::ring).collect();
         let positions =
             |host| rings.iter().map(|ring| ring.iter().position(|&other| other == host)).collect();
-        let ours = catalog.accounts.values().filter(|account| account.tenant.partition == partition);
-        let records = ours.filter_map(|account| catalog.allowances.get(&account.tenant.id));
-        let bounds = records.flat_map(|record| record.reserved.values().chain([&record.shared]));
+        let timeout_s = |account: &Arc<Account>| match account.left_behind() {
+            Some(runs) if runs.partition == partition => Some(runs.timeout_s),
+            _ => record_in(partition, account.tenant.id, catalog).map(Allowances::longest_timeout_s),
+        };
         Self {
+            partition,
             catalog: Some(catalog.clone()),
             ring_sizes: rings.iter().map(Vec::len).collect(),
             unheard: cell.roster.iter().map(|&host| (host, positions(host))).collect(),
-            longest_timeout_s: bounds.map(|bound| bound.timeout_s).max().unwrap_or(0),
+            longest_timeout_s: catalog.accounts.values().filter_map(timeout_s).max().unwrap_or(0),
         }
     }
 
@@ -42,7 +45,7 @@ impl Inheritance {
     pub fn charge(&self, terms: &Terms, function: &Function, alone_for: Option<Duration>) -> u32 {
         let tenant = terms.account.tenant.id;
         let Some(catalog) = self.catalog.as_ref().filter(|_| !self.is_settled()) else { return 0 };
-        let Some(record) = catalog.allowances.get(&tenant) else { return 0 };
+        let Some(record) = record_in(self.partition, tenant, catalog) else { return 0 };
         let shared = || self.allowances(Pool::Shared(tenant), &record.shared, alone_for);
         let reserved = |id| {
             record.reserved.get(id).map_or(0, |bound| self.allowances(Pool::Reserved(*id), bound, alone_for))
@@ -89,6 +92,11 @@ impl Inheritance {
         };
         self.unheard.values().map(largest).fold(0, u32::saturating_add)
     }
+}
+
+fn record_in(partition: PartitionId, tenant: TenantId, catalog: &Catalog) -> Option<&Allowances> {
+    catalog.accounts.get(&tenant).filter(|account| account.home() == partition)?;
+    catalog.allowances.get(&tenant).map(Arc::as_ref)
 }
 
 fn has_ended(timeout_s: u32, alone_for: Option<Duration>) -> bool {

@@ -19,6 +19,8 @@ pub struct Member {
     /// A write that takes it off the roster may have committed.
     pub leaving: bool,
     pub order: Option<HostOrder>,
+    /// It is to be drained and then released, for another partition to have.
+    pub belongs_elsewhere: bool,
 
     /// The incarnation last heard from, and since when.
     pub incarnation: Option<Incarnation>,
@@ -53,6 +55,7 @@ impl Member {
             position: None,
             leaving: false,
             order: None,
+            belongs_elsewhere: false,
             incarnation: None,
             incarnation_since: Time(0),
             reported: None,

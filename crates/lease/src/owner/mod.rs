@@ -8,6 +8,7 @@ mod hearing;
 mod host_clock;
 mod inheritance;
 mod member;
+mod moving;
 mod recording;
 mod recount;
 mod seats;
@@ -21,7 +22,7 @@ use ahead::Ahead;
 use authority::Authority;
 use inheritance::Inheritance;
 use member::{Member, MemberIndex};
-use model::{Catalog, Epoch, HostId, HostOrder, PartitionId, Revision};
+use model::{Catalog, Epoch, HostId, HostOrder, HostSpec, PartitionId, Revision};
 use recording::Recorder;
 use recount::Recounts;
 use seats::Seats;
@@ -99,7 +100,11 @@ impl Owner {
         if before.cell.roster != after.cell.roster {
             self.adopt_roster(turn);
         }
-        if previous.host_orders != catalog.host_orders {
+        let rosters_matter = !catalog.host_moves.is_empty() && previous.cells != catalog.cells;
+        if previous.host_orders != catalog.host_orders
+            || previous.host_moves != catalog.host_moves
+            || rosters_matter
+        {
             for index in 0..self.members.len() {
                 self.obey_operator(index as MemberIndex);
             }
@@ -166,7 +171,13 @@ impl Owner {
 
     fn obey_operator(&mut self, index: MemberIndex) {
         let member = &mut self.members[index];
-        member.order = self.catalog.host_orders.get(&member.host).copied();
+        // A late write can put a host back on the roster that it left. Both partitions then let go of it.
+        let serves = self.catalog.partition_of(HostSpec { id: member.host, partition: self.partition });
+        let sent_to = self.catalog.host_moves.get(&member.host);
+        member.belongs_elsewhere =
+            sent_to.is_some_and(|&to| to != self.partition || serves != self.partition);
+        let order = self.catalog.host_orders.get(&member.host).copied();
+        member.order = order.or(member.belongs_elsewhere.then_some(HostOrder::Drain));
         if member.order == Some(HostOrder::Retire) {
             member.lose_track();
             self.seats.reset(index, 0);
@@ -176,6 +187,12 @@ impl Owner {
 
     fn order(&self, index: MemberIndex, order: Order, turn: &mut Turn) {
         let Member { host, incarnation, .. } = self.members[index];
-        turn.out.push(Effect::ToHost(ToHost { host, incarnation, epoch: self.epoch, order }));
+        turn.out.push(Effect::ToHost(ToHost {
+            host,
+            incarnation,
+            partition: self.partition,
+            epoch: self.epoch,
+            order,
+        }));
     }
 }

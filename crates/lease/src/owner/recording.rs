@@ -23,11 +23,12 @@ pub struct Recorder {
     in_flight: Option<(CellWrite, Time)>,
     roster_changed_at: Time,
     settled_at: Time,
+    pub counted_down_at: Time,
 }
 
 impl Recorder {
     pub fn new(now: Time) -> Self {
-        Self { in_flight: None, roster_changed_at: now, settled_at: now }
+        Self { in_flight: None, roster_changed_at: now, settled_at: now, counted_down_at: now }
     }
 
     pub fn in_flight(&self) -> Option<&CellWrite> {
@@ -58,22 +59,23 @@ impl Owner {
 
     fn next_write(&mut self, turn: &Turn) -> Option<CellWrite> {
         let stored = self.catalog.cell(self.partition);
-        let mut write =
-            CellWrite { replaces: stored.revision, cell: stored.cell.clone(), allowances: Vec::new() };
+        let mut write = CellWrite::new(stored.revision, stored.cell.clone());
         for &tenant in self.accounts.unrecorded.keys().take(CellWrite::MOST_TENANTS) {
             let record = self.catalog.allowances.get(&tenant).cloned().unwrap_or_default();
             write.allowances.push((tenant, Some(widened(&record, &self.catalog.accounts[&tenant]))));
         }
         if self.inheritance.is_settled() && turn.now - self.recorder.settled_at >= SETTLE_EVERY {
             self.settle(&mut write);
-            if write.allowances.len() < CellWrite::MOST_TENANTS {
+            if !write.is_full() {
                 self.recorder.settled_at = turn.now;
             }
         }
         if self.authority.alone_for(turn.now).is_some() {
             self.revise_roster(&mut write.cell, turn);
         }
-        (write.cell != stored.cell || !write.allowances.is_empty()).then_some(write)
+        self.move_tenants(&mut write, turn);
+        (write.cell != stored.cell || !write.allowances.is_empty() || !write.homes.is_empty())
+            .then_some(write)
     }
 
     /// Drops from the record what no live run was granted under.

@@ -8,7 +8,8 @@ use crate::{
     message::{Claim, Pool, SeatNumber, Serial},
     table::Table,
 };
-use model::{FunctionId, VersionId};
+use model::{FunctionId, Runs, TenantId, VersionId};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Seats {
@@ -16,7 +17,7 @@ pub struct Seats {
     versions: Table<VersionId, Stock>,
     pools: Table<Pool, Usage>,
     /// Runs of each function, in whichever pool they were granted.
-    functions: Table<FunctionId, u32>,
+    functions: Table<(TenantId, FunctionId), u32>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -144,8 +145,24 @@ impl Seats {
         self.pools.get(&pool)
     }
 
-    pub fn runs_of(&self, function: FunctionId) -> u32 {
-        self.functions.count(&function)
+    pub fn runs_of(&self, claim: Claim) -> u32 {
+        self.functions.count(&(claim.tenant, claim.function))
+    }
+
+    pub fn runs_of_tenant(&self, tenant: TenantId) -> BTreeMap<FunctionId, Runs> {
+        let split = |(&(_, function), &all): (&(TenantId, FunctionId), &u32)| {
+            let reserved = self.usage(Pool::Reserved(function)).map_or(0, |usage| usage.total);
+            (function, Runs { all, shared: all - reserved })
+        };
+        self.functions.iter().filter(|((of, _), _)| *of == tenant).map(split).collect()
+    }
+
+    pub fn runs_by_tenant(&self) -> Table<TenantId, u32> {
+        let mut tenants = Table::<_, u32>::default();
+        for (&(tenant, _), runs) in self.functions.iter() {
+            *tenants.entry(tenant).or_default() += runs;
+        }
+        tenants
     }
 
     pub fn stock(&self, version: VersionId) -> Stock {
@@ -253,7 +270,7 @@ impl Seats {
         let usage = self.pools.entry(run.claim.pool()).or_default();
         usage.total += 1;
         usage.by_host.increment(member);
-        self.functions.increment(run.claim.function);
+        self.functions.increment((run.claim.tenant, run.claim.function));
         self.versions.entry(run.version).or_default().running += 1;
     }
 
@@ -267,7 +284,7 @@ impl Seats {
         if usage.total == 0 {
             self.pools.remove(&run.claim.pool());
         }
-        self.functions.decrement(&run.claim.function);
+        self.functions.decrement(&(run.claim.tenant, run.claim.function));
         self.versions.entry(run.version).or_default().running -= 1;
     }
 }

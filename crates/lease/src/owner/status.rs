@@ -5,6 +5,9 @@ use crate::{
     Time,
     message::{Condition, HostStatus, PartitionStatus},
 };
+use std::cmp::Reverse;
+
+const BUSIEST_TENANTS: usize = 3;
 
 impl Owner {
     pub fn status(&self, now: Time) -> PartitionStatus {
@@ -17,14 +20,19 @@ impl Owner {
             running: self.seats.load(index).leased,
             since_last_lease: member.last_lease.map(|at| now - at),
         };
-        let mut hosts: Vec<_> = self.members.iter().enumerate().map(host).collect();
+        let is_ours = |(_, member): &(usize, &Member)| !member.belongs_elsewhere || member.position.is_some();
+        let mut hosts: Vec<_> = self.members.iter().enumerate().filter(is_ours).map(host).collect();
         hosts.sort_by_key(|status| status.host);
+        let mut busiest: Vec<_> = self.seats.runs_by_tenant().drain().collect();
+        busiest.sort_unstable_by_key(|&(tenant, runs)| (Reverse(runs), tenant));
+        busiest.truncate(BUSIEST_TENANTS);
         PartitionStatus {
             partition: self.partition,
             epoch: self.epoch,
             serving: self.is_serving(now),
             tenants: self.accounts.len() as u32,
             leases_granted: self.leases_granted,
+            busiest,
             hosts,
         }
     }

@@ -3,12 +3,11 @@
 //! A correct owner never tries some of the host's checks, so only this shows that they are there.
 
 use lease::{Host, Seating, Time, message::*};
-use model::{Epoch, FunctionId, HostId, PlacementId, TenantId, VersionId};
+use model::{Epoch, FunctionId, HostId, PartitionId, PlacementId, TenantId, VersionId};
 use stateright::{Checker, Model, Property};
 use std::collections::{BTreeMap, BTreeSet};
 
 const NOW: Time = Time(10);
-const INCARNATION: Incarnation = Incarnation(1);
 
 struct LyingOwner;
 
@@ -16,7 +15,9 @@ struct LyingOwner;
 #[expect(clippy::derived_hash_with_manual_eq, reason = "equality is that of the hashes")]
 struct State {
     host: Host,
-    highest_fence: Epoch,
+    incarnation: Incarnation,
+    /// The partition that admitted this incarnation, and the highest epoch of it that has fenced it.
+    follows: Option<(PartitionId, Epoch)>,
     sandboxes: BTreeMap<SeatNumber, VersionId>,
     running: BTreeSet<SeatNumber>,
     spent: BTreeSet<(SeatNumber, Serial)>,
@@ -31,7 +32,8 @@ impl PartialEq for State {
 
 #[derive(Clone, Debug, PartialEq)]
 enum Action {
-    Fence(Epoch),
+    Fence(PartitionId, Epoch),
+    Release,
     Present(Lease),
     Finish(SeatNumber),
 }
@@ -41,13 +43,16 @@ impl Model for LyingOwner {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let host = Host::new(HostId(0), INCARNATION, ([127, 0, 0, 1], 0).into(), 2, NOW);
-        let (highest_fence, sandboxes, running, spent, wrong) = Default::default();
-        vec![State { host, highest_fence, sandboxes, running, spent, wrong }]
+        let host = Host::new(HostId(0), Incarnation(0), ([127, 0, 0, 1], 0).into(), 2, NOW);
+        let (incarnation, follows, sandboxes, running, spent, wrong) = Default::default();
+        vec![State { host, incarnation, follows, sandboxes, running, spent, wrong }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend([Epoch(1), Epoch(2)].map(Action::Fence));
+        for partition in [PartitionId(0), PartitionId(1)] {
+            actions.extend([Epoch(1), Epoch(2)].map(|epoch| Action::Fence(partition, epoch)));
+        }
+        actions.extend((state.incarnation == Incarnation(0)).then_some(Action::Release));
         actions.extend(state.running.iter().copied().map(Action::Finish));
         // Each of a lease's fields is one of two values.
         actions.extend((0..1 << 7).map(|bits: u64| {
@@ -69,11 +74,19 @@ impl Model for LyingOwner {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let (mut state, out) = (state.clone(), &mut Vec::new());
         match action {
-            Action::Fence(epoch) => {
-                let order = Order::Fence { call: 0, stamp: NOW };
-                let fence = ToHost { host: HostId(0), incarnation: Some(INCARNATION), epoch, order };
-                state.host.handle(PlacementId(0), fence, NOW, out);
-                state.highest_fence = state.highest_fence.max(epoch);
+            Action::Fence(partition, epoch) => {
+                state.order(partition, epoch, Order::Fence { call: 0, stamp: NOW });
+                if state.follows.is_none_or(|(ours, highest)| ours == partition && highest < epoch) {
+                    state.follows = Some((partition, epoch));
+                }
+            }
+            Action::Release => {
+                let (partition, epoch) = state.follows?;
+                state.order(partition, epoch, Order::Release);
+                if state.running.is_empty() {
+                    (state.incarnation, state.follows) = (Incarnation(1), None);
+                    state.sandboxes.clear();
+                }
             }
             Action::Present(lease) => {
                 if let Ok(seating) = state.host.admit(&lease, true, NOW, out) {
@@ -97,11 +110,18 @@ impl Model for LyingOwner {
 }
 
 impl State {
+    fn order(&mut self, partition: PartitionId, epoch: Epoch, order: Order) {
+        for incarnation in [Incarnation(0), Incarnation(1)].map(Some) {
+            let message = ToHost { host: HostId(0), incarnation, partition, epoch, order: order.clone() };
+            self.host.handle(PlacementId(0), message, NOW, &mut Vec::new());
+        }
+    }
+
     fn fault_in_running(&mut self, lease: &Lease, seating: Seating) -> Option<&'static str> {
         let held = self.sandboxes.insert(lease.seat, lease.version);
         let faults = [
-            (lease.epoch != self.highest_fence, "a lease of another epoch ran"),
-            (lease.incarnation != INCARNATION, "a lease for another incarnation ran"),
+            (Some(lease.epoch) != self.follows.map(|(_, epoch)| epoch), "a lease of another epoch ran"),
+            (lease.incarnation != self.incarnation, "a lease for another incarnation ran"),
             (lease.end <= NOW, "a lease ran after its end"),
             (!self.spent.insert((lease.seat, lease.serial)), "a lease ran twice"),
             (!self.running.insert(lease.seat), "a sandbox had two runs at once"),

@@ -16,6 +16,7 @@ pub const SCOPES: &[Named] = &[
     ("takeover", racing_a_takeover),
     ("restart", racing_a_restart),
     ("changes", racing_changes),
+    ("move", racing_a_move),
     ("faults", faults_in_any_order),
 ];
 
@@ -79,6 +80,21 @@ fn racing_changes() -> Scope {
         Move::Change(Change::Delete(CHECKOUT)),
     ];
     races(Setup { placements: 1, workers: 1, callers: 1, ..Setup::default() }, 3, moves)
+}
+
+fn racing_a_move() -> Scope {
+    let moves = vec![
+        invoke(0),
+        invoke(0),
+        Move::Change(Change::MoveTenant(CHECKOUT.tenant, PartitionId(1))),
+        Move::Change(Change::Deploy { name: CHECKOUT, timeout_s: 1 }),
+    ];
+    let mut scope =
+        races(Setup { partitions: 2, placements: 2, workers: 2, callers: 1, ..Setup::default() }, 3, moves);
+    // Admitting a host makes the owner ask etcd, and it lets a tenant go only just after an answer.
+    scope.start.inflict(Fault::Kill(WORKER, ms(1)));
+    scope.start.wait(ms(150));
+    scope
 }
 
 /// Each caller can reach only one of the two placement nodes, so a deposed owner always has a customer.

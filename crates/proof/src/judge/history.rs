@@ -26,11 +26,11 @@ struct Configuration {
 
 impl History {
     pub(super) fn committed(&mut self, catalog: &Catalog) {
-        self.ever_ordered.extend(catalog.host_orders.keys());
+        self.ever_ordered.extend(catalog.host_orders.keys().chain(catalog.host_moves.keys()));
         for (&tenant, account) in &catalog.accounts {
             let configurations = self.tenants.entry(tenant).or_default();
             if configurations.last().is_none_or(|last| last.account != *account) {
-                let (revision, partition) = (catalog.revision, account.tenant.partition);
+                let (revision, partition) = (catalog.revision, account.home());
                 configurations.push(Configuration { revision, partition, account: account.clone() });
             }
         }
@@ -55,6 +55,11 @@ impl History {
         self.tenants[&tenant].len() - 1
     }
 
+    /// How many times the tenant has changed hands.
+    pub(super) fn moves(&self, tenant: TenantId) -> usize {
+        self.tenants[&tenant].windows(2).filter(|pair| pair[0].partition != pair[1].partition).count()
+    }
+
     pub(super) fn between(
         &self,
         tenant: TenantId,
@@ -71,7 +76,8 @@ impl History {
     /// Nobody has said anything that makes an idle sandbox of this version useless on this host.
     pub(super) fn is_wanted(&self, host: HostId, version: VersionId) -> bool {
         let accounts = self.tenants.values().filter_map(|all| all.last()).map(|last| &last.account);
-        let mut functions = accounts.flat_map(|account| account.functions.values());
+        let mut functions =
+            accounts.filter(|account| account.moved.is_none()).flat_map(|account| account.functions.values());
         !self.ever_ordered.contains(&host) && functions.any(|function| function.latest.id == version)
     }
 

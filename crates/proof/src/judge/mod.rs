@@ -80,8 +80,9 @@ pub struct Record {
 #[derive(Clone, Copy, Debug, Hash)]
 struct Granted {
     lease: Lease,
-    /// An owner answers for the leases before this one in this order: its own and its predecessors'.
-    rank: (Epoch, u64),
+    /// An owner answers for the leases before this one in this order: its own, its predecessors', and
+    /// those of the partitions that the tenant has come from.
+    rank: (usize, Epoch, u64),
     /// The newest of its tenant's configurations at the time.
     ceiling: usize,
 }
@@ -126,7 +127,11 @@ impl Judge {
         self.grants += 1;
         let (lease, timeout) = (grant.lease, Duration::from_secs(grant.timeout_s.into()));
         let ceiling = self.history.ceiling(lease.claim.tenant);
-        let granted = Granted { lease, rank: (lease.epoch, self.grants), ceiling };
+        let granted = Granted {
+            lease,
+            rank: (self.history.moves(lease.claim.tenant), lease.epoch, self.grants),
+            ceiling,
+        };
         self.in_transit.push((lease, CallId::of(ticket), now + limits::STRAY_LIFE));
         let record = self.record(CallId::of(ticket));
         record.leases.push(granted);

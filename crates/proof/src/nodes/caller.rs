@@ -19,7 +19,6 @@ pub struct Caller {
 struct OpenCall {
     protocol: Call,
     name: Name,
-    partition: PartitionId,
     /// That of its latest acquire or run.
     ticket: Ticket,
     waits_for: Wait,
@@ -46,14 +45,15 @@ impl World {
     /// An invoke arrives at a caller that is running. Its handler would take `runs_for`.
     pub fn invoke_at(&mut self, node: Node, name: Name, runs_for: Duration) -> CallId {
         let account = &self.etcd.catalog.accounts[&name.tenant];
-        let partition = account.tenant.partition;
+        // Half of all calls, and without luck all of them, are routed by a catalog that has seen no move.
+        let is_misled = account.moved.is_some() && !self.luck.percent(50);
+        let partition = if is_misled { self.setup.first_partition(name.tenant) } else { account.home() };
         let hint = name.resolve(account).map_or(Duration::from_secs(1), |(_, version)| version.timeout());
         let call = self.judge.arrived(name, runs_for, hint, self.now);
         self.note(node, format_args!("{call} arrives for {name}, to run {runs_for:?}"));
         let now = self.clock(node);
-        let (protocol, step) = Call::begin(Default::default(), now, hint, now);
-        let open =
-            OpenCall { protocol, name, partition, ticket: call.ticket(), waits_for: Wait::Owner(None) };
+        let (protocol, step) = Call::begin(Default::default(), partition, now, hint, now);
+        let open = OpenCall { protocol, name, ticket: call.ticket(), waits_for: Wait::Owner(None) };
         self.caller(node).calls.insert(call, open);
         self.take_step(node, call, step);
         call
@@ -118,7 +118,9 @@ impl World {
                     *owner = (epoch, port.peer);
                     let must_ask =
                         |open: &OpenCall| matches!(open.waits_for, Wait::Owner(_)) && open.waits_for != asked;
-                    for call in self.waiting(node, |open| open.partition == partition && must_ask(open)) {
+                    for call in
+                        self.waiting(node, |open| open.protocol.partition() == partition && must_ask(open))
+                    {
                         self.ask(node, call);
                     }
                 }
@@ -168,7 +170,7 @@ impl World {
         let (now, open) = (self.clock(node), self.open_call(node, call));
         let step = open.protocol.handle(event, now);
         if let Some(lease) = open.protocol.take_unused() {
-            let partition = open.partition;
+            let partition = open.protocol.partition();
             self.tell_owner(node, partition, Request::Unused(partition, lease));
         }
         self.take_step(node, call, step);
@@ -217,7 +219,8 @@ impl World {
     }
 
     fn ask(&mut self, node: Node, call: CallId) {
-        let OpenCall { name, partition, ticket, .. } = *self.open_call(node, call);
+        let OpenCall { name, ticket, ref protocol, .. } = *self.open_call(node, call);
+        let partition = protocol.partition();
         let acquire = Acquire { ticket, target: name.target(), dice: call.0 };
         let asked = self.tell_owner(node, partition, Request::Acquire(partition, acquire));
         self.open_call(node, call).waits_for = Wait::Owner(asked);

@@ -132,7 +132,7 @@ impl World {
 
     fn lose_hosts(&mut self, node: Node, worker: Node) {
         for host in self.setup.hosts_of(worker) {
-            self.place(node, |placement, _, _| placement.host_lost(host));
+            self.place(node, |placement, _, _| placement.host_lost(host.id));
         }
     }
 }

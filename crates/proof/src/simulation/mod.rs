@@ -93,12 +93,12 @@ fn populate(mut luck: Luck, traced: bool) -> World {
     changes.push(Change::Reserve(PATIENT, luck.pick(&[None, Some(patience)])));
     changes.push(Change::Reserve(GREEDY[0], luck.pick(&[None, Some(1), Some(2)])));
 
-    let partitions = luck.pick(&[1, 1, 2]);
+    let partitions = luck.pick(&[1, 1, 2, 2, 3]);
     let setup = Setup {
         partitions,
         placements: luck.pick(&[2, 3, 3, 4]),
         workers: luck.pick(&[2, 3, 3, 4, 5, 7]),
-        hosts_per_worker: luck.pick(&[1, 1, 1, 2]) * partitions,
+        hosts_per_worker: luck.pick(&[1, partitions, 2]).max(partitions.div_ceil(2)),
         seats: luck.pick(&[3, 8, 16]),
         callers: luck.pick(&[1, 2, 3]),
         keep_alive: Duration::from_secs(luck.pick(&[1, 600])),

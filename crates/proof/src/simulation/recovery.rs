@@ -6,7 +6,7 @@ use crate::{
     world::{Change, Name, Node, Setup, Weather, World},
 };
 use lease::message::Condition;
-use model::{HostOrder, InvokeError};
+use model::{Account, HostOrder, InvokeError};
 use std::{sync::Arc, time::Duration};
 
 /// Long enough for a link to be given up, or for a run's longest timeout and a takeover after it.
@@ -19,6 +19,11 @@ pub fn expect(world: &mut World) {
         if order == HostOrder::Drain {
             world.change(Change::Order(host, None));
         }
+    }
+    // The storm may have given every seat to provisioned sandboxes, or left a partition without hosts.
+    GREEDY.into_iter().for_each(|name| world.change(Change::Provision(name, 0)));
+    for host in world.setup.clone().hosts().take(world.setup.partitions.into()) {
+        world.change(Change::MoveHost(host.id, host.partition));
     }
     world.eventually(LONGEST_FAULT + PATIENCE, Promise::ServiceResumes, World::outage);
     world.dismiss_clients();
@@ -54,9 +59,24 @@ impl World {
         } else if statuses.len() != usize::from(self.setup.partitions) || hosts != self.setup.hosts().count()
         {
             Some(format!("not every host is serving one owner: {statuses:?}"))
+        } else if let Some(mover) = self.unfinished_move() {
+            Some(format!("{mover} has not finished moving"))
         } else {
             (!self.judge.history.is_all_acknowledged()).then(|| "a change has not been acknowledged".into())
         }
+    }
+
+    fn unfinished_move(&self) -> Option<String> {
+        let catalog = &self.etcd.catalog;
+        let is_moving = |account: &&Arc<Account>| {
+            account.home() != account.tenant.partition || account.left_behind().is_some()
+        };
+        let tenant = catalog.accounts.values().find(is_moving);
+        let host =
+            catalog.host_moves.iter().find(|&(host, &to)| !catalog.cell(to).cell.roster.contains(host));
+        tenant
+            .map(|account| format!("tenant{}", account.tenant.id.0))
+            .or(host.map(|(host, _)| format!("host{host}")))
     }
 
     pub fn unfinished_business(&self) -> Option<String> {

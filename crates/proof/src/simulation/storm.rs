@@ -12,7 +12,7 @@ pub const LONGEST_FAULT: Duration = Duration::from_secs(14);
 
 type Blow = fn(&mut World);
 
-const BLOWS: [Blow; 15] = [
+const BLOWS: [Blow; 17] = [
     kill,
     restart,
     pause,
@@ -28,6 +28,8 @@ const BLOWS: [Blow; 15] = [
     change,
     stall_a_change,
     operate,
+    move_tenant,
+    move_host,
 ];
 
 /// Returns the number of blows struck.
@@ -140,7 +142,7 @@ fn schism(world: &mut World) {
 fn stall_a_change(world: &mut World) {
     let (owner, delay) = (placement(world), world.luck.span(&[100, 3000]));
     world.inflict(Fault::Cut(vec![owner], vec![Node::Etcd], delay));
-    world.luck.pick(&[change, change, operate])(world);
+    world.luck.pick(&[change, change, operate, move_tenant, move_host])(world);
     if world.luck.percent(50) {
         world.run_for(delay / 2);
         let fault = Fault::Deafen(owner, span(world));
@@ -164,6 +166,7 @@ fn change(world: &mut World) {
         Change::Reserve(name, Some(luck.pick(&[0, 1, 1, 2]))),
         Change::Reserve(name, Some(luck.pick(&[1, 3, 8]))),
         Change::Tenant { id: name.tenant, concurrency: luck.pick(&[1, 2, 4, 9]) },
+        Change::Provision(name, luck.pick(&[0, 2])),
         Change::Delete(name),
     ];
     let change = luck.pick(&changes);
@@ -182,6 +185,18 @@ fn operate(world: &mut World) {
             world.inflict(fault);
         }
     }
+}
+
+fn move_tenant(world: &mut World) {
+    let name = world.luck.pick(&[PATIENT, GREEDY[0], GREEDY[2]]);
+    let change = Change::MoveTenant(name.tenant, partition(world));
+    world.change(change);
+}
+
+fn move_host(world: &mut World) {
+    let hosts: Vec<_> = world.setup.hosts().map(|host| host.id).collect();
+    let change = Change::MoveHost(world.luck.pick(&hosts), partition(world));
+    world.change(change);
 }
 
 fn span(world: &mut World) -> Duration {

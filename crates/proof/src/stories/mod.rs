@@ -11,6 +11,8 @@ mod inheriting;
 #[cfg(test)]
 mod leasing;
 #[cfg(test)]
+mod moving;
+#[cfg(test)]
 mod succeeding;
 
 use crate::{

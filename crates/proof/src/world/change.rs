@@ -17,7 +17,10 @@ pub enum Change {
         timeout_s: u32,
     },
     Reserve(Name, Option<u32>),
+    Provision(Name, u32),
     Delete(Name),
+    MoveTenant(TenantId, PartitionId),
+    MoveHost(HostId, PartitionId),
     Order(HostId, Option<HostOrder>),
 }
 
@@ -37,11 +40,10 @@ impl Name {
 
 impl World {
     pub fn change(&mut self, change: Change) {
-        let partitions = self.setup.partitions;
+        let setup = self.setup.clone();
         self.commit(|catalog| match change {
             Change::Tenant { id, concurrency } => {
-                let partition = PartitionId(id.0 as u16 % partitions);
-                let tenant = Tenant { id, partition, ..Tenant::default() };
+                let tenant = Tenant { id, partition: setup.first_partition(id), ..Tenant::default() };
                 let new = || Arc::new(Account { tenant, ..Account::default() });
                 Arc::make_mut(catalog.accounts.entry(id).or_insert_with(new)).tenant.concurrency =
                     concurrency;
@@ -52,6 +54,14 @@ impl World {
                     Arc::make_mut(function).reserved_concurrency = limit;
                 }
             }
+            Change::Provision(name, sandboxes) => {
+                if let Some(function) = account(catalog, name.tenant).functions.get_mut(name.function) {
+                    let provisioned = Provisioned { sandboxes, modified_unix_ms: 0 };
+                    Arc::make_mut(function).provisioned.insert(Name::ALIAS.into(), provisioned);
+                }
+            }
+            Change::MoveTenant(tenant, partition) => account(catalog, tenant).move_to(partition),
+            Change::MoveHost(host, partition) => _ = catalog.host_moves.insert(host, partition),
             Change::Delete(name) => _ = account(catalog, name.tenant).functions.remove(name.function),
             Change::Order(host, order) => catalog.host_orders = catalog.host_orders.alter(|_| order, host),
         });

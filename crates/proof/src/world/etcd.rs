@@ -80,6 +80,9 @@ impl World {
             for (tenant, record) in write.allowances {
                 catalog.allowances = catalog.allowances.alter(|_| record.map(Arc::new), tenant);
             }
+            for (tenant, home) in write.homes {
+                Arc::make_mut(&mut catalog.accounts[&tenant]).moved = Some(home);
+            }
         });
     }
 

@@ -65,11 +65,7 @@ impl World {
                 let stored = self.etcd.catalog.cell(partition);
                 let (owner, bid) = (PlacementId(node.index()), self.machines[&node].lives);
                 let cell = Cell { epoch: Epoch(stored.cell.epoch.0 + 1), owner, bid, ..stored.cell.clone() };
-                self.write(
-                    node,
-                    partition,
-                    CellWrite { replaces: stored.revision, cell, allowances: vec![] },
-                );
+                self.write(node, partition, CellWrite::new(stored.revision, cell));
             }
             Fault::Evict(node) => self.evict(node),
         }

@@ -83,6 +83,10 @@ impl Setup {
         (0..self.workers * self.hosts_per_worker).map(spec)
     }
 
+    pub fn first_partition(&self, tenant: TenantId) -> PartitionId {
+        PartitionId(tenant.0 as u16 % self.partitions)
+    }
+
     pub fn hosts_of(&self, worker: Node) -> Vec<HostSpec> {
         self.hosts().filter(|host| self.worker_of(host.id) == worker).collect()
     }

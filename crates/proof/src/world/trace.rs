@@ -23,9 +23,10 @@ impl World {
 
     pub(super) fn note_write(&self, node: Node, partition: PartitionId, write: &CellWrite) {
         let revision = self.etcd.catalog.revision.0 + 1;
-        let CellWrite { cell, allowances, .. } = write;
-        let what =
-            format_args!("revision {revision}: {node} writes partition{partition} {cell:?} {allowances:?}");
+        let CellWrite { cell, allowances, homes, .. } = write;
+        let what = format_args!(
+            "revision {revision}: {node} writes partition{partition} {cell:?} {allowances:?} {homes:?}"
+        );
         self.note(Node::Etcd, what);
     }
 }
