@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use model::{NodeConfig, PRINCIPAL_HEADER, Principal, RequestId, Role, limits};
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::error::ApiError;
@@ -47,24 +48,32 @@ const NOT_FORWARDED: [HeaderName; 8] = [
 type Channel = SendRequest<Full<Bytes>>;
 
 pub struct Proxy {
-    identity: wire::Identity,
-    controls: Vec<Control>,
+    controls: Vec<Rc<Control>>,
     next: Cell<usize>,
     calls: Semaphore,
     turns: RefCell<FxHashMap<Principal, Weak<Semaphore>>>,
 }
 
 struct Control {
+    identity: wire::Identity,
     address: SocketAddr,
     idle: RefCell<Vec<Channel>>,
+    /// While it owes a sign of life, it is asked last.
+    is_late: Cell<bool>,
 }
 
 impl Proxy {
     pub fn new(config: &NodeConfig, identity: &wire::Identity) -> Self {
-        let addresses = config.topology.addresses(Role::Control).into_iter();
+        let control = |address| {
+            Rc::new(Control {
+                identity: identity.clone(),
+                address,
+                idle: RefCell::default(),
+                is_late: false.into(),
+            })
+        };
         Self {
-            identity: identity.clone(),
-            controls: addresses.map(|address| Control { address, idle: RefCell::default() }).collect(),
+            controls: config.topology.addresses(Role::Control).into_iter().map(control).collect(),
             next: Cell::new(0),
             calls: Semaphore::new(MOST_CALLS),
             turns: RefCell::default(),
@@ -100,7 +109,7 @@ impl Proxy {
             })?;
             let answer = exchange(&mut channel, outgoing(principal, request, request_id, body.clone())).await;
             if answer.is_ok() {
-                self.controls[index].idle.borrow_mut().push(channel);
+                self.controls[index].keep(channel);
             }
             if retries == 0 || answer.as_ref().is_ok_and(|response| !response.status().is_server_error()) {
                 return answer.map_err(|error| {
@@ -130,12 +139,18 @@ impl Proxy {
     /// The first node to prove that it is alive, and a channel to it.
     async fn find_alive(&self, first: usize) -> anyhow::Result<(usize, Channel)> {
         let count = self.controls.len();
-        let mut untried = (0..count).map(|offset| first.wrapping_add(offset) % count);
+        let mut order: Vec<_> = (0..count).map(|offset| first.wrapping_add(offset) % count).collect();
+        order.sort_by_key(|index| self.controls[*index].is_late.get());
+        let mut untried = order.into_iter();
         let mut racing = FuturesUnordered::new();
         let race = async {
             let mut failure = anyhow!("the topology has no control node");
             loop {
-                racing.extend(untried.next().map(async |index| (index, self.open(index).await)));
+                racing.extend(
+                    untried
+                        .next()
+                        .map(async |index| (index, self.controls[index].clone().enter_race().await)),
+                );
                 tokio::select! {
                     finished = racing.next() => match finished {
                         Some((index, Ok(channel))) => return Ok((index, channel)),
@@ -148,10 +163,41 @@ impl Proxy {
         };
         timeout(FIND_WITHIN, race).await?
     }
+}
+
+impl Control {
+    /// Goes on when it has lost. Otherwise a node that is merely slow would lose a channel with each race,
+    /// and the handshakes for new ones would keep it slow.
+    async fn enter_race(self: Rc<Self>) -> anyhow::Result<Channel> {
+        let (finish, finished) = oneshot::channel();
+        tokio::task::spawn_local(async move {
+            let mut open = pin!(self.open());
+            let opened = match timeout(HEDGE_AFTER, &mut open).await {
+                Ok(opened) => opened,
+                Err(_) => {
+                    self.is_late.set(true);
+                    let opened = timeout(FIND_WITHIN, open).await;
+                    self.is_late.set(false);
+                    opened.unwrap_or_else(|elapsed| Err(elapsed.into()))
+                }
+            };
+            if let Err(Ok(channel)) = finish.send(opened) {
+                self.keep(channel);
+            }
+        });
+        finished.await?
+    }
+
+    fn keep(&self, channel: Channel) {
+        let mut idle = self.idle.borrow_mut();
+        if idle.len() < MOST_CALLS {
+            idle.push(channel);
+        }
+    }
 
     /// A paused node's kernel would take a call and sit on it, so an idle channel is probed before use.
-    async fn open(&self, index: usize) -> anyhow::Result<Channel> {
-        let Control { address, idle } = &self.controls[index];
+    async fn open(&self) -> anyhow::Result<Channel> {
+        let Self { address, idle, .. } = self;
         let pooled = idle.borrow_mut().pop();
         if let Some(mut channel) = pooled {
             let probe = Request::options("/").header(header::HOST, "control").body(Full::default())?;

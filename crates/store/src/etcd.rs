@@ -62,7 +62,7 @@ impl Etcd {
         let (first, size) = (*self.preferred.borrow(), self.members.len());
         let (mut asked, mut next_try) = (0, Instant::now());
         let deadline = next_try + PATIENCE;
-        let mut failure = anyhow!("timed out");
+        let mut failure = None;
         let mut pending = FuturesUnordered::new();
         loop {
             tokio::select! {
@@ -75,13 +75,15 @@ impl Etcd {
                         return Ok(answer);
                     }
                     Err(error) => {
-                        failure = anyhow::Error::new(error);
+                        failure = Some(anyhow::Error::new(error));
                         if asked < size {
                             next_try = Instant::now();
                         }
                     }
                 },
-                () = sleep_until(deadline) => return Err(failure).context("no etcd member answered"),
+                () = sleep_until(deadline) => {
+                    return Err(failure.unwrap_or_else(|| anyhow!("timed out"))).context("no etcd member answered");
+                }
                 () = sleep_until(next_try) => {
                     let member = (first + asked) % size;
                     let answer = request(self.kv(member));
