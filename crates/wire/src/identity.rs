@@ -35,7 +35,10 @@ pub(crate) fn may_call(caller: Role, callee: Role) -> bool {
 /// The cryptography behind all of the program's TLS.
 pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is small and quick to build")]
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // The default offers P-384 first, which costs more than all the rest of a handshake.
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    Arc::new(provider)
 }
 
 /// A node's credentials. Cheap to clone, and usable from any thread.
