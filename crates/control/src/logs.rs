@@ -112,6 +112,7 @@ async fn read(caller: &Caller, function: &str, wanted: Wanted) -> Result<LogPage
         limit: wanted.limit,
         after: after.map_err(|_| Error::invalid("The token for the next page is not valid"))?,
     };
+    let _turn = caller.desk.reading_logs.lock().await;
     let page = caller.control.logs.read(&query).await;
     let page = page.map_err(|cause| Error::unavailable("Too few log stores can be reached", &cause))?;
     // No lines and no function is most likely a misspelt name.

@@ -71,6 +71,11 @@ impl Desk {
         Instant::now() < self.works_until.get()
     }
 
+    /// Whether stopping now would make an event run again.
+    pub fn is_settled(&self) -> bool {
+        !self.schedule.borrow().has_runs() && !self.ledger.borrow().has_unwritten_notes()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.closed.get()
     }
@@ -133,6 +138,7 @@ impl Desk {
         let (mut ledger, mut later) = (self.ledger.borrow_mut(), self.later.borrow_mut());
         let (now, now_ms) = (Instant::now(), unix_ms());
         let mut due = ledger.take_to_schedule();
+        let has_more = ledger.has_more_to_schedule();
         for _ in 0..ARRIVALS_AT_ONCE {
             let Some(&(_, slot)) = later.first().filter(|(time, _)| *time <= now_ms) else { break };
             later.pop_first();
@@ -145,6 +151,9 @@ impl Desk {
                 let target = &event.target;
                 self.schedule.borrow_mut().push(target.tenant, &target.function, slot, event.weight, now);
             }
+        }
+        if has_more {
+            return Duration::ZERO;
         }
         later.first().map_or(IDLE_WAKE, |(time, _)| Duration::from_millis(time.saturating_sub(now_ms)))
     }

@@ -26,7 +26,10 @@ use store::{
     Mirror,
     nats::events::{Bus, EventQueue, Heartbeat, Replicas, Shard},
 };
-use tokio::time::MissedTickBehavior;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::MissedTickBehavior,
+};
 
 /// What all of a dispatcher's desks share.
 struct Services {
@@ -53,9 +56,11 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let mut heartbeats = services.bus.heartbeats();
     let mut ticks = tokio::time::interval(claims::HEARTBEAT);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut terminate = signal(SignalKind::terminate())?;
     loop {
         tokio::select! {
             biased;
+            _ = terminate.recv() => break,
             _ = ticks.tick() => {
                 let now = Instant::now();
                 claims.review(now);
@@ -69,6 +74,12 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
             }
         }
     }
+    tracing::info!("stopping, once every run has ended and been noted");
+    desks.values().for_each(|desk| desk.work_until(Instant::now()));
+    while !desks.values().all(|desk| desk.is_closed() || desk.is_settled()) {
+        ticks.tick().await;
+    }
+    Ok(())
 }
 
 fn follow_claims(

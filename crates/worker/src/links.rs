@@ -42,6 +42,7 @@ pub async fn serve<B: Backend>(
     let mut stopped = pin!(async {
         terminate.recv().await;
         worker.finish_up().await;
+        worker.backend.save_logs().await;
     });
     loop {
         tokio::select! {

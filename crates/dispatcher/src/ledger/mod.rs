@@ -10,12 +10,14 @@ mod view;
 use model::{Event, RequestId, Target, TenantId};
 use retired::Retired;
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     ops::RangeInclusive,
     time::Instant,
 };
 use store::nats::events::{BatchId, Progress, Record, Slot};
 pub use view::View;
+
+const CLEARED_AT_ONCE: usize = 4096;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -29,6 +31,8 @@ pub struct Ledger {
     views: Vec<Option<View>>,
     /// Events found in the old part of a log. Whether they have finished may be told further on.
     in_doubt: Vec<Slot>,
+    /// Those that were in doubt when a majority had been read.
+    cleared: VecDeque<Slot>,
     to_schedule: Vec<Slot>,
 }
 
@@ -109,17 +113,13 @@ impl Ledger {
         if let Some(view) = self.view(server) {
             view.history_read = true;
         }
-        for view in self.views.iter_mut().flatten().filter(|view| view.history_read) {
-            view.refresh_stale(|slot| Some(self.events.get(&slot)?.progress.revision));
-        }
         if self.is_complete() {
             self.early.retain(|batch, _| !self.retired.contains(*batch));
-            for slot in std::mem::take(&mut self.in_doubt) {
-                if let Some(event) = self.events.get_mut(&slot) {
-                    event.in_doubt = false;
-                    self.to_schedule.push(slot);
-                }
+            let revision = |(slot, event): (&Slot, &Unfinished)| (slot.index, event.progress.revision);
+            for view in self.views.iter_mut().flatten().filter(|view| view.history_read) {
+                view.refresh_stale(|batch| self.events.range(all_of(batch)).map(revision));
             }
+            self.cleared.extend(self.in_doubt.drain(..));
         }
     }
 
@@ -132,9 +132,20 @@ impl Ledger {
             .filter(|&server| !self.views[server].as_ref().is_some_and(|view| view.history_read))
     }
 
-    /// Events that have appeared, or whose time to run has changed.
+    /// Events that have appeared, or whose time to run has changed. A long history comes a little at a
+    /// time, so that it holds up nothing else.
     pub fn take_to_schedule(&mut self) -> Vec<Slot> {
+        for slot in self.cleared.drain(..self.cleared.len().min(CLEARED_AT_ONCE)) {
+            if let Some(event) = self.events.get_mut(&slot) {
+                event.in_doubt = false;
+                self.to_schedule.push(slot);
+            }
+        }
         std::mem::take(&mut self.to_schedule)
+    }
+
+    pub fn has_more_to_schedule(&self) -> bool {
+        !self.cleared.is_empty()
     }
 
     pub fn event(&self, slot: Slot) -> Option<&Unfinished> {
@@ -163,6 +174,10 @@ impl Ledger {
     pub fn finish(&mut self, slot: Slot) -> Record {
         self.remove(slot);
         self.note(Record::Finished(slot))
+    }
+
+    pub fn has_unwritten_notes(&self) -> bool {
+        self.views.iter().flatten().any(|view| !view.notes.is_empty())
     }
 
     pub fn backlog(&self, tenant: TenantId) -> Option<&Backlog> {

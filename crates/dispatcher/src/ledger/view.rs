@@ -91,9 +91,12 @@ impl View {
     }
 
     /// Has a batch copied afresh if the replica missed notes about it, while down or with an old disk.
-    pub(super) fn refresh_stale(&mut self, revision: impl Fn(Slot) -> Option<u32>) {
+    pub(super) fn refresh_stale<I: Iterator<Item = (u16, u32)>>(
+        &mut self,
+        unfinished: impl Fn(BatchId) -> I,
+    ) {
         for (&batch, held) in &self.copies {
-            if held.events.iter().any(|&(index, known)| revision(Slot { batch, index }) != Some(known)) {
+            if !held.events.iter().copied().eq(unfinished(batch)) {
                 self.lacking.insert(batch, None);
             }
         }

@@ -155,8 +155,8 @@ impl Run {
         let lab = &self.lab;
         let hoarder = lab.deploy(Spec { limit: Limit::Reserved(0), ..Spec::new(Runtime::Python) }).await?;
         let bystander = lab.deploy(Spec::new(Runtime::Python)).await?;
-        let beside = async |case: &str| {
-            let seconds = lab.stretched(4.0);
+        let beside = async |case: &str, seconds| {
+            let seconds = lab.stretched(seconds);
             let invokes = Stream::steady(200.0, seconds, [Call::to(&bystander)]);
             let load = lab.drive(case, Load::of([self.traffic(seconds), invokes])).await?;
             self.drain(&load).await;
@@ -165,7 +165,7 @@ impl Run {
             lab.report(&format!("{case}_start_max_ms"), self.start_ms(load.all()).percentile(100.0));
             anyhow::Ok(())
         };
-        beside("no_backlog").await?;
+        beside("no_backlog", 4.0).await?;
 
         let (size, clients) =
             (scaled(BACKLOG, self.scale * self.scale, 1000), scaled(PEAK_CLIENTS, self.scale, 4));
@@ -173,19 +173,19 @@ impl Run {
             Stream::new(Pace::Sweep { clients, pause_s: 0.0 }, vec![event(&hoarder, &self.collector); size]);
         let hoard = lab.drive("hoarding", flood).await?;
         lab.report("backlog", accepted(hoard.all()).count() as f64);
-        beside("stuck_backlog").await?;
+        beside("stuck_backlog", 4.0).await?;
 
         if lab.cluster.is_local()? {
             let dispatchers = lab.cluster.names(&[Role::Dispatcher])?;
             lab.heal_all(lab.inject_all(dispatchers.into_iter().map(Fault::Kill)).await?).await?;
             let restarted_us = now_us();
             lab.cluster.until_serving().await?;
-            beside("rereading_backlog").await?;
-            self.until_repaired().await?;
-            lab.report("backlog_reread_within_s", (now_us() - restarted_us) as f64 / 1e6);
+            let reread = async { self.until_repaired().await.map(|()| now_us() - restarted_us) };
+            let ((), reread_us) = tokio::try_join!(beside("rereading_backlog", 12.0), reread)?;
+            lab.report("backlog_reread_s", reread_us as f64 / 1e6);
         }
         lab.reserve(&hoarder, 1000).await?;
-        beside("draining_backlog").await?;
+        beside("draining_backlog", 4.0).await?;
 
         // All of it would take minutes, so the rest is counted where it waits.
         lab.reserve(&hoarder, 0).await?;

@@ -17,6 +17,7 @@ use std::{
     },
     time::Duration,
 };
+use tokio::sync::oneshot;
 
 const FLUSH_EVERY: Duration = Duration::from_millis(100);
 /// What may wait in a worker, for one tenant and for all. Lines beyond it are dropped.
@@ -42,6 +43,13 @@ impl LogSink {
     pub fn push(&self, tenant: TenantId, function: &str, line: LogLine) {
         lock(&self.0).push(tenant, function, line);
     }
+
+    /// Gives the lines that were pushed before this call a moment to be stored.
+    pub async fn flush(&self) {
+        let (stored, done) = oneshot::channel();
+        lock(&self.0).flushes.push(stored);
+        let _ = tokio::time::timeout(WRITE_PATIENCE, done).await;
+    }
 }
 
 /// Some of one function's lines: the unit that is stored, and that readers tell apart by `id`.
@@ -64,6 +72,8 @@ impl Batch {
 struct Waiting {
     bytes: usize,
     tenants: HashMap<TenantId, TenantLines>,
+    /// Dropped once these lines are stored.
+    flushes: Vec<oneshot::Sender<()>>,
 }
 
 #[derive(Default)]
@@ -145,7 +155,8 @@ async fn flush_forever(servers: Servers, waiting: Weak<Mutex<Waiting>>) {
     // Rising IDs keep one worker's batches in order within a millisecond.
     let ids = AtomicU64::new(rand::random::<u64>() >> 1);
     let (servers, ids) = (&servers, &ids);
-    while let Some(taken) = waiting.upgrade().map(|waiting| std::mem::take(&mut *lock(&waiting))) {
+    while let Some(mut taken) = waiting.upgrade().map(|waiting| std::mem::take(&mut *lock(&waiting))) {
+        let flushes = std::mem::take(&mut taken.flushes);
         let store_in_order = |(subject, batches): (String, Vec<_>)| async move {
             for lines in batches {
                 let id = ids.fetch_add(1, Ordering::Relaxed);
@@ -153,6 +164,7 @@ async fn flush_forever(servers: Servers, waiting: Weak<Mutex<Waiting>>) {
             }
         };
         stream::iter(taken.into_batches()).for_each_concurrent(BATCHES_IN_FLIGHT, store_in_order).await;
+        drop(flushes);
         tokio::time::sleep(FLUSH_EVERY).await;
     }
 }

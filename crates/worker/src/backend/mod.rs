@@ -24,6 +24,9 @@ pub trait Backend: 'static {
     /// Answers another worker's request for code. Hanging up sends it elsewhere.
     fn serve_peer(&self, _peer: wire::Stream) {}
 
+    /// Called before an orderly stop.
+    async fn save_logs(&self) {}
+
     /// Has every sandbox killed at this time, even if this process is stopped. Replaces the last call.
     fn kill_all_at(&self, time: Option<Time>);
 

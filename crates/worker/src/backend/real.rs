@@ -107,6 +107,10 @@ impl Backend for Real {
         code::serve_peer(self.relay.clone(), peer);
     }
 
+    async fn save_logs(&self) {
+        self.logs.flush().await;
+    }
+
     fn kill_all_at(&self, time: Option<Time>) {
         self.machine.kill_all_at(time.map(Into::into));
     }
