@@ -63,10 +63,21 @@ impl Api {
 
     /// Makes a call through the front-end whose turn it is. Only what surely had no effect is sent again.
     pub async fn call(&self, keys: &KeyPair, method: &str, path: &str, body: Value) -> Result<Value> {
+        self.call_with(keys, method, path, &[], body).await
+    }
+
+    pub async fn call_with(
+        &self,
+        keys: &KeyPair,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: Value,
+    ) -> Result<Value> {
         let body = Bytes::from(if body.is_null() { String::new() } else { body.to_string() });
         let attempts = async {
             loop {
-                match self.call_once(keys, method, path, body.clone()).await {
+                match self.call_once(keys, method, path, headers, body.clone()).await {
                     Err(error) if had_no_effect(&error) => clock::sleep(0.05).await,
                     result => return result,
                 }
@@ -76,10 +87,18 @@ impl Api {
         result.with_context(|| format!("{method} {path}"))
     }
 
-    async fn call_once(&self, keys: &KeyPair, method: &str, path: &str, body: Bytes) -> Result<Value> {
+    async fn call_once(
+        &self,
+        keys: &KeyPair,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: Bytes,
+    ) -> Result<Value> {
         let turn = self.pinned.get().copied().unwrap_or_else(|| self.turn.fetch_add(1, Ordering::Relaxed));
         let host = &self.endpoints[turn % self.endpoints.len()];
         let request = http::Request::builder().method(method).uri(format!("http://{host}{path}"));
+        let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
         let mut request = request.header("content-type", "application/json").body(body.clone().into())?;
         Signer::new(keys, &self.region).sign(&mut request, &body);
         let answer = self.send(request).await?;

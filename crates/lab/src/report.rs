@@ -34,15 +34,16 @@ impl Lab {
                 self.progress.say(&format!("  {:?}\n    {}", violation.entry, violation.detail));
             }
         }
+        let violations = violations.len() + self.lost();
         if let Some(own) = &mut self.cluster.own {
-            own.keep_files = self.options.keep || !violations.is_empty();
+            own.keep_files = self.options.keep || violations > 0;
         }
         Report {
             scenario,
             seed: self.options.seed,
             sandboxes: if self.simulated { "simulated" } else { "real" },
             invokes: record.lanes.values().map(|lane| lane.len()).sum(),
-            violations: violations.len(),
+            violations,
             metrics: self.metrics.take(),
         }
     }

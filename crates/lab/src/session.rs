@@ -76,6 +76,7 @@ pub struct Lab {
     threads: usize,
     generators: Mutex<Vec<Generator>>,
     next_lane: Cell<u32>,
+    lost: Cell<usize>,
     targets: RefCell<Vec<Target>>,
     rng: RefCell<SmallRng>,
     pub(crate) record: RefCell<Record>,
@@ -120,6 +121,7 @@ impl Lab {
             threads: options.threads.unwrap_or(threads).max(1),
             generators: generators.into(),
             next_lane: Cell::new(1),
+            lost: Cell::new(0),
             targets: RefCell::default(),
             rng: SmallRng::seed_from_u64(options.seed).into(),
             record: RefCell::default(),
@@ -211,6 +213,16 @@ impl Lab {
 
     pub fn wants(&self, case: &str) -> bool {
         self.options.cases.is_empty() || self.options.cases.iter().any(|wanted| wanted == case)
+    }
+
+    /// Notes that things which were confirmed as saved are gone. Each is a violation.
+    pub fn lose(&self, count: usize, what: &str) {
+        self.progress.say(&format!("LOST {count}: {what}"));
+        self.lost.update(|lost| lost + count);
+    }
+
+    pub fn lost(&self) -> usize {
+        self.lost.get()
     }
 
     /// How long a steady phase lasts that would by default last `seconds`.

@@ -4,6 +4,7 @@ mod alias;
 mod chaos;
 mod cold;
 mod events;
+mod disks;
 mod failover;
 mod onsale;
 mod region;
@@ -37,6 +38,8 @@ pub enum Scenario {
     Async,
     /// Random faults of every role, under load and changes.
     Chaos,
+    /// The stores come back with empty, old, damaged and full disks.
+    Disks,
 }
 
 impl Scenario {
@@ -50,6 +53,7 @@ impl Scenario {
             Self::Alias => alias::run(options).await?,
             Self::Region => region::run(options).await?,
             Self::Async => events::run(options).await?,
+            Self::Disks => disks::run(options).await?,
             Self::Chaos => chaos::run(options).await?,
         };
         Ok(lab.close(self.to_possible_value().expect("none is hidden").get_name().into()))

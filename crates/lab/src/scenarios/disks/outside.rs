@@ -1,0 +1,63 @@
+//! Changes, events and invokes without a pause, for a cluster whose faults come from outside the lab.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+
+use super::receipts::{Receipts, new_name};
+use crate::{
+    clock::{self, now_us},
+    functions::Spec,
+    handlers::Runtime,
+    load::{Call, Stream},
+    record,
+    session::Lab,
+    stats,
+};
+
+const INVOKES_PER_S: f64 = 500.0;
+const EVENT_SENDERS: usize = 16;
+/// Each costs the audit a cold start.
+const MOST_FUNCTIONS: f64 = 900.0;
+
+pub async fn run(lab: &Lab, receipts: &Receipts<'_>) -> Result<()> {
+    let seconds = lab.stretched(60.0);
+    let bystanders = lab.deploy_all(Runtime::ALL.map(Spec::new)).await?;
+    receipts.hold_events().await?;
+    lab.progress.say(&format!("The cluster is on other machines. Bring on its faults within {seconds} s."));
+    lab.record().faults.push(record::Fault { during_us: now_us()..u64::MAX, endpoint: None });
+
+    let load = Stream::steady(INVOKES_PER_S, seconds, bystanders.iter().map(Call::to));
+    let (invokes, ()) = lab
+        .drive_while("writing", load, async |start| {
+            let end_us = start.plus_us(seconds);
+            let functions = keep_writing(end_us, seconds / MOST_FUNCTIONS, async |name| {
+                receipts.try_function(name, 0).await
+            });
+            let events = (0..EVENT_SENDERS)
+                .map(|_| keep_writing(end_us, 0.005, async |name| receipts.try_event(name, 1000).await));
+            let (changes, events) = tokio::join!(functions, join_all(events));
+            lab.report("longest_without_a_change_s", changes);
+            lab.report("longest_without_a_202_s", events.into_iter().fold(0.0, f64::max));
+            Ok(())
+        })
+        .await?;
+    lab.report("succeeded_share", stats::share(invokes.all(), record::Entry::succeeded));
+    lab.cluster.until_serving().await?;
+    receipts.audit().await
+}
+
+/// Returns the longest wait for a confirmation, which shows that the faults were felt.
+async fn keep_writing(end_us: u64, pause_s: f64, write: impl AsyncFn(&str) -> Result<()>) -> f64 {
+    let (mut confirmed_us, mut longest_us) = (now_us(), 0);
+    while now_us() < end_us {
+        let outcome = tokio::time::timeout(Duration::from_secs(10), write(&new_name())).await;
+        longest_us = longest_us.max(now_us() - confirmed_us);
+        if matches!(outcome, Ok(Ok(()))) {
+            confirmed_us = now_us();
+        }
+        clock::sleep(pause_s).await;
+    }
+    longest_us as f64 / 1e6
+}
