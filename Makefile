@@ -2,7 +2,7 @@ BIN := target/release
 VENV := target/venv
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help build up test lint test-rust test-cluster fuzz test-vm
+.PHONY: help dist build up test lint test-rust test-cluster fuzz test-vm
 .DELETE_ON_ERROR:
 
 help: ## List the targets
@@ -14,6 +14,9 @@ up: build ## Build, and run a local cluster with an example function until Ctrl-
 build: $(ENGINES) ## Leave the programs and the storage engines in target/release
 	@scripts/need cargo cc
 	cargo build --release --locked --workspace --bins --exclude proof --exclude sabotage
+
+dist: build ## Make one archive for machines that have no compiler
+	@scripts/dist
 
 test: lint test-rust test-cluster ## Install what the tests need, and run them all
 

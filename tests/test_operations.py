@@ -42,6 +42,18 @@ def test_a_worker_is_added_and_the_others_are_drained_and_retired(own_cluster):
     assert cluster.node("frontend-0") == first
 
 
+def test_operators_commands_work_beside_a_public_certificate(own_cluster):
+    cluster = own_cluster("--frontends", 1)
+    public = "openssl req -x509 -nodes -newkey ed25519 -keyout public.key -out public.pem -subj /CN=shop.test"
+    run(*public.split(), cwd=cluster.credentials("frontend"))
+
+    cluster.cli("node", "restart", "frontend-0")
+
+    assert cluster.new_tenant()
+    shown = run("openssl", "s_client", "-connect", cluster.endpoints[0].removeprefix("http://"), input="")
+    assert "shop.test" in shown.stdout
+
+
 def test_a_partition_is_handed_over_and_back(own_cluster):
     cluster = own_cluster("--partitions", 1)
     tenant = cluster.new_tenant()

@@ -6,13 +6,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use http::{Method, Request, Response};
-use model::{KeyPair, Secret};
+use model::{KeyPair, Role, Secret};
+use reqwest::{Certificate, ClientBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::files;
 use crate::machine::Manifest;
-use crate::plan::OPERATOR_KEY_FILE;
+use crate::plan::{self, OPERATOR_KEY_FILE, Plan};
 
 pub struct Api {
     http: reqwest::Client,
@@ -40,14 +41,17 @@ pub struct Unreachable {
 
 impl Api {
     pub fn new(endpoints: Vec<String>, region: &str, key: &KeyPair) -> Result<Self> {
-        let mut http = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(2));
-        if let Some(bundle) = std::env::var_os("AWS_CA_BUNDLE") {
-            http = http.tls_certs_only(reqwest::Certificate::from_pem_bundle(
-                files::read(bundle.as_ref())?.as_ref(),
-            )?);
-        }
+        let http = match std::env::var_os("AWS_CA_BUNDLE") {
+            Some(bundle) => trusting(bundle.as_ref())?,
+            None if endpoints.iter().any(|url| url.starts_with("https:")) => ClientBuilder::new().no_proxy(),
+            None => plain_http(),
+        };
+        Self::over(http, endpoints, region, key)
+    }
+
+    fn over(http: ClientBuilder, endpoints: Vec<String>, region: &str, key: &KeyPair) -> Result<Self> {
         Ok(Self {
-            http: http.build()?,
+            http: http.connect_timeout(Duration::from_secs(2)).build()?,
             endpoints,
             signer: sigv4::Signer::new(key, region),
             access_key_id: key.access_key_id.clone(),
@@ -69,10 +73,16 @@ impl Api {
         Self::new(vec![variable("AWS_ENDPOINT_URL")?], &region, &key)
     }
 
-    /// The operator of the cluster that is kept in `dir`.
+    /// The operator of the cluster that is kept in `dir`. Its calls carry secrets, so they always use TLS.
     pub fn operator(dir: &Path) -> Result<Self> {
-        let Manifest { endpoints, region, .. } = Manifest::read(dir)?;
-        Self::new(endpoints, &region, &files::read_json(&dir.join(OPERATOR_KEY_FILE))?)
+        let topology = Plan::read(dir)?.topology;
+        let (mut http, mut endpoints) = (trusting(&plan::authority_in(dir))?, Vec::new());
+        for node in topology.with_role(Role::Frontend) {
+            let host = wire::node_hostname(&node.name);
+            http = http.resolve(&host, node.address);
+            endpoints.push(format!("https://{host}:{}", node.address.port()));
+        }
+        Self::over(http, endpoints, &topology.region, &files::read_json(&dir.join(OPERATOR_KEY_FILE))?)
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -117,6 +127,15 @@ impl Api {
         }
         Err(failure)
     }
+}
+
+/// It doesn't look for the system's certificates, which takes time and fails where there are none.
+pub fn plain_http() -> ClientBuilder {
+    ClientBuilder::new().no_proxy().tls_certs_only([])
+}
+
+fn trusting(bundle: &Path) -> Result<ClientBuilder> {
+    Ok(plain_http().tls_certs_only(Certificate::from_pem_bundle(files::read(bundle)?.as_ref())?))
 }
 
 async fn accept(answer: reqwest::Response) -> Result<Response<Bytes>> {

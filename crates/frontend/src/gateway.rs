@@ -40,7 +40,7 @@ impl Gateway {
     pub fn new(config: &NodeConfig, mirror: Mirror, events: EventQueue) -> anyhow::Result<Self> {
         let identity = wire::Identity::load(config)?;
         Ok(Self {
-            tls: crate::tls::acceptor(&config.credentials_dir)?,
+            tls: crate::tls::acceptor(config)?,
             requires_tls: config.settings.frontend_requires_tls,
             budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
             directory: Directory::new(mirror),

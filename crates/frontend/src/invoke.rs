@@ -1,5 +1,7 @@
 //! Lambda's Invoke.
 
+use std::cell::Cell;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -38,6 +40,7 @@ const TRACE_BYTES: usize = 512;
 const IN_PLACE_BYTES: usize = 128 << 10;
 /// Assumed until the owner answers, for a function that is too new for this node to know.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
+const MOST_FAILURES_LOGGED_A_SECOND: u32 = 200;
 
 pub struct Invokes {
     region: String,
@@ -46,6 +49,7 @@ pub struct Invokes {
     successes: Counter,
     function_errors: Counter,
     platform_errors: Counter,
+    failures_logged: Cell<(Instant, u32)>,
 }
 
 /// A synchronous invoke that has passed every check.
@@ -66,6 +70,7 @@ impl Invokes {
             successes: ended("success"),
             function_errors: ended("function_error"),
             platform_errors: ended("platform_error"),
+            failures_logged: Cell::new((Instant::now(), 0)),
         }
     }
 
@@ -121,13 +126,37 @@ impl Invokes {
     ) -> Result<Answer, InvokeError> {
         let timeout =
             version(account, target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
-        let answer = self.invoker.invoke(account.home(), target, invocation, arrived, timeout).await?;
+        let request_id = invocation.request_id;
+        let answer =
+            self.invoker.invoke(account.home(), target, invocation, arrived, timeout).await;
+        let answer = answer.inspect_err(|error| {
+            if !matches!(
+                error,
+                InvokeError::NotFound | InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit
+            ) {
+                self.log_failure(request_id, target, error);
+            }
+        })?;
         match answer.outcome.ending {
             Ending::Success => self.successes.increment(1),
             Ending::FunctionError => self.function_errors.increment(1),
-            Ending::PlatformError => self.platform_errors.increment(1),
+            Ending::PlatformError => {
+                self.platform_errors.increment(1);
+                self.log_failure(request_id, target, &String::from_utf8_lossy(&answer.outcome.payload));
+            }
         }
         Ok(answer)
+    }
+
+    /// Lets an operator look up a request ID that a tenant complains of, but doesn't add a flood to an outage.
+    fn log_failure(&self, request_id: RequestId, target: &Target, why: &dyn Display) {
+        let (since, logged) = self.failures_logged.get();
+        let (since, logged) =
+            if since.elapsed().as_secs() > 0 { (Instant::now(), 0) } else { (since, logged) };
+        self.failures_logged.set((since, logged + 1));
+        if logged < MOST_FAILURES_LOGGED_A_SECOND {
+            tracing::warn!(%request_id, tenant = %target.tenant, function = target.function, "an invoke failed: {why}");
+        }
     }
 
     async fn enqueue(

@@ -27,6 +27,11 @@ pub fn role_hostname(role: Role) -> String {
     format!("{role}.role.lanternfish.internal")
 }
 
+/// A name in the certificate of this node alone.
+pub fn node_hostname(name: &str) -> String {
+    format!("{name}{NODE_SUFFIX}")
+}
+
 /// Signs the certificates of one cluster. No node needs its key.
 pub struct Authority {
     certificate: String,
@@ -53,7 +58,7 @@ impl Authority {
     /// The common name is the role. The other names are [`role_hostname`], the node's own, its IP
     /// addresses and the loopback's.
     pub fn issue(&self, node: &Node, dir: &Path) -> anyhow::Result<()> {
-        let mut names = vec![role_hostname(node.role), format!("{}{NODE_SUFFIX}", node.name)];
+        let mut names = vec![role_hostname(node.role), node_hostname(&node.name)];
         let addresses = [Some(node.address), node.peer_address].into_iter().flatten();
         for name in addresses.map(|a| a.ip().to_string()).chain(["127.0.0.1".into(), "localhost".into()]) {
             if !names.contains(&name) {

@@ -16,7 +16,7 @@ mod redial;
 mod stream;
 
 pub use clock::{Alarm, since_boot};
-pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, role_hostname};
+pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, node_hostname, role_hostname};
 pub use identity::{Identity, Peer, crypto_provider};
 pub use link::{Limits, Receiver, Sender, link};
 pub use listener::{Listener, listen};

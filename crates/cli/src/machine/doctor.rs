@@ -92,7 +92,7 @@ fn credentials(machine: &Machine) -> Result<String> {
 
 /// A node that answers as itself is welcome to its ports.
 async fn ports(machine: &Machine) -> Result<String> {
-    let http = reqwest::Client::builder().no_proxy().build()?;
+    let http = crate::api::plain_http().build()?;
     for (node, entry) in machine.nodes().zip(machine.manifest()?.nodes) {
         if entry.health(&http).await != Health::Down {
             continue;

@@ -75,7 +75,7 @@ impl Machine {
 
     /// Fails at once, with its last words, if a chosen node that was started from here has died.
     pub async fn until_ready(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
-        let http = reqwest::Client::builder().no_proxy().build()?;
+        let http = crate::api::plain_http().build()?;
         let deadline = Instant::now() + TIME_TO_START;
         let nodes: Vec<Entry> = self.manifest()?.nodes.into_iter().filter(chosen).collect();
         let mut late: Vec<_> = nodes.iter().collect();

@@ -115,7 +115,7 @@ impl Status {
     /// It works while the control plane is down, when it is wanted most.
     pub async fn gather(dir: &Path) -> Result<Self> {
         let (manifest, operator) = (Manifest::read(dir)?, Api::operator(dir)?);
-        let http = reqwest::Client::builder().no_proxy().build()?;
+        let http = crate::api::plain_http().build()?;
         let node_row = async |node: &Entry| NodeRow {
             name: node.name.clone(),
             role: node.role,

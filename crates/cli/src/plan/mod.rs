@@ -5,6 +5,7 @@
 //! DIR/operator.json   the operator's key
 //! DIR/cluster.json    where the nodes are, for commands and scripts
 //! DIR/topology.json   the ports given out so far, so that editing the cluster file moves no node
+//! DIR/prometheus-targets.json
 //! DIR/machines/NAME/  what to copy to that machine (see [`Machine`])
 //! ```
 
@@ -16,14 +17,15 @@ mod systemd;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use model::{NodeConfig, Role, Settings, Topology};
+use model::{Node, NodeConfig, Role, Settings, Topology};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 pub use self::file::{ClusterFile, MachineEntry};
 pub use self::ports::Ports;
-pub use self::secrets::{OPERATOR_KEY_FILE, Secrets, seal_key_in};
+pub use self::secrets::{OPERATOR_KEY_FILE, Secrets, authority_in, seal_key_in};
 use crate::machine::{Machine, Manifest};
 use crate::{Folder, files};
 
@@ -70,11 +72,19 @@ impl Plan {
         }
         let plan = Self { topology, settings };
         files::write_json(&dir.join(TOPOLOGY_FILE), &plan)?;
+        files::write_json(&dir.join("prometheus-targets.json"), &plan.prometheus_targets())?;
         Ok(plan)
     }
 
+    fn prometheus_targets(&self) -> Vec<Value> {
+        let target = |Node { name, role, machine, metrics, .. }: &Node| json!({ "targets": [metrics], "labels": { "node": name, "role": role, "machine": machine } });
+        self.topology.nodes.iter().map(target).collect()
+    }
+
     pub fn read(dir: &Path) -> Result<Self> {
-        files::read_json(&dir.join(TOPOLOGY_FILE)).context("--dir must be the folder of a whole cluster")
+        let (path, dir) = (dir.join(TOPOLOGY_FILE), dir.display());
+        ensure!(path.exists(), "no cluster is kept in {dir}; give --dir the folder of `lanternfish up` or `configure`");
+        files::read_json(&path)
     }
 
     pub fn write_machine(&self, name: &str, secrets: &Secrets, dir: &Path) -> Result<Machine> {

@@ -15,6 +15,10 @@ pub fn seal_key_in(dir: &Path) -> PathBuf {
     dir.join(FOLDER).join(SEAL_KEY_FILE)
 }
 
+pub fn authority_in(dir: &Path) -> PathBuf {
+    dir.join(FOLDER).join(wire::AUTHORITY_FILE)
+}
+
 pub struct Secrets {
     authority: wire::Authority,
     seal_key: PathBuf,
@@ -34,7 +38,7 @@ impl Secrets {
     pub fn open(dir: &Path) -> Result<Self> {
         let (folder, seal_key, operator_key) =
             (dir.join(FOLDER), seal_key_in(dir), dir.join(OPERATOR_KEY_FILE));
-        for file in [&seal_key, &folder.join(wire::AUTHORITY_FILE)] {
+        for file in [&seal_key, &authority_in(dir)] {
             ensure!(file.exists(), "{} is missing; put back the folder that it was in", file.display());
         }
         if !operator_key.exists() {

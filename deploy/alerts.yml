@@ -1,0 +1,121 @@
+# docs/operations.md says what to do about each.
+groups:
+  - name: lanternfish
+    rules:
+      - alert: PartitionNotServing
+        expr: max by (partition) (lanternfish_partition_serving) == 0 or absent(lanternfish_partition_serving)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No owner grants leases in partition {{ $labels.partition }}, so its tenants' invokes fail."
+
+      - alert: InvokesFailing
+        expr: |
+          (
+            (sum(rate(lanternfish_frontend_invokes_total{ending="platform_error"}[2m])) or vector(0))
+            + (sum(rate(lanternfish_frontend_errors_total{type="ServiceException"}[2m])) or vector(0))
+          ) / sum(rate(lanternfish_frontend_invokes_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 1% of requests fail through the platform's fault."
+
+      - alert: OutOfCapacity
+        expr: sum(rate(lanternfish_frontend_errors_total{type="OutOfCapacityException"}[2m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Invokes are refused for want of seats or memory."
+
+      - alert: EtcdUnavailable
+        expr: max(lanternfish_etcd_reachable) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node reaches an etcd majority. Invokes go on, but nothing can be changed or fail over."
+
+      - alert: EventsRefused
+        expr: sum(rate(lanternfish_events_offered_total{result="not_stored"}[2m])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Events are refused because too few NATS servers take writes."
+
+      - alert: EventsLost
+        expr: |
+          increase(lanternfish_events_written_off_total[1h]) > 0
+          or (lanternfish_events_written_off_total unless lanternfish_events_written_off_total offset 1h) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} knew of events that no store has any more."
+
+      - alert: NodeDown
+        expr: up{job="lanternfish"} == 0 or lanternfish_ready == 0 or etcd_server_has_leader{job="lanternfish"} == 0
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.machine }} is down or not ready."
+
+      - alert: HostsSilent
+        expr: max by (partition) (lanternfish_hosts_silent) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Partition {{ $labels.partition }} holds slots for hosts that it can't hear."
+
+      - alert: PartitionFlapping
+        expr: changes((max by (partition) (lanternfish_partition_epoch) > 0)[10m:10s]) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "Partition {{ $labels.partition }} keeps changing owner."
+
+      - alert: SeatsNearlyFull
+        expr: max by (partition) (lanternfish_live_leases) / max by (partition) (lanternfish_seats) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 80% of partition {{ $labels.partition }}'s seats are running."
+
+      - alert: LeasesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(lanternfish_warm_lease_seconds_bucket[5m]))) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A warm lease takes over 10 ms at p99."
+
+      - alert: CopiesMissing
+        expr: |
+          min(max by (shard) (lanternfish_event_replicas_whole)) < 3
+          or min(max by (store) (lanternfish_code_store_whole)) < 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some events or code have fewer than three copies."
+
+      - alert: EventBacklogGrowing
+        expr: sum(lanternfish_events_queued) > 100000 and sum(deriv(lanternfish_events_queued[10m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 100,000 events wait, and their number grows."
+
+      - alert: DiskFilling
+        expr: min by (machine) (lanternfish_disk_free_bytes / lanternfish_disk_bytes) < 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Under 10% of {{ $labels.machine }}'s disk is free."
+
+      - alert: EtcdFilling
+        expr: etcd_mvcc_db_total_size_in_bytes{job="lanternfish"} / etcd_server_quota_backend_bytes > 0.75
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has used three quarters of its quota."
+
+      - alert: LogsDropped
+        expr: sum(rate(lanternfish_log_lines_dropped_total[5m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Lines that handlers print are being dropped."

@@ -1,0 +1,35 @@
+# For `promtool test rules`, which test_monitoring.py runs.
+rule_files: [../deploy/alerts.yml]
+
+tests:
+  - name: a spare that owns nothing is no outage, and a lost owner is
+    interval: 1m
+    input_series:
+      - {series: 'lanternfish_partition_serving{node="placement-0", partition="0"}', values: 1x5 0x5}
+      - {series: 'lanternfish_partition_serving{node="placement-1", partition="0"}', values: 0x11}
+    promql_expr_test:
+      - {eval_time: 5m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: []}
+      - eval_time: 9m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="PartitionNotServing"}', value: 1}]
+
+  - name: throttles and handlers' own errors page nobody, and the platform's do
+    interval: 1m
+    input_series:
+      - {series: 'lanternfish_frontend_invokes_total{ending="function_error"}', values: 0+600x20}
+      - {series: 'lanternfish_frontend_errors_total{type="TooManyRequestsException"}', values: 0+600x20}
+      - {series: 'lanternfish_frontend_errors_total{type="ServiceException"}', values: _x10 0+60x10}
+    promql_expr_test:
+      - {eval_time: 9m, expr: 'ALERTS{alertname="InvokesFailing"}', exp_samples: []}
+      - eval_time: 18m
+        expr: count(ALERTS{alertname="InvokesFailing", alertstate="firing"})
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - name: the first lost event is noticed, though its counter did not exist before
+    interval: 1m
+    input_series:
+      - {series: 'lanternfish_events_written_off_total{node="dispatcher-0"}', values: _x5 1x5}
+    promql_expr_test:
+      - eval_time: 7m
+        expr: count(ALERTS{alertname="EventsLost", alertstate="firing"})
+        exp_samples: [{labels: '{}', value: 1}]
