@@ -1,6 +1,10 @@
 """What a cluster keeps on disk."""
 
-from harness import RUNTIMES
+import re
+import shutil
+from pathlib import Path
+
+from harness import RUNTIMES, eventually
 
 
 def test_stopping_and_starting_keeps_tenants_functions_and_code_and_shows_no_secret(own_cluster):
@@ -23,3 +27,50 @@ def test_stopping_and_starting_keeps_tenants_functions_and_code_and_shows_no_sec
     assert tenant.client.list_functions(FunctionVersion="ALL")["Functions"] == before
     for index in range(len(RUNTIMES)):
         assert tenant.invoke(f"f{index}:live").result["greeting"] == password
+
+
+def test_empty_disks_never_make_a_new_cluster(own_cluster):
+    cluster = own_cluster()
+    cluster.down()
+    for node in cluster.nodes("etcd"):
+        shutil.rmtree(node["data_dir"])
+
+    cluster.cli("machine", "start")
+
+    until_gate_says(cluster, "etcd-0", "etcd-1 waits with an empty disk; etcd-2 waits with an empty disk")
+    assert {node["state"] for node in cluster.status()["nodes"] if node["role"] == "etcd"} == {"waiting"}
+
+
+def test_without_the_third_etcd_node_the_gate_says_why_it_waits_and_an_operator_can_overrule_it(own_cluster):
+    cluster = own_cluster()
+    tenant = cluster.new_tenant()
+    cluster.cli("node", "stop", "etcd-0")
+    tenant.deploy()
+    cluster.cli("node", "stop", "etcd-1")
+
+    cluster.cli("node", "start", "etcd-1")
+
+    until_gate_says(cluster, "etcd-1", "etcd-0 is down; etcd-2 is past its gate")
+    assert "bootstrapped before" in cluster.cli("machine", "bootstrap", check=False).stderr
+    assert tenant.invoke().result
+    cluster.cli("node", "trust-disk", "etcd-1")
+    cluster.cli("node", "restart", "etcd-1")
+    assert tenant.client.get_function(FunctionName="sample")
+
+
+def test_a_disk_that_etcd_would_die_of_holds_up_no_restart(own_cluster):
+    cluster = own_cluster()
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    cluster.down()
+    database = Path(cluster.node("etcd-0")["data_dir"], "member/snap/db")
+    database.write_bytes(re.sub(rb"(clusterVersion\d)\.", rb"\1/", database.read_bytes()))
+
+    cluster.up()
+
+    until_gate_says(cluster, "etcd-0", "etcd dies of it")
+    assert tenant.invoke().result
+
+
+def until_gate_says(cluster, name, words):
+    eventually(lambda: words in (cluster.dir / f"logs/{name}.log").read_text())

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use model::NodeConfig;
-use rustls::server::{ClientHello, ResolvesServerCert};
-use rustls::sign::CertifiedKey;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
 
 /// An operator may put a chain and its key in the credentials folder. Without them the node shows its own

@@ -177,7 +177,10 @@ impl Cluster {
             gate::Permit::Bootstrap.grant(&data_dir).unwrap();
             let member = NodeConfig { node: node.clone(), data_dir, credentials_dir, ..config.clone() };
             let mut command = Command::new(&program);
-            command.args(gate::wait(&member).await.unwrap()).arg("--unsafe-no-fsync").stderr(Stdio::null());
+            command
+                .args(gate::wait(&member, &program).await.unwrap())
+                .arg("--unsafe-no-fsync")
+                .stderr(Stdio::null());
             members.push(command.spawn().expect("target/release/etcd is missing; run `make build`"));
         }
         let cluster = Self { config, members, _folder: folder };

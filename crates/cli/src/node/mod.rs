@@ -30,7 +30,7 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
     match node.role {
         Role::Control => control::run(config).await,
         Role::Dispatcher => dispatcher::run(config).await,
-        Role::Etcd => become_engine("etcd", store::gate::wait(&config)).await,
+        Role::Etcd => become_engine("etcd", store::gate::wait(&config, &engine_path("etcd")?)).await,
         Role::Nats => become_engine("nats-server", nats::prepare(machine, &config)).await,
         Role::Frontend => frontend::run(config).await,
         Role::Placement => placement::run(config).await,

@@ -83,7 +83,10 @@ impl Plan {
 
     pub fn read(dir: &Path) -> Result<Self> {
         let (path, dir) = (dir.join(TOPOLOGY_FILE), dir.display());
-        ensure!(path.exists(), "no cluster is kept in {dir}; give --dir the folder of `lanternfish up` or `configure`");
+        ensure!(
+            path.exists(),
+            "no cluster is kept in {dir}; give --dir the folder of `lanternfish up` or `configure`"
+        );
         files::read_json(&path)
     }
 

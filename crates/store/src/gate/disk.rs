@@ -25,9 +25,9 @@ impl Disk {
         if !member.exists() {
             return Self::Empty;
         }
-        let position = check_records(&member.join("snap/db"))
-            .context("in its database")
-            .and_then(|()| wal::last_position(&member.join("wal")).context("in its log"));
+        let position = wal::last_position(&member.join("wal")).context("in its log").and_then(|end| {
+            check_database(&member.join("snap/db"), end).context("in its database").map(|()| end)
+        });
         position.map_or_else(|error| Self::Damaged(format!("{error:#}")), Self::Sound)
     }
 
@@ -80,12 +80,23 @@ struct Record {
 }
 
 /// etcd has no checksum on what it has applied, and would serve a flipped bit. Every value of ours has one.
-fn check_records(path: &Path) -> Result<()> {
+pub fn check_database(path: &Path, log_end: Position) -> Result<()> {
     let database = Database::open(path)?;
-    let mut compacted = 1;
+    database.walk(b"members", |id, member| {
+        let named = serde_json::from_slice::<serde_json::Value>(member)?["id"].as_u64();
+        ensure!(named == Some(u64::from_str_radix(str::from_utf8(id)?, 16)?), "a member has another's ID");
+        Ok(())
+    })?;
+    let (mut compacted, mut swept) = (1, 1);
     database.walk(b"meta", |key, value| {
-        if key == b"scheduledCompactRev" {
-            compacted = revision_in(value)?;
+        match key {
+            b"scheduledCompactRev" => compacted = revision_in(value)?,
+            b"finishedCompactRev" => swept = revision_in(value)?,
+            b"consistent_index" => {
+                let applied = u64::from_be_bytes(value.try_into()?);
+                ensure!(applied <= log_end.index, "it claims entry {applied}, which the log lacks");
+            }
+            _ => {}
         }
         Ok(())
     })?;
@@ -95,7 +106,8 @@ fn check_records(path: &Path) -> Result<()> {
         ensure!(revision <= newest + 1, "revision {} is missing", newest + 1);
         newest = newest.max(revision);
         let sound = match at.get(REVISION_BYTES..) {
-            Some(b"t") => live.remove(&record.key) || revision <= compacted,
+            // A deletion has no checksum. It must name a key that exists, unless compaction has taken that.
+            Some(b"t") => live.remove(&record.key) || (swept..=compacted).contains(&revision),
             Some(b"") => {
                 let sound = record.mod_revision == revision && seal::is_intact(&record.key, &record.value);
                 live.insert(record.key);

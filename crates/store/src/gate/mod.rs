@@ -16,6 +16,7 @@ mod bolt;
 mod disk;
 mod launch;
 mod rejoin;
+mod trial;
 mod wal;
 
 use std::cell::RefCell;
@@ -39,19 +40,29 @@ const POLL: Duration = Duration::from_millis(50);
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Waits for as long as it isn't safe to start etcd, logging why, and returns the arguments to start it with.
-pub async fn wait(config: &NodeConfig) -> Result<Vec<OsString>> {
+pub async fn wait(config: &NodeConfig, etcd: &Path) -> Result<Vec<OsString>> {
     let identity = wire::Identity::load(config)?;
     // Taking etcd's own port also proves that this node isn't running already.
     let listener = wire::Listener::bind(&identity, config.node.address)?;
     let launch = if Permit::Bootstrap.take(&config.data_dir)? {
         Launch::NewCluster
     } else {
-        let disk = Disk::examine(&config.data_dir);
+        let disk = examine(config, etcd).await?;
         tracing::info!("at the start gate with {disk}");
         let gate = Gate { config, identity, disk, heard: RefCell::default() };
         gate.open(listener, Permit::TrustDisk.take(&config.data_dir)?).await?
     };
     Ok(launch.arguments(config))
+}
+
+async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {
+    let disk = Disk::examine(&config.data_dir);
+    if disk.position().is_none() {
+        return Ok(disk);
+    }
+    let arguments = [Launch::OwnDisk.arguments(config), trial::isolation(config)].concat();
+    let death = trial::cause_of_death(etcd, arguments).await?;
+    Ok(death.map_or(disk, |cause| Disk::Damaged(format!("etcd dies of it: {cause}"))))
 }
 
 /// An operator's word, good for one start. It lies on the node's disk, so losing the disk loses it too.
@@ -191,3 +202,6 @@ impl<'a> Gate<'a> {
 fn is_ahead((ours, our_name): (&Disk, &str), (theirs, their_name): (&Disk, &str)) -> bool {
     ours.position().is_some() && (ours.position(), their_name) > (theirs.position(), our_name)
 }
+
+#[cfg(test)]
+mod tests;

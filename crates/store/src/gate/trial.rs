@@ -1,0 +1,51 @@
+//! Running etcd on a disk for a moment, where no peer can hear it. That finds damage in what etcd keeps for
+//! itself. A node that got through the gate and then died of it would leave the third waiting for ever.
+
+use std::ffi::OsString;
+use std::path::Path;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use model::NodeConfig;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+
+/// What etcd logs once it has loaded its disk.
+const LOADED: &str = "now serving peer/client/metrics";
+
+/// Flags that, after the usual ones, leave etcd on ports that nobody knows and trusting no certificate.
+pub fn isolation(config: &NodeConfig) -> Vec<OsString> {
+    let mut distrust = OsString::from("--peer-trusted-ca-file=");
+    distrust.push(config.credentials_dir.join(wire::CERTIFICATE_FILE));
+    let ports = ["--listen-client-urls=https://localhost:0", "--listen-peer-urls=https://127.0.0.1:0"];
+    ports
+        .into_iter()
+        .chain(["--listen-metrics-urls=http://127.0.0.1:0"])
+        .map(Into::into)
+        .chain([distrust])
+        .collect()
+}
+
+/// etcd's last words, if it dies of this disk.
+pub async fn cause_of_death(program: &Path, arguments: Vec<OsString>) -> Result<Option<String>> {
+    let mut command = Command::new(program);
+    command.args(arguments).arg("--log-level=info").env_clear().stderr(Stdio::piped()).kill_on_drop(true);
+    let mut etcd = command.spawn().with_context(|| format!("running {}", program.display()))?;
+    let mut log = BufReader::new(etcd.stderr.take().context("etcd has no log")?).split(b'\n');
+    let mut complaint = None;
+    while let Some(line) = log.next_segment().await? {
+        let line = String::from_utf8_lossy(&line);
+        if line.contains(LOADED) {
+            etcd.kill().await?;
+            return Ok(None);
+        }
+        // Calling a disk damaged when it is only full would let a second bad one count as sound.
+        ensure!(!line.contains("no space left on device"), "the disk is full");
+        if !line.starts_with(r#"{"level":"info""#) && !line.starts_with(r#"{"level":"warn""#) {
+            complaint = complaint.or_else(|| Some(line.chars().take(300).collect()));
+        }
+    }
+    let status = etcd.wait().await?;
+    ensure!(status.code().is_some(), "etcd was killed while it tried this disk");
+    Ok(Some(complaint.unwrap_or_else(|| status.to_string())))
+}
