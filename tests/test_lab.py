@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+import pytest
 from harness import BINARY, require, run
 
 
@@ -66,3 +67,10 @@ def test_async():
     metrics = faults("async", "--scale", 0.02, "--stretch", 0.2, "--cases", "steady,nats,dispatcher,backlog")
     assert metrics["lost"] == metrics["changed"] == 0
     assert metrics["fault_accept_max_ms"] < NEVER
+
+
+@pytest.mark.parametrize("engine", ["etcd", "nats"])
+def test_disks(engine):
+    cases = [f"{engine}_{damage}_with_laggard" for damage in ["old", "empty", "flipped_record"]]
+    metrics = lab("disks", "--cases", ",".join(cases))
+    assert (metrics["cases"], metrics["lost"]) == (3, 0)

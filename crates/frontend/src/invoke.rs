@@ -127,8 +127,7 @@ impl Invokes {
         let timeout =
             version(account, target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
         let request_id = invocation.request_id;
-        let answer =
-            self.invoker.invoke(account.home(), target, invocation, arrived, timeout).await;
+        let answer = self.invoker.invoke(account.home(), target, invocation, arrived, timeout).await;
         let answer = answer.inspect_err(|error| {
             if !matches!(
                 error,

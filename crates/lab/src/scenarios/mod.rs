@@ -3,8 +3,8 @@
 mod alias;
 mod chaos;
 mod cold;
-mod events;
 mod disks;
+mod events;
 mod failover;
 mod onsale;
 mod region;

@@ -13,7 +13,7 @@ use model::Role;
 use rand::Rng;
 use tempfile::TempDir;
 
-use super::receipts::patiently;
+use super::confirmed::patiently;
 
 /// etcd sets aside two log files of 64 MB.
 const SMALL_DISK: &str = "size=256m";

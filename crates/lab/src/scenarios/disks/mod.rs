@@ -4,24 +4,28 @@
 //! A cluster on other machines gets a stream of changes and events, and the same audit. Its faults, such as
 //! power cuts, must come from outside.
 
+mod confirmed;
 mod damage;
 mod outside;
-mod receipts;
 
 use anyhow::{Context, Result};
 use model::Role;
 use rand::seq::SliceRandom;
 
+use self::confirmed::Confirmed;
 use self::damage::{Damage, SmallDisk};
-use self::receipts::Receipts;
 use super::scaled;
 use crate::{
     clock::{self, now_us},
     cluster::{Node, Shape},
     faults::{Fault, Injected},
+    functions::{Function, Spec},
+    handlers::Runtime,
+    load::{Call, Stream},
     session::{Lab, Options},
 };
 
+const INVOKES_PER_S: f64 = 300.0;
 const WRITES_PER_CASE: usize = 10;
 /// How long a wrong majority is given to form. etcd elects in under a second.
 const TEMPTATION_S: f64 = 2.5;
@@ -74,37 +78,49 @@ fn cases() -> Vec<(Role, Case)> {
 
 pub async fn run(options: &Options) -> Result<Lab> {
     let lab = Lab::open(options, Shape { dispatchers: 1, workers: 2, ..Shape::default() }, 1).await?;
-    let receipts = Receipts::open(&lab).await?;
-    if !lab.cluster.is_local()? {
-        outside::run(&lab, &receipts).await?;
+    let confirmed = Confirmed::open(&lab).await?;
+    let bystanders = lab.deploy_all(Runtime::ALL.map(Spec::new)).await?;
+    if lab.cluster.is_local()? {
+        play_cases(&lab, &confirmed, &bystanders).await?;
     } else {
-        let cases = cases();
-        let (mut done, mut skipped) = (0, 0);
-        for &(engine, case) in cases.iter().take(scaled(cases.len(), options.scale.unwrap_or(1.0), 2)) {
-            let title = format!("{engine}_{}", case.name());
-            if !lab.wants(&title) {
-                continue;
-            }
-            if matches!(case, Case::FillsUp) && !SmallDisk::can_mount() {
-                lab.progress.say(&format!("SKIPPED: {title}; mounting a small disk takes root"));
-                skipped += 1;
-                continue;
-            }
-            lab.progress.say(&title);
-            Stage::set(&lab, &receipts, engine)?.play(case).await.context(title)?;
-            done += 1;
-        }
-        lab.report("cases", done.into());
-        lab.report("skipped_cases", skipped.into());
+        outside::run(&lab, &confirmed, &bystanders).await?;
     }
-    receipts.report();
-    drop(receipts);
+    confirmed.report();
+    drop(confirmed);
     Ok(lab)
+}
+
+async fn play_cases(lab: &Lab, confirmed: &Confirmed<'_>, bystanders: &[Function]) -> Result<()> {
+    let cases = cases();
+    let (mut done, mut skipped, mut failed) = (0, 0, 0);
+    for &(engine, case) in cases.iter().take(scaled(cases.len(), lab.options.scale.unwrap_or(1.0), 2)) {
+        let name = format!("{engine}_{}", case.name());
+        if !lab.wants(&name) {
+            continue;
+        }
+        if matches!(case, Case::FillsUp) && !SmallDisk::can_mount() {
+            lab.progress.say(&format!("SKIPPED: {name}; mounting a small disk takes root"));
+            skipped += 1;
+            continue;
+        }
+        lab.progress.say(&name);
+        let stage = Stage::set(lab, confirmed, engine)?;
+        let load = Stream::steady(INVOKES_PER_S, TEMPTATION_S + 0.5, bystanders.iter().map(Call::to));
+        let (invokes, recovery_s) =
+            lab.drive_while(&name, load, async |_| stage.play(case).await).await.context(name.clone())?;
+        lab.report_case(&name, "recovery_s", recovery_s);
+        failed += invokes.all().filter(|invoke| !invoke.succeeded()).count();
+        done += 1;
+    }
+    lab.report("cases", done.into());
+    lab.report("skipped_cases", skipped.into());
+    lab.report("failed_invokes", failed as f64);
+    Ok(())
 }
 
 struct Stage<'a> {
     lab: &'a Lab,
-    receipts: &'a Receipts<'a>,
+    confirmed: &'a Confirmed<'a>,
     engine: Role,
     a: Node,
     b: Node,
@@ -114,31 +130,32 @@ struct Stage<'a> {
 }
 
 impl<'a> Stage<'a> {
-    fn set(lab: &'a Lab, receipts: &'a Receipts, engine: Role) -> Result<Self> {
+    fn set(lab: &'a Lab, confirmed: &'a Confirmed, engine: Role) -> Result<Self> {
         let mut nodes = lab.cluster.with_role(engine)?;
         nodes.shuffle(&mut *lab.rng());
         let [a, b, c] = nodes.try_into().ok().context("an engine has three nodes")?;
         let readers =
             lab.cluster.with_role(if engine == Role::Etcd { Role::Control } else { Role::Dispatcher })?;
-        Ok(Self { lab, receipts, engine, a, b, c, readers })
+        Ok(Self { lab, confirmed, engine, a, b, c, readers })
     }
 
-    async fn play(&self, case: Case) -> Result<()> {
-        self.receipts.hold_events().await?;
+    /// Returns the seconds from the last node's return until all is repaired.
+    async fn play(&self, case: Case) -> Result<f64> {
+        self.confirmed.hold_events().await?;
         match case {
             Case::Returns(damage, order) => self.come_back(damage, order).await?,
             Case::FillsUp => self.fill_up().await?,
         }
         let returned_us = now_us();
         self.until_whole().await?;
-        self.lab.report_case(self.engine.name(), "recovery_s", (now_us() - returned_us) as f64 / 1e6);
+        let recovery_s = (now_us() - returned_us) as f64 / 1e6;
 
         // Only A is known to have been sound, so the audit does without it.
         let (a, readers) = (self.kill([&self.a]).await?, self.kill(&self.readers).await?);
         self.lab.heal_all(readers).await?;
-        self.receipts.audit().await?;
+        self.confirmed.audit().await?;
         self.lab.heal_all(a).await?;
-        self.until_whole().await
+        self.until_whole().await.map(|()| recovery_s)
     }
 
     async fn come_back(&self, damage: Damage, order: Return) -> Result<()> {
@@ -151,7 +168,7 @@ impl<'a> Stage<'a> {
         let laggard = if order == Return::Alone { Vec::new() } else { self.kill([c]).await? };
         let mut name = String::new();
         for _ in 0..WRITES_PER_CASE {
-            name = self.receipts.insist().await?;
+            name = self.confirmed.insist().await?;
         }
         damage::until_on_disk(disk_of(b)?, self.engine, damage, &name).await?;
         let sound = if order == Return::Alone { Vec::new() } else { self.kill([a]).await? };
@@ -163,7 +180,7 @@ impl<'a> Stage<'a> {
             return lab.heal_all(first.chain(sound).collect()).await;
         }
         lab.heal_all(first.collect()).await?;
-        self.receipts.pester(TEMPTATION_S).await;
+        self.confirmed.pester(TEMPTATION_S).await;
         lab.heal_all(sound).await
     }
 
@@ -175,9 +192,9 @@ impl<'a> Stage<'a> {
         self.until_whole().await?;
 
         let laggard = self.kill([c]).await?;
-        self.receipts.insist().await?;
+        self.confirmed.insist().await?;
         small.fill()?;
-        let refused = self.receipts.until_refused(MOST_WRITES_TO_FILL).await;
+        let refused = self.confirmed.until_refused(MOST_WRITES_TO_FILL).await;
         anyhow::ensure!(refused, "the full disk was never felt, so this case tested nothing");
         let rest = self.kill([a].into_iter().chain(&self.readers)).await?;
         // It may have died of it.
@@ -211,7 +228,7 @@ impl<'a> Stage<'a> {
             }
             Ok(())
         };
-        receipts::patiently(async || {
+        confirmed::patiently(async || {
             clock::sleep(0.3).await;
             all_read(Role::Dispatcher, "lanternfish_event_replicas_whole", 3.0).await?;
             all_read(Role::Control, "lanternfish_code_store_whole", 1.0).await

@@ -5,26 +5,24 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 
-use super::receipts::{Receipts, new_name};
+use super::INVOKES_PER_S;
+use super::confirmed::{Confirmed, new_name};
 use crate::{
     clock::{self, now_us},
-    functions::Spec,
-    handlers::Runtime,
+    functions::Function,
     load::{Call, Stream},
     record,
     session::Lab,
     stats,
 };
 
-const INVOKES_PER_S: f64 = 500.0;
 const EVENT_SENDERS: usize = 16;
 /// Each costs the audit a cold start.
 const MOST_FUNCTIONS: f64 = 900.0;
 
-pub async fn run(lab: &Lab, receipts: &Receipts<'_>) -> Result<()> {
+pub async fn run(lab: &Lab, confirmed: &Confirmed<'_>, bystanders: &[Function]) -> Result<()> {
     let seconds = lab.stretched(60.0);
-    let bystanders = lab.deploy_all(Runtime::ALL.map(Spec::new)).await?;
-    receipts.hold_events().await?;
+    confirmed.hold_events().await?;
     lab.progress.say(&format!("The cluster is on other machines. Bring on its faults within {seconds} s."));
     lab.record().faults.push(record::Fault { during_us: now_us()..u64::MAX, endpoint: None });
 
@@ -33,10 +31,10 @@ pub async fn run(lab: &Lab, receipts: &Receipts<'_>) -> Result<()> {
         .drive_while("writing", load, async |start| {
             let end_us = start.plus_us(seconds);
             let functions = keep_writing(end_us, seconds / MOST_FUNCTIONS, async |name| {
-                receipts.try_function(name, 0).await
+                confirmed.try_function(name, 0).await
             });
             let events = (0..EVENT_SENDERS)
-                .map(|_| keep_writing(end_us, 0.005, async |name| receipts.try_event(name, 1000).await));
+                .map(|_| keep_writing(end_us, 0.01, async |name| confirmed.try_event(name, 1000).await));
             let (changes, events) = tokio::join!(functions, join_all(events));
             lab.report("longest_without_a_change_s", changes);
             lab.report("longest_without_a_202_s", events.into_iter().fold(0.0, f64::max));
@@ -45,7 +43,7 @@ pub async fn run(lab: &Lab, receipts: &Receipts<'_>) -> Result<()> {
         .await?;
     lab.report("succeeded_share", stats::share(invokes.all(), record::Entry::succeeded));
     lab.cluster.until_serving().await?;
-    receipts.audit().await
+    confirmed.audit().await
 }
 
 /// Returns the longest wait for a confirmation, which shows that the faults were felt.

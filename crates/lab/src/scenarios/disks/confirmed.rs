@@ -27,7 +27,7 @@ const POSTBOX_LIMIT: &str = "/2017-10-31/functions/postbox/concurrency";
 const AUDITS_AT_ONCE: usize = 16;
 
 /// A write is a function with code of its own, and an event, of one name.
-pub struct Receipts<'a> {
+pub struct Confirmed<'a> {
     lab: &'a Lab,
     keys: KeyPair,
     /// Confirmed, and not yet audited.
@@ -38,16 +38,16 @@ pub struct Receipts<'a> {
     confirmed_events: Cell<usize>,
 }
 
-impl<'a> Receipts<'a> {
+impl<'a> Confirmed<'a> {
     pub async fn open(lab: &'a Lab) -> Result<Self> {
         let tenant = json!({ "name": new_name(), "concurrency": 100 });
         let created =
             lab.cluster.api.call(&lab.cluster.operator, "POST", "/lanternfish/v1/tenants", tenant).await?;
         let (functions, events, earlier_functions, confirmed_events) = Default::default();
         let keys = serde_json::from_value(created)?;
-        let receipts = Self { lab, keys, functions, events, earlier_functions, confirmed_events };
-        receipts.create(POSTBOX, "def handler(event, context): print(event['name'])", 0).await?;
-        Ok(receipts)
+        let confirmed = Self { lab, keys, functions, events, earlier_functions, confirmed_events };
+        confirmed.create(POSTBOX, "def handler(event, context): print(event['name'])", 0).await?;
+        Ok(confirmed)
     }
 
     /// Events then wait in the queue until the audit, so that only the stores can have kept them.
