@@ -26,7 +26,7 @@ pub struct Invoker {
 
 impl Invoker {
     pub fn new(config: &NodeConfig, identity: &Identity) -> Self {
-        let owners = Owners::connect(identity, config.topology.addresses(Role::Placement));
+        let owners = Owners::connect(identity, &config.topology);
         let workers = Workers::connect(identity, config.topology.addresses(Role::Worker), &owners);
         Self {
             owners,

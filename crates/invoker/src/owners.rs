@@ -1,10 +1,10 @@
 //! Links to the placement nodes, and the acquires that wait on them.
 
-use lease::{CallEvent, message::*, time::PLACEMENT_LINK_SILENCE};
+use lease::{CallEvent, Reach, Warnings, message::*, time::PLACEMENT_LINK_SILENCE};
 use metrics::Histogram;
-use model::{Epoch, PartitionId, Target};
+use model::{Epoch, PartitionId, Role, Target, Topology};
 use rustc_hash::FxHashMap;
-use std::{cell::RefCell, collections::BTreeSet, net::SocketAddr, rc::Rc, time::Instant};
+use std::{cell::RefCell, net::SocketAddr, rc::Rc, time::Instant};
 use tokio::{sync::oneshot, task::spawn_local};
 use wire::{Identity, Limits, Receiver, Sender};
 
@@ -17,6 +17,7 @@ type NodeIndex = usize;
 
 pub struct Owners {
     state: RefCell<State>,
+    workers: usize,
     warm_lease_seconds: Histogram,
 }
 
@@ -26,7 +27,7 @@ struct State {
     owners: FxHashMap<PartitionId, (Epoch, NodeIndex)>,
     waiting: FxHashMap<Ticket, Waiting>,
     last_ticket: Ticket,
-    unreachable: BTreeSet<SocketAddr>,
+    warnings: Warnings,
 }
 
 struct Waiting {
@@ -37,10 +38,14 @@ struct Waiting {
 }
 
 impl Owners {
-    pub fn connect(identity: &Identity, addresses: Vec<SocketAddr>) -> Rc<Self> {
+    pub fn connect(identity: &Identity, topology: &Topology) -> Rc<Self> {
         let warm_lease_seconds = metrics::histogram!("lanternfish_warm_lease_seconds");
-        let owners = Rc::new(Self { state: RefCell::default(), warm_lease_seconds });
-        for (node, address) in addresses.into_iter().enumerate() {
+        let owners = Rc::new(Self {
+            state: RefCell::default(),
+            workers: topology.with_role(Role::Worker).count(),
+            warm_lease_seconds,
+        });
+        for (node, address) in topology.addresses(Role::Placement).into_iter().enumerate() {
             let (owners, identity) = (owners.clone(), identity.clone());
             spawn_local(async move {
                 let session = async |sender, receiver| owners.session(node, sender, receiver).await;
@@ -72,19 +77,16 @@ impl Owners {
     }
 
     /// Tells every placement node, now and on any later link, if our view of a worker has changed.
-    pub fn set_reachable(&self, worker: SocketAddr, reachable: bool) {
-        let State { links, unreachable, .. } = &mut *self.state.borrow_mut();
-        let changed = if reachable { unreachable.remove(&worker) } else { unreachable.insert(worker) };
-        if changed {
-            tracing::info!(%worker, reachable, "our view of a worker changed");
-            links.values().for_each(|link| link.send(&Request::Reach { worker, reachable }));
+    pub fn warn(&self, worker: SocketAddr, reach: &Reach) {
+        let State { links, warnings, .. } = &mut *self.state.borrow_mut();
+        for request in warnings.revise(worker, reach, self.workers) {
+            tracing::info!(?request, "our view of a worker changed");
+            links.values().for_each(|link| link.send(&request));
         }
     }
 
     async fn session(&self, node: NodeIndex, sender: Sender<Request>, mut receiver: Receiver<Response>) {
-        for &worker in &self.state.borrow().unreachable {
-            sender.send(&Request::Reach { worker, reachable: false });
-        }
+        self.state.borrow().warnings.standing().for_each(|request| sender.send(&request));
         self.state.borrow_mut().links.insert(node, sender.clone());
         while let Ok(response) = receiver.recv().await {
             let mut state = self.state.borrow_mut();

@@ -151,10 +151,9 @@ impl Worker {
     /// Changes our opinion of the worker, and passes it on to the owners.
     fn judge(&self, change: impl FnOnce(&mut Reach)) {
         let reach = &mut self.state.borrow_mut().reach;
-        let was_reachable = reach.is_reachable();
         change(reach);
-        if reach.is_reachable() != was_reachable {
-            self.owners.set_reachable(self.address, reach.is_reachable());
+        self.owners.warn(self.address, reach);
+        if !reach.is_reachable() {
             self.doubted.notify_one();
         }
     }

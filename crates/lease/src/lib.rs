@@ -18,5 +18,5 @@ pub mod time;
 pub use call::{Call, CallEvent, Step};
 pub use host::{Host, HostEffect, Seating};
 pub use placement::{CallerId, Effect, Placement, PlacementConfig};
-pub use reach::Reach;
+pub use reach::{Reach, Warnings};
 pub use time::Time;

@@ -16,6 +16,8 @@ pub async fn caller(node: Rc<Node>, stream: Stream) {
     node.step(|placement, now, out| placement.caller_joined(caller, now, out));
     while let Ok(request) = receiver.recv().await {
         node.step(|placement, now, out| placement.request(caller, request, now, out));
+        // One read can hold thousands of acquires, and heartbeats must not wait for them all.
+        tokio::task::coop::consume_budget().await;
     }
     node.links.borrow_mut().callers.remove(&caller);
     node.step(|placement, now, out| placement.caller_lost(caller, now, out));

@@ -407,7 +407,7 @@ pub const CLAUSES: &[Clause] = &[
     Clause {
         name: "suspect-yourself-first",
         file: "lease/src/owner/suspicion.rs",
-        code: "«tenth > 0 && quiet.len() > tenth»",
+        code: "«quiet.len() > tenth.max(2)»",
         instead: "false",
         witness: "suspicion_does_not_feed_overload",
     },

@@ -28,6 +28,8 @@ const MOST_STARTS_PER_PEAK: u32 = 3;
 const RAMP_OVER_AFTER: Duration = Duration::from_secs(5);
 /// Neither a guess nor a hog displaces a sandbox that was used more recently than this.
 pub const IN_USE: Duration = Duration::from_secs(10);
+/// How many full hosts are searched for a stale sandbox before a guess is given up.
+const STALE_CHOICES: usize = 8;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const PROVISION_EVERY: Duration = Duration::from_millis(100);
 /// Provisioning is in no hurry, so it leaves most of a host's start budget to invokes that are waiting.
@@ -172,7 +174,7 @@ impl Owner {
         let is_stale = |held, since| held != version && now - since >= IN_USE && !self.must_keep(held);
         let with_room = hosts().filter(|&(_, index)| !self.seats.is_full(index));
         with_room
-            .chain(hosts())
+            .chain(hosts().take(STALE_CHOICES))
             .find_map(|(skipped, index)| Some((skipped, self.seats.cheapest(index, is_stale)?)))
     }
 }

@@ -218,9 +218,8 @@ impl Owner {
         let hosts = || spread.positions(dice).map(|position| self.ring[position]);
         let among = |fit: &dyn Fn(MemberIndex) -> bool| {
             let warm = self.seats.idle(wish.version.id).take(WARM_CHOICES).find(|id| fit(id.member()));
-            warm.map(|id| (id, false)).or_else(|| {
-                Some((self.cold_seat(wish.version.id, hosts().filter(|&index| fit(index)), turn.now)?, true))
-            })
+            warm.map(|id| (id, false))
+                .or_else(|| Some((self.cold_seat(wish.version.id, hosts(), fit, turn.now)?, true)))
         };
         // A host that callers complain of is chosen last, but chosen (rule 7).
         among(&|index| is_allowed(index) && is_trusted(index)).or_else(|| among(&is_allowed)).ok_or_else(
@@ -239,30 +238,27 @@ impl Owner {
         &self,
         version: VersionId,
         hosts: impl Iterator<Item = MemberIndex> + Clone,
+        fit: impl Fn(MemberIndex) -> bool,
         now: Time,
     ) -> Option<SeatId> {
-        let hosts = hosts.filter(|&index| self.members[index].has_room);
-        let mut best = None;
-        let mut with_empty_seats = 0;
-        for index in hosts.clone() {
-            let (load, seats) = (self.seats.load(index), self.seats.of(index).len() as u32);
-            let must_evict = load.resident == seats;
-            let cost = (must_evict, load.cold, load.leased, load.resident);
-            if load.leased < seats && best.is_none_or(|(lowest, _)| cost < lowest) {
-                best = Some((cost, index));
-            }
-            with_empty_seats += usize::from(!must_evict);
-            if with_empty_seats == COLD_CHOICES {
-                break;
-            }
-        }
+        let is_usable = |&index: &MemberIndex| self.members[index].has_room && fit(index);
+        let busyness = |&index: &MemberIndex| {
+            let load = self.seats.load(index);
+            (load.cold, load.leased, load.resident)
+        };
         // A stampede that has filled the cell must not go on to take the sandboxes that others are using.
-        let is_hog =
-            |held| self.seats.stock(version).total() > 2 * self.seats.stock(held).total() + HOG_MARGIN;
+        let ours = self.seats.stock(version).total();
+        let is_hog = |held| ours > 2 * self.seats.stock(held).total() + HOG_MARGIN;
         let may_go = |held, since| !self.must_keep(held) && (now - since >= IN_USE || !is_hog(held));
-        let others =
-            hosts.filter(|&index| (self.seats.load(index).leased as usize) < self.seats.of(index).len());
-        let mut choices = std::iter::once(best?.1).chain(others.take(COLD_CHOICES));
-        choices.find_map(|index| self.seats.cheapest(index, may_go))
+
+        let with_empty_seats = self.seats.with_empty_seats(hosts.clone()).filter(is_usable);
+        if let Some(index) = with_empty_seats.take(COLD_CHOICES).min_by_key(busyness) {
+            return self.seats.cheapest(index, may_go);
+        }
+        let with_idle_seats =
+            hosts.filter(|&index| self.seats.load(index).leased < self.seats.load(index).resident);
+        let mut choices: Vec<_> = with_idle_seats.filter(is_usable).take(2 * COLD_CHOICES).collect();
+        choices.sort_by_key(busyness);
+        choices.into_iter().find_map(|index| self.seats.cheapest(index, may_go))
     }
 }

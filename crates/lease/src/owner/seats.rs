@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Seats {
     hosts: Vec<HostSeats>,
+    empty: usize,
     versions: Table<VersionId, Stock>,
     pools: Table<Pool, Usage>,
     /// Runs of each function, in whichever pool they were granted.
@@ -191,11 +192,25 @@ impl Seats {
         if !self.is_full(member) {
             return self.ids(member).find(|&id| matches!(self[id].state, State::Empty));
         }
-        let idle_since = |id| match self[id].state {
-            State::Idle { version, since } if may_go(version, since) => Some((since, id)),
-            _ => None,
-        };
-        self.ids(member).filter_map(idle_since).min_by_key(|&(since, _)| since).map(|(_, id)| id)
+        // `may_go` is the costly part, so it is asked only about a seat that would be the oldest so far.
+        let mut oldest = None;
+        for (id, seat) in self.ids(member).zip(self.of(member)) {
+            if let State::Idle { version, since } = seat.state
+                && oldest.is_none_or(|(earliest, _)| since < earliest)
+                && may_go(version, since)
+            {
+                oldest = Some((since, id));
+            }
+        }
+        oldest.map(|(_, id)| id)
+    }
+
+    /// In a full cell, which is the usual kind, this looks at none of the hosts.
+    pub fn with_empty_seats(
+        &self,
+        hosts: impl Iterator<Item = MemberIndex>,
+    ) -> impl Iterator<Item = MemberIndex> {
+        hosts.take_while(|_| self.empty > 0).filter(|&member| !self.is_full(member))
     }
 
     pub fn add_host(&mut self) -> MemberIndex {
@@ -208,6 +223,7 @@ impl Seats {
         for id in self.ids(member) {
             self.set(id, Serial(0), State::Empty);
         }
+        self.empty = self.empty - self.of(member).len() + seats;
         self.hosts[member].seats = vec![Seat::default(); seats];
     }
 
@@ -215,13 +231,19 @@ impl Seats {
     pub fn set(&mut self, id: SeatId, serial: Serial, state: State) -> State {
         let previous = self[id].state;
         match previous {
-            State::Empty => self.hosts[id.member()].load.resident += 1,
+            State::Empty => {
+                self.hosts[id.member()].load.resident += 1;
+                self.empty -= 1;
+            }
             State::Idle { version, .. } => self.unlink(id, version).idle -= 1,
             State::Starting { version, .. } => self.unlink(id, version).starting -= 1,
             State::Leased(run) => self.uncount(id.member(), &run),
         }
         match state {
-            State::Empty => self.hosts[id.member()].load.resident -= 1,
+            State::Empty => {
+                self.hosts[id.member()].load.resident -= 1;
+                self.empty += 1;
+            }
             State::Idle { version, .. } => {
                 let stock = self.append(id, version);
                 (stock.first, stock.idle) = (Some(id), stock.idle + 1);

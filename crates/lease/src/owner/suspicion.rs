@@ -21,12 +21,15 @@ impl Owner {
         let workers = self.workers(|member| member.in_step);
         let tenth = workers.len() / 10;
         let quiet = self.workers(is_quiet);
-        let patience = if tenth > 0 && quiet.len() > tenth { SUSPECT_MANY_AFTER } else { SUSPECT_AFTER };
+        let patience = if quiet.len() > tenth.max(2) { SUSPECT_MANY_AFTER } else { SUSPECT_AFTER };
 
         let heard = &workers - &quiet;
         let complaints = turn.unreachable.values().map(|unreachable| unreachable & &heard);
-        let shunned: BTreeSet<_> =
+        let mut shunned: BTreeSet<_> =
             complaints.filter(|workers| workers.len() <= tenth.max(1)).flatten().collect();
+        if shunned.len() > tenth.max(1) {
+            shunned.clear();
+        }
         for member in &mut self.members {
             member.silent |= silence(member) >= patience;
             member.shunned = member.worker.is_some_and(|worker| shunned.contains(&worker));
