@@ -36,8 +36,8 @@ pub(crate) fn may_call(caller: Role, callee: Role) -> bool {
 pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is small and quick to build")]
     let mut provider = rustls::crypto::ring::default_provider();
-    // The default offers P-384 first, which costs more than all the rest of a handshake.
-    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    // rustls picks P-384 whenever both ends have it, and it costs more than all the rest of a handshake.
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
     Arc::new(provider)
 }
 
