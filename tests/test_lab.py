@@ -59,6 +59,10 @@ def test_alias():
     assert faults("alias", "--scale", 0.1, "--cases", "healthy,island")["stale_ms"] == 0
 
 
+def test_rebalance():
+    assert lab("rebalance", "--scale", 0.01, "--cases", "tenant,hosts")["failed"] == 0
+
+
 def test_chaos():
     assert faults("chaos", "--scale", 0.2, "--stretch", 0.4)["faults"] > 0
 

@@ -7,6 +7,7 @@ mod disks;
 mod events;
 mod failover;
 mod onsale;
+mod rebalance;
 mod region;
 mod stale_host;
 mod warm;
@@ -36,6 +37,8 @@ pub enum Scenario {
     Region,
     /// Events, while every role is killed, paused, cut off and wiped, and beside a backlog of a million.
     Async,
+    /// A busy tenant, and then its hosts, are moved to another partition.
+    Rebalance,
     /// Random faults of every role, under load and changes.
     Chaos,
     /// The stores come back with empty, old, damaged and full disks.
@@ -54,6 +57,7 @@ impl Scenario {
             Self::Region => region::run(options).await?,
             Self::Async => events::run(options).await?,
             Self::Disks => disks::run(options).await?,
+            Self::Rebalance => rebalance::run(options).await?,
             Self::Chaos => chaos::run(options).await?,
         };
         Ok(lab.close(self.to_possible_value().expect("none is hidden").get_name().into()))
