@@ -184,7 +184,7 @@ impl Owner {
         usages.flat_map(|usage| usage.by_host.iter().map(|(&index, &runs)| (index, runs)))
     }
 
-    fn pools_of(&self, Wish { claim, terms, .. }: &Wish) -> impl Iterator<Item = Pool> {
+    pub(super) fn pools_of(&self, Wish { claim, terms, .. }: &Wish) -> impl Iterator<Item = Pool> {
         let in_own_pool = || self.seats.usage(claim.pool()).map_or(0, |usage| usage.total);
         let left_shared = claim.reserved && self.seats.runs_of(*claim) > in_own_pool();
         let lapsed =

@@ -94,16 +94,19 @@ impl Owner {
         let now = turn.now;
         self.recounts.rounds += 1;
         (recount.round, recount.covered) = (self.recounts.rounds, recount.waiters.len());
+        // A function that has changed pool has runs in more than one.
+        let mut pools = Vec::new();
         if let Ok(wish) = self.resolve(&recount.waiters[0].1) {
             let hosts = self.hosts_of(&wish).map(|(index, _)| index);
             recount.awaited = hosts.filter(|&index| self.members[index].is_heard()).collect();
+            pools.extend(self.pools_of(&wish));
         }
         recount.not_before =
             now + PAUSE_PER_HOST * recount.awaited.len().saturating_sub(UNPACED_HOSTS) as u32;
         for &index in &recount.awaited {
             self.revoke_where(
                 index,
-                |run| run.claim.pool() == pool && now - run.granted_at >= STRAY_AFTER,
+                |run| pools.contains(&run.claim.pool()) && now - run.granted_at >= STRAY_AFTER,
                 turn,
             );
             self.order(index, Order::Recount { pool, round: recount.round }, turn);

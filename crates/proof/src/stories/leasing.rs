@@ -67,6 +67,19 @@ fn a_lease_that_never_reached_its_caller_causes_no_429() {
 }
 
 #[test]
+fn nor_does_it_after_its_function_has_changed_pool() {
+    let mut world = World::selling(workers(3), 1, 1);
+    world.inflict(Fault::Cut(vec![FIRST], vec![CALLER], FOR_GOOD));
+    assert_eq!(world.try_to_buy(), Err(Unavailable));
+    world.change(Change::Reserve(CHECKOUT, None));
+    world.wait(ms(1));
+
+    let again = world.buy_at(OTHER_CALLER, ms(1));
+
+    assert_eq!(world.outcome(again), Ok(Success));
+}
+
+#[test]
 fn a_dead_caller_leaks_no_slot() {
     let mut world = World::selling(workers(3), 1, 900);
     world.inflict(Fault::Cut(vec![CALLER], vec![A, B, C], FOR_GOOD));
