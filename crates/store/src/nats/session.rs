@@ -2,7 +2,7 @@
 
 use super::{config, servers::Login};
 use anyhow::{Context, Result, bail};
-use async_nats::{Auth, AuthError, Client, ConnectOptions, Event, Message, StatusCode};
+use async_nats::{Auth, AuthError, Client, ConnectOptions, Event, Message, RequestErrorKind, StatusCode};
 use bytes::Bytes;
 use futures::StreamExt;
 use model::Role;
@@ -114,7 +114,12 @@ impl Session {
         struct Confirmation {
             seq: u64,
         }
-        Ok(parse::<Confirmation>(&self.client.request(subject, payload).await?.payload)?.seq)
+        match self.client.request(subject, payload).await {
+            Err(error) if error.kind() == RequestErrorKind::NoResponders => {
+                bail!("its disk is full or damaged")
+            }
+            reply => Ok(parse::<Confirmation>(&reply?.payload)?.seq),
+        }
     }
 
     async fn api<T: DeserializeOwned>(&self, call: &str, request: &Value) -> Result<T> {

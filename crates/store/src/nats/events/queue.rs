@@ -15,11 +15,14 @@ use std::{
 };
 use tokio::{
     sync::{mpsc, oneshot},
-    time::timeout,
+    time::{Instant, sleep_until, timeout},
 };
 
 const MOST_WAITING: usize = 8192;
 const BATCH_WEIGHT: u64 = 1 << 20;
+/// Each batch costs three syncs and three reads, so under load it pays to let a few events gather. One
+/// that comes after a quiet spell is written at once.
+const BATCH_EVERY: Duration = Duration::from_millis(4);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 const WRITE_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -97,6 +100,7 @@ async fn write_batches(
     let mut id = BatchId { writer, number: 0 };
     let (accepted, refused) = (counter("accepted"), counter("not_stored"));
     while let Some(first) = waiting.recv().await {
+        let next_batch = Instant::now() + BATCH_EVERY;
         // An event on a minority would be refused and yet run, so don't write one knowingly.
         let connected = timeout(CONNECT_PATIENCE, servers.majority_up()).await.is_ok();
         let (mut events, mut confirms, mut weight) = (Vec::new(), Vec::new(), 0);
@@ -111,6 +115,9 @@ async fn write_batches(
         id.number += u64::from(connected);
         if stored { &accepted } else { &refused }.increment(confirms.len() as u64);
         confirms.into_iter().for_each(|confirm| _ = confirm.send(stored));
+        if weight < BATCH_WEIGHT {
+            sleep_until(next_batch).await;
+        }
     }
 }
 
