@@ -18,7 +18,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from harness import ROOT, eventually, run, zip_of
+from harness import ROOT, at_once, eventually, run, zip_of
 
 pytestmark = pytest.mark.xdist_group("hostile")
 
@@ -294,6 +294,19 @@ def test_a_log_flood_is_cut_short_and_its_tenant_told(cluster):
 def test_a_cpu_bomb_is_held_to_one_core(fresh):
     cores = fresh().got("burn_cpu", 8)
     assert max(cores) > 0 and cores[-1] <= 1.2
+
+
+def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster):
+    modest, greedy = Function(cluster.new_tenant()), Function(cluster.new_tenant())
+    contenders, core = [modest] + [greedy] * 6, max(os.sched_getaffinity(0))
+
+    def contest(lead, length):
+        start = time.time() + lead
+        return at_once(7, lambda index: contenders[index].got("compete_for", core, start, start + length))
+
+    contest(lead=1, length=0)
+    alone, *crowd = contest(lead=0.5, length=2)
+    assert sum(crowd) > 0 and alone > sum(crowd) / 2.5
 
 
 def test_a_daemon_is_frozen_between_invokes(fresh):

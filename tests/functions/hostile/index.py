@@ -191,6 +191,16 @@ def burn_cpu(processes):
     return cores
 
 
+def compete_for(core, start, end):
+    """Returns the CPU time that it got between two moments."""
+    os.sched_setaffinity(0, [core])
+    time.sleep(max(0, start - time.time()))
+    before = time.process_time()
+    while time.time() < end:
+        pass
+    return time.process_time() - before
+
+
 def spin():
     while True:
         pass
