@@ -66,7 +66,7 @@ def printed(answer):
 def cluster(module_cluster):
     with open(os.devnull) as leak:
         legacy = {"env": {"WORKERS_SECRET": "hunter2"}, "pass_fds": [leak.fileno()]}
-        return module_cluster("--workers", 1, "--partitions", 1, **legacy)
+        return module_cluster(*"--workers 1 --partitions 1 --frontends 1 --dispatchers 1".split(), **legacy)
 
 
 @pytest.fixture(scope="module")
