@@ -28,7 +28,7 @@ def pytest_sessionfinish(session, exitstatus):
         return
     folder = Path(os.environ["LANTERNFISH_TEST_DIR"])
     for description in folder.glob("*/machine.json"):
-        Cluster(description.parent).down()
+        Cluster(description.parent).discard()
     if exitstatus == pytest.ExitCode.TESTS_FAILED:
         print(f"\nThe clusters' logs are kept in {folder}")
     else:
@@ -68,7 +68,7 @@ def clusters():
 
     yield start
     for cluster in started:
-        cluster.down()
+        cluster.discard()
 
 
 @pytest.fixture
@@ -76,7 +76,7 @@ def machines():
     """Several machines, told apart by their loopback addresses, and not yet configured."""
     machines = Machines(Path(tempfile.mkdtemp(prefix="machines-", dir=os.environ["LANTERNFISH_TEST_DIR"])))
     yield machines
-    machines.down()
+    machines.discard()
 
 
 @pytest.fixture

@@ -4,11 +4,19 @@ import os
 import signal
 import socket
 import subprocess
+import tempfile
 from collections import Counter
 from pathlib import Path
 
+import pytest
 import urllib3
 from harness import BINARY, Cluster, eventually, require, run
+
+
+@pytest.fixture
+def folder():
+    """Where a test may start a cluster itself. One that a failure leaves running is stopped at the end."""
+    return Path(tempfile.mkdtemp(prefix="own-", dir=os.environ["LANTERNFISH_TEST_DIR"]))
 
 
 def test_the_default_cluster_can_lose_any_node_and_status_shows_it_all(cluster):
@@ -31,15 +39,15 @@ def test_every_node_has_metrics_and_an_engines_pid_is_its_own(cluster):
         assert Path(f"/proc/{node['pid']}/comm").read_text().strip() == program
 
 
-def test_the_printed_invoke_works_and_ctrl_c_leaves_nothing(tmp_path):
+def test_the_printed_invoke_works_and_ctrl_c_leaves_nothing(folder):
     require("curl")
-    command = [BINARY, "up", "--example", "--port", "0", "--dir", tmp_path]
+    command = [BINARY, "up", "--example", "--port", "0", "--dir", folder]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, process_group=0) as up:
         try:
             printed = "".join(iter(lambda: until_last_line(up.stdout), None))
             pasted = "\n".join(line for line in printed.splitlines() if line.startswith("  "))
             assert "Hello, Ada!" in run("sh", "-c", pasted).stdout
-            traces = traces_of(Cluster(tmp_path))
+            traces = traces_of(Cluster(folder))
         finally:
             os.killpg(up.pid, signal.SIGINT)
     assert up.returncode == 0
@@ -73,10 +81,10 @@ def test_down_leaves_nothing_of_paused_killed_or_restarted_nodes(own_cluster):
     assert str(cluster.dir) not in Path("/proc/mounts").read_text()
 
 
-def test_a_taken_port_is_named_and_the_failed_start_leaves_nothing(tmp_path):
+def test_a_taken_port_is_named_and_the_failed_start_leaves_nothing(folder):
     with socket.create_server(("127.0.0.1", 0)) as squatter:
         port = squatter.getsockname()[1]
-        cluster = Cluster(tmp_path)
+        cluster = Cluster(folder)
         failed = cluster.cli("up", "--detach", "--port", port, "--frontends", 1, check=False)
     assert failed.returncode == 1 and f"127.0.0.1:{port}" in failed.stderr
     assert {node["state"] for node in cluster.status()["nodes"]} == {"down"}

@@ -1,5 +1,6 @@
 import json
 import os
+import shutil
 import uuid
 
 import urllib3
@@ -33,6 +34,11 @@ class Cluster:
 
     def down(self):
         self.cli("down")
+
+    def discard(self):
+        """Keeps the logs, but not the disks: etcd's take 200 MB however little they hold."""
+        self.down()
+        shutil.rmtree(self.dir / "data", ignore_errors=True)
 
     @property
     def description(self):

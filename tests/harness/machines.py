@@ -29,6 +29,6 @@ class Machines(Cluster):
         shutil.copytree(self.dir / "machines" / name, self.root / name, dirs_exist_ok=True)
         return Cluster(self.root / name)
 
-    def down(self):
+    def discard(self):
         for description in self.root.glob("*/machine.json"):
-            Cluster(description.parent).down()
+            Cluster(description.parent).discard()

@@ -1,6 +1,7 @@
 //! The lab puts a cluster under load and faults, records all that clients send and get back, and checks
 //! that record against the promises. Start with any file in [`scenarios`].
 
+mod afar;
 pub mod api;
 pub mod check;
 pub mod clock;

@@ -15,7 +15,7 @@ use std::{cell::RefCell, collections::HashSet};
 
 use super::scaled;
 use crate::{
-    clock::{self, SECOND_US, micros, now_us},
+    clock::{self, micros, now_us},
     cluster::Shape,
     faults::Fault,
     functions::{Function, Limit, Spec},
@@ -88,7 +88,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
             let end_us = start.plus_us(seconds);
             let changed = skewed.iter().take(3).chain(&tight[3..]);
             let changes = join_all(changed.map(|function| keep_changing(&lab, function, end_us)));
-            let harm = async { if is_local { harm(&lab, end_us).await } else { watch(&lab, end_us).await } };
+            let harm = async {
+                if is_local { harm(&lab, end_us).await } else { lab.watch_from_afar(end_us, TIMEOUT_S).await }
+            };
             let (changes, harm) = tokio::join!(changes, harm);
             harm.map(|()| changes.iter().sum::<usize>())
         })
@@ -170,40 +172,6 @@ fn draw_fault(lab: &Lab, rng: &mut SmallRng) -> Result<(String, Fault)> {
         _ => Fault::cut(&[some, &alone].concat(), rest),
     };
     Ok((victim, fault))
-}
-
-/// Notes what can be seen of faults that come from outside: when each front-end is out of reach.
-async fn watch(lab: &Lab, end_us: u64) -> Result<()> {
-    lab.progress.say("The cluster is on other machines, so its faults must come from outside.");
-    let end_us = end_us + u64::from(TIMEOUT_S + 3) * SECOND_US;
-    lab.record().faults.push(record::Fault { during_us: now_us()..end_us, endpoint: None });
-    let watch_one = async |endpoint: u16, node: crate::cluster::Node| {
-        let mut heard_us = now_us();
-        let mut was_lost = false;
-        while now_us() < end_us || was_lost && now_us() < end_us + micros(RECOVERY_PATIENCE_S) {
-            let answer =
-                tokio::time::timeout(std::time::Duration::from_millis(500), lab.cluster.api.get(&node.ready))
-                    .await;
-            if matches!(answer, Ok(Ok(_))) {
-                if std::mem::take(&mut was_lost) {
-                    // TCP may back off for as long again as the outage lasted.
-                    let during_us = heard_us..2 * now_us() - heard_us;
-                    lab.record().faults.push(record::Fault { during_us, endpoint: Some(endpoint) });
-                }
-                heard_us = now_us();
-            } else {
-                was_lost = true;
-            }
-            clock::sleep(0.02).await;
-        }
-    };
-    join_all(
-        (0..).zip(lab.cluster.with_role(Role::Frontend)?).map(|(endpoint, node)| watch_one(endpoint, node)),
-    )
-    .await;
-    let outages = lab.record().faults.len() - 1;
-    lab.report("frontend_outages", outages as f64);
-    Ok(())
 }
 
 /// A slot that had leaked would keep its function from ever running its whole limit at once.

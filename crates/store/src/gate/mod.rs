@@ -31,6 +31,7 @@ use anyhow::{Context, Result};
 use futures::future::select_all;
 use model::{Node, NodeConfig, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use self::disk::Disk;
@@ -45,6 +46,7 @@ pub async fn wait(config: &NodeConfig, etcd: &Path) -> Result<Vec<OsString>> {
     // Taking etcd's own port also proves that this node isn't running already.
     let listener = wire::Listener::bind(&identity, config.node.address)?;
     let launch = if Permit::Bootstrap.take(&config.data_dir)? {
+        take_turns(config).await;
         Launch::NewCluster
     } else {
         let disk = examine(config, etcd).await?;
@@ -53,6 +55,18 @@ pub async fn wait(config: &NodeConfig, etcd: &Path) -> Result<Vec<OsString>> {
         gate.open(listener, Permit::TrustDisk.take(&config.data_dir)?).await?
     };
     Ok(launch.arguments(config))
+}
+
+/// A new member waits a second for each peer that listens but is itself still starting, so they start in turn.
+async fn take_turns(config: &NodeConfig) {
+    let earlier = config.topology.with_role(Role::Etcd).take_while(|node| node.name != config.node.name);
+    let Some(previous) = earlier.last() else { return };
+    let has_started = async {
+        while TcpStream::connect(previous.metrics).await.is_err() {
+            sleep(POLL / 5).await;
+        }
+    };
+    let _ = timeout(PEER_PATIENCE, has_started).await;
 }
 
 async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {

@@ -23,9 +23,6 @@ const MOST_FUNCTIONS: f64 = 900.0;
 pub async fn run(lab: &Lab, confirmed: &Confirmed<'_>, bystanders: &[Function]) -> Result<()> {
     let seconds = lab.stretched(60.0);
     confirmed.hold_events().await?;
-    lab.progress.say(&format!("The cluster is on other machines. Bring on its faults within {seconds} s."));
-    lab.record().faults.push(record::Fault { during_us: now_us()..u64::MAX, endpoint: None });
-
     let load = Stream::steady(INVOKES_PER_S, seconds, bystanders.iter().map(Call::to));
     let (invokes, ()) = lab
         .drive_while("writing", load, async |start| {
@@ -35,10 +32,11 @@ pub async fn run(lab: &Lab, confirmed: &Confirmed<'_>, bystanders: &[Function]) 
             });
             let events = (0..EVENT_SENDERS)
                 .map(|_| keep_writing(end_us, 0.01, async |name| confirmed.try_event(name, 1000).await));
-            let (changes, events) = tokio::join!(functions, join_all(events));
+            let watch = lab.watch_from_afar(end_us, bystanders[0].spec.timeout_s);
+            let (changes, events, watched) = tokio::join!(functions, join_all(events), watch);
             lab.report("longest_without_a_change_s", changes);
             lab.report("longest_without_a_202_s", events.into_iter().fold(0.0, f64::max));
-            Ok(())
+            watched
         })
         .await?;
     lab.report("succeeded_share", stats::share(invokes.all(), record::Entry::succeeded));
