@@ -195,6 +195,8 @@ pub struct Heartbeat {
     /// The host hears no owner, and wants another.
     pub complaining: bool,
     pub has_room: bool,
+    /// Starts are waiting for their turn on its machine, so another would be quicker elsewhere.
+    pub backlogged: bool,
     /// Its worker wants no more leases, and will exit when its runs have ended.
     pub stopping: bool,
 }

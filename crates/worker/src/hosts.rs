@@ -70,10 +70,11 @@ impl<S: Sandbox> Hosts<S> {
         self.on_host(message.host, |host, out| host.protocol.handle(from, message, now(), out));
     }
 
-    pub fn tick(&self, has_room: bool) {
+    pub fn tick(&self, has_room: bool, is_backlogged: bool) {
         let now = now();
         self.on_every_host(|host, out| {
             host.protocol.set_room(has_room);
+            host.protocol.set_backlogged(is_backlogged);
             host.protocol.tick(now, out);
         });
     }

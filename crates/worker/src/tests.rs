@@ -85,7 +85,7 @@ async fn with_admitted_worker(test: impl AsyncFnOnce(Rig)) {
             }
         }),
     );
-    worker.hosts.tick(true);
+    worker.hosts.tick(true, false);
     let incarnation = heard.borrow()[0].incarnation;
     let rig = Rig { worker, heard, incarnation, serial: Cell::new(0) };
     rig.order(Order::Fence { call: 1, stamp: Time(1) });

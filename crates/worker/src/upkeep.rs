@@ -31,7 +31,7 @@ impl<B: Backend> Worker<B> {
         loop {
             beats.tick().await;
             self.guard.relax(&self.backend);
-            self.hosts.tick(self.has_room.get());
+            self.hosts.tick(self.has_room.get(), self.backend.is_backlogged());
         }
     }
 

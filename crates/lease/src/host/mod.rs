@@ -29,6 +29,7 @@ pub struct Host {
     seats: Vec<SeatReport>,
     running: Table<Pool, u32>,
     has_room: bool,
+    backlogged: bool,
     stopping: bool,
 }
 
@@ -64,6 +65,7 @@ impl Host {
             seats: vec![SeatReport::default(); seats.into()],
             running: Table::default(),
             has_room: true,
+            backlogged: false,
             stopping: false,
         }
     }
@@ -191,6 +193,10 @@ impl Host {
         self.has_room = has_room;
     }
 
+    pub fn set_backlogged(&mut self, backlogged: bool) {
+        self.backlogged = backlogged;
+    }
+
     /// Asks the owner for no more leases. Those that are on their way are still honoured.
     pub fn begin_stopping(&mut self) {
         self.stopping = true;
@@ -256,6 +262,7 @@ impl Host {
             echo: self.contact.echo,
             complaining,
             has_room: self.has_room,
+            backlogged: self.backlogged,
             stopping: self.stopping,
         }
     }

@@ -6,6 +6,7 @@
 use super::{
     Owner,
     accounts::Provision,
+    member::MemberIndex,
     seats::{SeatId, State},
 };
 use crate::{
@@ -172,9 +173,11 @@ impl Owner {
             })
         };
         let is_stale = |held, since| held != version && now - since >= IN_USE && !self.must_keep(held);
-        let with_room = hosts().filter(|&(_, index)| !self.seats.is_full(index));
-        with_room
-            .chain(hosts().take(STALE_CHOICES))
-            .find_map(|(skipped, index)| Some((skipped, self.seats.cheapest(index, is_stale)?)))
+        // Machines differ, so an even share would leave the slowest with a queue that never drains.
+        let is_prompt = |&(_, index): &(u32, MemberIndex)| !self.members[index].backlogged;
+        let with_room = || hosts().filter(|&(_, index)| !self.seats.is_full(index));
+        let full = hosts().filter(is_prompt).chain(hosts()).take(STALE_CHOICES);
+        let mut choices = with_room().filter(is_prompt).chain(with_room()).chain(full);
+        choices.find_map(|(skipped, index)| Some((skipped, self.seats.cheapest(index, is_stale)?)))
     }
 }

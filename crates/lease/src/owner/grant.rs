@@ -244,7 +244,7 @@ impl Owner {
         let is_usable = |&index: &MemberIndex| self.members[index].has_room && fit(index);
         let busyness = |&index: &MemberIndex| {
             let load = self.seats.load(index);
-            (load.cold, load.leased, load.resident)
+            (self.members[index].backlogged, load.cold, load.leased, load.resident)
         };
         // A stampede that has filled the cell must not go on to take the sandboxes that others are using.
         let ours = self.seats.stock(version).total();

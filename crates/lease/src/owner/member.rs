@@ -41,6 +41,7 @@ pub struct Member {
     pub silent: bool,
     pub shunned: bool,
     pub has_room: bool,
+    pub backlogged: bool,
     pub stopping: bool,
     pub last_lease: Option<Time>,
     pub clock: HostClock,
@@ -68,6 +69,7 @@ impl Member {
             silent: false,
             shunned: false,
             has_room: true,
+            backlogged: false,
             stopping: false,
             last_lease: None,
             clock: HostClock::default(),
@@ -103,6 +105,7 @@ impl Member {
         self.clock.hear(heartbeat, turn.now);
         self.echo = self.echo.max(Some(heartbeat.echo));
         (self.heard_at, self.silent, self.has_room) = (turn.awake, false, heartbeat.has_room);
+        self.backlogged = heartbeat.backlogged;
         self.stopping = heartbeat.stopping;
     }
 }

@@ -21,6 +21,11 @@ pub trait Backend: 'static {
     /// Makes a sandbox and runs its init, keeping `stage` up to date. Dropping the future destroys it.
     async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Self::Sandbox, Failure>;
 
+    /// Whether some tenant's next start would have to wait for its turn.
+    fn is_backlogged(&self) -> bool {
+        false
+    }
+
     /// Answers another worker's request for code. Hanging up sends it elsewhere.
     fn serve_peer(&self, _peer: wire::Stream) {}
 

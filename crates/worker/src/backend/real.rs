@@ -103,6 +103,10 @@ impl Backend for Real {
         Ok(Process { sandbox, _code: code, _layers: layers })
     }
 
+    fn is_backlogged(&self) -> bool {
+        self.turns.are_used_up()
+    }
+
     fn serve_peer(&self, peer: wire::Stream) {
         code::serve_peer(self.relay.clone(), peer);
     }

@@ -52,6 +52,11 @@ impl Turns {
         work.await
     }
 
+    pub fn are_used_up(&self) -> bool {
+        let is_used_up = |turns: &Semaphore| turns.available_permits() == 0;
+        is_used_up(&self.common) || self.tenants.borrow().values().any(|own| is_used_up(own))
+    }
+
     fn queue_of(&self, tenant: TenantId) -> Rc<Semaphore> {
         let mut tenants = self.tenants.borrow_mut();
         tenants.retain(|_, queue| Rc::strong_count(queue) > 1);

@@ -131,6 +131,7 @@ impl<S: Source> Cache<S> {
 
     async fn fill(&self, name: &str, tenant: TenantId, code: Code, folder: PathBuf) -> Result<()> {
         let _room = self.loading.acquire_many(LOADING_KB.min((code.zip_bytes >> 10) as u32 + 1024)).await?;
+        let began = Instant::now();
         let zip_path = zip_path(&self.root, name);
         let kept = PORTERS.spawn_blocking({
             let zip_path = zip_path.clone();
@@ -140,6 +141,8 @@ impl<S: Source> Cache<S> {
             Some(zip) => (zip.into(), true),
             None => (self.source.fetch(tenant, code).await.context("fetching")?, false),
         };
+        let fetched = Instant::now();
+        metrics::histogram!("lanternfish_code_fetch_seconds").record(fetched - began);
         let package = PORTERS.spawn_blocking({
             let zip = zip.clone();
             move || Package::open(zip)
@@ -151,6 +154,7 @@ impl<S: Source> Cache<S> {
             PORTERS.spawn_blocking(move || if is_kept { Ok(()) } else { write_private(&zip_path, &zip) });
         let (unpacked, kept) = tokio::join!(unpack, keep);
         unpacked??;
+        metrics::histogram!("lanternfish_code_unpack_seconds").record(fetched.elapsed());
         Ok(kept??)
     }
 
