@@ -21,18 +21,13 @@ use workers::Workers;
 pub struct Invoker {
     owners: Rc<Owners>,
     workers: Workers,
-    offer_after_quiet: Duration,
 }
 
 impl Invoker {
     pub fn new(config: &NodeConfig, identity: &Identity) -> Self {
         let owners = Owners::connect(identity, &config.topology);
         let workers = Workers::connect(identity, config.topology.addresses(Role::Worker), &owners);
-        Self {
-            owners,
-            workers,
-            offer_after_quiet: Duration::from_millis(config.settings.offer_after_quiet_ms),
-        }
+        Self { owners, workers }
     }
 
     /// Runs an invoke at most once, and answers within the function's timeout of `arrived`.
@@ -64,9 +59,7 @@ impl Invoker {
                     };
                     timeout(until - now, acquire).await.unwrap_or(CallEvent::TimeUp)
                 }
-                Step::Offer { until } => {
-                    self.workers.at(grant().worker).offer_if_quiet(self.offer_after_quiet, now, until).await
-                }
+                Step::Offer { until } => self.workers.at(grant().worker).offer(now, until).await,
                 Step::Send { budget, until } => {
                     let worker = self.workers.at(grant().worker);
                     let run = worker.run(grant(), budget, invocation);

@@ -69,18 +69,10 @@ struct State {
 }
 
 impl Worker {
-    pub async fn offer_if_quiet(self: Rc<Self>, window: Duration, now: Time, until: Time) -> CallEvent {
-        if !self.state.borrow().reach.heard_within(window, now) {
-            return self.offer(now, until).await;
+    pub async fn offer(&self, asked_at: Time, until: Time) -> CallEvent {
+        if self.state.borrow().reach.is_fresh(asked_at) {
+            return CallEvent::Ready;
         }
-        if !self.state.borrow().reach.is_fresh(now) {
-            // The run does not wait, but somebody must notice a worker that has gone.
-            spawn_local(async move { self.offer(now, until).await });
-        }
-        CallEvent::Ready
-    }
-
-    async fn offer(&self, asked_at: Time, until: Time) -> CallEvent {
         self.state.borrow_mut().offer(asked_at);
         if timeout(until - asked_at, self.answered.notified()).await.is_ok() {
             return if self.state.borrow().link.is_some() { CallEvent::Ready } else { CallEvent::LinkLost };

@@ -32,11 +32,7 @@ impl Reach {
     }
 
     pub fn is_fresh(&self, now: Time) -> bool {
-        self.heard_within(FRESH, now)
-    }
-
-    pub fn heard_within(&self, window: Duration, now: Time) -> bool {
-        self.heard_at.is_some_and(|at| now - at < window)
+        self.heard_at.is_some_and(|at| now - at < FRESH)
     }
 
     /// True if an offer must be sent. If one is out already, its answer will do for all who wait.

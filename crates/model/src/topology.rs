@@ -118,9 +118,6 @@ pub struct Settings {
     pub worker_memory_mb: Option<u64>,
     /// The most disk that one worker uses for tenants' code.
     pub code_cache_mb: u64,
-    /// A worker that has been quiet this long must accept an offer before it is sent a run.
-    /// Zero always offers first; an hour always sends at once.
-    pub offer_after_quiet_ms: u64,
     pub frontend_threads: usize,
     /// The requests and answers that one such thread holds at once. A tenant may have half.
     pub frontend_thread_memory_mb: usize,
@@ -154,7 +151,6 @@ impl Default for Settings {
             reachable_networks: Vec::new(),
             worker_memory_mb: None,
             code_cache_mb: 10_240,
-            offer_after_quiet_ms: 5,
             frontend_threads: 2,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,
