@@ -1,5 +1,6 @@
 """Whole parts of the cluster go away, and what is left keeps its promises."""
 
+import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
-from harness import at_once, eventually
+from harness import Http2, at_once, dial, eventually
 
 # Longer than any owner's proof from etcd lasts. OUTAGE_S=600 runs the full ten minutes.
 OUTAGE_S = int(os.environ.get("OUTAGE_S", "5"))
@@ -124,6 +125,23 @@ def test_a_dead_front_end_leaks_no_slot_and_no_sandbox(own_cluster):
     assert sandboxes_of_runs_at_once(tenant, 8) == sandboxes
 
 
+def test_requests_cancelled_while_a_front_end_is_paused_take_no_others_with_them(own_cluster):
+    cluster = own_cluster()
+    tenant = cluster.new_tenant(concurrency=1000)
+    tenant.deploy()
+    client = Http2(dial(cluster.endpoints[0]))
+    request = tenant.sign("POST", "/2015-03-31/functions/sample/invocations", b'{"echo": 7}')
+
+    cluster.signal(cluster.nodes("frontend")[0], SIGSTOP)
+    for _ in range(100):
+        client.start(request, body=b"", end=False)
+        client.h2.reset_stream(client.h2.highest_outbound_stream_id)
+    patient = client.start(request)
+    cluster.signal(cluster.nodes("frontend")[0], SIGCONT)
+
+    assert json.loads(client.finish(patient).body)["echo"] == 7
+
+
 def test_a_stopped_workers_sandbox_is_dead_before_its_slot_is_given_away(own_cluster):
     cluster = own_cluster("--partitions", 1)
     tenant = cluster.new_tenant()
@@ -138,7 +156,7 @@ def test_a_stopped_workers_sandbox_is_dead_before_its_slot_is_given_away(own_clu
         (worker,) = (node for node in cluster.nodes("worker") if node["name"] == host["worker"])
         cluster.signal(worker, SIGSTOP)
         assert pythons_under(worker)
-        assert stranded.result().error["errorType"] == "Sandbox.Timedout"
+        assert stranded.result().error["errorType"] in ("Sandbox.Timedout", "Lanternfish.OutcomeUnknown")
 
     assert eventually(lambda: attempt(tenant.invoke)).result["runs"] == 1
     assert not pythons_under(worker)

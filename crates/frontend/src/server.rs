@@ -62,6 +62,9 @@ fn http_settings() -> Builder<ThisThread> {
     let mut http = Builder::new(ThisThread);
     http.http1().max_buf_size(2 * MAX_HEADER_BYTES).header_read_timeout(None);
     http.http2().max_concurrent_streams(MAX_STREAMS).max_header_list_size(MAX_HEADER_BYTES as u32);
+    // By default twenty cancelled requests that we have not yet seen end a connection, and with it every
+    // invoke that it carries. A pause of ours is enough to cause that.
+    http.http2().max_pending_accept_reset_streams(MAX_STREAMS as usize);
     http
 }
 
