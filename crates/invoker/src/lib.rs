@@ -63,7 +63,7 @@ impl Invoker {
                 Step::Send { budget, until } => {
                     let worker = self.workers.at(grant().worker);
                     let run = worker.run(grant(), budget, invocation);
-                    timeout(until - now, run).await.unwrap_or(CallEvent::TimeUp)
+                    timeout(until - now, run).await.unwrap_or_else(|_| worker.why_no_answer())
                 }
                 Step::Finish(result) => return result,
             };

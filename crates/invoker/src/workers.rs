@@ -107,6 +107,11 @@ impl Worker {
         outcome.await.unwrap_or(CallEvent::LinkLost)
     }
 
+    /// A tenant must not be told that its function was too slow when it is the worker that has vanished.
+    pub fn why_no_answer(&self) -> CallEvent {
+        if self.state.borrow().reach.is_reachable() { CallEvent::TimeUp } else { CallEvent::LinkLost }
+    }
+
     async fn session(&self, sender: Sender<Errand>, mut receiver: Receiver<Reply>) {
         {
             let mut state = self.state.borrow_mut();
