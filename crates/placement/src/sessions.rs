@@ -8,16 +8,21 @@ use std::rc::Rc;
 use wire::{Limits, Stream};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
+/// A backlog of requests must not keep workers from being heard. They would call for another owner, and we
+/// would start sandboxes while the news of idle ones sat unread.
+const REQUESTS_IN_A_ROW: usize = 64;
 
 pub async fn caller(node: Rc<Node>, stream: Stream) {
     let (sender, mut receiver) = wire::link(stream, LIMITS);
     let caller = CallerId(node.links.borrow_mut().next_id());
     node.links.borrow_mut().callers.insert(caller, sender);
     node.step(|placement, now, out| placement.caller_joined(caller, now, out));
-    while let Ok(request) = receiver.recv().await {
+    for in_a_row in (1..=REQUESTS_IN_A_ROW).cycle() {
+        let Ok(request) = receiver.recv().await else { break };
         node.step(|placement, now, out| placement.request(caller, request, now, out));
-        // One read can hold thousands of acquires, and heartbeats must not wait for them all.
-        tokio::task::coop::consume_budget().await;
+        if in_a_row == REQUESTS_IN_A_ROW {
+            tokio::task::yield_now().await;
+        }
     }
     node.links.borrow_mut().callers.remove(&caller);
     node.step(|placement, now, out| placement.caller_lost(caller, now, out));
