@@ -62,7 +62,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let lab = Lab::open(options, shape, scaled(4, scale, 1)).await?;
     let spec = Spec { partition: Some(0), ..Spec::new(Runtime::Native) };
 
-    let sleepers = lab.deploy_all(vec![spec; scaled(SLEEPERS / SLEEPERS_PER_FUNCTION, scale, 1)]).await?;
+    // Their limit keeps the platform from starting more ahead of what it takes for a ramp.
+    let sleeper = Spec { limit: Limit::Tenant(SLEEPERS_PER_FUNCTION as u32), ..spec };
+    let sleepers = lab.deploy_all(vec![sleeper; scaled(SLEEPERS / SLEEPERS_PER_FUNCTION, scale, 1)]).await?;
     let asleep = roll_call(&lab, &sleepers).await?;
     lose_owners(&lab, spec, scale).await?;
     lab.report("warm_sandboxes_lost", asleep.difference(&roll_call(&lab, &sleepers).await?).count() as f64);
