@@ -1,5 +1,6 @@
 """Concurrency limits are exact: never more than the limit, and never a 429 below it."""
 
+import re
 from collections import Counter
 
 from botocore.exceptions import ClientError
@@ -75,9 +76,9 @@ def test_reservations_may_add_up_to_the_tenants_limit_and_no_more(cluster, tenan
     client.put_function_concurrency(FunctionName="b", ReservedConcurrentExecutions=40)
 
     assert client.get_function_concurrency(FunctionName="b")["ReservedConcurrentExecutions"] == 40
-    path = f"/lanternfish/v1/tenants/{tenant.name}"
-    assert cluster.operator.http("PUT", path, {"concurrency": 99}).status == 400
-    assert cluster.operator.http("PUT", path, {"concurrency": 105}).status == 200
+    assert "reserved 100" in cluster.cli("tenant", "limit", tenant.name, 99, check=False).stderr
+    cluster.cli("tenant", "limit", tenant.name, 105)
+    assert re.search(rf"{tenant.name} +\d+ +\d+ +105 +2\n", cluster.cli("tenant", "list").stdout)
     settings = client.get_account_settings()
     assert settings["AccountUsage"] == {"FunctionCount": 2, "TotalCodeSize": size}
     assert settings["AccountLimit"]["UnreservedConcurrentExecutions"] == 5

@@ -3,13 +3,16 @@
 use anyhow::Result;
 use clap::Subcommand;
 use http::Method;
-use model::KeyPair;
-use serde::{Deserialize, Serialize};
+use model::PartitionId;
+use model::api::{CreatedTenant, NewTenant, TenantSummary};
 use serde_json::{Value, json};
 
-use crate::Folder;
 use crate::api::{self, Api};
 use crate::machine::Manifest;
+use crate::tenant::{Output, plain_name};
+use crate::{Folder, table};
+
+const TENANTS: &str = "/lanternfish/v1/tenants";
 
 #[derive(Subcommand)]
 pub enum TenantCommand {
@@ -25,34 +28,63 @@ pub enum TenantCommand {
         partition: Option<u16>,
         #[command(flatten)]
         folder: Folder,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// List the tenants
+    #[command(after_help = "Example:\n  lanternfish tenant list --json")]
+    List {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Change how many runs a tenant may have at once
+    #[command(after_help = "Example:\n  lanternfish tenant limit tollgate 30000")]
+    Limit {
+        #[arg(value_parser = plain_name)]
+        name: String,
+        concurrency: u32,
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        output: Output,
     },
 }
 
 impl TenantCommand {
     pub async fn run(self) -> Result<()> {
-        let Self::Create { name, concurrency, partition, folder, json } = self;
-        let created = create_tenant(&Api::operator(&folder.dir)?, &name, concurrency, partition).await?;
-        if json {
-            println!("{}", serde_json::to_string(&created)?);
-        } else {
-            eprintln!(
-                "Created {name}. Its secret is shown only this once; these lines make a shell act as it."
-            );
-            println!("{}", api::exports(&Manifest::read(&folder.dir)?, &created.key));
+        let (Self::Create { folder, .. } | Self::List { folder, .. } | Self::Limit { folder, .. }) = &self;
+        let api = Api::operator(&folder.dir)?;
+        match self {
+            Self::Create { name, concurrency, partition, folder, output } => {
+                let cluster = Manifest::read(&folder.dir)?;
+                let created = create_tenant(&api, &name, concurrency, partition).await?;
+                output.print(&created, || {
+                    eprintln!("Created {name}. Its secret is shown only this once; these lines make a shell act as it.");
+                    println!("{}", api::exports(&cluster, &created.key));
+                })
+            }
+            Self::List { output, .. } => {
+                let mut listed: Value = api.get(TENANTS).await?;
+                let tenants: Vec<TenantSummary> = serde_json::from_value(listed["tenants"].take())?;
+                output.print(&tenants, || print_table(&tenants))
+            }
+            Self::Limit { name, concurrency, output, .. } => {
+                let limit = json!({ "concurrency": concurrency });
+                let tenant: TenantSummary =
+                    api.call(Method::PUT, &format!("{TENANTS}/{name}"), &limit).await?;
+                output.print(&tenant, || println!("{name} may have {concurrency} runs at once."))
+            }
         }
-        Ok(())
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Created {
-    #[serde(flatten)]
-    pub key: KeyPair,
-    #[serde(flatten)]
-    tenant: Value,
+fn print_table(tenants: &[TenantSummary]) {
+    let row = |TenantSummary { name, id, partition, concurrency, functions, .. }: &TenantSummary| {
+        [name.clone(), id.clone(), partition.to_string(), concurrency.to_string(), functions.to_string()]
+    };
+    table::print(["TENANT", "ACCOUNT", "PARTITION", "CONCURRENCY", "FUNCTIONS"], tenants.iter().map(row));
 }
 
 pub async fn create_tenant(
@@ -60,7 +92,7 @@ pub async fn create_tenant(
     name: &str,
     concurrency: u32,
     partition: Option<u16>,
-) -> Result<Created> {
-    let tenant = json!({ "name": name, "concurrency": concurrency, "partition": partition });
-    operator.call(Method::POST, "/lanternfish/v1/tenants", &tenant).await
+) -> Result<CreatedTenant> {
+    let tenant = NewTenant { name: name.into(), concurrency, partition: partition.map(PartitionId) };
+    operator.call(Method::POST, TENANTS, &tenant).await
 }
