@@ -44,7 +44,7 @@ fn copy(path: &Path, out: &Path, found: &mut Vec<&str>) -> io::Result<()> {
     // A file that is included may not have inner comments, and the copied tests run only when asked for.
     let text = text
         .replace("//!", "// ")
-        .replace("#[test]", "#[test] #[ignore]")
+        .replace("#[test]", r#"#[test] #[ignore = "a copy, run only with a clause out"]"#)
         .replace("use proof::", "use crate::");
     fs::write(out.join(path), text)
 }

@@ -56,7 +56,9 @@ impl World {
 
     pub fn worker_ticks(&mut self, node: Node) {
         self.after(HEARTBEAT, Event::Tick(node));
+        let has_room = self.machines[&node].crowded_until <= self.now;
         for host in self.setup.hosts_of(node) {
+            self.host(host.id, |host, _, _| host.set_room(has_room));
             self.host(host.id, Host::tick);
         }
     }

@@ -151,8 +151,9 @@ fn stall_a_change(world: &mut World) {
 }
 
 fn evict(world: &mut World) {
-    let fault = Fault::Evict(worker(world));
-    world.inflict(fault);
+    let (worker, span) = (worker(world), world.luck.span(&[0, 2500]));
+    world.inflict(Fault::Crowd(worker, span));
+    world.inflict(Fault::Evict(worker));
 }
 
 fn change(world: &mut World) {

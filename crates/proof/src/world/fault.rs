@@ -30,6 +30,8 @@ pub enum Fault {
     Usurp(Node, PartitionId),
     /// A worker evicts one of its idle sandboxes.
     Evict(Node),
+    /// A worker has no memory for another sandbox.
+    Crowd(Node, Duration),
 }
 
 impl World {
@@ -68,13 +70,15 @@ impl World {
                 self.write(node, partition, CellWrite::new(stored.revision, cell));
             }
             Fault::Evict(node) => self.evict(node),
+            Fault::Crowd(node, span) => prolong(&mut self.machine(node).crowded_until, span),
         }
     }
 
     /// Every fault has ended, and every link is sound again.
     pub fn is_calm(&self) -> bool {
+        let crowds = self.machines.values().map(|machine| machine.crowded_until);
         let lags = self.net.lags.values().map(|&(until, by)| until + by);
-        let ends = self.net.cuts.values().chain(self.etcd.deaf.values()).copied().chain(lags);
+        let ends = self.net.cuts.values().chain(self.etcd.deaf.values()).copied().chain(lags).chain(crowds);
         ends.max() <= Some(self.now)
             && self.setup.nodes().all(|node| self.is_running(node))
             && self.net.is_sound()

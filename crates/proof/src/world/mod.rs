@@ -56,6 +56,7 @@ pub enum Node {
 pub struct Machine {
     pub is_up: bool,
     pub paused_until: Time,
+    pub crowded_until: Time,
     /// How many times its process has started. It stands in for the numbers that a node draws at random.
     pub lives: u64,
     /// When its hosts last ceased to be retired.
@@ -231,6 +232,7 @@ impl Machine {
         Self {
             is_up: node == Node::Etcd,
             paused_until: Time(0),
+            crowded_until: Time(0),
             lives: 0,
             pardoned_at: Revision(0),
             clock_at_zero: luck.pick(&[100_000_000, 5_000_000, 86_400_000_000]),
