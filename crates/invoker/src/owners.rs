@@ -70,8 +70,12 @@ impl Owners {
         event
     }
 
+    /// A lease from an owner that we no longer follow is given to every node, since one may still count it.
     pub fn give_back(&self, partition: PartitionId, lease: Lease) {
-        if let Some((_, link)) = self.state.borrow().owner(partition) {
+        let State { links, owners, .. } = &*self.state.borrow();
+        let granter = owners.get(&partition).filter(|(epoch, _)| *epoch == lease.epoch);
+        for (_, link) in links.iter().filter(|(node, _)| granter.is_none_or(|(_, granter)| granter == *node))
+        {
             link.send(&Request::Unused(partition, lease));
         }
     }

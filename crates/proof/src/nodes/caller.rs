@@ -171,7 +171,16 @@ impl World {
         let step = open.protocol.handle(event, now);
         if let Some(lease) = open.protocol.take_unused() {
             let partition = open.protocol.partition();
-            self.tell_owner(node, partition, Request::Unused(partition, lease));
+            let granter = self.callers[&node]
+                .owners
+                .get(&partition)
+                .copied()
+                .filter(|&(epoch, _)| epoch == lease.epoch);
+            for to in
+                self.setup.placement_nodes().filter(|&to| granter.is_none_or(|(_, granter)| granter == to))
+            {
+                self.send_to(node, to, Packet::Request(Request::Unused(partition, lease)));
+            }
         }
         self.take_step(node, call, step);
     }

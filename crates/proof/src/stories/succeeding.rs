@@ -58,6 +58,23 @@ fn nothing_is_acknowledged_while_a_predecessor_may_still_grant() {
 }
 
 #[test]
+fn an_unused_lease_goes_back_to_the_owner_that_granted_it() {
+    let mut world = World::selling(workers(2), 1, 10);
+    let warming = world.buy(Duration::ZERO);
+    let warm = world.worker_of(warming);
+    world.inflict(Fault::Cut(vec![OTHER_CALLER], vec![warm], FOR_GOOD));
+    world.buy_at(OTHER_CALLER, ms(1));
+
+    // That caller hears of the successor before it gives up on the worker.
+    world.inflict(Fault::Deafen(FIRST, FOR_GOOD));
+    world.separate(&[SECOND], &[CALLER, warm], FOR_GOOD);
+    world.inflict(Fault::Usurp(SECOND, PARTITION));
+    world.wait(ms(100));
+
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
 fn half_a_roster_is_not_enough_to_keep_an_owner() {
     let mut world = World::selling(workers(4), 1, 1);
     world.schism(&[A, B]);
