@@ -71,7 +71,8 @@ impl Ahead {
         let faded =
             u128::from(ramp.recent_rise) * LEAD.as_micros() / (LEAD + (now - ramp.peak_at)).as_micros();
         *ramp = Ramp { peak: running, peak_at: now, recent_rise: faded as u64 + 1000 };
-        Some((ramp.recent_rise / 1000) as u32)
+        // A burst that comes all at once is all rise, and may have nothing behind it.
+        Some(((ramp.recent_rise / 1000) as u32).min(running / 3 + MERE_NOISE))
     }
 }
 
