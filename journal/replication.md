@@ -50,6 +50,10 @@ us: see [event-queue.md](event-queue.md). Repair is ours too.
   A write now waits up to a second for a server to connect.
 - **The server answers "not found" for a message that it can't read**, which looks like the end of the log. We found
   this in its source. Readers step over such a position, and the batch is repaired like a missing one.
+- **Permissions don't cover reply subjects.** A worker may only fetch code and add logs, yet by naming
+  `code.TENANT.HASH.0` as the place for a reply it could make every server overwrite that code with an acknowledgement.
+  We thought of it on rereading the permissions, and a test destroyed a function at the first try. Workers now have a
+  NATS account of their own, into which those two services are imported.
 - **Logs came back out of order** after a retry, because each batch was stamped anew. A function's batches are now
   written one after another.
 

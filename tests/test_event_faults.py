@@ -152,6 +152,12 @@ def small_disks(scene):
             subprocess.run(["umount", "--lazy", scene.disk(store)])
 
 
+def signal_wardens(scene, number):
+    """Each is its server's only child."""
+    for pid in (scene.node(store)["pid"] for store in STORES):
+        os.kill(int(Path(f"/proc/{pid}/task/{pid}/children").read_text()), number)
+
+
 def accepts(scene, **event):
     try:
         scene.send(1, **event)
@@ -163,10 +169,13 @@ def accepts(scene, **event):
 
 def test_full_disks_refuse_events_lose_none_and_recover_by_themselves(scene):
     with small_disks(scene):
-        # Something else takes all the room at a stroke, and later gives it back.
+        # Something else takes all the room before the wardens can see it, and later gives it back.
+        signal_wardens(scene, signal.SIGSTOP)
         for store in STORES:
             run("dd", "if=/dev/zero", f"of={scene.disk(store)}/hog", "bs=1M", check=False)
         eventually(lambda: not accepts(scene, pad="x" * 500_000))
+        signal_wardens(scene, signal.SIGCONT)
+        eventually(lambda: scene.metric("nats", "lanternfish_nats_disk_full") == 3)
         for store in STORES:
             (scene.disk(store) / "hog").unlink()
         eventually(lambda: accepts(scene))
@@ -176,6 +185,20 @@ def test_full_disks_refuse_events_lose_none_and_recover_by_themselves(scene):
         eventually(lambda: not accepts(scene, pad="x" * 500_000))
         scene.release()
         eventually(lambda: accepts(scene, pad="x" * 500_000))
+
+
+def test_a_dead_letter_does_not_keep_later_events_on_disk(scene):
+    scene.tenant.client.put_function_event_invoke_config(FunctionName="mail", MaximumRetryAttempts=0)
+    dead = send(scene.tenant, {"fail": True})
+    scene.send(80, pad="x" * 1_000_000)
+    eventually(lambda: scene.metric("nats", "lanternfish_nats_stored_bytes") > 3 * 80e6)
+
+    scene.release()
+
+    eventually(lambda: 0 < scene.metric("nats", "lanternfish_nats_stored_bytes") < 3 * 40e6)
+    scene.kill("dispatcher-0", "dispatcher-1")
+    scene.start("dispatcher-0")
+    assert '{"fail": true}' in scene.tenant.cli("events", "show", dead).stdout
 
 
 def test_a_backlog_is_bounded_for_each_tenant(own_cluster):

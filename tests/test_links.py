@@ -1,5 +1,6 @@
 """What a stranger, or whoever has broken into a worker, can do with the cluster's internal ports."""
 
+import base64
 import json
 import socket
 import ssl
@@ -10,9 +11,9 @@ from harness import run
 HTTP2_GREETING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 
 
-def dial(cluster, role, port="address"):
+def dial(cluster, role, port="address", index=0):
     nodes = json.loads((cluster.dir / "topology.json").read_text())["nodes"]
-    host, port = next(node for node in nodes if node["role"] == role)[port].rsplit(":", 1)
+    host, port = [node for node in nodes if node["role"] == role][index][port].rsplit(":", 1)
     return socket.create_connection((host, int(port)), 30)
 
 
@@ -78,8 +79,8 @@ def test_a_worker_gets_neither_into_etcd_nor_the_key_to_its_values(cluster, call
     assert {file.name for file in callers["worker"].iterdir()} == {"ca.pem", "node.pem", "node.key"}
 
 
-def nats_says(cluster, credentials, command):
-    connection = dial(cluster, "nats")
+def nats_says(cluster, credentials, command, index=0):
+    connection = dial(cluster, "nats", index=index)
     assert connection.recv(1 << 16).startswith(b"INFO")
     try:
         with secured(connection, credentials) as link:
@@ -97,3 +98,14 @@ def test_a_worker_can_neither_change_nor_overhear_what_nats_holds(cluster, calle
         assert "Permissions Violation" in nats_says(cluster, callers["worker"], b"SUB %s 1\r\n" % subject)
     for stranger in ["nobody", "forger"]:
         assert nats_says(cluster, callers[stranger], b"") == "refused"
+
+
+def test_a_worker_cannot_have_nats_overwrite_code_with_a_reply(cluster, callers, tenant):
+    function = tenant.deploy()
+    account, digest = function["FunctionArn"].split(":")[4], base64.b64decode(function["CodeSha256"]).hex()
+
+    for index in range(3):
+        attack = f"PUB log.0.0.1 code.{account}.{digest}.0 1\r\nx\r\n".encode()
+        assert nats_says(cluster, callers["worker"], attack, index).startswith("PONG")
+
+    assert tenant.invoke().result

@@ -17,13 +17,13 @@ mod sts;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::extract::{MatchedPath, Request};
 use axum::middleware::{self, Next};
 use axum::{Router, response::Response, routing::post};
 use model::{Catalog, NodeConfig, Revision, Role, Topology};
-use store::nats::{CodeStore, LogReader, events::Bus};
+use store::nats::{CodeStore, LogReader, events::Bus, unix_ms};
 use store::{Change, Etcd, Mirror};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
@@ -171,10 +171,6 @@ impl axum::serve::Listener for FrontEnds {
     fn local_addr(&self) -> std::io::Result<Self::Addr> {
         Ok(self.1)
     }
-}
-
-fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 /// In the form that Lambda uses, such as `2027-01-01T09:30:00.000+0000`.

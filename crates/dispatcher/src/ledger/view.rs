@@ -85,7 +85,10 @@ impl View {
         let Some(Held { events, .. }) = self.copies.get_mut(&slot.batch) else { return };
         match (events.binary_search_by_key(&slot.index, |(index, _)| *index), revision) {
             (Ok(found), Some(revision)) => events[found].1 = events[found].1.max(revision),
-            (Ok(found), None) => _ = events.remove(found),
+            (Ok(found), None) => {
+                events.remove(found);
+                self.untidy = true;
+            }
             (Err(_), _) => {}
         }
     }

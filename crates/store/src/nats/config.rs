@@ -5,7 +5,9 @@ use model::{NodeConfig, Role};
 use serde_json::{Value, json};
 use std::time::Duration;
 
-const CLIENTS: [Role; 4] = [Role::Control, Role::Worker, Role::Frontend, Role::Dispatcher];
+/// Workers run tenants' code, so they get the least: they fetch code whose hash they were told, and add
+/// to the logs.
+const FOR_WORKERS: [&str; 2] = ["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>"];
 
 /// Which writes a server takes.
 #[derive(Clone, Copy, PartialEq)]
@@ -35,11 +37,23 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
             "key_file": config.credentials_dir.join(wire::KEY_FILE),
             "verify_and_map": true,
         },
-        "authorization": { "users": CLIENTS.map(user) },
-        "mappings": {
-            "event.*.new": unless_full("event.{{wildcard(1)}}.new"),
-            "code.>": unless_full("code.>"),
-            "log.>": unless_full("log.>"),
+        "accounts": {
+            "store": {
+                "jetstream": admits != Admits::Nothing,
+                "users": ([Role::Control, Role::Frontend, Role::Dispatcher].map(user)),
+                "exports": FOR_WORKERS.map(|subject| json!({ "service": subject })),
+                "mappings": {
+                    "event.*.new": unless_full("event.{{wildcard(1)}}.new"),
+                    "code.>": unless_full("code.>"),
+                },
+            },
+            // Permissions don't cover where a client asks for its reply to be sent. In the same account
+            // a worker could have the server write replies over any tenant's code.
+            "workers": {
+                "users": [user(Role::Worker)],
+                "imports": FOR_WORKERS.map(|subject| json!({ "service": { "account": "store", "subject": subject } })),
+                "mappings": { "log.>": unless_full("log.>") },
+            },
         },
         "jetstream": {
             "enabled": admits != Admits::Nothing,
@@ -53,14 +67,13 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
     format!("{file:#}\n")
 }
 
-/// The subjects that a role may publish and subscribe to. Workers run tenants' code, so they get the
-/// least: they fetch code whose hash they were told, and add to the logs.
+/// The subjects that a role may publish and subscribe to.
 fn permissions(role: Role) -> Value {
     let publish: &[&str] = match role {
-        Role::Worker => &["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>", "refused.>"],
-        Role::Control => &["$JS.API.>", "code.>", "log.>", "refused.>", "dispatcher.inquiry.*"],
-        Role::Dispatcher => &["$JS.API.>", "event.>", "refused.>", "dispatcher.heartbeat", "inbox.control.>"],
-        _ => &["$JS.API.STREAM.CREATE.*", "event.*.new", "refused.>"],
+        Role::Worker => &FOR_WORKERS,
+        Role::Control => &["$JS.API.>", "code.>", "log.>", "dispatcher.inquiry.*"],
+        Role::Dispatcher => &["$JS.API.>", "event.>", "dispatcher.heartbeat", "inbox.control.>"],
+        _ => &["$JS.API.STREAM.CREATE.*", "event.*.new"],
     };
     let subscribe: &[&str] = match role {
         Role::Dispatcher => &["stored.>", "dispatcher.>"],
@@ -68,7 +81,7 @@ fn permissions(role: Role) -> Value {
         _ => &[],
     };
     let own_inbox = format!("{}.>", inbox_prefix(role));
-    json!({ "publish": publish, "subscribe": ([subscribe, &[&own_inbox]].concat()) })
+    json!({ "publish": ([publish, &["refused.>"]].concat()), "subscribe": ([subscribe, &[&own_inbox]].concat()) })
 }
 
 pub(super) fn inbox_prefix(role: Role) -> String {
