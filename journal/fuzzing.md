@@ -1,0 +1,17 @@
+# Fuzzing the parsers
+
+`make fuzz` runs libFuzzer on every parser of outside bytes. A target that only looks for panics would pass a parser
+that gives wrong answers, so each also asserts what the parser is for.
+
+Each ran for ten minutes, on one core of a busy 32-core machine, with overflow checks on:
+
+| Target | Asserts | Inputs | Edges covered | Findings |
+|---|---|---|---|---|
+| `signature` | Nothing passes without the secret; whatever we sign passes | 12 million | 1,709 | none |
+| `route` | A URI is refused, or names the caller's own function and reads back the same | 237 million | 445 | none |
+| `zip` | What control accepts unpacks, inside its folder and its declared size | 11 million | 1,461 | none |
+| `frame` | Any split into reads gives the same messages, for all eight kinds of link | 27 million | 2,304 | none |
+| `reply` | Nothing counts as an answer without this invoke's token | 363 million | 59 | none |
+
+So there are no findings to keep as tests. That is less than it sounds: inputs were at most 4 KiB, so the limits on
+sizes are left to ordinary tests, and HTTP itself is parsed by hyper, which we did not fuzz.
