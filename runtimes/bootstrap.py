@@ -32,14 +32,6 @@ def main():
         return reply(FATAL, report(error, ""), NO_TOKEN)
     reply(READY, bytecode.offer(), NO_TOKEN)
 
-    wait = None
-    if os.environ.get("LANTERNFISH_POLL"):
-        import select
-
-        poller = select.poll()
-        poller.register(CHANNEL, select.POLLIN)
-        wait = poller.poll
-
     while header := read(EVENT_HEADER.size):
         extras_length, payload_length, token, deadline_ms, request_id = EVENT_HEADER.unpack(header)
         extras, payload = read(extras_length), read(payload_length)
@@ -50,8 +42,6 @@ def main():
         except Exception as error:
             kind, body = ERROR, report(error, request_id)
         reply(kind, body, token)
-        if wait:
-            wait()
 
 
 class LambdaContext:

@@ -27,11 +27,4 @@ pub use layer::*;
 pub use log::*;
 pub use tenant::*;
 pub use topology::*;
-
-/// Whether `LANTERNFISH_TRY` names this design of the warm path. For one measurement only.
-pub fn trying(design: &str) -> bool {
-    static DESIGNS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("LANTERNFISH_TRY").unwrap_or_default());
-    !DESIGNS.is_empty() && DESIGNS.contains(design)
-}
 pub use url::*;

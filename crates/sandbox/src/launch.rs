@@ -98,7 +98,6 @@ fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<
         ("LAMBDA_TASK_ROOT", CODE_DIR),
         ("LAMBDA_RUNTIME_DIR", RUNTIME_DIR),
         ("LANTERNFISH_FUNCTION_ARN", function_arn),
-        ("LANTERNFISH_POLL", if model::trying("poll") { "1" } else { "" }),
     ];
     let all = defaults
         .into_iter()

@@ -65,10 +65,8 @@ pub fn receive_bytes(socket: impl AsFd, buffer: &mut [u8]) -> io::Result<(usize,
 
 /// Lets the event loop wait until `fd` is readable.
 pub fn watch(fd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
-    let interest =
-        if model::trying("writable") { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
     // SAFETY: an `OwnedFd` stays open for as long as it is held.
-    Ok(unsafe { AsyncFd::register_with_interest(fd, interest) }?)
+    Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
 }
 
 /// Runs `child` in a new process, which has no descriptors but the standard three and `keep`.

@@ -42,7 +42,6 @@ pub fn link<Out: Serialize, In: DeserializeOwned>(
         encoder,
         batch: Vec::new(),
         written: 0,
-        spin_until: None,
         read_in_a_row: 0,
         pulse: Pulse { period: beat_period(limits.silence), ..Pulse::default() },
         closed: None,
@@ -149,7 +148,6 @@ struct Shared {
     encoder: Encoder,
     batch: Vec<u8>,
     written: usize,
-    spin_until: Option<Instant>,
     /// Bytes since the receiver last gave way. A peer with a backlog must not have the thread to itself.
     read_in_a_row: usize,
     pulse: Pulse,
@@ -185,10 +183,6 @@ async fn drive(shared: Rc<RefCell<Shared>>) {
         if let Poll::Ready(Err(error)) = shared.poll_write(context) {
             shared.close(error);
         }
-        shared.spin_until.take_if(|until| *until < Instant::now());
-        if shared.spin_until.is_some() {
-            let _: Poll<()> = let_others_run(context);
-        }
         shared.writer = Some(context.waker().clone());
         if shared.closed.is_some() { Poll::Ready(()) } else { Poll::Pending }
     })
@@ -208,12 +202,6 @@ impl Shared {
             self.close(error);
         } else if self.buffered_bytes() > self.limits.max_buffered_bytes {
             self.close(io::Error::new(io::ErrorKind::QuotaExceeded, "the peer is not keeping up"));
-        }
-        if model::trying("unbatched") {
-            let _ = self.poll_write(&mut Context::from_waker(Waker::noop()));
-        }
-        if model::trying("spin") {
-            self.spin_until = Some(Instant::now() + Duration::from_micros(150));
         }
         wake(&mut self.writer);
     }
