@@ -52,6 +52,10 @@ class Function:
 
         return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_ours(process)]
 
+    def pid_with(self, file):
+        """A process of the sandbox that has this file in its /tmp."""
+        return next(pid for pid in self.pids() if os.path.exists(f"/proc/{pid}/root/tmp/{file}"))
+
 
 def from_outside(attack, *arguments):
     event = json.dumps({"attack": attack, "arguments": arguments})
@@ -66,21 +70,23 @@ def printed(answer):
 def cluster(module_cluster):
     with open(os.devnull) as leak:
         legacy = {"env": {"WORKERS_SECRET": "hunter2"}, "pass_fds": [leak.fileno()]}
-        return module_cluster(*"--workers 1 --partitions 1 --frontends 1 --dispatchers 1".split(), **legacy)
+        return module_cluster(
+            *"--workers 1 --partitions 1 --frontends 1 --dispatchers 1 --set keep_alive_s=3600".split(),
+            **legacy,
+        )
 
 
 @pytest.fixture(scope="module")
 def neighbour(cluster):
     function, secret = Function(cluster.new_tenant()), uuid.uuid4().hex
-    first = function.attack("hold", secret).result
-    neighbour = SimpleNamespace(**first["got"], secret=secret, pid=function.pids()[0], answers=0, done=False)
+    held = function.got("hold", secret)
+    neighbour = SimpleNamespace(**held, secret=secret, pid=function.pid_with("secret"), answers=0, done=False)
 
     def keep_asking():
         while not neighbour.done:
-            assert function.attack("read", "/tmp/secret").result == {
-                "sandbox": first["sandbox"],
-                "got": secret,
-            }
+            # Placement may start it a second sandbox, so the first is watched from outside.
+            assert function.name in function.got("read", "/proc/self/environ")
+            assert Path(f"/proc/{neighbour.pid}/root/tmp/secret").read_text() == secret
             neighbour.answers += 1
             time.sleep(0.02)
 
@@ -194,11 +200,9 @@ def test_it_has_no_privilege_and_shares_no_namespace(intruder, neighbour):
     assert len({os.stat(f"/proc/{pid}").st_uid for pid in pids}) == (3 if IS_ROOT else 1)
 
 
-def test_killing_init_does_nothing(intruder):
-    answers = [
-        intruder.attack("send_signal", 1, number).result for number in (signal.SIGKILL, signal.SIGSTOP)
-    ]
-    assert answers[0] == answers[1] == {"sandbox": intruder.attack("nothing").result["sandbox"], "got": None}
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_signalling_init_does_nothing(number, intruder):
+    assert intruder.attack("signal_init", number).result["error"] == "ECONNREFUSED"
 
 
 # With arguments that make each harmless where it is let through.
@@ -312,10 +316,10 @@ def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster):
 def test_a_daemon_is_frozen_between_invokes(fresh):
     function = fresh()
     function.got("start_daemon", "return")
-    times = Path(f"/proc/{function.pids()[0]}/root/tmp/times")
+    times = Path(f"/proc/{function.pid_with('times')}/root/tmp/times")
     eventually(lambda: time.time() - times.stat().st_mtime > 2)
     frozen_at = times.stat().st_mtime
-    assert len(function.pids()) == 2
+    assert len(function.pids()) >= 2
 
     eventually(lambda: function.got("nothing") and times.stat().st_mtime > frozen_at)
 

@@ -72,6 +72,13 @@ def send_signal(pid, number):
     os.kill(pid, number)
 
 
+def signal_init(number):
+    """Then makes a call that only a running init can answer."""
+    os.kill(1, number)
+    time.sleep(0.1)
+    connect_tcp(1)
+
+
 def connect_tcp(port):
     socket.create_connection(("127.0.0.1", port)).close()
 
