@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::budget::Holder;
+use crate::overload::Share;
 
 /// How long a connection may take to show a good signature.
 const STRANGER_PATIENCE: Duration = Duration::from_secs(20);
@@ -32,6 +33,7 @@ pub struct Connection {
     pub is_private: Cell<bool>,
     /// The node is stopping.
     pub is_leaving: Cell<bool>,
+    pub share: Share,
     /// Who last proved a request on it.
     holder: Cell<Holder>,
     last_served: Cell<Instant>,
@@ -140,6 +142,7 @@ impl Connections {
             peer,
             is_private: Cell::new(false),
             is_leaving: Cell::new(false),
+            share: Share::default(),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),
             running: Cell::new(0),

@@ -69,6 +69,11 @@ impl ApiError {
         Self::throttled("CallerRateLimitExceeded", message)
     }
 
+    pub fn overloaded() -> Self {
+        metrics::counter!("lanternfish_frontend_shed_total", "what" => "overload").increment(1);
+        Self::unavailable("This endpoint has more requests than it can serve; retry later.")
+    }
+
     pub fn unavailable(message: impl ToString) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "ServiceException", message)
     }

@@ -19,6 +19,7 @@ use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error::ApiError;
 use crate::invoke::{self, Invokes, Order};
+use crate::overload::Overload;
 use crate::proxy::Proxy;
 use crate::route::Route;
 use crate::url::{self, Urls};
@@ -30,6 +31,7 @@ pub struct Gateway {
     pub tls: TlsAcceptor,
     requires_tls: bool,
     budget: Rc<Budget>,
+    overload: Rc<Overload>,
     directory: Directory,
     keys: Keys,
     invokes: Invokes,
@@ -43,6 +45,7 @@ impl Gateway {
             tls: crate::tls::acceptor(config)?,
             requires_tls: config.settings.frontend_requires_tls,
             budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
+            overload: Overload::watch(),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, &identity, events),
@@ -120,6 +123,9 @@ impl Gateway {
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
+        if !self.overload.admits(&upload.connection.share) {
+            return Err(ApiError::overloaded());
+        }
         if self.requires_tls && !upload.connection.is_private.get() {
             return Err(ApiError::denied("This endpoint serves only HTTPS."));
         }

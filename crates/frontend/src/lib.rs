@@ -14,6 +14,7 @@ mod directory;
 mod error;
 mod gateway;
 mod invoke;
+mod overload;
 mod proxy;
 pub mod route;
 mod server;

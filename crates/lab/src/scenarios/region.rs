@@ -66,10 +66,16 @@ pub async fn run(options: &Options) -> Result<Lab> {
         Some(rate) => rate,
         None => HELD_SHARE * region.peak("peak_per_s", region.traffic.clone(), 1e6 * scale.max(0.02)).await?,
     };
-    region.hold(rate).await?;
-    region.one_cell(CELL_PER_S.min(rate)).await?;
-    region.turmoil(rate).await?;
-    if region.lab.cluster.is_local()? {
+    if region.lab.wants("region") {
+        region.hold(rate).await?;
+    }
+    if region.lab.wants("cell") {
+        region.one_cell(CELL_PER_S.min(rate)).await?;
+    }
+    if region.lab.wants("sale") {
+        region.turmoil(rate).await?;
+    }
+    if region.lab.wants("restarts") && region.lab.cluster.is_local()? {
         region.restarts(rate / 10.0).await?;
     }
     Ok(region.lab)
@@ -130,9 +136,9 @@ impl Region {
     async fn hold(&self, rate: f64) -> Result<()> {
         let lab = &self.lab;
         let held = RISE_S..RISE_S + lab.stretched(60.0);
-        let (invokes, (cost, deploys)) = lab
+        let (invokes, cost) = lab
             .drive_while("the region", rising(rate, held.end, self.traffic.clone()), async |start| {
-                tokio::try_join!(self.cost(start, held.clone()), self.redeploy(start, held.end))
+                tokio::join!(self.cost(start, held.clone()), self.redeploy(start, held.end)).0
             })
             .await?;
         let per_s = successes_per_s(&invokes, held.clone());
@@ -155,7 +161,6 @@ impl Region {
         );
         lab.report("cold_share", stats::share(theirs.clone(), Entry::was_cold));
         lab.report("failed_share", stats::share(theirs, |entry| !entry.succeeded()));
-        lab.report("deploys", deploys as f64);
         Ok(())
     }
 
@@ -265,23 +270,26 @@ impl Region {
         Ok(())
     }
 
-    /// Moves aliases to new code until `end_s`, and says how often.
-    async fn redeploy(&self, start: Start, end_s: f64) -> Result<usize> {
+    /// Moves aliases to new code until `end_s`.
+    async fn redeploy(&self, start: Start, end_s: f64) {
         const AT_ONCE: usize = 4;
         let aliased: Vec<_> = self.functions.iter().filter(|function| function.spec.aliased).collect();
         let pause_s = AT_ONCE as f64 / (DEPLOYS_PER_S * self.scale).max(1.0);
         let deployer = async |own: &[&Function]| {
-            let mut deploys = 0;
+            let mut deploys = Vec::new();
             while now_us() < start.plus_us(end_s) {
                 let function = own[self.lab.rng().random_range(..own.len())];
-                self.lab.move_alias(function, &self.lab.publish(function).await?).await?;
-                deploys += 1;
-                start.at(end_s.min(pause_s * deploys as f64)).await;
+                let deploy =
+                    async { self.lab.move_alias(function, &self.lab.publish(function).await?).await };
+                deploys.push(deploy.await.is_ok());
+                start.at(end_s.min(pause_s * deploys.len() as f64)).await;
             }
-            anyhow::Ok(deploys)
+            deploys
         };
         let deployers = aliased.chunks(aliased.len().div_ceil(AT_ONCE)).map(deployer);
-        Ok(futures::future::try_join_all(deployers).await?.iter().sum())
+        let deploys = futures::future::join_all(deployers).await.concat();
+        self.lab.report("deploys", deploys.len() as f64);
+        self.lab.report("deploys_failed_share", stats::share(deploys.iter(), |succeeded| !succeeded));
     }
 
     async fn cost(&self, start: Start, seconds: Range<f64>) -> Result<Cost> {
