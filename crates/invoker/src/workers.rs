@@ -77,9 +77,10 @@ impl Worker {
         if timeout(until - asked_at, self.answered.notified()).await.is_ok() {
             return if self.state.borrow().link.is_some() { CallEvent::Ready } else { CallEvent::LinkLost };
         }
-        // It may be this thread that was slow, with the answer waiting in the socket.
+        // It may be this thread that was slow, with the answer waiting in the socket. Anything heard since
+        // the offer will do: to give the lease back would only make the thread slower still.
         yield_now().await;
-        if self.state.borrow().reach.is_fresh(now()) {
+        if self.state.borrow().reach.is_fresh(asked_at) {
             return CallEvent::Ready;
         }
         self.judge(|reach| reach.offer_lapsed(now()));

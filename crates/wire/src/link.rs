@@ -42,7 +42,6 @@ pub fn link<Out: Serialize, In: DeserializeOwned>(
         encoder,
         batch: Vec::new(),
         written: 0,
-        read_in_a_row: 0,
         pulse: Pulse { period: beat_period(limits.silence), ..Pulse::default() },
         closed: None,
         writer: None,
@@ -116,7 +115,9 @@ impl<In: DeserializeOwned> Receiver<In> {
         loop {
             let step = match self.decoder.next_frame() {
                 Ok(Some(Frame::Message(message, cargo))) => return Poll::Ready(Ok((message, cargo))),
-                Ok(Some(Frame::Part)) => continue,
+                // A large cargo gives way to other tasks. Small messages must not: they are work that is
+                // nearly done, and a busy thread would take on new work faster than it finished the old.
+                Ok(Some(Frame::Part)) => return let_others_run(context),
                 Ok(Some(Frame::Ping { silence })) => {
                     shared.keep_pace_with(silence);
                     continue;
@@ -148,8 +149,6 @@ struct Shared {
     encoder: Encoder,
     batch: Vec<u8>,
     written: usize,
-    /// Bytes since the receiver last gave way. A peer with a backlog must not have the thread to itself.
-    read_in_a_row: usize,
     pulse: Pulse,
     closed: Option<io::Error>,
     writer: Option<Waker>,
@@ -232,17 +231,11 @@ impl Shared {
         let Some(stream) = &mut self.stream else {
             return Poll::Ready(Err(io::ErrorKind::NotConnected.into()));
         };
-        if self.read_in_a_row > PART_BYTES {
-            self.read_in_a_row = 0;
-            return let_others_run(context);
-        }
         let Poll::Ready(count) = pin!(stream.read_buf(buffer)).poll(context)? else {
-            self.read_in_a_row = 0;
             self.pulse.waited.get_or_insert_default();
             self.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
-        self.read_in_a_row += count;
         self.pulse.waited = None;
         Poll::Ready(match count {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link")),
