@@ -26,6 +26,7 @@ const LEAD: Duration = Duration::from_millis(500);
 const MERE_NOISE: u32 = 3;
 /// For each new peak: one to replace the spare that was taken, and two to get ahead.
 const MOST_STARTS_PER_PEAK: u32 = 3;
+const BACKLOG_LASTS: Duration = Duration::from_millis(500);
 const RAMP_OVER_AFTER: Duration = Duration::from_secs(5);
 /// Neither a guess nor a hog displaces a sandbox that was used more recently than this.
 pub const IN_USE: Duration = Duration::from_secs(10);
@@ -45,6 +46,7 @@ pub struct Ahead {
     /// Each provisioned version's sandboxes on hosts that can't be used.
     stranded: Table<VersionId, u32>,
     provisioned_at: Time,
+    backlog_until: Time,
     /// Goes round the hosts, so that a version's sandboxes are spread as evenly as its allowances.
     next_host: u32,
 }
@@ -58,6 +60,11 @@ struct Ramp {
 }
 
 impl Ahead {
+    /// The invokes that waited out a takeover arrive all at once, which would look like a ramp of everything.
+    pub fn expect_backlog(&mut self, now: Time) {
+        self.backlog_until = now + BACKLOG_LASTS;
+    }
+
     pub fn start_failed(&mut self, version: VersionId, now: Time) {
         self.paused_until.insert(version, now + PAUSE_AFTER_FAILURE);
     }
@@ -79,7 +86,7 @@ impl Ahead {
 impl Owner {
     /// Called for every lease. Only real runs raise a peak, so starts that fail can't feed on themselves.
     pub(super) fn follow_ramp(&mut self, acquire: &Acquire, version: VersionId, cold: bool, turn: &mut Turn) {
-        if !cold && !self.ahead.ramps.contains_key(&version) {
+        if turn.now < self.ahead.backlog_until || !cold && !self.ahead.ramps.contains_key(&version) {
             return;
         }
         let stock = self.seats.stock(version);
@@ -178,7 +185,14 @@ impl Owner {
         let is_prompt = |&(_, index): &(u32, MemberIndex)| !self.members[index].backlogged;
         let with_room = || hosts().filter(|&(_, index)| !self.seats.is_full(index));
         let full = hosts().filter(is_prompt).chain(hosts()).take(STALE_CHOICES);
-        let mut choices = with_room().filter(is_prompt).chain(with_room()).chain(full);
-        choices.find_map(|(skipped, index)| Some((skipped, self.seats.cheapest(index, is_stale)?)))
+        // More sandboxes than a host's allowance could never all be leased.
+        let could_be_used = |&(_, index): &(u32, MemberIndex)| {
+            let held = self.seats.of(index).iter().filter(|seat| seat.state.version() == Some(version));
+            self.seats.load(index).resident < spread.allowance || held.count() < spread.allowance as usize
+        };
+        let choices = with_room().filter(is_prompt).chain(with_room()).chain(full);
+        choices
+            .filter(could_be_used)
+            .find_map(|(skipped, index)| Some((skipped, self.seats.cheapest(index, is_stale)?)))
     }
 }

@@ -130,6 +130,9 @@ impl Owner {
         }
         let serving = self.is_serving(turn.now);
         if serving && !self.announced {
+            if self.epoch > Epoch(1) {
+                self.ahead.expect_backlog(turn.now);
+            }
             turn.out.push(Effect::Announce(self.announcement()));
         }
         self.announced = serving;
