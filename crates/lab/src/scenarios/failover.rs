@@ -1,15 +1,14 @@
 //! A full partition loses its owner under load, in every way that we can think of.
 
-use std::collections::HashSet;
-
 use anyhow::{Context, Result};
 use model::Role;
 
 use super::{cell, scaled};
 use crate::{
     clock,
+    cluster::Partition,
     faults::{Fault, Injected},
-    functions::{Function, Limit, Spec},
+    functions::{Limit, Spec},
     handlers::Runtime,
     load::{Call, Load, Pace, Spread, Stream},
     record::Entry,
@@ -22,7 +21,7 @@ const HOSTS: usize = 300;
 const SALE: usize = 20_000;
 const OTHERS: usize = 2_000;
 const OTHERS_PER_S: usize = 40_000;
-/// Idle sandboxes that bring the cell to 120,000.
+/// Idle sandboxes that bring the cell to at least 120,000.
 const SLEEPERS: usize = 90_000;
 const SLEEPERS_PER_FUNCTION: usize = 100;
 const SMALL_POOLS: usize = 1_000;
@@ -65,23 +64,17 @@ pub async fn run(options: &Options) -> Result<Lab> {
     // Their limit keeps the platform from starting more ahead of what it takes for a ramp.
     let sleeper = Spec { limit: Limit::Tenant(SLEEPERS_PER_FUNCTION as u32), ..spec };
     let sleepers = lab.deploy_all(vec![sleeper; scaled(SLEEPERS / SLEEPERS_PER_FUNCTION, scale, 1)]).await?;
-    let asleep = roll_call(&lab, &sleepers).await?;
+    let hold = |function| vec![Call::to(function).lasting(Spread::fixed(2.0)); SLEEPERS_PER_FUNCTION];
+    let filling = Stream::new(Pace::Sweep { clients: 30_000, pause_s: 0.0 }, sleepers.iter().flat_map(hold));
+    lab.drive("filling the cell", filling).await?;
     lose_owners(&lab, spec, scale).await?;
-    lab.report("warm_sandboxes_lost", asleep.difference(&roll_call(&lab, &sleepers).await?).count() as f64);
+    // Every sandbox that a worker has ever started must still be there, and known to the last owner.
+    let started = lab.cluster.metric(Role::Worker, "lanternfish_sandbox_start_seconds_count").await?;
+    lab.report("warm_sandboxes_lost", started - resident(&lab.cluster.partitions().await?[0]));
     if lab.wants("silent_host") {
         lose_owner_and_host(&lab, spec, scale).await?;
     }
     Ok(lab)
-}
-
-/// Makes each function run in many sandboxes at once, and says which.
-async fn roll_call(lab: &Lab, functions: &[Function]) -> Result<HashSet<u64>> {
-    let calls = functions
-        .iter()
-        .flat_map(|function| vec![Call::to(function).lasting(Spread::fixed(2.0)); SLEEPERS_PER_FUNCTION]);
-    let invokes =
-        lab.drive("roll call", Stream::new(Pace::Sweep { clients: 30_000, pause_s: 0.0 }, calls)).await?;
-    Ok(invokes.all().filter(|entry| entry.succeeded()).map(|entry| entry.run.sandbox).collect())
 }
 
 async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
@@ -105,13 +98,13 @@ async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
             for (index, case) in cases.iter().copied().enumerate() {
                 start.at(fault_s(index) - 0.5).await;
                 let before = lab.cluster.partitions().await?.swap_remove(0);
-                let faults = case.faults(lab, before.owner.context("no owner")?).await?;
+                let faults = case.faults(lab, before.owner.clone().context("no owner")?).await?;
                 if !lab.can_inject(&faults[0])? {
                     continue;
                 }
-                if let (Some(live), 0) = (before.live, index) {
+                if let (Some(live), 0) = (&before.live, index) {
                     lab.report("hosts", live.hosts.len() as f64);
-                    lab.report("resident", live.hosts.iter().map(|host| f64::from(host.resident)).sum());
+                    lab.report("resident", resident(&before));
                     lab.report("live_leases", live.hosts.iter().map(|host| f64::from(host.running)).sum());
                 }
                 start.at(fault_s(index)).await;
@@ -121,11 +114,9 @@ async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
                 lab.heal_all(faults).await?;
                 start.at(fault_s(index + 1) - 1.0).await;
                 lab.cluster.until_serving().await?;
-                lab.report_case(
-                    case.name(),
-                    "takeovers",
-                    (lab.cluster.partitions().await?[0].epoch - before.epoch) as f64,
-                );
+                let after = lab.cluster.partitions().await?.swap_remove(0);
+                lab.report_case(case.name(), "takeovers", (after.epoch - before.epoch) as f64);
+                lab.report_case(case.name(), "sandboxes_added", resident(&after) - resident(&before));
             }
             Ok(struck)
         })
@@ -192,6 +183,10 @@ async fn lose_owner_and_host(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
     lab.report("small_pools_blocked_share", stats::share(small(fault_s..heal_s), held_up));
     lab.report("small_pools_blocked_after_share", stats::share(small(heal_s..heal_s + 60.0), failed));
     Ok(())
+}
+
+fn resident(partition: &Partition) -> f64 {
+    partition.live.iter().flat_map(|live| &live.hosts).map(|host| f64::from(host.resident)).sum()
 }
 
 /// From when the first fault was asked for until the last had surely taken hold.
