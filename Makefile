@@ -8,7 +8,9 @@ ENGINES := $(BIN)/etcd $(BIN)/nats-server
 help: ## List the targets
 	@awk -F':.*## ' 'NF == 2 { printf "  make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
-up: build ## Build, and run a local cluster with an example function until Ctrl-C
+up: ## Build, and run a local cluster with an example function until Ctrl-C
+	@scripts/need cargo cc go python3.11
+	@$(MAKE) --no-print-directory build
 	@exec $(BIN)/lanternfish up --example
 
 build: $(ENGINES) ## Leave the programs and the storage engines in target/release

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use etcd_client::{Client, Member};
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
 use model::{Node, NodeConfig, Role};
 use tokio::time::{sleep, timeout};
 
@@ -55,6 +55,8 @@ impl<'a> Others<'a> {
             Ok(member.member_add([url.as_str()], None).await?)
         };
         let after = timeout(PATIENCE, replace).await.context("they didn't answer")??;
+        // etcd exits if the member that it asks at start-up hasn't applied this yet. A read waits for that.
+        join_all(self.members.iter().map(|other| timeout(PATIENCE, revision_at(other.kv_client())))).await;
         let entry = |member: &Member| {
             let name = if is_me(&member) { self.me.name.clone() } else { format!("{:x}", member.id()) };
             format!("{name}={}", member.peer_urls().concat())

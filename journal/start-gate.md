@@ -1,0 +1,71 @@
+# etcd's start gate
+
+**The problem.** Raft assumes that a disk remembers. Stop C, write to A and B, kill both, and give B yesterday's disk:
+B and C elect a leader that never saw the writes. With the gate switched off, `lanternfish-lab run disks` shows it.
+Control denied a function that it had acknowledged, and the cluster never served again. With one flipped bit in B's
+database, a function was lost too. (Starting all three together, and B alone, happened to pass, once each.) NATS needs
+no gate, because its servers don't vote: see [replication.md](replication.md).
+
+One constraint shaped the rest: a node's pid must be the engine's, so that pausing it pauses etcd. The gate therefore
+decides everything beforehand and then `exec`s. Nothing is left running to correct a mistake.
+
+## Who may start
+
+| Design | Why not |
+|---|---|
+| Wait for all three, compare logs, start the best two, then admit the third | The plan. But the first to start is no longer there to be compared with, and "one runs and two restart" needs a case of its own |
+| A counter on each disk that peers remember | It misses a copy that is newer than its last tick |
+| Keep the old disk, and force a new term first | Does nothing for an empty or damaged one, so it would be a second mechanism |
+| **Start if ahead of any other node that waits; else rejoin as a new member once the others commit** | Chosen |
+
+Only the last was built. It came from listing the first one's cases and seeing that they all say one thing: *the node
+that is furthest behind never starts by itself.* If a stale disk does start, it is ahead of a sound one, so it holds all
+that the two of them committed. Anything else is on the third, and the laggard can't start to outvote it. No node has to
+know who is running. `gate/tests.rs` checks this over every combination of short logs.
+
+The plan was to rejoin as a learner and be promoted. Nobody is left to promote it after `exec`, and it isn't needed: a
+new member has promised nothing, and both others committed its joining. So strictly it may vote before it has caught
+up, but under a new identity, whose vote can lose nothing. Every lone restart takes this path, sound disk or not, since
+a disk can't show that it isn't old.
+
+**The price** is that with one node down, restarting a second stops changes until the first is back. The gate says so in
+its log, and `node trust-disk` overrules it.
+
+## Finding damage
+
+etcd checksums its log but not its database. The first idea was for gates to compare digests of their databases. That
+fails in exactly the case above: only A and B have the write, they differ, and C agrees with both. So each sealed value
+carries a CRC that needs no key, and the gate reads the B+ tree itself, checking its layout.
+
+That seemed complete until a test flipped 500 random bits in a real database, kept those that went unnoticed, and
+started etcd on the result.
+
+1. In 3 runs of 6, etcd never came up: bits in its own bookkeeping. A node that gets through the gate and dies leaves
+   the third waiting for ever. Checking each field would tie us closer to etcd's format, so the gate now *tries* etcd on
+   the disk, cut off from its peers, and believes the result.
+2. Then 2 runs of 24 failed. A changed member ID loads, but never wins an election; it is now checked. And a deletion
+   has no value to carry a checksum, so a flip in its key brings the record back. A deletion must now name a key that
+   exists. 48 runs of 48 then passed.
+
+**Two holes remain**, and that test steps round both: a deletion whose key is flipped into another that exists, and a
+flipped deletion within a compaction that a crash cut short. Both also need a restart of all of etcd. Damage under a
+running member is not looked for; the seal keeps such a value from being believed, but a rejoining node may copy it.
+
+## Results
+
+On one 32-core machine that was busy with other work (load about 60), `lanternfish-lab run disks` ran 26 cases in two
+minutes: old, empty and twice bit-flipped disks in three orders of return, and a full disk, for each engine. Nothing was
+lost, and the slowest repair took 2.3 s. Restarting one etcd node took 0.7–1.0 s, and a whole stopped cluster 1.7–1.9 s.
+
+In 70 rounds of killing one to three members at random moments during a rejoin or a restart, nothing was lost or stuck.
+Twice both others were killed just as the newcomer started; its etcd exited, and had to be started again.
+
+Power cuts, which drop unsynced writes, on three 4-core virtual store machines, with two more for workers and one for
+`lanternfish-lab run disks --cluster FILE`. Events were held in the queue until the audit.
+
+| Run | Cuts | 202s | Functions created | Lost | Longest without a 202, a change |
+|---|---|---|---|---|---|
+| Sync in about 1 ms | One machine; all; one, and then all | 44,855 | 473 | 0 | 10.0 s, 7.9 s |
+| Disks capped at 600 operations a second | One; all, a second after its return; all | 7,655 | 203 | 0 | 10.6 s, 10.2 s |
+
+The machines were off for 3 to 4 s in each cut of all three.
