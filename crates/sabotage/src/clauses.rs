@@ -53,6 +53,8 @@ pub const CLAUSES: &[Clause] = &[
         "«self.missed_rounds < round»", "true"),
     clause("no-429-for-stray-leases", "a_lease_that_never_reached_its_caller", "lease/src/owner/recount.rs",
         "«now - run.granted_at >= STRAY_AFTER»", "false"),
+    clause("no-leases-for-lost-callers", "a_dead_caller_is_not_given", "lease/src/owner/sweep.rs",
+        "«self.recounts.forget(caller)»", "()"),
 
     // Rule 3: fence, then report.
     clause("conditional-writes", "a_write_that_lands_after", "proof/src/world/etcd.rs",

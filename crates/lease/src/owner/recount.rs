@@ -41,6 +41,14 @@ impl Recounts {
     pub fn has_waiters(&self, pool: Pool) -> bool {
         self.pools.get(&pool).is_some_and(|recount| !recount.waiters.is_empty())
     }
+
+    /// A lease for one of its waiters would take a slot and reach nobody.
+    pub fn forget(&mut self, caller: CallerId) {
+        for Recount { waiters, covered, .. } in self.pools.values_mut() {
+            *covered -= waiters.range(..*covered).filter(|(asker, _)| *asker == caller).count();
+            waiters.retain(|(asker, _)| *asker != caller);
+        }
+    }
 }
 
 impl Owner {

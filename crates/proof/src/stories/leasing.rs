@@ -93,6 +93,19 @@ fn a_dead_caller_leaks_no_slot() {
 }
 
 #[test]
+fn a_dead_caller_is_not_given_the_slot_that_it_was_waiting_for() {
+    let mut world = World::selling(workers(1), 1, 10);
+    let first = world.buy(ms(10));
+    world.lag(FIRST, A, ms(40));
+    world.buy_at(OTHER_CALLER, ms(1));
+
+    world.inflict(Fault::Kill(OTHER_CALLER, FOR_GOOD));
+
+    assert_eq!(world.outcome(first), Ok(Success));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
 fn a_lease_on_its_way_is_not_forgotten_when_its_host_reports_again() {
     let mut world = World::selling(workers(3), 1, 10);
     let warming = world.buy(Duration::ZERO);
