@@ -8,6 +8,7 @@ import _json
 import builtins
 import marshal
 import os
+import select
 import sys
 import time
 from _struct import Struct
@@ -18,12 +19,17 @@ READY, RESULT, ERROR, FATAL = range(4)
 NO_TOKEN = bytes(8)
 EVENT_HEADER = Struct("<II8sQ36s")
 REPLY_HEADER = Struct("<II")
+FLUSHES = (sys.stdout.flush, sys.stderr.flush)
 READ_ONLY_CODE = ("/var/task/", "/opt/")
 MOST_BYTECODE_BYTES = 6_000_000
+running = SimpleNamespace(request_id="")
 
 
 def main():
     prepare_interpreter()
+    # Asleep in `read`, this process would also be woken whenever the worker took a reply.
+    channel = select.poll()
+    channel.register(CHANNEL, select.POLLIN)
     read = open(CHANNEL, "rb", closefd=False).read
     bytecode = SharedBytecode(read(int.from_bytes(read(4), "little")))
     try:
@@ -32,10 +38,10 @@ def main():
         return reply(FATAL, report(error, ""), NO_TOKEN)
     reply(READY, bytecode.offer(), NO_TOKEN)
 
-    while header := read(EVENT_HEADER.size):
+    while channel.poll() and (header := read(EVENT_HEADER.size)):
         extras_length, payload_length, token, deadline_ms, request_id = EVENT_HEADER.unpack(header)
-        extras, payload = read(extras_length), read(payload_length)
-        request_id = LoggingSetup.request_id = request_id.decode()
+        extras, payload = extras_length and read(extras_length), read(payload_length)
+        request_id = running.request_id = request_id.decode()
         try:
             context = LambdaContext(request_id, deadline_ms, extras)
             kind, body = RESULT, encode(handler(decode(payload), context))
@@ -76,7 +82,7 @@ class LambdaContext:
 
 
 def parse_client_context(text):
-    fields = from_json(text.encode())
+    fields = decode(text.encode())
     client = fields.get("client")
     return SimpleNamespace(
         custom=fields.get("custom"), env=fields.get("env"), client=client and SimpleNamespace(**client)
@@ -142,19 +148,36 @@ class SharedBytecode:
 
 def decode(payload):
     try:
-        return from_json(payload) if payload else {}
+        text = payload.decode()
+        event, end = scan_json(text, 0)
+        if end == len(text):
+            return event
+    except Exception:
+        pass
+    return decode_unusual(payload)
+
+
+def decode_unusual(payload):
+    """Space around the value, another encoding, or not JSON at all."""
+    if payload != (stripped := payload.strip(b" \t\r\n")):
+        return decode(stripped)
+    import json
+
+    try:
+        return json.loads(payload or "{}")
     except ValueError as error:
         raise Fault("UnmarshalError", f"Unable to unmarshal input: {error}") from None
 
 
 def encode(result):
-    if type(result).__name__ == "coroutine":
-        result = run_to_completion(result)
-    if isinstance(result, bytes):
-        return result
+    if type(result) is not dict:
+        if type(result).__name__ == "coroutine":
+            result = run_to_completion(result)
+        if isinstance(result, bytes):
+            return result
     try:
-        return to_json(result).encode()
-    except (TypeError, ValueError) as error:
+        return "".join(json_pieces(result, 0)).encode()
+    except (TypeError, ValueError, RecursionError) as error:
         raise Fault("MarshalError", f"Unable to marshal response: {error}") from None
 
 
@@ -182,26 +205,10 @@ scan_json = _json.make_scanner(
         parse_constant=float,
     )
 )
-
-
-def from_json(data):
-    try:
-        text = data.decode().strip(" \t\r\n")
-        value, end = scan_json(text, 0)
-        if end == len(text):
-            return value
-    except Exception:
-        pass
-    import json
-
-    return json.loads(data)
-
-
-def to_json(value):
-    quote = _json.encode_basestring_ascii
-    return "".join(
-        _json.make_encoder({}, decimal_as_number, quote, None, ": ", ", ", False, False, True)(value, 0)
-    )
+# It keeps no record of where it has been, so a value that holds itself ends in a RecursionError.
+json_pieces = _json.make_encoder(
+    None, decimal_as_number, _json.encode_basestring_ascii, None, ": ", ", ", False, False, True
+)
 
 
 def report(error, request_id):
@@ -218,23 +225,24 @@ def report(error, request_id):
     trace = "Traceback (most recent call last):\n" + "".join(stack) if stack else ""
     os.write(2, f"[ERROR] {error_type}: {error}\n{trace}".encode(errors="replace"))
     body = {"errorMessage": str(error), "errorType": error_type, "requestId": request_id, "stackTrace": stack}
-    return to_json(body).encode()
+    return encode(body)
 
 
 def reply(kind, body, token):
     # The worker takes what was printed before the reply to be this invoke's.
-    for stream in (sys.__stdout__, sys.__stderr__):
-        if not stream.closed:
-            stream.flush()
+    for flush in FLUSHES:
+        try:
+            flush()
+        except ValueError:
+            pass  # The handler has closed it.
     message = REPLY_HEADER.pack(kind, len(body)) + body + token
-    while message:
-        message = message[os.write(CHANNEL, message) :]
+    written = os.write(CHANNEL, message)
+    while written < len(message):
+        written += os.write(CHANNEL, message[written:])
 
 
 class LoggingSetup:
     """Gives `logging` a handler, as Lambda does, but only once something imports it."""
-
-    request_id = ""
 
     @classmethod
     def find_spec(cls, name, path, target=None):
@@ -253,9 +261,9 @@ class LoggingSetup:
         logging.basicConfig(stream=sys.stdout, format=layout, datefmt="%Y-%m-%dT%H:%M:%S")
         logging.root.handlers[0].addFilter(cls.add_request_id)
 
-    @classmethod
-    def add_request_id(cls, record):
-        record.aws_request_id = cls.request_id
+    @staticmethod
+    def add_request_id(record):
+        record.aws_request_id = running.request_id
         return True
 
 
