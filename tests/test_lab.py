@@ -1,8 +1,10 @@
 """Short forms of the lab's scenarios. They assert the promises; speed is for the full forms to judge."""
 
 import json
+import os
 from pathlib import Path
 
+import pytest
 import pytest
 from harness import BINARY, require, run
 
@@ -18,6 +20,9 @@ def lab(scenario, *flags):
 
 def faults(scenario, *flags):
     require("ip")
+    if os.geteuid() != 0 and scenario in ("alias", "chaos"):
+        excuse = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        excuse("real sandboxes on the lab's private network need root")
     return lab(scenario, *flags)
 
 

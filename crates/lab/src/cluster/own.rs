@@ -77,7 +77,8 @@ impl Cluster {
         if shape.separate_machines {
             let start = async |node| {
                 cluster.lanternfish_on(&node, "machine bootstrap").await?;
-                cluster.lanternfish_on(&node, "machine start").await
+                cluster.lanternfish_on(&node, "machine start").await?;
+                cluster.lanternfish_on(&node, "machine wait").await
             };
             try_join_all(cluster.nodes()?.into_iter().map(start)).await?;
             cluster.until_serving().await?;
