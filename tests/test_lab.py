@@ -5,7 +5,6 @@ import os
 from pathlib import Path
 
 import pytest
-import pytest
 from harness import BINARY, require, run
 
 
