@@ -22,6 +22,23 @@ the lab's own is their router, where a cut is a `blackhole` rule. As a side effe
 many-machine set-up, with TLS. The first version worked here and nowhere on twelve other machines: they had
 `arp_ignore=1`, which new namespaces inherit, and our router's address was only on its loopback.
 
+## Would it notice?
+
+The checker's own tests plant violations in a record. To test the whole chain we also broke the real system in four
+ways, one line each, and ran one seed of a scenario against it.
+
+| Broken | Scenario | Violations |
+|---|---|---|
+| Admit one run over the limit | `chaos` | 703 over the limit |
+| Send again when a worker's link is lost | `chaos` | 23 ran though refused |
+| Acknowledge a change without asking the owner | `chaos` | 3 stale |
+| | `alias` | 242 stale, by up to 1.9 s; 115 over the limit |
+| Don't charge for a silent host | `chaos` | **none** |
+| | `failover` | 91 over the limit |
+
+So one seed of chaos can miss a fault that needs a takeover and a silent host together, and the aimed scenarios earn
+their place. The second runs of the resent invokes went unseen where the first had died with its worker.
+
 ## What chaos found
 
 The first 24 seeds ran on twelve 4-core machines, two each: 595,470 invokes, 775 faults, 155 takeovers. One seed
