@@ -10,10 +10,11 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 pytest.register_assert_rewrite("harness")
 
-from harness import RUNTIMES, Cluster, Machines, exclusively
+from harness import RUNTIMES, Cluster, Machines, exclusively, require
 
 
 def pytest_configure(config):
@@ -88,6 +89,24 @@ def tenant(cluster):
 def client(tenant):
     """The tenant's boto3 Lambda client. It never retries, and checks every answer against the API's model."""
     return tenant.client
+
+
+@pytest.fixture
+def page():
+    """A tab of headless Chromium, in which `*.test` is this machine but, as on plain HTTP, not trusted.
+
+    The test fails if a script throws, or if the page breaks its own security policy.
+    """
+    require("chromium")
+    expect.set_options(timeout=60_000)
+    with sync_playwright() as playwright:
+        names = "--host-resolver-rules=MAP *.test 127.0.0.1"
+        page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=[names]).new_page()
+        faults = []
+        page.on("pageerror", lambda error: faults.append(error.stack))
+        page.on("console", lambda line: "Security Policy" in line.text and faults.append(line.text))
+        yield page
+    assert not faults
 
 
 @pytest.fixture(params=RUNTIMES)
