@@ -118,6 +118,7 @@ pub struct Desks(Mutex<HashMap<TenantId, Arc<Desk>>>);
 #[derive(Default)]
 pub struct Desk {
     writing: tokio::sync::Mutex<()>,
+    pub reading_figures: tokio::sync::Mutex<()>,
     pub reading_logs: tokio::sync::Mutex<()>,
     pub uploading: Arc<tokio::sync::Mutex<()>>,
 }

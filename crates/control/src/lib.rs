@@ -5,6 +5,7 @@
 //! once the owner of the tenant's partition has applied it: see [`caller::Caller::edit`].
 
 mod caller;
+mod console;
 mod dead_letters;
 mod error;
 mod keys;
@@ -57,6 +58,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
 
     let routes = Router::new()
         .merge(lambda::routes())
+        .merge(console::routes())
         .merge(dead_letters::routes())
         .merge(keys::routes())
         .merge(logs::routes())

@@ -201,11 +201,13 @@ async fn status(Operator(control): Operator) -> Json<Value> {
             "live": live.map(|(_, claim)| claim),
         })
     };
+    let worker = |node: &Node| (node.name.clone(), node.hosts.iter().map(|host| host.id).collect());
     let partitions: Vec<_> = (0..control.topology.partitions).map(PartitionId).map(describe).collect();
     Json(json!({
         "revision": catalog.revision,
         "tenants": catalog.accounts.len(),
         "partitions": partitions,
+        "workers": control.topology.with_role(Role::Worker).map(worker).collect::<BTreeMap<_, Vec<_>>>(),
         "moving_tenants": moving,
         "host_moves": catalog.host_moves.iter().collect::<BTreeMap<_, _>>(),
         "host_orders": catalog.host_orders.iter().collect::<BTreeMap<_, _>>(),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use lease::message::{Answer, PartitionStatus, Query};
-use model::{PartitionId, PlacementId, Revision, Role, Topology, VersionId};
+use lease::message::{Answer, PartitionStatus, Query, Ticket};
+use model::{Figures, PartitionId, PlacementId, Revision, Role, TenantId, Topology, VersionId};
 use tokio::sync::{broadcast, watch};
 use tokio::time::timeout;
 
@@ -22,6 +22,7 @@ pub struct Owners {
     queries: broadcast::Sender<Query>,
     statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
     counts: broadcast::Sender<(VersionId, u32)>,
+    figures: broadcast::Sender<(Ticket, Arc<Figures>)>,
     /// By partition.
     applied: Arc<[watch::Sender<Revision>]>,
 }
@@ -32,6 +33,7 @@ impl Owners {
             queries: broadcast::Sender::new(4096),
             statuses: broadcast::Sender::new(256),
             counts: broadcast::Sender::new(4096),
+            figures: broadcast::Sender::new(256),
             applied: (0..topology.partitions).map(|_| watch::Sender::default()).collect(),
         };
         for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
@@ -78,6 +80,24 @@ impl Owners {
         timeout(STATUS_WITHIN, ours).await.unwrap_or(0)
     }
 
+    /// The owner's figures for a tenant, or another node's while there is no owner.
+    pub async fn figures(&self, tenant: TenantId, since: u64) -> anyhow::Result<Arc<Figures>> {
+        let (mut answers, ticket, mut best) = (self.figures.subscribe(), rand::random(), None);
+        let mut awaited = self.queries.send(Query::Figures { ticket, tenant, since }).unwrap_or(0);
+        let gather = async {
+            while awaited > 0 {
+                if let Ok((answered, figures)) = answers.recv().await
+                    && answered == ticket
+                {
+                    awaited = if figures.from_owner { 0 } else { awaited - 1 };
+                    best = Some(figures);
+                }
+            }
+        };
+        _ = timeout(STATUS_WITHIN, gather).await;
+        best.context("no placement node answers, or they watch as many tenants as they can")
+    }
+
     /// What each node that answers in time says that it owns.
     pub async fn status(&self) -> Vec<(PlacementId, Vec<PartitionStatus>)> {
         let mut statuses = self.statuses.subscribe();
@@ -110,6 +130,7 @@ impl Owners {
                     }
                     Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
+                    Ok(Answer::Figures(ticket, figures)) => _ = self.figures.send((ticket, figures)),
                     Err(_closed) => return,
                 },
             }

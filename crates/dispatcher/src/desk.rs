@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 use store::nats::{
-    events::{Replica, Shard, Slot},
+    events::{Depth, Replica, Shard, Slot},
     unix_ms,
 };
 use tokio::{sync::Notify, task::spawn_local, time::timeout};
@@ -179,14 +179,14 @@ impl Desk {
 
     async fn report(&self, servers: usize) {
         loop {
-            let (queued, dead) = self.ledger.borrow().counts();
+            let Depth { queued, dead, .. } = self.ledger.borrow().depth();
             let whole = |&server: &usize| {
                 let mut ledger = self.ledger.borrow_mut();
                 let view = ledger.view(server);
                 view.is_some_and(|view| view.history_read && view.missing(Instant::now()).next().is_none())
             };
             if self.is_working() {
-                self.set_gauges(queued, dead, (0..servers).filter(whole).count());
+                self.set_gauges(queued, dead, (0..servers).filter(whole).count() as u64);
             } else {
                 self.set_gauges(0, 0, 0);
             }
@@ -194,7 +194,7 @@ impl Desk {
         }
     }
 
-    fn set_gauges(&self, queued: usize, dead: usize, whole_replicas: usize) {
+    fn set_gauges(&self, queued: u64, dead: u64, whole_replicas: u64) {
         let set =
             |name, value| metrics::gauge!(name, "shard" => self.shard.index().to_string()).set(value as f64);
         set("lanternfish_events_queued", queued);

@@ -105,7 +105,9 @@ fn announce(claims: &mut Claims, desks: &BTreeMap<Shard, Rc<Desk>>, services: &S
     let backlogs = |shard| desks.get(&shard)?.ledger.borrow().backlogs_over(large);
     let claimed = Shard::all().filter(|&shard| claims.stance(shard) != Stance::Away);
     let shards = claimed.map(|shard| (shard, backlogs(shard))).collect();
-    if !services.bus.announce(&Heartbeat { name: services.config.node.name.clone(), shards }) {
+    let working = desks.values().filter(|desk| desk.is_working());
+    let depths = working.map(|desk| (desk.shard, desk.ledger.borrow().depth())).collect();
+    if !services.bus.announce(&Heartbeat { name: services.config.node.name.clone(), shards, depths }) {
         claims.lapse();
     }
 }

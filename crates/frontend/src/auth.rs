@@ -34,7 +34,7 @@ impl Caller {
 }
 
 pub struct Keys {
-    region: String,
+    pub region: String,
     /// By access key ID. Deriving a key costs more than all the rest of checking a signature.
     remembered: RefCell<FxHashMap<String, Remembered>>,
 }

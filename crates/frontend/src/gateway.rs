@@ -99,7 +99,7 @@ impl Gateway {
         let stand_in: StandIn = match route {
             _ if url.is_some() => |_| url::failed(),
             Route::Invoke { .. } => invoke::result_dropped,
-            Route::Manage { .. } => |_| ApiError::over_budget().into_response(),
+            Route::Manage { .. } | Route::Console { .. } => |_| ApiError::over_budget().into_response(),
         };
         let is_connections_only = request.version != Version::HTTP_2 || connection.take_first_turn();
         match charge.set(OVERHEAD_BYTES) {
@@ -133,6 +133,9 @@ impl Gateway {
             let urls = Urls { directory: &self.directory, keys: &self.keys, invokes: &self.invokes };
             return Box::pin(urls.serve(address, request, request_id, upload)).await.map(Received::Answered);
         }
+        if let Route::Console { file } = route {
+            return crate::console::serve(file, &self.keys.region).map(Received::Answered);
+        }
         let (caller, body) =
             self.keys.authenticate(&self.directory, request, upload, route.body_limit()).await?;
         let holder = Holder::Known(caller.principal());
@@ -147,7 +150,7 @@ impl Gateway {
             (Route::Invoke { .. }, Caller::Operator) => {
                 Err(ApiError::denied("The operator has no functions. Sign with a tenant's key."))
             }
-            (Route::Manage { .. }, caller) => {
+            (_, caller) => {
                 let forward = self.proxy.forward(caller.principal(), request, request_id, body);
                 Box::pin(forward).await.map(Received::Answered)
             }

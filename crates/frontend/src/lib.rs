@@ -10,6 +10,7 @@ mod auth;
 mod body;
 mod budget;
 mod connection;
+mod console;
 mod directory;
 mod error;
 mod gateway;

@@ -18,6 +18,8 @@ pub enum Route<'a> {
     Invoke { function: &'a str },
     /// Control's business.
     Manage { carries_code: bool },
+    /// One of the web console's files, or else the way there.
+    Console { file: Option<&'a str> },
 }
 
 impl<'a> Route<'a> {
@@ -31,6 +33,9 @@ impl<'a> Route<'a> {
             (&Method::POST, _) => Self::Manage {
                 carries_code: path == "/2015-03-31/functions" || path.starts_with("/2018-10-31/layers/"),
             },
+            (&Method::GET, _) if matches!(path, "" | "/console") || path.starts_with("/console/") => {
+                Self::Console { file: uri.path().strip_prefix("/console/") }
+            }
             _ => Self::Manage { carries_code: false },
         }
     }
@@ -39,7 +44,7 @@ impl<'a> Route<'a> {
         match self {
             Self::Invoke { .. } => limits::SYNC_REQUEST_BYTES,
             Self::Manage { carries_code: true } => CODE_UPLOAD_BYTES,
-            Self::Manage { carries_code: false } => MANAGEMENT_BYTES,
+            Self::Manage { carries_code: false } | Self::Console { .. } => MANAGEMENT_BYTES,
         }
     }
 }

@@ -4,10 +4,11 @@
 //! [`lease::Call`] makes every decision. This crate gives it sockets and a clock.
 
 mod owners;
+mod tallies;
 mod workers;
 
 use lease::{Call, CallEvent, Step, Time};
-use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Role, Target};
+use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Role, Tally, Target};
 use owners::Owners;
 use std::{
     rc::Rc,
@@ -47,6 +48,7 @@ impl Invoker {
         let arrived = Duration::from(now).saturating_sub(waited).into();
         let (call, mut step) = Call::begin(invocation.request_id, partition, arrived, timeout_hint, now);
         let mut open = OpenCall { call, owners: &self.owners };
+        let mut sent = now;
         loop {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
             let event = match step {
@@ -61,11 +63,15 @@ impl Invoker {
                 }
                 Step::Offer { until } => self.workers.at(grant().worker).offer(now, until).await,
                 Step::Send { budget, until } => {
+                    sent = now;
                     let worker = self.workers.at(grant().worker);
                     let run = worker.run(grant(), budget, invocation);
                     timeout(until - now, run).await.unwrap_or_else(|_| worker.why_no_answer())
                 }
-                Step::Finish(result) => return result,
+                Step::Finish(result) => {
+                    self.owners.tallies.borrow_mut().count(target, || Tally::of(&result, sent - arrived));
+                    return result;
+                }
             };
             now = self::now();
             step = open.call.handle(event, now);

@@ -1,5 +1,6 @@
 //! Links to the placement nodes, and the acquires that wait on them.
 
+use crate::tallies::Tallies;
 use lease::{CallEvent, Reach, Warnings, message::*, time::PLACEMENT_LINK_SILENCE};
 use metrics::Histogram;
 use model::{Epoch, PartitionId, Role, Target, Topology};
@@ -17,6 +18,7 @@ type NodeIndex = usize;
 
 pub struct Owners {
     state: RefCell<State>,
+    pub tallies: RefCell<Tallies>,
     workers: usize,
     warm_lease_seconds: Histogram,
 }
@@ -42,6 +44,7 @@ impl Owners {
         let warm_lease_seconds = metrics::histogram!("lanternfish_warm_lease_seconds");
         let owners = Rc::new(Self {
             state: RefCell::default(),
+            tallies: RefCell::default(),
             workers: topology.with_role(Role::Worker).count(),
             warm_lease_seconds,
         });
@@ -52,6 +55,7 @@ impl Owners {
                 wire::keep_linked(&identity, address, LIMITS, session).await
             });
         }
+        spawn_local(owners.clone().report_tallies());
         owners
     }
 
@@ -89,6 +93,15 @@ impl Owners {
         }
     }
 
+    async fn report_tallies(self: Rc<Self>) {
+        loop {
+            let second = wire::end_of_second().await;
+            for report in self.tallies.borrow_mut().close(second) {
+                self.state.borrow().links.values().for_each(|link| link.send(&report));
+            }
+        }
+    }
+
     async fn session(&self, node: NodeIndex, sender: Sender<Request>, mut receiver: Receiver<Response>) {
         self.state.borrow().warnings.standing().for_each(|request| sender.send(&request));
         self.state.borrow_mut().links.insert(node, sender.clone());
@@ -103,6 +116,7 @@ impl Owners {
                     }
                 }
                 Response::Denied(ticket, denial) => _ = state.answer(ticket, node, CallEvent::Denied(denial)),
+                Response::Watched(tenants) => self.tallies.borrow_mut().watch(tenants),
             }
         }
         let mut state = self.state.borrow_mut();

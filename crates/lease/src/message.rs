@@ -12,7 +12,7 @@
 use crate::Time;
 use model::*;
 use serde::{Deserialize, Serialize};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 /// The right to one run, in one seat of one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,6 +76,12 @@ pub enum Request {
         worker: SocketAddr,
         reachable: bool,
     },
+    /// How a watched tenant's invokes ended in one Unix second, by function. It decides nothing.
+    Tallies {
+        tenant: TenantId,
+        second: u64,
+        tallies: BTreeMap<String, Tally>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,6 +97,8 @@ pub enum Response {
     Owns(PartitionId, Epoch),
     Granted(PartitionId, Ticket, Grant),
     Denied(Ticket, Denial),
+    /// Send [`Request::Tallies`] for these tenants, for the next few seconds.
+    Watched(Vec<TenantId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -292,6 +300,12 @@ pub enum Query {
         version: VersionId,
     },
     Status,
+    /// Watch this tenant, and tell its figures from this Unix second on.
+    Figures {
+        ticket: Ticket,
+        tenant: TenantId,
+        since: u64,
+    },
     /// An operator wants this node, and no other that hears this, to bid for the partition.
     TakeOver {
         partition: PartitionId,
@@ -312,6 +326,7 @@ pub enum Answer {
     },
     /// One for each partition that this node believes it owns.
     Status(Vec<PartitionStatus>),
+    Figures(Ticket, Arc<Figures>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -321,6 +336,8 @@ pub struct PartitionStatus {
     pub serving: bool,
     pub tenants: u32,
     pub leases_granted: u64,
+    /// On the owner's clock, so that a rate does not depend on how long answers took.
+    pub as_of: Time,
     /// The few tenants with the most runs, and how many each has.
     pub busiest: Vec<(TenantId, u32)>,
     pub hosts: Vec<HostStatus>,
@@ -334,6 +351,8 @@ pub struct HostStatus {
     pub seats: u32,
     pub resident: u32,
     pub running: u32,
+    /// Starts are waiting for their turn on its machine.
+    pub backlogged: bool,
     pub since_last_lease: Option<Duration>,
 }
 

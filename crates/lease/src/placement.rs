@@ -1,7 +1,9 @@
 //! One placement node: for each partition, either its owner or a candidate to become it.
 
 use crate::{Time, candidate::Candidate, message::*, owner::Owner, time::AwakeClock};
-use model::{Catalog, CellWrite, Epoch, HostId, HostSpec, PartitionId, PlacementId, Revision, VersionId};
+use model::{
+    Catalog, CellWrite, Epoch, HostId, HostSpec, PartitionId, PlacementId, Revision, TenantId, VersionId,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
@@ -91,6 +93,7 @@ impl Placement {
                 self.unreachable.entry(caller).or_default().remove(&worker);
                 self.unreachable.retain(|_, workers| !workers.is_empty());
             }
+            Request::Tallies { .. } => {}
         }
     }
 
@@ -193,6 +196,11 @@ impl Placement {
             Standing::Owner(owner) if owner.is_serving(now) => Some(owner.initialized(version)),
             _ => None,
         }
+    }
+
+    /// How many leases each of a tenant's busy functions holds, if this node grants them.
+    pub fn running(&self, tenant: TenantId, now: Time) -> Option<Vec<(String, u32)>> {
+        self.owners().filter(|owner| owner.is_serving(now)).find_map(|owner| owner.running(tenant))
     }
 
     pub fn status(&self, now: Time) -> Vec<PartitionStatus> {

@@ -45,6 +45,8 @@ pub struct Outcome {
     /// The handler's result, or Lambda's `{errorType, errorMessage}`.
     pub payload: Bytes,
     pub log_tail: Option<Bytes>,
+    /// How long it waited on its worker for a sandbox to start, if it had to.
+    pub cold_start_us: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,7 +61,7 @@ pub enum Ending {
 
 impl Outcome {
     pub fn success(payload: Bytes) -> Self {
-        Self { ending: Ending::Success, payload, log_tail: None }
+        Self { ending: Ending::Success, payload, log_tail: None, cold_start_us: None }
     }
 
     pub fn function_error(error_type: &str, message: &str) -> Self {
@@ -79,7 +81,7 @@ impl Outcome {
 
     fn error(ending: Ending, error_type: &str, message: &str) -> Self {
         let body = serde_json::json!({ "errorType": error_type, "errorMessage": message });
-        Self { ending, payload: body.to_string().into(), log_tail: None }
+        Self { ending, payload: body.to_string().into(), log_tail: None, cold_start_us: None }
     }
 }
 

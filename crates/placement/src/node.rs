@@ -1,5 +1,6 @@
 //! Steps the state machine, and carries out its effects.
 
+use crate::watches::Watches;
 use anyhow::Context;
 use lease::{CallerId, Effect, Placement, PlacementConfig, Time, message::*};
 use model::{Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role};
@@ -19,6 +20,7 @@ pub struct Node {
     placement: RefCell<Placement>,
     effects: RefCell<Vec<Effect>>,
     pub links: RefCell<Links>,
+    pub watches: RefCell<Watches>,
     etcd: Etcd,
 }
 
@@ -60,7 +62,8 @@ impl Node {
             keep_alive: Duration::from_secs(config.settings.keep_alive_s.into()),
         };
         let placement = RefCell::new(Placement::new(config, catalog, now()));
-        Ok(Rc::new(Self { placement, effects: RefCell::default(), links: RefCell::default(), etcd }))
+        let (effects, links, watches) = Default::default();
+        Ok(Rc::new(Self { placement, effects, links, watches, etcd }))
     }
 
     pub fn step(self: &Rc<Self>, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>)) {
@@ -111,6 +114,10 @@ impl Node {
 
     pub fn initialized(&self, partition: PartitionId, version: model::VersionId) -> Option<u32> {
         self.placement.borrow().initialized(partition, version, now())
+    }
+
+    pub fn running(&self, tenant: model::TenantId) -> Option<Vec<(String, u32)>> {
+        self.placement.borrow().running(tenant, now())
     }
 
     pub fn status(&self) -> Vec<PartitionStatus> {

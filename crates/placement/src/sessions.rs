@@ -18,8 +18,13 @@ pub async fn caller(node: Rc<Node>, stream: Stream) {
     node.links.borrow_mut().callers.insert(caller, sender);
     node.step(|placement, now, out| placement.caller_joined(caller, now, out));
     for in_a_row in (1..=REQUESTS_IN_A_ROW).cycle() {
-        let Ok(request) = receiver.recv().await else { break };
-        node.step(|placement, now, out| placement.request(caller, request, now, out));
+        match receiver.recv().await {
+            Ok(Request::Tallies { tenant, second, tallies }) => {
+                node.watches.borrow_mut().hear(tenant, second, tallies)
+            }
+            Ok(request) => node.step(|placement, now, out| placement.request(caller, request, now, out)),
+            Err(_closed) => break,
+        }
         if in_a_row == REQUESTS_IN_A_ROW {
             tokio::task::yield_now().await;
         }
@@ -73,6 +78,11 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                 }
             }
             Query::Status => sender.send(&Answer::Status(node.status())),
+            Query::Figures { ticket, tenant, since } => {
+                if let Some(figures) = node.watches.borrow_mut().figures(tenant, since) {
+                    sender.send(&Answer::Figures(ticket, figures.into()));
+                }
+            }
             Query::TakeOver { partition, node: heir } => {
                 node.step(|placement, now, out| placement.take_over(partition, heir, now, out));
             }

@@ -205,7 +205,7 @@ impl Sandbox {
 }
 
 fn reported_error(payload: Bytes) -> Outcome {
-    Outcome { ending: Ending::FunctionError, payload, log_tail: None }
+    Outcome { ending: Ending::FunctionError, ..Outcome::success(payload) }
 }
 
 fn exit_message(status: Option<ExitStatus>) -> String {

@@ -38,3 +38,18 @@ impl Alarm {
         Ok(())
     }
 }
+
+pub fn unix_s() -> u64 {
+    since_epoch().as_secs()
+}
+
+/// Waits until the wall clock begins a second, and gives the one that ended.
+pub async fn end_of_second() -> u64 {
+    let now = since_epoch();
+    tokio::time::sleep(Duration::from_secs(now.as_secs() + 1) - now).await;
+    now.as_secs()
+}
+
+fn since_epoch() -> Duration {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

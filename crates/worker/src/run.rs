@@ -27,14 +27,18 @@ impl<B: Backend> Worker<B> {
         async move {
             let result = match admitted {
                 Ok(mut seat) => {
-                    let result = worker.run_in(&mut seat, &run, deadline).await;
+                    let result = worker.run_in(&mut seat, &run, arrived, deadline).await;
                     worker.hosts.finish(&run.lease, seat);
                     result
                 }
                 Err(refusal) => Err(Failure::Refused(refusal)),
             };
             match result {
-                Ok(outcome) | Err(Failure::Init(outcome)) => Reply::Done(run.ticket, outcome),
+                Ok(outcome) => Reply::Done(run.ticket, outcome),
+                Err(Failure::Init(outcome)) => {
+                    let cold_start_us = Some((now() - arrived).as_micros() as u32);
+                    Reply::Done(run.ticket, Outcome { cold_start_us, ..outcome })
+                }
                 Err(Failure::Refused(refusal)) => {
                     metrics::counter!("lanternfish_leases_refused_total", "reason" => format!("{refusal:?}"))
                         .increment(1);
@@ -49,9 +53,12 @@ impl<B: Backend> Worker<B> {
         self: &Rc<Self>,
         seat: &mut Option<Occupant<B::Sandbox>>,
         run: &Run,
+        arrived: Time,
         deadline: Time,
     ) -> Result<Outcome, Failure> {
-        let mut sandbox = match (seat.take().and_then(Occupant::if_usable), &run.start) {
+        let occupant = seat.take().and_then(Occupant::if_usable);
+        let is_cold = !matches!(occupant, Some(Occupant::Ready(_)));
+        let mut sandbox = match (occupant, &run.start) {
             (Some(Occupant::Ready(sandbox)), _) => sandbox,
             // Boxed, so that warm invokes don't carry the size of a cold one's state.
             (Some(Occupant::Starting(start)), _) => {
@@ -68,7 +75,8 @@ impl<B: Backend> Worker<B> {
         // The order matters. Were we stopped between reading the clock and handing over the payload, only a
         // guard that was already set would end the run in time.
         let _watch = self.guard.watch(run.lease.end, &self.backend);
-        if now() >= deadline {
+        let began = now();
+        if began >= deadline {
             *seat = Some(Occupant::Ready(sandbox));
             return Err(Failure::Refused(Refusal::Expired));
         }
@@ -80,7 +88,7 @@ impl<B: Backend> Worker<B> {
         } else {
             Box::pin(sandbox.destroy()).await;
         }
-        Ok(outcome)
+        Ok(Outcome { cold_start_us: is_cold.then(|| (began - arrived).as_micros() as u32), ..outcome })
     }
 }
 

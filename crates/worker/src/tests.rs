@@ -160,7 +160,7 @@ async fn until(condition: impl Fn() -> bool) {
 }
 
 fn is_timeout(reply: &Reply) -> bool {
-    matches!(reply, Reply::Done(_, outcome) if *outcome == Outcome::timed_out(RequestId::default(), 1))
+    matches!(reply, Reply::Done(_, outcome) if outcome.payload == Outcome::timed_out(RequestId::default(), 1).payload)
 }
 
 #[tokio::test]

@@ -76,6 +76,13 @@ impl Up {
             let manifest = machine.manifest()?;
             wait::until_serving(&machine).await?;
             println!("Lanternfish serves at {}", manifest.endpoints.join(" and "));
+            if let Some(endpoint) = manifest.endpoints.first() {
+                let key = machine.dir.join("operator.json");
+                println!(
+                    "The console is at {endpoint}/console/, for a tenant's key or the one in {}",
+                    key.display()
+                );
+            }
             if self.example {
                 example::offer(&machine.dir, &manifest).await?;
             }

@@ -212,7 +212,7 @@ impl Status {
         let partition = |row: &PartitionRow| {
             let hosts = || self.hosts.iter().filter(|host| host.partition == row.id);
             let serving = hosts().filter(|host| host.condition == Some(Condition::Serving)).count();
-            let busiest = row.busiest.iter().map(|it| format!("{} ({})", it.tenant, it.running));
+            let busiest = row.busiest.iter().take(3).map(|it| format!("{} ({})", it.tenant, it.running));
             [
                 row.id.to_string(),
                 row.owner.clone().unwrap_or("-".into()),

@@ -14,7 +14,7 @@ use std::{
     ops::RangeInclusive,
     time::Instant,
 };
-use store::nats::events::{BatchId, Progress, Record, Slot};
+use store::nats::events::{BatchId, Depth, Progress, Record, Slot};
 pub use view::View;
 
 const CLEARED_AT_ONCE: usize = 4096;
@@ -193,10 +193,11 @@ impl Ledger {
         self.weight
     }
 
-    /// How many events are queued, and how many are dead letters.
-    pub fn counts(&self) -> (usize, usize) {
-        let dead = self.tenants.values().map(|backlog| backlog.dead.len()).sum();
-        (self.events.len() - dead, dead)
+    pub fn depth(&self) -> Depth {
+        let dead = self.tenants.values().map(|backlog| backlog.dead.len() as u64).sum();
+        let queues = self.tenants.iter().map(|(&tenant, it)| (tenant, it.events - it.dead.len() as u64));
+        let longest = queues.filter(|&(_, queued)| queued > 0).max_by_key(|&(_, queued)| queued);
+        Depth { queued: self.events.len() as u64 - dead, dead, longest }
     }
 
     pub fn copies(&self, batch: BatchId) -> Vec<(usize, u64)> {

@@ -72,6 +72,10 @@ pub async fn run(options: &Options) -> Result<Lab> {
     if region.lab.wants("cell") {
         region.one_cell(CELL_PER_S.min(rate)).await?;
     }
+    // Only on request, since tenants stay watched for minutes and the later cases would have to bear it.
+    if options.cases.iter().any(|case| case == "consoles") {
+        region.consoles(rate).await?;
+    }
     if region.lab.wants("sale") {
         region.turmoil(rate).await?;
     }
@@ -186,6 +190,41 @@ impl Region {
         // With brief runs it is the leases that run out first, not the seats.
         let brief = traffic.into_iter().map(|call| call.lasting(Spread::fixed(0.002))).collect();
         self.peak("cell_peak_per_s", brief, rate / 2.0).await.map(drop)
+    }
+
+    /// The same traffic twice: unwatched, and with a console open for each of the busiest tenants.
+    async fn consoles(&self, rate: f64) -> Result<()> {
+        const CONSOLES: usize = 500;
+        let lab = &self.lab;
+        let mut busiest: Vec<_> = self.functions.iter().zip(&self.traffic).collect();
+        busiest.sort_by(|(_, a), (_, b)| b.weight.total_cmp(&a.weight));
+        let held = RISE_S + 2.0..RISE_S + 2.0 + lab.stretched(20.0);
+        let watch = async |start: Start, offset_s: f64, function: &Function| {
+            let mut since = 0;
+            for second in 0..held.end as u32 {
+                start.at(f64::from(second) + offset_s).await;
+                let path = format!("/lanternfish/v1/figures?since={since}");
+                let figures =
+                    lab.cluster.api.call(&function.keys, "GET", &path, serde_json::Value::Null).await?;
+                since = serde_json::from_value::<model::Figures>(figures)?.counted_until - 4;
+            }
+            anyhow::Ok(())
+        };
+        for (case, count) in [("unwatched", 0), ("watched", CONSOLES)] {
+            let script = async |start| {
+                let watched = busiest.iter().take(count).zip(0..);
+                let polls = watched.map(|((it, _), place)| watch(start, f64::from(place) / count as f64, it));
+                tokio::try_join!(self.cost(start, held.clone()), futures::future::try_join_all(polls))
+            };
+            let load = rising(rate, held.end, self.traffic.clone());
+            let (invokes, (cost, _)) = lab.drive_while(case, load, script).await?;
+            let successes = successes_per_s(&invokes, held.clone()) * (held.end - held.start);
+            lab.report(&format!("{case}_lease_p50_us"), cost.leases.percentile(50.0) * 1e6);
+            for (role, used_us) in cost.roles_us {
+                lab.report(&format!("{case}_{role}_cpu_us"), used_us / successes);
+            }
+        }
+        Ok(())
     }
 
     /// A sale on top, and at its peak the loss of a worker and then of the sale's owner. On other machines

@@ -3,11 +3,12 @@
 use super::{Owner, member::Member};
 use crate::{
     Time,
-    message::{Condition, HostStatus, PartitionStatus},
+    message::{Claim, Condition, HostStatus, PartitionStatus},
 };
+use model::TenantId;
 use std::cmp::Reverse;
 
-const BUSIEST_TENANTS: usize = 3;
+const BUSIEST_TENANTS: usize = 8;
 
 impl Owner {
     pub fn status(&self, now: Time) -> PartitionStatus {
@@ -18,6 +19,7 @@ impl Owner {
             seats: self.seats.of(index).len() as u32,
             resident: self.seats.load(index).resident,
             running: self.seats.load(index).leased,
+            backlogged: member.backlogged,
             since_last_lease: member.last_lease.map(|at| now - at),
         };
         let is_ours = |(_, member): &(usize, &Member)| !member.belongs_elsewhere || member.position.is_some();
@@ -32,9 +34,19 @@ impl Owner {
             serving: self.is_serving(now),
             tenants: self.accounts.len() as u32,
             leases_granted: self.leases_granted,
+            as_of: now,
             busiest,
             hosts,
         }
+    }
+
+    pub fn running(&self, tenant: TenantId) -> Option<Vec<(String, u32)>> {
+        let functions = self.accounts.terms(tenant)?.account.functions.values();
+        let busy = functions.filter_map(|function| {
+            let runs = self.seats.runs_of(Claim { tenant, function: function.id, reserved: false });
+            (runs > 0).then(|| (function.name.clone(), runs))
+        });
+        Some(busy.collect())
     }
 }
 

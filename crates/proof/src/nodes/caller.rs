@@ -131,6 +131,7 @@ impl World {
                     self.send(port, Packet::Request(unused));
                 }
             }
+            Response::Watched(_) => {}
             Response::Denied(ticket, denial) => {
                 _ = self.answer(node, ticket, asked, CallEvent::Denied(denial))
             }

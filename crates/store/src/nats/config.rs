@@ -77,7 +77,7 @@ fn permissions(role: Role) -> Value {
     };
     let subscribe: &[&str] = match role {
         Role::Dispatcher => &["stored.>", "dispatcher.>"],
-        Role::Frontend => &["dispatcher.heartbeat"],
+        Role::Frontend | Role::Control => &["dispatcher.heartbeat"],
         _ => &[],
     };
     let own_inbox = format!("{}.>", inbox_prefix(role));

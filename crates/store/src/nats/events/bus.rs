@@ -28,6 +28,17 @@ pub struct Heartbeat {
     pub name: String,
     /// The shards that it holds, each with its large backlogs once it has read the log.
     pub shards: Vec<(Shard, Option<Backlogs>)>,
+    /// Of the shards that it works on.
+    pub depths: Vec<(Shard, Depth)>,
+}
+
+/// How many events a shard holds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Depth {
+    pub queued: u64,
+    pub dead: u64,
+    /// The tenant with the most that are queued.
+    pub longest: Option<(TenantId, u64)>,
 }
 
 /// Sums of [`Event::weight`](model::Event::weight).

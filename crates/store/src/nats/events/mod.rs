@@ -10,7 +10,7 @@ mod queue;
 mod record;
 mod replica;
 
-pub use bus::{Bus, Heartbeat, Inquiry, Responder};
+pub use bus::{Bus, Depth, Heartbeat, Inquiry, Responder};
 pub use queue::{AcceptError, EventQueue};
 pub use record::{BatchId, Failure, Progress, Record, Slot, Writer};
 pub use replica::{Entry, Replica, Replicas};

@@ -1,0 +1,75 @@
+// Calls to the cluster, each signed as an SDK would sign it. So there is no session and no cookie, the secret
+// never leaves the tab, and a key that is revoked stops working here when it does everywhere else.
+
+import { hex, hmac, sha256 } from "./sha256.js";
+
+const DAY_MS = 86_400_000;
+const PATIENCE_MS = 10_000;
+
+export const region = await (await send("region")).text();
+
+/** The cluster has stopped believing the key, or never did. */
+export class BadKey extends Error {}
+
+/** Keeps the signing keys for today and tomorrow, and not the secret, so what a tab remembers expires. */
+export function signIn(id, secret) {
+  const scopes = [0, DAY_MS].map((ahead) => scopeAt(now() + ahead));
+  const keys = scopes.map((scope) => [scope, [...scope.split("/").reduce(hmac, `AWS4${secret}`)]]);
+  sessionStorage.signer = JSON.stringify({ id, keys: Object.fromEntries(keys) });
+}
+
+export const signOut = () => delete sessionStorage.signer;
+export const isSignedIn = () => "signer" in sessionStorage;
+
+/** The cluster's time, near enough for signatures and logs however wrong this machine's is. */
+export const now = () => Date.now() + Number(sessionStorage.skew ?? 0);
+
+export const get = async (path, query) => (await call("GET", path, { query })).json();
+
+/** Every page of one of Lambda's lists. */
+export async function getAll(path, field, Marker) {
+  const page = await get(path, { Marker });
+  return page.NextMarker ? page[field].concat(await getAll(path, field, page.NextMarker)) : page[field];
+}
+
+/** Gives the response, or throws the cluster's own words. A path that isn't Lambda's is one of ours. */
+export async function call(method, path, { query = {}, body, headers, patience } = {}) {
+  if (!path.startsWith("/")) path = `/lanternfish/v1/${path}`;
+  const names = Object.keys(query)
+    .filter((name) => query[name])
+    .sort();
+  const search = names.map((name) => `${name}=${quote(query[name])}`).join("&");
+  headers = { ...headers, ...sign(method, path, search, body ?? "") };
+  const response = await send(search ? `${path}?${search}` : path, { method, body, headers }, patience);
+  if (response.ok) return response;
+  const { message, Message } = await response.json().catch(() => ({}));
+  const isKeysFault = /UnrecognizedClient|Signature/.test(response.headers.get("x-amzn-errortype"));
+  throw new (isKeysFault ? BadKey : Error)(message ?? Message ?? `The cluster answered ${response.status}.`);
+}
+
+async function send(url, options, patience = PATIENCE_MS) {
+  const signal = AbortSignal.timeout(patience);
+  const response = await fetch(url, { ...options, signal, cache: "no-store" }).catch(() => {
+    throw new Error("This front-end does not answer.");
+  });
+  sessionStorage.skew = Date.parse(response.headers.get("date")) - Date.now() || 0;
+  return response;
+}
+
+function sign(method, path, search, body) {
+  const { id, keys = {} } = JSON.parse(sessionStorage.signer ?? "{}");
+  const at = now();
+  const [time, scope, signed] = [stamp(at), scopeAt(at), "host;x-amz-date"];
+  if (!keys[scope]) throw new BadKey("Your sign-in has expired.");
+  const headers = `host:${location.host}\nx-amz-date:${time}\n`;
+  const request = [method, path.split("/").map(quote).join("/"), search, headers, signed, hex(sha256(body))];
+  const text = ["AWS4-HMAC-SHA256", time, scope, hex(sha256(request.join("\n")))].join("\n");
+  const signature = hex(hmac(keys[scope], text));
+  const authorization = `AWS4-HMAC-SHA256 Credential=${id}/${scope}, SignedHeaders=${signed}, Signature=${signature}`;
+  return { authorization, "x-amz-date": time };
+}
+
+const stamp = (ms) => new Date(ms).toISOString().replace(/[-:]|\.\d+/g, "");
+const scopeAt = (ms) => `${stamp(ms).slice(0, 8)}/${region}/lambda/aws4_request`;
+const quote = (text) =>
+  encodeURIComponent(text).replace(/[!'()*]/g, (sign) => `%${hex([sign.charCodeAt()]).toUpperCase()}`);

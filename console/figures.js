@@ -1,0 +1,90 @@
+// A tenant's live figures: gathering them, and their charts.
+
+import { get } from "./api.js";
+import { HISTORY_S, chart, forgetOld } from "./chart.js";
+import { clock, h, milliseconds, sum } from "./dom.js";
+
+/** The last seconds are asked for again, since a busy node may report them late. */
+const OVERLAP_S = 4;
+
+export class Figures {
+  /** From Unix seconds to the account as it then was, and its tallies by function. */
+  #seconds = new Map();
+  #until = 0;
+
+  async refresh(account) {
+    const { counted_from, counted_until, tallies } = await get("figures", {
+      since: Math.max(0, this.#until - OVERLAP_S),
+    });
+    const bySecond = Map.groupBy(tallies, ([second]) => second);
+    for (let second = Math.max(counted_from, this.#until - OVERLAP_S); second < counted_until; second++) {
+      const fresh = new Map(bySecond.get(second)?.map(([, name, tally]) => [name, tally]));
+      // Only an owner knows what was running, so its word is not given up for its successor's.
+      const known = this.#seconds.get(second);
+      if (fresh.has("") || !known?.tallies.has("")) this.#seconds.set(second, { account, ...known, tallies: fresh });
+    }
+    this.#until = counted_until;
+    forgetOld(this.#seconds, counted_until);
+  }
+
+  /** Nothing was counted before the console was opened, which a new chart had better say. */
+  note() {
+    const first = Math.min(...this.#seconds.keys());
+    return (
+      first > this.#until - HISTORY_S &&
+      h("small.grey", this.#seconds.size ? `counting since ${clock(first * 1000)}` : "starting to count…")
+    );
+  }
+
+  /** The points for one function's charts, or with no name for the whole account's. */
+  points(name) {
+    const point = ({ account, tallies }) => {
+      const own = name ? [tallies.get(name) ?? {}] : [...tallies.values()];
+      const isShared = (other) => other && !account.reserved.has(other);
+      const shared = () => sum([...tallies], ([other, tally]) => (isShared(other) ? tally.running : 0));
+      const ifOwned = (running) => (tallies.has("") ? running : null);
+      return {
+        ...total(own),
+        running: ifOwned(tallies.get(name ?? "")?.running ?? 0),
+        shared: ifOwned(shared()),
+        limit: name ? (account.reserved.get(name) ?? account.unreserved) : account.concurrency,
+      };
+    };
+    return new Map([...this.#seconds].map(([second, known]) => [second, point(known)]));
+  }
+
+  /** By function: what it did in the last minute, and what it is running now. */
+  lastMinute() {
+    const recent = [...this.#seconds].filter(([second]) => second >= this.#until - 60);
+    const byName = Map.groupBy(
+      recent.flatMap(([, { tallies }]) => [...tallies]),
+      ([name]) => name,
+    );
+    const running = (name) => this.#seconds.get(this.#until - 1)?.tallies.get(name)?.running;
+    return new Map(
+      [...byName].map(([name, all]) => [name, { ...total(all.map(([, it]) => it)), running: running(name) }]),
+    );
+  }
+}
+
+function total(tallies) {
+  const fields = ["invokes", "errors", "cold_starts", "throttles", "unserved", "wait_us"];
+  const sums = Object.fromEntries(fields.map((field) => [field, sum(tallies, (tally) => tally[field])]));
+  if (!sums.invokes) return sums;
+  const longest_ms = Math.max(...tallies.map((tally) => tally.longest_wait_us ?? 0)) / 1000;
+  return { ...sums, wait_ms: sums.wait_us / sums.invokes / 1000, longest_ms };
+}
+
+/** A function with no concurrency of its own shares its limit, so its chart shows all that counts against it. */
+export function charts(sharesLimit) {
+  const line = (colour, field) => [colour, (point) => point[field]];
+  const others = sharesLimit && { "with others": line("violet", "shared") };
+  return [
+    chart("Invokes", { "a second": line("blue", "invokes") }),
+    chart("Concurrency", { running: line("amber", "running"), ...others, limit: line("grey", "limit") }),
+    chart("Wait", { mean: line("green", "wait_ms"), longest: line("grey", "longest_ms") }, milliseconds),
+    chart("Errors", { failed: line("red", "errors"), "not run (503)": line("violet", "unserved") }),
+    chart("Throttles", { "a second": line("orange", "throttles") }),
+    chart("Cold starts", { "a second": line("ice", "cold_starts") }),
+  ];
+}

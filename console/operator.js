@@ -1,0 +1,132 @@
+// What an operator sees: the cells and their hosts, the busiest tenants, and the event queue.
+
+import { get, now } from "./api.js";
+import { chart, forgetOld } from "./chart.js";
+import { badge, clock, count, every, h, panel, show, sum, table } from "./dom.js";
+import { ailments, hostMap, hostsOf, legend } from "./host-map.js";
+
+const MOST_ROWS = 8;
+
+export function operatorView(signal) {
+  const [title, map, busiest, backlogs, takeovers] = ["div.title", "div", "div", "div", "div"].map((tag) => h(tag));
+  const line = (colour, field) => [colour, (point) => point[field]];
+  const plots = [
+    chart("Leases", { "a second": line("blue", "rate") }),
+    chart("Sandboxes", { running: line("amber", "running"), resident: line("grey", "resident") }),
+    chart("Events", { queued: line("violet", "queued"), dead: line("red", "dead") }),
+  ];
+  const [points, changes] = [new Map(), []];
+  let [before, shards] = [[], []];
+
+  every(1000, signal, async () => {
+    const status = await get("status");
+    const workers = new Map(Object.entries(status.workers).flatMap(([name, hosts]) => hosts.map((id) => [id, name])));
+    const cells = status.partitions.map((partition, index) => describe(partition, workers, before[index]));
+    const hosts = cells.flatMap((cell) => cell.hosts);
+    const isNew = (cell, index) => before[index] && before[index].epoch !== cell.epoch;
+    changes.unshift(
+      ...cells.filter(isNew).map(({ id, epoch, owner }) => ({ id, epoch, owner, from: before[id].owner, at: now() })),
+    );
+    changes.splice(MOST_ROWS);
+    before = cells;
+    note(points, cells, shards);
+
+    const hasChanged = ({ id }) => changes.some((change) => change.id === id && now() - change.at < 30_000);
+    show(title, h("h1", "Cells"), summary(status, cells, hosts), ailments(hosts));
+    plots.forEach((plot) => plot.draw(points));
+    show(map, h("div.scrolls.cells", cellTable(cells, hosts.length, hasChanged)), legend());
+    show(busiest, busiestTable(cells));
+    const columns = { Seen: (it) => clock(it.at), "#Cell": (it) => it.id, "#Epoch": (it) => it.epoch };
+    show(
+      takeovers,
+      table(
+        changes,
+        { ...columns, Owner: (it) => `${it.from ?? "nobody"} → ${it.owner}` },
+        "None since this page was opened.",
+      ),
+    );
+  });
+  every(1000, signal, async () => {
+    ({ shards } = await get("backlogs"));
+    show(backlogs, backlogTable(shards));
+  });
+  const below = [
+    panel("Busiest tenants", busiest),
+    panel("Event backlogs", backlogs),
+    panel("Changes of owner", takeovers),
+  ];
+  return h("div.stack", title, h("div.charts", plots), h("section.panel", map), h("div.charts", below));
+}
+
+function describe(partition, workers, before) {
+  const [hosts, { live }, last] = [hostsOf(partition, workers), partition, before?.live];
+  // Each epoch's owner counts from zero, and has its own clock, in microseconds.
+  const isComparable = live && last?.epoch === live.epoch && live.as_of > last.as_of;
+  const rate = isComparable ? (1e6 * (live.leases_granted - last.leases_granted)) / (live.as_of - last.as_of) : null;
+  const total = (field) => (live ? sum(hosts, (host) => host[field]) : null);
+  return { ...partition, hosts, rate, running: total("running"), resident: total("resident"), seats: total("seats") };
+}
+
+/** A total that lacks one of its parts is left out, rather than drawn as a dip. */
+function note(points, cells, shards) {
+  const total = (parts, field) =>
+    parts.length && parts.every((it) => it[field] != null) ? sum(parts, (it) => it[field]) : null;
+  const totals = (parts, ...fields) => fields.map((field) => [field, total(parts, field)]);
+  const point = Object.fromEntries([
+    ...totals(cells, "rate", "running", "resident"),
+    ...totals(shards, "queued", "dead"),
+  ]);
+  const second = Math.floor(Date.now() / 1000);
+  // Answers drift against the clock, and now and then step over a second.
+  if (points.has(second - 2) && !points.has(second - 1)) points.set(second - 1, point);
+  points.set(second, point);
+  forgetOld(points, second);
+}
+
+function summary({ tenants, moving_tenants }, cells, hosts) {
+  const share = (all, what, isServing) => {
+    const serving = all.filter(isServing).length;
+    return badge(`${count(serving)} of ${count(all.length)} ${what} serving`, serving === all.length ? "green" : "red");
+  };
+  return [
+    share(cells, "cells", (cell) => cell.live?.serving),
+    share(hosts, "hosts", (host) => host.condition === "serving"),
+    badge(`${count(sum(cells, (cell) => cell.seats))} seats`),
+    badge(`${count(tenants)} ${tenants === 1 ? "tenant" : "tenants"}`),
+    moving_tenants.length > 0 && badge(`${count(moving_tenants.length)} moving`, "amber"),
+  ];
+}
+
+function cellTable(cells, hostsInRegion, hasChanged) {
+  const state = ({ live }) =>
+    !live ? badge("no answer", "red") : live.serving ? badge("serving", "green") : badge("not granting", "orange");
+  return table(cells, {
+    Cell: (cell) => h("b", cell.id),
+    Owner: (cell) => h(hasChanged(cell) ? "span.amber" : "span", cell.owner ?? "nobody"),
+    "#Epoch": (cell) => h(hasChanged(cell) ? "span.amber" : "span", cell.epoch),
+    State: state,
+    "#Tenants": (cell) => count(cell.live?.tenants),
+    "#Leases/s": (cell) => count(cell.rate),
+    "#Running": (cell) => count(cell.running),
+    Hosts: (cell) => hostMap(cell.hosts, hostsInRegion),
+  });
+}
+
+function busiestTable(cells) {
+  const all = cells.flatMap(({ id, busiest }) => busiest.map((tenant) => ({ ...tenant, id })));
+  const top = all.sort((a, b) => b.running - a.running).slice(0, MOST_ROWS);
+  const columns = {
+    Tenant: (it) => h("span.wraps", it.tenant),
+    "#Cell": (it) => it.id,
+    "#Running": (it) => [count(it.running), h("progress", { value: it.running, max: top[0].running })],
+  };
+  return table(top, columns, "Nothing is running.");
+}
+
+const backlogTable = (shards) =>
+  table(shards, {
+    Shard: (it) => [h("b", it.shard), " ", it.dispatcher ? h("span.grey", it.dispatcher) : h("span.red", "not served")],
+    "#Queued": (it) => count(it.queued),
+    "#Dead": (it) => count(it.dead),
+    Longest: ({ longest }) => longest && h("span.wraps", `${longest.tenant} (${count(longest.queued)})`),
+  });

@@ -1,0 +1,110 @@
+// What a tenant sees: its account at `#`, and one function at `#NAME` or `#NAME/TAB`.
+
+import { get } from "./api.js";
+import { deadLetters } from "./dead-letters.js";
+import { badge, count, every, h, milliseconds, panel, show, table } from "./dom.js";
+import { Figures, charts } from "./figures.js";
+import { testInvoke } from "./invoke.js";
+import { logs } from "./logs.js";
+import { versions } from "./versions.js";
+
+const MOST_ROWS = 50;
+const TABS = {
+  versions: ["Versions and aliases", versions],
+  logs: ["Logs", logs],
+  "dead-letters": ["Dead letters", deadLetters],
+  test: ["Test invoke", testInvoke],
+};
+
+export function tenantView(signedIn, signal) {
+  const [view, figures] = [h("div.stack"), new Figures()];
+  let [account, page, draw] = [indexed(signedIn), new AbortController(), null];
+
+  const route = () => {
+    page.abort();
+    page = new AbortController();
+    const [name, tab] = location.hash.slice(1).split("/");
+    const found = account.functions.find((it) => it.name === name);
+    const until = AbortSignal.any([signal, page.signal]);
+    draw = found
+      ? functionPage(view, found, Object.hasOwn(TABS, tab) ? tab : "versions", until)
+      : accountPage(view, until);
+    draw(account, figures);
+  };
+  addEventListener("hashchange", route, { signal });
+  route();
+  every(3000, signal, async () => (account = indexed(await get("account"))));
+  every(1000, signal, async () => {
+    await figures.refresh(account);
+    draw(account, figures);
+  });
+  return view;
+}
+
+function indexed(account) {
+  const reserving = account.functions.filter((it) => it.reserved != null);
+  return { ...account, reserved: new Map(reserving.map((it) => [it.name, it.reserved])) };
+}
+
+function accountPage(view, signal) {
+  const [title, list, plots] = [h("div.title"), h("div.scrolls"), charts(false)];
+  const filter = h("input", { type: "search", placeholder: "Find a function", "aria-label": "Find a function" });
+  view.replaceChildren(
+    title,
+    h("div.charts", plots),
+    h("section.panel", h("div.bar", h("h2", "Functions, in the last minute"), filter), list),
+    panel("Dead letters", deadLetters(null, signal)),
+  );
+  return function draw(account, figures) {
+    filter.oninput = () => draw(account, figures);
+    const limits = badge(`${count(account.unreserved)} of ${count(account.concurrency)} runs unreserved`);
+    show(title, h("h1", "All functions"), limits, figures.note());
+    const points = figures.points();
+    plots.forEach((plot) => plot.draw(points));
+
+    const minute = figures.lastMinute();
+    const rows = account.functions
+      .filter((it) => it.name.includes(filter.value))
+      .map((it) => ({ ...it, ...minute.get(it.name) }));
+    rows.sort((a, b) => minute.has(b.name) - minute.has(a.name));
+    const tally = (field, colour) => (row) => h(row[field] ? `span.${colour}` : "span.grey", count(row[field] ?? 0));
+    const columns = {
+      Name: ({ name }) => h("a", { href: `#${name}` }, name),
+      Runtime: (row) => row.runtime,
+      "#Invokes": tally("invokes", ""),
+      "#Errors": tally("errors", "red"),
+      "#Throttles": tally("throttles", "orange"),
+      "#Cold starts": tally("cold_starts", ""),
+      "#Mean wait": (row) => milliseconds(row.wait_ms),
+      "#Running": tally("running", "amber"),
+      "#Limit": (row) => (row.reserved == null ? h("span.grey", "shared") : count(row.reserved)),
+    };
+    const none = filter.value
+      ? "No function has such a name."
+      : "None yet. Run “lanternfish init”, then “lanternfish deploy”.";
+    const more = rows.length > MOST_ROWS && h("p.empty", `And ${count(rows.length - MOST_ROWS)} more.`);
+    show(list, table(rows.slice(0, MOST_ROWS), columns, none), more);
+  };
+}
+
+function functionPage(view, { name, reserved }, tab, signal) {
+  const [title, plots] = [h("div.title"), charts(reserved == null)];
+  const link = ([id, [label]]) => h("a", { href: `#${name}/${id}`, "aria-current": id === tab && "page" }, label);
+  const tabs = h("section.panel.tabs", h("nav", Object.entries(TABS).map(link)), TABS[tab][1](name, signal));
+  view.replaceChildren(title, h("div.charts", plots), tabs);
+  return (account, figures) => {
+    const it = account.functions.find((it) => it.name === name);
+    const facts = it ? [it.runtime, `${it.memory_mb} MB`, `${it.timeout_s} s timeout`] : ["deleted"];
+    const url = (href) => h("a.url", { href, target: "_blank", rel: "noreferrer" }, href);
+    const heading = h("h1", h("a", { href: "#" }, "Functions"), " / ", name);
+    show(
+      title,
+      heading,
+      facts.map((fact) => badge(fact)),
+      figures.note(),
+      it?.urls.map(url),
+    );
+    const points = figures.points(name);
+    plots.forEach((plot) => plot.draw(points));
+  };
+}

@@ -1,0 +1,97 @@
+//! What the web console asks for that no other client does.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::request::Parts;
+use axum::{Json, routing::get};
+use futures::StreamExt;
+use model::{Figures, Function, Principal};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use store::nats::events::{Depth, Shard};
+use tokio::time::{sleep, timeout};
+
+use crate::caller::{Caller, Operator, principal};
+use crate::error::{Error, Result};
+use crate::request::Query;
+use crate::{Control, Routes};
+
+/// The thread that answers for figures also grants leases, so a tenant may ask it only this often.
+const FIGURES_EVERY: Duration = Duration::from_millis(100);
+/// A few of the dispatchers' heartbeats.
+const DEPTHS_WITHIN: Duration = Duration::from_millis(400);
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/lanternfish/v1/account", get(account))
+        .route("/lanternfish/v1/figures", get(figures))
+        .route("/lanternfish/v1/backlogs", get(backlogs))
+}
+
+/// Whose key signed this. It makes do with the last snapshot, so that one can sign in while etcd is down.
+async fn account(State(control): State<Arc<Control>>, request: Parts) -> Result<Json<Value>> {
+    let Principal::Tenant(id) = principal(&request)? else { return Ok(Json(json!({ "operator": true }))) };
+    let caller = Caller::admit(&control, id)?;
+    let account = match control.mirror.catalog().accounts.get(&id) {
+        Some(account) => account.clone(),
+        None => caller.account().await?,
+    };
+    let describe = |function: &Arc<Function>| {
+        json!({
+            "name": function.name,
+            "runtime": function.latest.runtime,
+            "memory_mb": function.latest.memory_mb,
+            "timeout_s": function.latest.timeout_s,
+            "reserved": function.reserved_concurrency,
+            "urls": function.urls.iter().map(|url| url.address(&control.url_base)).collect::<Vec<_>>(),
+        })
+    };
+    Ok(Json(json!({
+        "name": account.tenant.name,
+        "id": id.to_string(),
+        "concurrency": account.tenant.concurrency,
+        "unreserved": account.unreserved_concurrency(),
+        "functions": account.functions.values().map(describe).collect::<Vec<_>>(),
+    })))
+}
+
+#[derive(Deserialize)]
+struct Since {
+    #[serde(default)]
+    since: u64,
+}
+
+async fn figures(caller: Caller, Query(Since { since }): Query<Since>) -> Result<Json<Arc<Figures>>> {
+    let _turn = caller.desk.reading_figures.lock().await;
+    sleep(FIGURES_EVERY).await;
+    let figures = caller.control.owners.figures(caller.id, since).await;
+    figures.map(Json).map_err(|cause| Error::unavailable("Live figures can't be had just now", &cause))
+}
+
+/// Each shard of the event queue, as its dispatcher tells of it. One that nobody serves has only its number.
+async fn backlogs(Operator(control): Operator) -> Json<Value> {
+    let (mut heartbeats, mut heard) = (control.dispatchers.heartbeats(), BTreeMap::new());
+    let gather = async {
+        while heard.len() < Shard::all().count()
+            && let Some(heartbeat) = heartbeats.next().await
+        {
+            let with_name = |(shard, depth)| (shard, (heartbeat.name.clone(), depth));
+            heard.extend(heartbeat.depths.into_iter().map(with_name));
+        }
+    };
+    _ = timeout(DEPTHS_WITHIN, gather).await;
+    let catalog = control.mirror.catalog();
+    let describe = |shard| {
+        let Some((dispatcher, Depth { queued, dead, longest })) = heard.get(&shard) else {
+            return json!({ "shard": shard });
+        };
+        let longest = longest.and_then(|(tenant, queued)| {
+            Some(json!({ "tenant": catalog.accounts.get(&tenant)?.tenant.name, "queued": queued }))
+        });
+        json!({ "shard": shard, "dispatcher": dispatcher, "queued": queued, "dead": dead, "longest": longest })
+    };
+    Json(json!({ "shards": Shard::all().map(describe).collect::<Vec<_>>() }))
+}

@@ -1,0 +1,90 @@
+//! The last few minutes of the tenants that have a console open. No decision depends on any of it.
+//!
+//! Callers report to every placement node, so that the figures go on through a failover.
+
+use lease::message::Response;
+use model::{Figures, Tally, TenantId};
+use rustc_hash::FxHashMap;
+use std::{collections::BTreeMap, rc::Rc};
+use wire::unix_s;
+
+use crate::node::Node;
+
+/// How long a tenant is watched after its last question, and how far back the answer goes.
+const HISTORY_S: u64 = 300;
+const MOST_TENANTS: usize = 500;
+/// Of one tenant. If many of its functions are busy, its history is the shorter.
+const MOST_TALLIES: usize = 1500;
+
+#[derive(Default)]
+pub struct Watches(FxHashMap<TenantId, Watch>);
+
+#[derive(Default)]
+struct Watch {
+    asked_at: u64,
+    counted_from: u64,
+    is_ours: bool,
+    tallies: BTreeMap<(u64, String), Tally>,
+}
+
+/// Once a second, notes what is running and tells callers whom to count.
+pub async fn keep(node: Rc<Node>) {
+    loop {
+        let second = wire::end_of_second().await;
+        let watches = &mut node.watches.borrow_mut().0;
+        watches.retain(|_, watch| second < watch.asked_at + HISTORY_S);
+        for (&tenant, watch) in watches.iter_mut() {
+            watch.is_ours = false;
+            let Some(mut running) = node.running(tenant) else { continue };
+            watch.is_ours = true;
+            running.push((String::new(), running.iter().map(|(_, runs)| runs).sum()));
+            let tally = |(function, runs)| (function, Tally { running: Some(runs), ..Tally::default() });
+            watch.add(second, running.into_iter().map(tally));
+        }
+        if !watches.is_empty() {
+            let watched = Response::Watched(watches.keys().copied().collect());
+            node.links.borrow().callers.values().for_each(|link| link.send(&watched));
+        }
+    }
+}
+
+impl Watches {
+    /// Begins to watch the tenant, or goes on. `None` if too many others are watched.
+    pub fn figures(&mut self, tenant: TenantId, since: u64) -> Option<Figures> {
+        if self.0.len() >= MOST_TENANTS && !self.0.contains_key(&tenant) {
+            return None;
+        }
+        let now = unix_s();
+        // Callers hear of it as the next second begins.
+        let watch = self.0.entry(tenant).or_insert(Watch { counted_from: now + 1, ..Watch::default() });
+        watch.asked_at = now;
+        let wanted = watch.tallies.range((since, String::new())..);
+        Some(Figures {
+            counted_from: watch.counted_from,
+            counted_until: now - 1,
+            from_owner: watch.is_ours,
+            tallies: wanted.map(|((second, function), &tally)| (*second, function.clone(), tally)).collect(),
+        })
+    }
+
+    pub fn hear(&mut self, tenant: TenantId, second: u64, tallies: BTreeMap<String, Tally>) {
+        if let Some(watch) = self.0.get_mut(&tenant) {
+            watch.add(second, tallies);
+        }
+    }
+}
+
+impl Watch {
+    fn add(&mut self, second: u64, tallies: impl IntoIterator<Item = (String, Tally)>) {
+        for (function, tally) in tallies {
+            self.tallies.entry((second, function)).or_default().add(tally);
+        }
+        let too_old = unix_s().saturating_sub(HISTORY_S);
+        while let Some((&(oldest, _), _)) = self.tallies.first_key_value()
+            && (oldest < too_old || self.tallies.len() > MOST_TALLIES)
+        {
+            self.tallies.pop_first();
+            self.counted_from = self.counted_from.max(oldest + 1);
+        }
+    }
+}
