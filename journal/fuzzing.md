@@ -12,6 +12,7 @@ Each ran for ten minutes, on one core of a busy 32-core machine, with overflow c
 | `zip` | What control accepts unpacks, inside its folder and its declared size | 11 million | 1,461 | none |
 | `frame` | Any split into reads gives the same messages, for all eight kinds of link | 27 million | 2,304 | none |
 | `reply` | Nothing counts as an answer without this invoke's token | 363 million | 59 | none |
+| `runtime_api` | Whatever HTTP a custom runtime sends, the worker gets at most one whole reply an event, in order | 5 million | 858 | none |
 
 So there are no findings to keep as tests. That is less than it sounds: inputs were at most 4 KiB, so the limits on
-sizes are left to ordinary tests, and HTTP itself is parsed by hyper, which we did not fuzz.
+sizes are left to ordinary tests, and the front-end's HTTP is parsed by hyper, which we did not fuzz.

@@ -42,3 +42,20 @@ to the two that it shares with the worker, we found two ways, tried them, and bo
 
 The attacker had asked for 20 s. None of the first 76 hostile tests had caught either: they looked for ways out and for
 things to use up, not for ways to make someone else wait.
+
+## On users' machines
+
+`make test-vm` emulates Debian 12 (Linux 6.1, systemd, pure cgroup v2) in software. We ran it five times, on a
+32-core machine that other work kept at a load of 50 to 170. The crate's own tests passed every time they ran, as root
+and not. The hostile suite needs a whole cluster, and no run passed from end to end:
+
+| Run | As root | As an ordinary user |
+|---|---|---|
+| 1 | Not reached | `up` failed: the command line needed CA certificates even for plain HTTP (since fixed) |
+| 2 | The first deploy timed out in etcd | 79 passed |
+| 3, with 6 cores and fewer nodes | The log flood's reader timed out and the neighbour failed, as the host's disk filled | Not reached |
+| 4, at a higher priority | The test wrongly expected the neighbour always to get the same sandbox (since replaced) | Not reached |
+| 5 | 81 passed | 80 passed; one deploy got 503, "saved, but invokes may not see it yet" |
+
+One test is skipped there, because that kernel refuses the call outside a sandbox too. No attack succeeded in any run.
+What failed was the cluster around the sandboxes: so starved, its partition changed owner about every 15 s.
