@@ -54,7 +54,7 @@ impl Candidate {
         }
         let urgent = self.complaints.values().any(|complaint| complaint.had_owner);
         let wait = if urgent { TURN } else { TURN_AT_START } * self.rank(config, catalog);
-        if turn.awake - *self.wanted_since.get_or_insert(turn.awake) >= wait {
+        if turn.awake - *self.wanted_since.get_or_insert(turn.awake) >= wait + self.doubt(catalog) {
             self.bid(config, catalog, turn);
         }
     }
@@ -76,6 +76,14 @@ impl Candidate {
         let is_retired = |host| catalog.host_orders.get(host) == Some(&HostOrder::Retire);
         let against = roster.iter().filter(|host| self.complaints.contains_key(host) || is_retired(*host));
         2 * against.count() >= roster.len()
+    }
+
+    /// An owner calls only its roster, so any other host finds it by complaining. If that were enough for a
+    /// bid, each owner would be deposed by the very complaint that it was answering.
+    fn doubt(&self, catalog: &Catalog) -> Duration {
+        let cell = &catalog.cell(self.partition).cell;
+        let only_strangers = !self.complaints.keys().any(|host| cell.roster.contains(host));
+        if only_strangers && cell.epoch > Epoch(0) { 3 * COMPLAINT_LIFE } else { Duration::ZERO }
     }
 
     /// How many nodes should try first. Every node works out the same order, which spreads the partitions.

@@ -63,6 +63,8 @@ pub const CLAUSES: &[Clause] = &[
         "«self.epoch() < Some(message.epoch)»", "self.epoch() != Some(message.epoch)"),
     clause("reported-runs-count", SEEDS, "lease/src/owner/hearing.rs",
         "«translate(reported.state, report.heartbeat.stamp, turn.now)»", "State::Empty"),
+    clause("doubt-strangers", "the_owner_of_an_empty_roster", "lease/src/candidate.rs",
+        "«self.doubt(catalog)»", "Duration::ZERO"),
     clause("step-down", "the_wrong_owner_does_not_acknowledge", "lease/src/placement.rs",
         "if «cell.epoch == self.catalog.cell(partition).cell.epoch»",
         "cell.epoch == self.catalog.cell(partition).cell.epoch || matches!(standing, \

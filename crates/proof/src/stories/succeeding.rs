@@ -27,6 +27,21 @@ fn one_host_that_hears_no_owner_causes_no_takeover() {
 }
 
 #[test]
+fn a_host_that_looks_for_the_owner_of_an_empty_roster_does_not_depose_it() {
+    let mut world = World::selling(workers(1), 1, 1);
+    world.order(&[A], Some(HostOrder::Drain));
+    for usurper in [SECOND, FIRST, SECOND] {
+        world.inflict(Fault::Usurp(usurper, PARTITION));
+        world.wait(secs(1));
+    }
+
+    world.order(&[A], None);
+    world.wait(secs(10));
+
+    assert_eq!((world.try_to_buy(), world.epoch()), (Ok(Success), 4));
+}
+
+#[test]
 fn an_owner_grants_for_as_long_as_etcd_is_down() {
     let mut world = World::selling(workers(3), 1, 1);
     world.inflict(Fault::Pause(Node::Etcd, FOR_GOOD));
