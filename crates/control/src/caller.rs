@@ -10,7 +10,7 @@ use model::{Account, Catalog, PartitionId, Principal, Revision, TenantId};
 use store::Change;
 
 use crate::Control;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unavailable};
 
 /// A tenant's calls in progress on one node. More get 429.
 const MOST_CALLS: usize = 64;
@@ -44,9 +44,9 @@ impl Caller {
             let _turn = self.desk.writing.lock().await;
             self.control.transact(plan).await?
         };
-        self.confirm(settled_in, revision).await.map_err(|cause| {
-            Error::unavailable("The change is saved, but invokes may not see it yet", &cause)
-        })?;
+        self.confirm(settled_in, revision)
+            .await
+            .map_err(|cause| unavailable("The change is saved, but invokes may not see it yet", &cause))?;
         Ok(answer)
     }
 
@@ -72,7 +72,7 @@ impl Caller {
         let mut desks = control.desks.0.lock().expect("nothing panics while it holds this");
         let desk = desks.entry(id).or_default();
         if Arc::strong_count(desk) > MOST_CALLS {
-            return Err(Error::throttled());
+            return Err(Error::throttled("Rate Exceeded."));
         }
         Ok(Self { control: control.clone(), id, desk: desk.clone() })
     }

@@ -15,7 +15,7 @@ use store::nats::events::{Depth, Shard};
 use tokio::time::{sleep, timeout};
 
 use crate::caller::{Caller, Operator, principal};
-use crate::error::{Error, Result};
+use crate::error::{Result, unavailable};
 use crate::request::Query;
 use crate::{Control, Routes};
 
@@ -68,7 +68,7 @@ async fn figures(caller: Caller, Query(Since { since }): Query<Since>) -> Result
     let _turn = caller.desk.reading_figures.lock().await;
     sleep(FIGURES_EVERY).await;
     let figures = caller.control.owners.figures(caller.id, since).await;
-    figures.map(Json).map_err(|cause| Error::unavailable("Live figures can't be had just now", &cause))
+    figures.map(Json).map_err(|cause| unavailable("Live figures can't be had just now", &cause))
 }
 
 /// Each shard of the event queue, as its dispatcher tells of it. One that nobody serves has only its number.

@@ -7,7 +7,7 @@ use store::nats::events::Inquiry;
 
 use crate::Routes;
 use crate::caller::Caller;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unavailable};
 use crate::request::{Body, Path, Query};
 
 pub fn routes() -> Routes {
@@ -35,5 +35,5 @@ async fn ask(
     filter: DeadLetterFilter,
 ) -> Result<Json<DeadLetterPage>> {
     let page = caller.control.dispatchers.inquire(&Inquiry { tenant: caller.id, action, filter }).await;
-    page.map(Json).map_err(|cause| Error::unavailable("The event queue could not confirm this call", &cause))
+    page.map(Json).map_err(|cause| unavailable("The event queue could not confirm this call", &cause))
 }

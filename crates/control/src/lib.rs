@@ -31,7 +31,7 @@ use tokio::sync::Semaphore;
 use tracing::Instrument;
 
 use crate::caller::Caller;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unavailable};
 
 /// How often a change is worked out anew after losing a race to another node's.
 const MOST_RACES: u32 = 30;
@@ -95,7 +95,7 @@ impl Control {
     /// With every change that any node has acknowledged.
     async fn catalog(&self) -> Result<Arc<Catalog>> {
         self.mirror.catch_up().await.map_err(|cause| {
-            Error::unavailable(
+            unavailable(
                 "The configuration store is out of reach and nothing was changed; retry later",
                 &cause,
             )
@@ -111,14 +111,13 @@ impl Control {
                 None => tokio::time::sleep(Duration::from_millis(rand::random_range(0..=races.into()))).await,
             }
         }
-        Err(Error::throttled())
+        Err(Error::throttled("Rate Exceeded."))
     }
 
     async fn commit(&self, change: Change) -> Result<Option<Revision>> {
         let committed = self.etcd.commit(change).await;
-        committed.map_err(|cause| {
-            Error::unavailable("The change may or may not have been saved; read it back", &cause)
-        })
+        committed
+            .map_err(|cause| unavailable("The change may or may not have been saved; read it back", &cause))
     }
 }
 
@@ -129,7 +128,7 @@ async fn other_services(caller: Caller, request: Request) -> Result<Response> {
     match request.headers.get("x-amz-target") {
         None => Ok(sts::serve(&caller, &request.headers, &body)),
         Some(target) if target == "Logs_20140328.FilterLogEvents" => {
-            Ok(logs::filter_log_events(&caller, &body).await.unwrap_or_else(Error::for_cloudwatch))
+            Ok(logs::filter_log_events(&caller, &body).await.unwrap_or_else(error::for_cloudwatch))
         }
         Some(_) => Err(error::unsupported(request.method, request.uri).await),
     }

@@ -12,7 +12,7 @@ use store::nats::{LogPage, LogQuery, StoredLine};
 
 use crate::Routes;
 use crate::caller::Caller;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unavailable};
 use crate::request::{Path, Query, no_longer_than, parse, plain_name};
 
 pub fn routes() -> Routes {
@@ -114,7 +114,7 @@ async fn read(caller: &Caller, function: &str, wanted: Wanted) -> Result<LogPage
     };
     let _turn = caller.desk.reading_logs.lock().await;
     let page = caller.control.logs.read(&query).await;
-    let page = page.map_err(|cause| Error::unavailable("Too few log stores can be reached", &cause))?;
+    let page = page.map_err(|cause| unavailable("Too few log stores can be reached", &cause))?;
     // No lines and no function is most likely a misspelt name.
     if page.lines.is_empty()
         && !caller

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::{StatusCode, request::Parts};
+use axum::http::request::Parts;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -30,10 +30,8 @@ pub async fn read(body: axum::body::Body, most: usize) -> Result<bytes::Bytes> {
 }
 
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(|error| {
-        let message = format!("Could not parse request body: {error}");
-        Error::new(StatusCode::BAD_REQUEST, "InvalidRequestContentException", message)
-    })
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
+        .map_err(|error| Error::bad_content(format!("Could not parse request body: {error}")))
 }
 
 pub struct Path<T>(pub T);

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::StatusCode;
 use http::request::Parts;
-use model::{Account, Catalog, Principal, Revision, Secret};
+use model::{Account, ApiError, Catalog, Principal, Revision, Secret};
 use rustc_hash::FxHashMap;
 use sigv4::{BodyHash, Claim, SigningKey};
 
 use crate::body::Upload;
 use crate::directory::Directory;
-use crate::error::ApiError;
 
 const SERVICES: [&str; 3] = ["lambda", "logs", "sts"];
 /// When it is full it starts afresh, which also sheds the keys that were revoked.

@@ -8,11 +8,12 @@ use std::task::{Context, Poll};
 use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use model::ApiError;
 use sigv4::BodyHash;
 
 use crate::budget::{Charge, Standing};
 use crate::connection::Connection;
-use crate::error::ApiError;
+use crate::error;
 
 /// What a request costs beyond its body: its task, its headers, and its place in the invoker.
 pub const OVERHEAD_BYTES: usize = 4 << 10;
@@ -45,7 +46,7 @@ impl Upload<'_> {
                 return Err(ApiError::too_large(limit));
             }
             if self.charge.set(OVERHEAD_BYTES + length) > Standing::Fair && !self.is_welcome(length) {
-                return Err(ApiError::over_budget());
+                return Err(error::over_budget());
             }
             hash.update(&piece);
             if length > PIECE_BYTES {

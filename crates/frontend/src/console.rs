@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, LOCATION, X_CONTENT_TYPE_OPTIONS};
 use http::{Response, StatusCode};
-
-use crate::error::ApiError;
+use model::ApiError;
 
 /// The page holds a key and shows hostile text. So it runs only our files, talks only to us, can't be
 /// framed, and can't turn a string into markup.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
-use model::{NodeConfig, RequestId};
+use model::{ApiError, NodeConfig, RequestId};
 use store::Mirror;
 use store::nats::events::EventQueue;
 use tokio_rustls::TlsAcceptor;
@@ -17,7 +17,7 @@ use crate::body::{Download, OVERHEAD_BYTES, Upload};
 use crate::budget::{Budget, Charge, Holder, Standing};
 use crate::connection::Connection;
 use crate::directory::Directory;
-use crate::error::ApiError;
+use crate::error;
 use crate::invoke::{self, Invokes, Order};
 use crate::overload::Overload;
 use crate::proxy::Proxy;
@@ -71,9 +71,8 @@ impl Gateway {
             Err(error) => Err(error),
         };
         let mut response = answer.unwrap_or_else(|error| {
-            error.count();
             tracing::debug!(%request_id, peer = %connection.peer, ?error, "refused a request");
-            error.into_response()
+            error::refuse(error)
         });
         let length = response.body().len();
         if charge.set(OVERHEAD_BYTES + length) == Standing::FarOver && length > OVERHEAD_BYTES {
@@ -99,12 +98,12 @@ impl Gateway {
         let stand_in: StandIn = match route {
             _ if url.is_some() => |_| url::failed(),
             Route::Invoke { .. } => invoke::result_dropped,
-            Route::Manage { .. } | Route::Console { .. } => |_| ApiError::over_budget().into_response(),
+            Route::Manage { .. } | Route::Console { .. } => |_| error::over_budget().response(),
         };
         let is_connections_only = request.version != Version::HTTP_2 || connection.take_first_turn();
         match charge.set(OVERHEAD_BYTES) {
             Standing::FarOver if !is_connections_only => return Err(io::ErrorKind::QuotaExceeded.into()),
-            Standing::Over if !is_connections_only => return Ok((Err(ApiError::over_budget()), stand_in)),
+            Standing::Over if !is_connections_only => return Ok((Err(error::over_budget()), stand_in)),
             _ => {}
         }
         let mut upload = Upload { incoming, connection, charge, is_connections_only };
@@ -124,10 +123,10 @@ impl Gateway {
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
         if !self.overload.admits(&upload.connection.share) {
-            return Err(ApiError::overloaded());
+            return Err(error::overloaded());
         }
         if self.requires_tls && !upload.connection.is_private.get() {
-            return Err(ApiError::denied("This endpoint serves only HTTPS."));
+            return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
         }
         if let Some(address) = url {
             let urls = Urls { directory: &self.directory, keys: &self.keys, invokes: &self.invokes };
@@ -140,7 +139,7 @@ impl Gateway {
             self.keys.authenticate(&self.directory, request, upload, route.body_limit()).await?;
         let holder = Holder::Known(caller.principal());
         if upload.charge.hand_to(holder) > Standing::Fair {
-            return Err(ApiError::over_budget());
+            return Err(error::over_budget());
         }
         let _running = upload.connection.run_for(holder);
         match (route, caller) {
@@ -148,7 +147,7 @@ impl Gateway {
                 self.invokes.receive(&self.directory, account, function, request, request_id, body).await
             }
             (Route::Invoke { .. }, Caller::Operator) => {
-                Err(ApiError::denied("The operator has no functions. Sign with a tenant's key."))
+                Err(ApiError::forbidden("The operator has no functions. Sign with a tenant's key."))
             }
             (_, caller) => {
                 let forward = self.proxy.forward(caller.principal(), request, request_id, body);

@@ -13,18 +13,18 @@ use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use invoker::Invoker;
 use metrics::Counter;
 use model::{
-    Account, Answer, Ending, Event, Invocation, InvokeError, NodeConfig, Outcome, Qualifier, RequestId,
-    Target, Version, VersionNumber, limits,
+    Account, Answer, ApiError, Ending, Event, Invocation, InvokeError, NodeConfig, Outcome, Qualifier,
+    RequestId, Target, Version, VersionNumber, limits,
 };
 use serde::de::IgnoredAny;
 use store::nats::events::{AcceptError, EventQueue};
 use tokio::task::JoinError;
 
 use crate::directory::Directory;
-use crate::error::{ApiError, JSON};
 use crate::gateway::Received;
 use crate::route;
 
+pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
 const INVOCATION_TYPE: HeaderName = HeaderName::from_static("x-amz-invocation-type");
 const LOG_TYPE: HeaderName = HeaderName::from_static("x-amz-log-type");
 const CLIENT_CONTEXT: HeaderName = HeaderName::from_static("x-amz-client-context");
@@ -105,9 +105,7 @@ impl Invokes {
                 Ok(response) => Ok(Received::Answered(response)),
                 Err(error) => Err(ApiError::not_run(error, || self.arn(&target))),
             },
-            Some(_) => {
-                Err(ApiError::validation("invocationType", "Member must be Event, RequestResponse or DryRun"))
-            }
+            Some(_) => Err(ApiError::malformed("invocationType", "be Event, RequestResponse or DryRun")),
         }
     }
 
@@ -176,7 +174,7 @@ impl Invokes {
         let accepted_unix_ms = store::nats::unix_ms();
         let event = Event { id, target: target.clone(), accepted_unix_ms, trace, hops: 0, payload };
         self.events.accept(event).await.map_err(|error| match error {
-            AcceptError::BacklogFull => ApiError::throttled("CallerRateLimitExceeded", error),
+            AcceptError::BacklogFull => ApiError::throttled(error),
             AcceptError::Busy | AcceptError::NotStored => ApiError::unavailable(error),
         })?;
         let mut response = Response::default();
@@ -281,6 +279,6 @@ fn wants_log_tail(headers: &HeaderMap) -> Result<bool, ApiError> {
     match headers.get(LOG_TYPE).map(HeaderValue::as_bytes) {
         None | Some(b"None") => Ok(false),
         Some(b"Tail") => Ok(true),
-        Some(_) => Err(ApiError::validation("logType", "Member must be None or Tail")),
+        Some(_) => Err(ApiError::malformed("logType", "be None or Tail")),
     }
 }

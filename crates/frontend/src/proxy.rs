@@ -15,12 +15,11 @@ use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
-use model::{NodeConfig, PRINCIPAL_HEADER, Principal, RequestId, Role, limits};
+use model::{ApiError, NodeConfig, PRINCIPAL_HEADER, Principal, RequestId, Role, limits};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::error::ApiError;
 use crate::gateway::{REQUEST_ID, header_of};
 
 /// Calls in flight from one thread. A tenant's further calls wait their turn behind its own.
@@ -89,12 +88,9 @@ impl Proxy {
     ) -> Result<Response<Bytes>, ApiError> {
         let turns = self.turns_of(principal);
         let turn = async { (turns.acquire().await, self.calls.acquire().await) };
-        let _turn = timeout(LONGEST_WAIT, turn).await.map_err(|_| {
-            ApiError::throttled(
-                "CallerRateLimitExceeded",
-                "Rate Exceeded: too many management calls at once.",
-            )
-        })?;
+        let _turn = timeout(LONGEST_WAIT, turn)
+            .await
+            .map_err(|_| ApiError::throttled("Rate Exceeded: too many management calls at once."))?;
 
         // A change is sent once, since a node that failed to answer may have made it.
         let mut retries =

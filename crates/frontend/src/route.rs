@@ -3,10 +3,8 @@
 use std::borrow::Cow;
 
 use http::{Method, Uri};
-use model::{FunctionName, Qualifier, Target, TenantId, limits};
+use model::{ApiError, FunctionName, Qualifier, Target, TenantId, limits};
 use percent_encoding::percent_decode_str;
-
-use crate::error::ApiError;
 
 /// A zip in base64, with room for the rest of the call.
 const CODE_UPLOAD_BYTES: usize = limits::ZIP_BYTES as usize / 3 * 4 + (256 << 10);
@@ -58,9 +56,9 @@ pub fn target(
 ) -> Result<Target, ApiError> {
     let function = percent_decode_str(function).decode_utf8_lossy();
     let named = FunctionName::parse(&function)
-        .ok_or_else(|| ApiError::validation("functionName", "Member must be a function's name or ARN"))?;
+        .ok_or_else(|| ApiError::malformed("functionName", "be a function's name or ARN"))?;
     if named.tenant.is_some_and(|owner| owner != tenant) {
-        return Err(ApiError::denied(format!(
+        return Err(ApiError::forbidden(format!(
             "Account {tenant} may not invoke another account's functions."
         )));
     }
@@ -69,13 +67,11 @@ pub fn target(
             "Functions from '{other}' are not reachable in '{region}'."
         )));
     }
-    let malformed = || ApiError::validation("qualifier", "Member must be a version or an alias");
+    let malformed = || ApiError::malformed("qualifier", "be a version or an alias");
     let asked = query.and_then(qualifier_in).map(|text| Qualifier::parse(&text).ok_or_else(malformed));
     let qualifier = match (named.qualifier, asked.transpose()?) {
         (Some(named), Some(asked)) if named != asked => {
-            return Err(ApiError::bad_parameter(
-                "The name's qualifier differs from the Qualifier parameter.",
-            ));
+            return Err(ApiError::invalid("The name's qualifier differs from the Qualifier parameter."));
         }
         (named, asked) => named.or(asked),
     };

@@ -1,8 +1,9 @@
 //! The server's side: reading a signature, then checking it.
 
-use http::header::AUTHORIZATION;
 use http::request::Parts;
+use http::{StatusCode, header::AUTHORIZATION};
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use model::ApiError;
 use ring::hmac;
 
 use crate::canonical::{BodyHash, Signable, SigningKey};
@@ -40,6 +41,20 @@ pub enum Rejection {
     NotYetCurrent,
     #[error("The signature does not match the request. Check your secret access key and signing method.")]
     Mismatch,
+}
+
+impl From<Rejection> for ApiError {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::Missing => {
+                Self::new(StatusCode::FORBIDDEN, "MissingAuthenticationTokenException", rejection)
+            }
+            Rejection::Malformed(_) => {
+                Self::new(StatusCode::BAD_REQUEST, "IncompleteSignatureException", rejection)
+            }
+            _ => Self::bad_signature(rejection),
+        }
+    }
 }
 
 impl<'a> Claim<'a> {

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit};
 
 use crate::caller::Caller;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unavailable};
 use crate::request;
 
 /// Lambda's: the largest zip in base64, and some room.
@@ -63,7 +63,7 @@ impl Turn {
     async fn spend<T: Send + 'static>(self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         // The thread has the turn, because it goes on even if the client hangs up.
         let done = tokio::task::spawn_blocking(move || (work(), self).0).await;
-        done.map_err(|cause| Error::unavailable("The zip could not be checked", &cause.into()))?
+        done.map_err(|cause| unavailable("The zip could not be checked", &cause.into()))?
     }
 }
 
@@ -87,9 +87,7 @@ impl Zip {
         let mut zips = Vec::new();
         for code in codes {
             let zip = caller.control.code.get(caller.id, *code).await;
-            zips.push(
-                zip.map_err(|cause| Error::unavailable("A layer could not be read; retry later", &cause))?,
-            );
+            zips.push(zip.map_err(|cause| unavailable("A layer could not be read; retry later", &cause))?);
         }
         let merge = || {
             let packages: Result<Vec<_>, _> = zips.into_iter().map(Package::open).collect();
@@ -107,7 +105,7 @@ impl Zip {
 
     pub async fn store(self, caller: &Caller) -> Result<Code> {
         caller.control.code.put(caller.id, self.bytes).await.map_err(|cause| {
-            Error::unavailable("The code could not be stored and nothing was changed; retry later", &cause)
+            unavailable("The code could not be stored and nothing was changed; retry later", &cause)
         })
     }
 

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 
 use super::Address;
-use crate::error::JSON;
+use crate::invoke::JSON;
 
 /// They frame the answer or steer the connection, which are ours.
 const WITHHELD: [&str; 8] = [

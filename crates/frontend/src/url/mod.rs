@@ -10,14 +10,15 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{Response, StatusCode, header::HOST};
 use model::{
-    Account, Catalog, Cors, Ending, FunctionUrl, Invocation, Qualifier, RequestId, Target, TenantId, limits,
+    Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, Qualifier, RequestId, Target,
+    TenantId, limits,
 };
 
 use crate::auth::{Caller, Keys};
 use crate::body::Upload;
 use crate::budget::{Holder, Standing};
 use crate::directory::Directory;
-use crate::error::ApiError;
+use crate::error;
 use crate::invoke::{self, Invokes, off_thread_if_large};
 
 /// The URL that a request's host names, which may not exist.
@@ -89,8 +90,7 @@ impl Urls<'_> {
             Ok(response) => response,
             Err(error) => {
                 upload.discard().await;
-                error.count();
-                error.into_response()
+                error::refuse(error)
             }
         };
         if let Some(cors) = &url.cors {
@@ -112,12 +112,16 @@ impl Urls<'_> {
             true => upload.read(limit).await?.0,
             false => match self.keys.authenticate(self.directory, request, upload, limit).await? {
                 (Caller::Tenant(account), body) if account.tenant.id == address.tenant => body,
-                _ => return Err(ApiError::denied("This URL needs a key of the account that it belongs to.")),
+                _ => {
+                    return Err(ApiError::forbidden(
+                        "This URL needs a key of the account that it belongs to.",
+                    ));
+                }
             },
         };
         let holder = Holder::Known(model::Principal::Tenant(address.tenant));
         if upload.charge.hand_to(holder) > Standing::Fair {
-            return Err(ApiError::over_budget());
+            return Err(error::over_budget());
         }
         let _running = upload.connection.run_for(holder);
 
