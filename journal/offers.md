@@ -43,6 +43,9 @@ cost matters most.
 - That sending at once would lose 33 to a pause: 100 ms at 330 a second. It lost ten. The likely reason is that
   leases go to idle sandboxes and a paused host frees none, so it soon has little to be given.
 
-**What it does not see.** A worker whose answers come steadily but late is always "recently heard", gets no offers
-and is not found slow. One that stalls is: with a worker stopped for 45 ms of every 50, leases stopped after 1.2 s in
-our first run, and no invoke failed.
+**Slow workers.** Offers also time a worker: three slow answers in a row and it is chosen last, until eight probes in
+a row are prompt. A worker stopped for 45 ms of every 50 kept being forgiven, and kept 1 to 7% of its traffic (four
+runs). Our probes came every 50 ms too, and could fall into step with its good moments. With random gaps between them
+it kept 0 to 0.8%.
+
+A worker whose answers come steadily but late is always "recently heard", gets no offers, and is not found slow.

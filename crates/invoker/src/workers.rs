@@ -162,7 +162,8 @@ impl Worker {
             self.doubted.notified().await;
             while !self.state.borrow().reach.is_reachable() {
                 self.state.borrow_mut().offer(now());
-                sleep(Reach::PROBE_EVERY).await;
+                // At a steady beat, probes could keep meeting a worker between two of its stalls.
+                sleep(Reach::PROBE_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
             }
         }
     }

@@ -71,13 +71,16 @@ pub async fn run(options: &Options) -> Result<Lab> {
         let (invokes, (fault_us, last_lease_us)) = lab
             .drive_while(case, traffic(FAULT_AT_S + seconds), async |start| {
                 start.at(FAULT_AT_S - 1.0).await;
-                let before = lab.cluster.metric_of(victim, "lanternfish_worker_runs_total").await?;
-                start.at(FAULT_AT_S).await;
-                let per_s = lab.cluster.metric_of(victim, "lanternfish_worker_runs_total").await? - before;
+                let per_s = invokes_per_s(&lab, victim, 1.0).await?;
                 lab.report(&format!("{case}_host_invokes_per_s"), per_s);
 
                 let fault = lab.inject(fault).await?;
-                clock::sleep(seconds).await;
+                if case == "slow" {
+                    clock::sleep(1.0).await;
+                    let share = invokes_per_s(&lab, victim, seconds - 1.0).await? / per_s;
+                    lab.report("slow_share_kept", share);
+                }
+                clock::sleep_until(fault.done_us + clock::micros(seconds)).await;
                 let times = (fault.asked_us, last_lease_us(&lab, victim).await?);
                 lab.heal(fault).await?;
                 Ok(times)
@@ -104,6 +107,13 @@ pub async fn run(options: &Options) -> Result<Lab> {
 
 fn cut_from(lab: &Lab, worker: String, roles: &[Role]) -> Result<Fault> {
     Ok(Fault::cut(&[worker], &lab.cluster.names(roles)?))
+}
+
+async fn invokes_per_s(lab: &Lab, worker: &Node, seconds: f64) -> Result<f64> {
+    let runs = async || lab.cluster.metric_of(worker, "lanternfish_worker_runs_total").await;
+    let before = runs().await?;
+    clock::sleep(seconds).await;
+    Ok((runs().await? - before) / seconds)
 }
 
 /// The owner says how long ago it was, so the time that its answer takes makes this a little late.
