@@ -40,7 +40,30 @@ after 1,000 of a flooder's on the same connection, is answered before half of th
 A pooled connection to a *paused* control node accepts a change and never answers, and a change can't be sent twice.
 So the proxy probes a connection before each use, and races the next node after 100 ms.
 
-## What is still open
+## CPU
 
-CPU is shared by connection, not by tenant. And `frontend_requires_tls` first refused all plain HTTP, which locked out
-`up`'s own readiness check; it now exempts the front-end's own address.
+The first version bounded memory and connections, and called CPU an open question. Then we tried it: `h2load` against
+a function limited to 1, at one front-end thread, while a neighbour invoked in a loop (a busy 32-core machine).
+
+| Flood | The neighbour's median before | After | Its worst, after |
+|---|---|---|---|
+| None | 1 ms | 1 ms | 9 ms |
+| 4 connections of 8,000 streams, over the limit | 544 ms | 1 ms | 27 ms |
+| 40 connections of 2,000 | 2,036 ms | 2 ms | 52 ms |
+| 4 of 8,000, with a wrong signature | 1,027 ms | 1 ms | 102 ms |
+| 1 of 500, over the limit | 11 ms | 24 ms (2 and 1 in earlier runs) | 80 ms |
+
+Shedding doesn't help, since a refusal is most of the work, and delaying refusals doesn't bind a client that cancels.
+The only cheap thing to do with a request is not to read it. So connections whose refusals outnumber their successes
+share 10,000 refusals a second, and a new connection starts at 4 KiB for each lap of the thread, as in TCP's slow
+start. That allowance first doubled every lap, and the 40 connections used it to get their whole burst in before the
+first refusal was counted (worst wait 1.9 s). Now a crowd of requests must show a success first. And the
+end-to-end test caught the pause doing nothing: hyper polls a socket many times in one turn, and tokio's `yield_now` is
+over at its second poll. The pause is now a task.
+
+The price: a tenant that is far over its limit gets its 429s late, once they pass 10,000 a second on a thread.
+
+## A lock-out
+
+`frontend_requires_tls` first refused all plain HTTP, which locked out `up`'s own readiness check. It now exempts the
+front-end's own address.

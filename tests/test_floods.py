@@ -3,6 +3,7 @@
 import contextlib
 import json
 import select
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -114,6 +115,26 @@ def test_a_flood_of_streams_is_bounded(small):
 
     assert flooder.finish(streams[-1]).status == 429
     assert is_served(neighbour, size=2 * MB)
+
+
+def test_a_flood_of_refused_requests_is_read_slowly(small):
+    neighbour = neighbour_in(small)
+    flooder, count = Http2(dial(small.endpoints[0], ELSEWHERE)), 8000
+    flooder.h2.increment_flow_control_window(100 * MB)
+    for stream in range(1, 2 * count, 2):
+        head = [(":method", "GET"), (":scheme", "http"), (":authority", "flood"), (":path", "/nowhere")]
+        flooder.h2.send_headers(stream, head, end_stream=True)
+    began, heard = time.monotonic(), b""
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(flooder.socket.sendall, flooder.h2.data_to_send())
+        served = pool.submit(is_served, neighbour)
+        while heard.count(b'"Type"') < 0.99 * count:
+            heard += flooder.socket.recv(MB) or pytest.fail("the server hung up")
+
+    assert served.result()
+    assert b"Rate Exceeded" not in heard, "so few were read at a time that they never filled their share"
+    assert time.monotonic() - began > 0.5, "a thread gives 10,000 refusals a second, after a first few"
 
 
 def test_one_tenants_large_payloads_leave_room_for_anothers(small):

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::budget::Holder;
 use crate::overload::Share;
+use crate::pacing::{Conduct, Debt};
 
 /// How long a connection may take to show a good signature.
 const STRANGER_PATIENCE: Duration = Duration::from_secs(20);
@@ -29,6 +30,7 @@ const NOTICE: Duration = Duration::from_secs(1);
 
 pub struct Connection {
     pub peer: IpAddr,
+    pub conduct: Rc<Conduct>,
     /// Its bytes are encrypted, or never leave this machine.
     pub is_private: Cell<bool>,
     /// The node is stopping.
@@ -122,11 +124,12 @@ pub struct Connections {
     all: Vec<Rc<Connection>>,
     capacity: usize,
     sweep_at: usize,
+    debt: Debt,
 }
 
 impl Connections {
     pub fn new(capacity: usize) -> Self {
-        Self { all: Vec::new(), capacity, sweep_at: 0 }
+        Self { all: Vec::new(), capacity, sweep_at: 0, debt: Debt::default() }
     }
 
     /// Makes room for a newcomer, unless every connection awaits an answer.
@@ -140,6 +143,7 @@ impl Connections {
         }
         let connection = Rc::new(Connection {
             peer,
+            conduct: Conduct::new(&self.debt),
             is_private: Cell::new(false),
             is_leaving: Cell::new(false),
             share: Share::default(),

@@ -16,6 +16,7 @@ mod error;
 mod gateway;
 mod invoke;
 mod overload;
+mod pacing;
 mod proxy;
 pub mod route;
 mod server;

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use crate::connection::{Connection, Connections};
 use crate::gateway::Gateway;
+use crate::pacing::Paced;
 
 const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 8192;
@@ -80,6 +81,7 @@ async fn greet(
     connection.is_private.set(socket.local_addr()?.ip() == connection.peer);
     let mut first = [0];
     timeout(GREETING_TIMEOUT, socket.peek(&mut first)).await??;
+    let socket = Paced::new(socket, connection.conduct.clone());
     if first != [TLS_HANDSHAKE_RECORD] {
         return converse(socket, http, gateway, connection).await;
     }
@@ -100,8 +102,10 @@ async fn converse(
 ) -> io::Result<()> {
     let service = service_fn(|request: http::Request<_>| {
         let (is_http1, connection) = (request.version() < http::Version::HTTP_2, connection.clone());
+        let verdict = connection.conduct.begin();
         // Boxed, because the server moves a future several times before it first polls it.
         Box::pin(gateway.clone().serve(connection.clone(), request)).map_ok(move |mut response| {
+            verdict.answered(response.status());
             if is_http1 && connection.is_leaving.get() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
