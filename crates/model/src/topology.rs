@@ -18,6 +18,13 @@ pub struct NodeConfig {
     pub settings: Settings,
 }
 
+impl NodeConfig {
+    /// How many share this machine's cores and kernel; at least one.
+    pub fn workers_on_machine(&self) -> usize {
+        self.topology.with_role(Role::Worker).filter(|node| node.machine == self.node.machine).count().max(1)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Topology {
     pub region: String,

@@ -78,7 +78,7 @@ impl Machine {
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
 
         let image = Image::of_this_machine()?;
-        let cgroup = cgroup::make_root(&dir)?;
+        let cgroup = cgroup::make_root(&dir, config.workers_on_machine())?;
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
         let deadline = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
         let rootless = !helper::can_give_out_user_ids();

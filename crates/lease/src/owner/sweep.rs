@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// Each host is visited once in this many ticks, so no tick takes long.
 const TICKS_PER_ROUND: usize = 50;
+/// On one host. A sale leaves thousands behind, and killing them all at once would stall everyone else.
+const MOST_CLEARED_A_ROUND: usize = 2;
 /// A lease that has not reached its host by now probably never will. Revoking a running one does nothing.
 const UNUSED_AFTER: Duration = Duration::from_secs(2);
 
@@ -58,6 +60,7 @@ impl Owner {
     }
 
     fn sweep_host(&mut self, index: MemberIndex, turn: &mut Turn) {
+        let mut cleared = 0;
         for id in self.seats.ids(index) {
             let Seat { serial, state, .. } = self.seats[id];
             let member = &mut self.members[index];
@@ -71,8 +74,11 @@ impl Owner {
                     self.revoke(id, turn);
                 }
                 State::Idle { version, since } | State::Starting { version, since } if member.is_heard() => {
-                    let is_unwanted = member.order.is_some() || self.accounts.is_obsolete(version);
-                    if is_unwanted || (turn.now - since >= self.keep_alive && !self.must_keep(version)) {
+                    let is_draining = member.order.is_some();
+                    let is_unwanted = self.accounts.is_obsolete(version)
+                        || (turn.now - since >= self.keep_alive && !self.must_keep(version));
+                    if is_draining || (is_unwanted && cleared < MOST_CLEARED_A_ROUND) {
+                        cleared += 1;
                         self.seats.set(id, serial, State::Empty);
                         self.order(index, Order::Clear { seat: id.number, serial }, turn);
                     }

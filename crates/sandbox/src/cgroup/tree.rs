@@ -2,13 +2,14 @@
 
 use super::{Cgroup, read, read_number, write};
 use anyhow::{Context, bail, ensure};
+use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -18,6 +19,9 @@ const PIDS_PER_SANDBOX: u64 = 256;
 const RECORD_FILE: &str = "cgroup.json";
 /// Version 2 gives controllers only to the children of a cgroup that has no processes, so they move here.
 const PROCESSES_LEAF: &str = "lanternfish-nodes";
+const PAUSE_AFTER_REMOVAL: Duration = Duration::from_millis(25);
+/// Beyond this many they go without a pause, since each holds some of the kernel's memory.
+const MOST_AWAITING_REMOVAL: usize = 1000;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 const DELEGATION_ADVICE: &str = "a worker needs root, or a cgroup of its own with the cpu, memory and pids \
@@ -47,26 +51,37 @@ pub fn in_own_cgroup(program: &Path) -> Command {
 }
 
 /// Makes the cgroup for all of a worker's sandboxes, once those of its predecessors in `state_dir` are gone.
-pub fn make_root(state_dir: &Path) -> anyhow::Result<Arc<OwnedCgroup>> {
+pub fn make_root(state_dir: &Path, workers_on_machine: usize) -> anyhow::Result<Arc<OwnedCgroup>> {
     let base = Cgroup::of_this_process()?;
     remove_recorded(state_dir)?;
     base.remove_roots_of(state_dir)?;
     fs::write(state_dir.join(RECORD_FILE), serde_json::to_vec(&base)?)?;
     base.vacate_and_delegate().context(DELEGATION_ADVICE)?;
 
-    // One thread removes them all, one by one, so a mass teardown never crowds the kernel's cgroup lock.
     let (janitor, dropped) = mpsc::channel::<Cgroup>();
-    thread::Builder::new().name("janitor".into()).spawn(move || {
-        for error in dropped.iter().filter_map(|cgroup| cgroup.remove().err()) {
-            tracing::warn!("{error:#}");
-        }
-    })?;
+    let pause = PAUSE_AFTER_REMOVAL * workers_on_machine as u32;
+    thread::Builder::new().name("janitor".into()).spawn(move || remove_slowly(&dropped, pause))?;
     // The last worker's guard may still be removing its own root, so the name is new each time.
     let name = format!("{}{:08x}", root_prefix(state_dir), rand::random::<u32>());
     let root = OwnedCgroup::make(base.child(&name), janitor, None).context(DELEGATION_ADVICE)?;
     root.delegate()?;
     write(&root.pids, "pids.max", machine_pids()? * 3 / 4)?;
     Ok(root)
+}
+
+/// Removing a memory cgroup visits every mount on the machine, which takes milliseconds when there are thousands
+/// of sandboxes, and all that time holds the lock that starts and thaws need. An empty one is in nobody's way.
+fn remove_slowly(dropped: &Receiver<Cgroup>, pause: Duration) {
+    let mut waiting = VecDeque::new();
+    while let Some(cgroup) = waiting.pop_front().or_else(|| dropped.recv().ok()) {
+        if let Err(error) = cgroup.remove() {
+            tracing::warn!("{error:#}");
+        }
+        waiting.extend(dropped.try_iter());
+        if waiting.len() < MOST_AWAITING_REMOVAL {
+            thread::sleep(pause);
+        }
+    }
 }
 
 /// Returns when no sandbox of an earlier worker in `state_dir` is alive.

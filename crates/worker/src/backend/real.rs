@@ -12,7 +12,7 @@ use futures::TryFutureExt;
 use futures::future::{OptionFuture, try_join};
 use lease::Time;
 use lease::message::Refusal;
-use model::{Invocation, LogLine, NodeConfig, Outcome, Role, TenantId, Version};
+use model::{Invocation, LogLine, NodeConfig, Outcome, TenantId, Version};
 use sandbox::{Blank, Folders, Machine, Output, StartError};
 use store::nats::{CodeStore, LogSink};
 
@@ -50,7 +50,7 @@ impl Real {
             machine,
             code: Cache::open(cache_root, cache_limit, relay.clone())?,
             relay,
-            turns: Turns::new(share_of_cores(config)?),
+            turns: Turns::new(std::thread::available_parallelism()?.get() / config.workers_on_machine()),
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })
@@ -149,12 +149,6 @@ async fn keep_spares(machine: Machine) {
         }
         tokio::time::sleep(SPARE_EVERY).await;
     }
-}
-
-fn share_of_cores(config: &NodeConfig) -> Result<usize> {
-    let neighbours =
-        config.topology.with_role(Role::Worker).filter(|node| node.machine == config.node.machine);
-    Ok(std::thread::available_parallelism()?.get() / neighbours.count().max(1))
 }
 
 impl Sandbox for Process {
