@@ -24,7 +24,7 @@ change their meaning with the code, so their numbers are left out.
 **1. A host that came back during a recount counted as having answered.** The limit is 3, with two other invokes.
 
 ```
-0.698 call57 is granted host2/0#4; host2's link to the owner is broken, and the offer lapses
+0.698 call57 is granted host2/0#4; host2 is cut off, and the offer lapses
 0.778 the lease is given back, but host2 can't be told
 0.817 call57 asks again. The recount goes to host1 and host5
       host2 is heard again, and its slot now counts as "known to be alive"
@@ -83,11 +83,13 @@ recount, `a_run_granted_far_from_the_limit_causes_no_429_when_it_ends_at_the_lim
 
 Switches inside `lease` would have put dead branches in the code that matters most, and patching and rebuilding for each
 clause takes some 20 s apiece. So `sabotage` builds one copy with a switch around every quoted clause. All 74 are
-noticed, in about 10 s. Two dozen are left to the seeds or to the model checker, and the rest have a story each.
+noticed, in about 10 s. Seventeen are left to the seeds or to the model checker, and the rest have a story each.
 
-The first survey was humbling: 600 seeds missed 20 of the 60 clauses listed then. Uniformly random faults hardly ever leave a deposed owner
-with a majority, a customer and a change to miss, all at once. Two compound faults were added, a schism and a change
-whose record is held up. The holes of the first draft are now found by chance as well as by their stories:
+The first survey was humbling: 600 seeds missed 20 of the 60 clauses listed then. Uniformly random faults hardly
+ever leave a deposed owner with a majority, a customer and a change to miss, all at once. Two compound faults
+were added, a schism and a change whose record is held up.
+
+The holes of the first draft are now found by chance as well as by their stories:
 
 | Hole | Clause taken out | First seed to fail, of a sweep from 0 |
 |---|---|---|
@@ -118,6 +120,6 @@ with one stray lease and one real one only once until the real one runs.
 ## The model checker and time
 
 The state machines hold real times, so no state would be met twice if time flowed. Six scopes stop time and try every
-interleaving; one lets it pass in strides. Each further move costs 4 to 20 times the states, so a history has at most
+interleaving; one lets it pass in strides. Each further move costs 3 to 21 times the states, so a history has at most
 four to six moves. The checker found nothing in `lease` that the seeds had not. Its worth is that for those small
 races, "never" means never.
