@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let outside = tempfile::tempdir().unwrap();
     let root = outside.path().join("code");
-    package.unpack(&root).unwrap();
+    package.unpack(&root, 2).unwrap();
     assert_eq!(fs::read_dir(&outside).unwrap().count(), 1);
     assert!(size(&root) <= package.unpacked_bytes());
 });

@@ -22,7 +22,6 @@ const LONGEST_NAME: usize = 255;
 const LONGEST_PATH: usize = 1024;
 const OPEN_TO_ALL: u32 = 0o755;
 const BYTES_PER_THREAD: u64 = 2 << 20;
-const MOST_THREADS: u64 = 4;
 
 /// A zip whose table of contents is sound: it stays inside its folder and within Lambda's size.
 pub struct Package {
@@ -122,14 +121,14 @@ impl Package {
     /// Makes the folder `root` and fills it. Anyone may read and run what is in it, because zips made on
     /// Windows or with a strict umask would otherwise be useless to a sandbox's user. Links may point
     /// anywhere, so follow them only inside a sandbox.
-    pub fn unpack(&self, root: &Path) -> Result<(), PackageError> {
+    pub fn unpack(&self, root: &Path, most_threads: usize) -> Result<(), PackageError> {
         for folder in std::iter::once(root.to_owned()).chain(self.folders.iter().map(|path| root.join(path)))
         {
             fs::create_dir(&folder)?;
             fs::set_permissions(&folder, Permissions::from_mode(OPEN_TO_ALL))?;
         }
         // Shares are runs of neighbours, because threads that write in one folder wait for each other.
-        let threads = (self.unpacked_bytes() / BYTES_PER_THREAD).clamp(1, MOST_THREADS) as usize;
+        let threads = most_threads.min((self.unpacked_bytes() / BYTES_PER_THREAD) as usize).max(1);
         let mut shares = self.files.chunks(self.files.len().div_ceil(threads));
         let own = shares.next().unwrap_or_default();
         thread::scope(|scope| {

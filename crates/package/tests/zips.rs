@@ -37,7 +37,7 @@ fn files_folders_and_links_are_unpacked_for_anyone_to_read() {
     let disk = tempfile::tempdir().unwrap();
     let root = disk.path().join("code");
 
-    Package::open(zip.into()).unwrap().unpack(&root).unwrap();
+    Package::open(zip.into()).unwrap().unpack(&root, 2).unwrap();
 
     assert_eq!(fs::read(root.join("lib/deep/util.py")).unwrap(), b"two");
     assert_eq!(fs::read(root.join("bin/run")).unwrap(), b"one");

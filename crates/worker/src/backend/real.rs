@@ -43,14 +43,15 @@ impl Real {
     pub fn open(config: &NodeConfig, identity: &wire::Identity) -> Result<Self> {
         let machine = Machine::open(config)?;
         tokio::task::spawn_local(keep_spares(machine.clone()));
+        let cores = std::thread::available_parallelism()?.get() / config.workers_on_machine();
         let cache_limit = config.settings.code_cache_mb << 20;
         let cache_root = config.data_dir.join("code");
         let relay = Relay::new(CodeStore::connect(config)?, identity.clone(), config, cache_root.clone());
         Ok(Self {
             machine,
-            code: Cache::open(cache_root, cache_limit, relay.clone())?,
+            code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,
-            turns: Turns::new(std::thread::available_parallelism()?.get() / config.workers_on_machine()),
+            turns: Turns::new(cores),
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })

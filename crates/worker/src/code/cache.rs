@@ -21,12 +21,14 @@ use super::PORTERS;
 
 /// How much of zips may be in memory at once, on their way to the disk.
 const LOADING_KB: u32 = 512 << 10;
+const MOST_UNPACKERS: usize = 4;
 
 /// Two tenants never share an entry, even for the same bytes: they would share its pages in memory.
 pub struct Cache<S> {
     source: S,
     root: PathBuf,
     limit_bytes: u64,
+    unpackers: usize,
     /// By [`name`].
     entries: RefCell<HashMap<String, Entry>>,
     used_bytes: Cell<u64>,
@@ -67,7 +69,7 @@ enum State {
 type Load = Shared<LocalBoxFuture<'static, Result<Rc<Unpacked>, Rc<anyhow::Error>>>>;
 
 impl<S: Source> Cache<S> {
-    pub fn open(root: PathBuf, limit_bytes: u64, source: S) -> Result<Rc<Self>> {
+    pub fn open(root: PathBuf, limit_bytes: u64, cores: usize, source: S) -> Result<Rc<Self>> {
         fs::create_dir_all(&root)?;
         let mut entries = HashMap::new();
         for file in fs::read_dir(&root)? {
@@ -87,6 +89,8 @@ impl<S: Source> Cache<S> {
             source,
             root,
             limit_bytes,
+            // A machine's workers all unpack a sale's code at once, and must not take every core to do it.
+            unpackers: (cores / 2).min(MOST_UNPACKERS),
             used_bytes: entries.values().map(|entry| entry.bytes).sum::<u64>().into(),
             entries: entries.into(),
             loading: Semaphore::new(LOADING_KB as usize),
@@ -149,7 +153,8 @@ impl<S: Source> Cache<S> {
         });
         let package = package.await??;
         self.reserve(name, code.zip_bytes + package.unpacked_bytes())?;
-        let unpack = PORTERS.spawn_blocking(move || package.unpack(&folder));
+        let threads = self.unpackers;
+        let unpack = PORTERS.spawn_blocking(move || package.unpack(&folder, threads));
         let keep =
             PORTERS.spawn_blocking(move || if is_kept { Ok(()) } else { write_private(&zip_path, &zip) });
         let (unpacked, kept) = tokio::join!(unpack, keep);
