@@ -235,7 +235,8 @@ impl Region {
         let limit = Limit::Reserved(2 * peak as u32);
         let checkout = lab.deploy(Spec { limit, partition: Some(0), ..Spec::new(Runtime::Native) }).await?;
         let ramp = RISE_S + 2.0..RISE_S + 12.0;
-        let (worker_s, owner_s, end_s) = (ramp.end + 2.0, ramp.end + 8.0, ramp.end + 16.0);
+        // The faults wait until the ramp's runs have ended, so that its figure is its own.
+        let (worker_s, owner_s, end_s) = (ramp.end + 8.0, ramp.end + 13.0, ramp.end + 20.0);
         let buyer = Call::to(&checkout).lasting(Spread::with_mean(1.0, 0.8, 8.0));
         let sale = Stream::new(Pace::Open(vec![(ramp.start, 0.0), (ramp.end, peak), (end_s, peak)]), [buyer]);
         let (worker, owner) =
