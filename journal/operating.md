@@ -32,9 +32,10 @@ and addresses. A restore can't know how far the old cluster's epochs went, so it
 Adding a large constant would give two restores of one backup the same epochs.
 
 **The guide was followed** on five 4-core virtual machines, a spare and an operator's, from the archive of `make dist`.
-They had no systemd and no `scp`, so the units have only been through `systemd-analyze verify`. Preparing for it added a
-`sync` after the copy, without which a power cut could take a new machine's credentials. Under 300 invokes and about 800
-events a second, a partition was handed over, a worker drained, a store machine destroyed and replaced at a new address,
-and every other node restarted: none of 26,961 invokes failed, and none of 73,282 events was lost. Every disk was then
-emptied, and 964 functions restored from a backup in 6 s. The dashboard's queries run against a real Prometheus in the
-tests, but nobody has looked at it in Grafana.
+They had no `scp` and no systemd, so the units are tried in an emulated Debian machine instead (`make test-vm`), which
+is where a bug in the start gate showed. Preparing for the guide added a `sync` after the copy, without which a power
+cut could take a new machine's credentials. Under 300 invokes and about 800 events a second, a partition was handed
+over, a worker drained, a store machine destroyed and replaced at a new address, and every other node restarted: none of
+26,961 invokes failed, and none of 73,282 events was lost. Every disk was then emptied, and 964 functions restored from
+a backup in 6 s. The dashboard's queries run against a real Prometheus in the tests, but nobody has looked at it in
+Grafana.

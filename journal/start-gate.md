@@ -47,6 +47,10 @@ started etcd on the result.
    has no value to carry a checksum, so a flip in its key brings the record back. A deletion must now name a key that
    exists. 48 runs of 48 then passed.
 
+The trial brought a bug of its own. It listened on `localhost`, and on a machine with no `/etc/hosts` all three sound
+disks were called damaged, and the cluster waited. It now uses an address, and a failure that is plainly the machine's
+stops the node instead of condemning its disk.
+
 **Two holes remain**, and that test steps round both: a deletion whose key is flipped into another that exists, and a
 flipped deletion within a compaction that a crash cut short. Both also need a restart of all of etcd. Damage under a
 running member is not looked for; the seal keeps such a value from being believed, but a rejoining node may copy it.
@@ -55,7 +59,8 @@ running member is not looked for; the seal keeps such a value from being believe
 
 On one 32-core machine that was busy with other work (load about 60), `lanternfish-lab run disks` ran 26 cases in two
 minutes: old, empty and twice bit-flipped disks in three orders of return, and a full disk, for each engine. Nothing was
-lost, and the slowest repair took 2.3 s. Restarting one etcd node took 0.7–1.0 s, and a whole stopped cluster 1.7–1.9 s.
+lost in either of two runs, the slowest repair took 2.3 s, and none of the second run's 23,447 invokes failed.
+Restarting one etcd node took 0.7–1.0 s, and a whole stopped cluster 1.7–1.9 s.
 
 In 70 rounds of killing one to three members at random moments during a rejoin or a restart, nothing was lost or stuck.
 Twice both others were killed just as the newcomer started; its etcd exited, and had to be started again.

@@ -151,6 +151,7 @@ impl<'a> Gate<'a> {
                 Ok(Launch::Join { members })
             }
             never = self.show_disk(listener) => never,
+            never = answer_not_ready(self.config) => never,
             never = self.explain() => never,
         }
     }
@@ -209,6 +210,19 @@ impl<'a> Gate<'a> {
                 said = why;
             }
         }
+    }
+}
+
+/// So that `lanternfish status` can tell a node that waits from one that is down.
+async fn answer_not_ready(config: &NodeConfig) -> Result<Launch> {
+    let listener = wire::listen(config.node.metrics)?;
+    loop {
+        let (mut caller, _) = listener.accept().await?;
+        let reply = async {
+            let _request = caller.read(&mut [0; 4096]).await?;
+            caller.write_all(b"HTTP/1.0 503 Waiting at the start gate\r\n\r\n").await
+        };
+        let _ = timeout(PEER_PATIENCE, reply).await;
     }
 }
 

@@ -12,12 +12,14 @@ use tokio::process::Command;
 
 /// What etcd logs once it has loaded its disk.
 const LOADED: &str = "now serving peer/client/metrics";
+const MACHINE_TROUBLES: [&str; 4] =
+    ["no space left on device", "listen tcp", "cannot allocate memory", "too many open files"];
 
 /// Flags that, after the usual ones, leave etcd on ports that nobody knows and trusting no certificate.
 pub fn isolation(config: &NodeConfig) -> Vec<OsString> {
     let mut distrust = OsString::from("--peer-trusted-ca-file=");
     distrust.push(config.credentials_dir.join(wire::CERTIFICATE_FILE));
-    let ports = ["--listen-client-urls=https://localhost:0", "--listen-peer-urls=https://127.0.0.1:0"];
+    let ports = ["--listen-client-urls=https://127.0.0.2:0", "--listen-peer-urls=https://127.0.0.1:0"];
     ports
         .into_iter()
         .chain(["--listen-metrics-urls=http://127.0.0.1:0"])
@@ -39,8 +41,9 @@ pub async fn cause_of_death(program: &Path, arguments: Vec<OsString>) -> Result<
             etcd.kill().await?;
             return Ok(None);
         }
-        // Calling a disk damaged when it is only full would let a second bad one count as sound.
-        ensure!(!line.contains("no space left on device"), "the disk is full");
+        // Blaming a sound disk for the machine's troubles would let a bad one through in its place.
+        let trouble = MACHINE_TROUBLES.iter().find(|trouble| line.contains(*trouble));
+        ensure!(trouble.is_none(), "etcd can't run here: {line}");
         if !line.starts_with(r#"{"level":"info""#) && !line.starts_with(r#"{"level":"warn""#) {
             complaint = complaint.or_else(|| Some(line.chars().take(300).collect()));
         }
