@@ -1,6 +1,6 @@
 //! What a shard's log says, gathered from all its replicas: the unfinished events, and where they are.
 //!
-//! Payloads stay on the servers, so a backlog costs about 300 bytes of memory an event.
+//! Payloads stay on the servers, so a backlog costs about 450 bytes of memory an event.
 
 mod retired;
 #[cfg(test)]
