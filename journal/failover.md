@@ -44,3 +44,30 @@ less the sandboxes that the last owner knows of.
 
 A takeover still costs some cold starts: the invokes that waited arrive together, and a function of short runs needs
 more sandboxes for that moment than it ever has. In a full cell those would evict the longest idle.
+
+## Where it stands
+
+Three runs of `lanternfish-lab run failover`, `stale-host` and `alias` at `0559d5e`, on a 32-core virtual machine that
+was busy with other work (load average 70 to 200), in a cgroup with the highest CPU weight. `failover` had 300 hosts,
+126,000 simulated sandboxes and 31,000 live leases. No run broke a promise.
+
+| | Target | Three runs |
+|---|---|---|
+| Gap, owner killed, ms | 500 | 188, 95, 73 |
+| Gap, worst of paused and cut off each way, ms | 500 | 439, 397, 394 |
+| Gap, with a host silent too, ms | 500 | 402, 426, 381 |
+| Gap, with etcd's leader, ms | 2,000 | 657, 585, 739 |
+| Invokes failed, and warm sandboxes lost, in those without a silent host | 0 | 0, 0, 0 |
+| Takeovers for each fault; for starving all placement nodes | 1; 0 | 1; 0 in each |
+| Usable share of a pool of 20,000, with a silent host | 99% | 99.33% in each |
+| Pools of one that it holds up | 5% | 1.2%, 1.4%, 1.2% |
+| Last lease to a dead, paused or cut-off host, ms | 150 | **151**, 90, 92 |
+| Unstarted invokes that fail there | 0, at most 33 | 20, 11, 8 |
+| `stale_ms` after an alias moves | 0 | 0, 0, 0 |
+
+Of a silent owner's gap, 300 ms is the hosts' patience. The miss of 151 ms was a cut from the front-ends. Its clock
+starts when the lab *asks* for the cut, which may have been slow to come on that machine; on quiet ones the worst of
+twelve runs was 105 ms ([offers](offers.md)).
+
+With every control and etcd node dead for ten minutes (`OUTAGE_S=600 pytest tests/test_outages.py`), warm invokes and
+cold starts went on throughout.
