@@ -65,12 +65,16 @@ pub fn hash(zip: &[u8]) -> CodeHash {
 
 impl Package {
     pub fn open(zip: Bytes) -> Result<Self, PackageError> {
+        let mut unclaimed = zip.len() as u64;
         let mut archive = ZipArchive::new(Cursor::new(zip)).map_err(corrupt)?;
         let mut folders = BTreeSet::new();
         let mut files = BTreeMap::new();
         let mut total = 0_u64;
         for index in 0..archive.len() {
             let file = archive.by_index_raw(index).map_err(corrupt)?;
+            // Otherwise a small zip could have the same bytes read, or copied into a merged one, without end.
+            unclaimed =
+                unclaimed.checked_sub(file.compressed_size()).ok_or_else(|| corrupt("its files overlap"))?;
             let name = file.name().map_err(corrupt)?;
             let path = contained(&name).ok_or_else(|| bad_path(Path::new(&*name)))?;
             for folder in path.ancestors().skip(usize::from(!file.is_dir())) {

@@ -65,6 +65,19 @@ fn a_bomb_is_refused_whether_or_not_it_admits_its_size() {
 }
 
 #[test]
+fn files_that_share_their_bytes_are_refused() {
+    let padding: Vec<u8> =
+        (0..10_000_u32).flat_map(|number| package::hash(&number.to_le_bytes()).0).collect();
+    let mut zip = zip_of(&[("a", b"x"), ("b", b"x"), ("padding", &padding)]);
+    // Inflating stops where its stream ends, but merging layers would copy all that each claims.
+    let headers: Vec<_> = (0..zip.len()).filter(|at| zip[*at..].starts_with(b"PK\x01\x02")).collect();
+    for header in &headers[..2] {
+        zip[header + 20..header + 24].copy_from_slice(&300_000_u32.to_le_bytes());
+    }
+    assert!(matches!(check(zip), Err(PackageError::Corrupt(_))));
+}
+
+#[test]
 fn damage_anywhere_is_an_error_or_harmless_but_never_a_panic() {
     let zip = zip_of(&[("app.py", b"def handler(event, context): return event"), ("l -> app.py", b"")]);
     let mut refused = 0;
