@@ -1,6 +1,7 @@
 """Function URLs: plain HTTP in, Lambda's 2.0 event inside."""
 
 import base64
+import http.client
 import json
 
 import pytest
@@ -93,6 +94,17 @@ def test_a_signed_url_takes_only_its_tenants_keys(cluster, tenant, client):
     account = tenant.connect("sts").get_caller_identity()["Account"]
     assert event["requestContext"]["authorizer"]["iam"]["accountId"] == account
     assert "authorization" not in event["headers"]
+
+
+def test_a_url_cannot_spend_its_callers_signature_on_the_api(cluster, url):
+    """The signature covers the Host header, but a host in the request line is the one that counts."""
+    caller, path = cluster.new_tenant(), "lanternfish/v1/keys"
+    seen = browse("POST", url + path, b"", dict(caller.sign("POST", url + path).headers)).json()["headers"]
+
+    connection = http.client.HTTPConnection(cluster.endpoints[0].removeprefix("http://"))
+    connection.request("POST", f"http://api/{path}", headers=seen)
+
+    assert "authorization" in seen and connection.getresponse().status == 403
 
 
 def test_cors_admits_only_the_listed_origins(client, url):

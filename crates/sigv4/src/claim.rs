@@ -1,7 +1,10 @@
 //! The server's side: reading a signature, then checking it.
 
 use http::request::Parts;
-use http::{StatusCode, header::AUTHORIZATION};
+use http::{
+    StatusCode,
+    header::{AUTHORIZATION, HOST},
+};
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
 use model::ApiError;
 use ring::hmac;
@@ -101,6 +104,13 @@ impl<'a> Claim<'a> {
     /// Checks the signature against the body that really came. `UNSIGNED-PAYLOAD` never passes.
     pub fn verify(&self, key: &SigningKey, body: BodyHash) -> Result<(), Rejection> {
         let Self { request: Parts { method, uri, headers, .. }, signed_headers, time, .. } = *self;
+        // The header is what is signed, but the URI's host is where a request goes. Were they let differ,
+        // a function URL's owner could spend its callers' signatures on the API.
+        if let (Some(routed), Some(signed)) = (uri.authority(), headers.get(HOST))
+            && !signed.as_bytes().eq_ignore_ascii_case(routed.as_str().as_bytes())
+        {
+            return Err(Rejection::Mismatch);
+        }
         let text = Signable { method, uri, headers, signed_headers, time, body }.string_to_sign(self.scope);
         hmac::verify(&key.hmac, &text, &self.signature).map_err(|_| Rejection::Mismatch)
     }
