@@ -1,13 +1,15 @@
 """What a stranger, or whoever has broken into a worker, can do with the cluster's internal ports."""
 
 import base64
+import http.client
 import json
 import socket
 import ssl
 
 import pytest
-from harness import run
+from harness import Caller, run
 
+KEYS = "/lanternfish/v1/keys"
 HTTP2_GREETING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 
 
@@ -109,3 +111,26 @@ def test_a_worker_cannot_have_nats_overwrite_code_with_a_reply(cluster, callers,
         assert nats_says(cluster, callers["worker"], attack, index).startswith("PONG")
 
     assert tenant.invoke().result
+
+
+def test_a_front_end_that_has_not_heard_of_a_revocation_lets_no_new_key_be_made(cluster, tenant):
+    """The test plays that front-end, and vouches for each key as one would."""
+    account = tenant.http("GET", "/lanternfish/v1/account").json()["id"]
+    spare_operator = Caller(cluster, cluster.operator.http("POST", KEYS).json())
+
+    def make_key(principal, key):
+        link = secured(dial(cluster, "control"), cluster.credentials("frontend"), "lanternfish/1")
+        assert link.recv(1) == b"+"
+        control = http.client.HTTPConnection("control")
+        control.sock = link
+        vouched = {"x-lanternfish-principal": principal, "x-lanternfish-key": key.access_key_id}
+        control.request("POST", KEYS, headers=vouched)
+        return control.getresponse().status
+
+    for principal, key, whose in [
+        (account, tenant, f"?tenant={tenant.name}"),
+        ("operator", spare_operator, ""),
+    ]:
+        assert make_key(principal, key) == 201
+        assert cluster.operator.http("DELETE", f"{KEYS}/{key.access_key_id}{whose}").status == 204
+        assert make_key(principal, key) == 403

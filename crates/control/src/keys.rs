@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request, State};
 use axum::http::{StatusCode, request::Parts};
-use axum::{Json, routing::delete, routing::get};
+use axum::{Json, middleware::Next, response::Response, routing::delete, routing::get};
 use model::{AccessKey, Catalog, KeyPair, Principal, Secret};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Deserialize;
@@ -24,6 +24,23 @@ pub fn routes() -> Routes {
     Routes::new()
         .route("/lanternfish/v1/keys", get(list).post(create))
         .route("/lanternfish/v1/keys/{id}", delete(revoke))
+}
+
+/// A front-end that is cut off from etcd vouches for revoked keys. This needs no etcd for a key that is good.
+pub async fn refuse_revoked(
+    State(control): State<Arc<Control>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let key = request.headers().get(model::KEY_HEADER).and_then(|key| key.to_str().ok());
+    if let Some(key) = key.filter(|key| !control.mirror.catalog().keys.contains_key(*key)) {
+        check_unrevoked(&*control.catalog().await?, key)?;
+    }
+    Ok(next.run(request).await)
+}
+
+fn check_unrevoked(catalog: &Catalog, key: &str) -> Result<()> {
+    if catalog.keys.contains_key(key) { Ok(()) } else { Err(Error::forbidden("The key has been revoked")) }
 }
 
 async fn list(holder: Holder) -> Result<Json<Value>> {
@@ -89,6 +106,7 @@ struct Holder {
     control: Arc<Control>,
     principal: Principal,
     is_caller: bool,
+    signed_with: String,
     /// Counts among the tenant's calls in progress.
     tenant: Option<Caller>,
 }
@@ -99,6 +117,8 @@ impl Holder {
     }
 
     fn change(&self, catalog: &Catalog, id: &str, key: Option<&AccessKey>) -> Result<Change> {
+        // In the transaction, or a thief could trade a key for a new one in the moment after its revocation.
+        check_unrevoked(catalog, &self.signed_with)?;
         let mut change = match &self.tenant {
             Some(tenant) => {
                 let account = tenant.account_in(catalog)?;
@@ -138,6 +158,8 @@ impl FromRequestParts<Arc<Control>> for Holder {
             Principal::Tenant(id) => Some(Caller::admit(control, id)?),
             Principal::Operator => None,
         };
-        Ok(Self { control: control.clone(), principal, is_caller: name.is_none(), tenant })
+        let key = parts.headers.get(model::KEY_HEADER).and_then(|key| key.to_str().ok());
+        let signed_with = key.unwrap_or_default().to_owned();
+        Ok(Self { control: control.clone(), principal, is_caller: name.is_none(), signed_with, tenant })
     }
 }

@@ -66,6 +66,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         .route("/", post(other_services))
         .fallback(error::unsupported)
         .method_not_allowed_fallback(error::unsupported)
+        .layer(middleware::from_fn_with_state(control.clone(), keys::refuse_revoked))
         .layer(middleware::from_fn(observe))
         .with_state(control);
     let listener = FrontEnds(wire::Listener::bind(&identity, config.node.address)?, config.node.address);

@@ -52,13 +52,14 @@ impl Keys {
     }
 
     /// Reads a request's body, of at most `limit` bytes, and checks the signature that covers it.
-    pub async fn authenticate(
+    /// Also returns the key's ID.
+    pub async fn authenticate<'r>(
         &self,
         directory: &Directory,
-        request: &Parts,
+        request: &'r Parts,
         upload: &mut Upload<'_>,
         limit: usize,
-    ) -> Result<(Caller, Bytes), ApiError> {
+    ) -> Result<(Caller, &'r str, Bytes), ApiError> {
         let claim = Claim::parse(request, jiff::Timestamp::now())?;
         if claim.region != self.region {
             let message = format!("Credential should be scoped to this cluster's region, '{}'.", self.region);
@@ -77,7 +78,7 @@ impl Keys {
             look_up(&catalog, claim.access_key_id).ok_or_else(unknown_key)?;
         }
         let (body, hash) = upload.read(limit).await?;
-        Ok((self.verify(&directory.catalog(), &claim, hash)?, body))
+        Ok((self.verify(&directory.catalog(), &claim, hash)?, claim.access_key_id, body))
     }
 
     fn verify(&self, catalog: &Catalog, claim: &Claim, body: BodyHash) -> Result<Caller, ApiError> {

@@ -135,7 +135,7 @@ impl Gateway {
         if let Route::Console { file } = route {
             return crate::console::serve(file, &self.keys.region).map(Received::Answered);
         }
-        let (caller, body) =
+        let (caller, key, body) =
             self.keys.authenticate(&self.directory, request, upload, route.body_limit()).await?;
         let holder = Holder::Known(caller.principal());
         if upload.charge.hand_to(holder) > Standing::Fair {
@@ -150,7 +150,7 @@ impl Gateway {
                 Err(ApiError::forbidden("The operator has no functions. Sign with a tenant's key."))
             }
             (_, caller) => {
-                let forward = self.proxy.forward(caller.principal(), request, request_id, body);
+                let forward = self.proxy.forward(caller.principal(), key, request, request_id, body);
                 Box::pin(forward).await.map(Received::Answered)
             }
         }

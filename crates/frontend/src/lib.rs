@@ -21,7 +21,7 @@ mod proxy;
 pub mod route;
 mod server;
 mod tls;
-mod url;
+pub mod url;
 
 use std::rc::Rc;
 use std::sync::Arc;

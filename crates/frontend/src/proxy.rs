@@ -15,7 +15,7 @@ use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
-use model::{ApiError, NodeConfig, PRINCIPAL_HEADER, Principal, RequestId, Role, limits};
+use model::{ApiError, KEY_HEADER, NodeConfig, PRINCIPAL_HEADER, Principal, RequestId, Role, limits};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
@@ -82,6 +82,7 @@ impl Proxy {
     pub async fn forward(
         &self,
         principal: Principal,
+        key: &str,
         request: &Parts,
         request_id: RequestId,
         body: Bytes,
@@ -103,7 +104,8 @@ impl Proxy {
                     "The control plane is out of reach, and nothing was changed; retry later.",
                 )
             })?;
-            let answer = exchange(&mut channel, outgoing(principal, request, request_id, body.clone())).await;
+            let answer =
+                exchange(&mut channel, outgoing(principal, key, request, request_id, body.clone())).await;
             if answer.is_ok() {
                 self.controls[index].keep(channel);
             }
@@ -211,6 +213,7 @@ impl Control {
 
 fn outgoing(
     principal: Principal,
+    key: &str,
     request: &Parts,
     request_id: RequestId,
     body: Bytes,
@@ -222,6 +225,7 @@ fn outgoing(
     }
     // Inserting replaces whatever the client sent under these names.
     headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
+    headers.insert(KEY_HEADER, key.try_into().expect("it came in a header"));
     headers.insert(REQUEST_ID, header_of(request_id));
 
     let mut outgoing = Request::new(Full::new(body));

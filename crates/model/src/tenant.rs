@@ -41,6 +41,8 @@ impl fmt::Debug for Secret {
 
 /// How a front-end tells control whose signature it checked.
 pub const PRINCIPAL_HEADER: &str = "x-lanternfish-principal";
+/// And with which key, since the front-end may not have heard of its revocation.
+pub const KEY_HEADER: &str = "x-lanternfish-key";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Principal {

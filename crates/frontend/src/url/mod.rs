@@ -1,7 +1,7 @@
 //! Function URLs: plain HTTP outside, an ordinary invoke inside.
 
-mod cors;
-mod event;
+pub mod cors;
+pub mod event;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -59,7 +59,7 @@ struct Found {
 }
 
 /// The parts of a gateway that serving a URL needs.
-pub struct Urls<'a> {
+pub(crate) struct Urls<'a> {
     pub directory: &'a Directory,
     pub keys: &'a Keys,
     pub invokes: &'a Invokes,
@@ -111,7 +111,7 @@ impl Urls<'_> {
         let body = match url.is_public {
             true => upload.read(limit).await?.0,
             false => match self.keys.authenticate(self.directory, request, upload, limit).await? {
-                (Caller::Tenant(account), body) if account.tenant.id == address.tenant => body,
+                (Caller::Tenant(account), _, body) if account.tenant.id == address.tenant => body,
                 _ => {
                     return Err(ApiError::forbidden(
                         "This URL needs a key of the account that it belongs to.",
