@@ -14,6 +14,8 @@ use crate::error::{Error, Result, unavailable};
 
 /// A tenant's calls in progress on one node. More get 429.
 const MOST_CALLS: usize = 64;
+/// Of the wait for a confirmation. In all it must stay within the 45 s that a front-end waits.
+const MOST_EXTENSIONS: u32 = 3;
 
 /// A tenant, for the length of one call.
 pub struct Caller {
@@ -53,11 +55,25 @@ impl Caller {
     /// A tenant that has ever been moved may have changed hands between our reading and our writing.
     async fn confirm(&self, settled_in: Option<PartitionId>, revision: Revision) -> anyhow::Result<()> {
         if let Some(partition) = settled_in {
-            return self.control.owners.confirm(partition, revision).await;
+            return self.confirm_in(partition, revision).await;
         }
         let catalog = self.control.mirror.catch_up().await?;
         let account = catalog.accounts.get(&self.id).context("the tenant is gone")?;
-        self.control.owners.confirm(account.home(), catalog.revision).await
+        self.confirm_in(account.home(), catalog.revision).await
+    }
+
+    /// Each new owner must outwait the last before it confirms anything, and on a starved machine they can
+    /// follow one another. That is progress, so it earns more time than a partition that nobody claims.
+    async fn confirm_in(&self, partition: PartitionId, revision: Revision) -> anyhow::Result<()> {
+        let epoch = || self.control.mirror.catalog().cell(partition).cell.epoch;
+        let mut extensions = 0..MOST_EXTENSIONS;
+        loop {
+            let before = epoch();
+            let confirmed = self.control.owners.confirm(partition, revision).await;
+            if confirmed.is_ok() || epoch() == before || extensions.next().is_none() {
+                return confirmed;
+            }
+        }
     }
 
     pub fn account_in<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Account>> {
