@@ -21,6 +21,7 @@ def archive(compression):
 
 NEXT = b"GET /2018-06-01/runtime/invocation/next HTTP/1.1\r\n\r\n"
 POST = b"POST /2018-06-01/runtime/invocation/00000000-0000-0000-0000-000000000000/"
+URL = b"Host: 000000000042" + b"a" * 20 + b".lambda-url.localhost:1\r\n"
 
 SEEDS = {
     "frame": [bytes([link, 3, 4, 0, 0, 0, 0]) for link in range(8)],
@@ -39,6 +40,12 @@ SEEDS = {
         b"POST /a%3Ab?x=1&y=%20 HTTP/1.1\r\nHost: h\r\nX-Amz-Date: 20300101T000000Z\r\n"
         b"Authorization: AWS4-HMAC-SHA256 Credential=KEY/20300101/local-1/lambda/aws4_request, "
         b"SignedHeaders=host;x-amz-date, Signature=" + b"0" * 64 + b"\r\n\r\n{}"
+    ],
+    "url": [
+        b"PUT /a%C3%84?x=1&x=2 HTTP/1.1\r\n" + URL + b"Cookie: a=1; b\r\nContent-Type: text/x; q\r\n\r\nbody",
+        b"OPTIONS / HTTP/1.1\r\n" + URL + b"Origin: a\r\nAccess-Control-Request-Method: PUT\r\n\r\n",
+        b'{"statusCode": 201, "headers": {"Content-Length": 7, "a": "b"}, "cookies": ["c"], '
+        b'"body": "eA==", "isBase64Encoded": true}',
     ],
     "zip": [archive(zipfile.ZIP_STORED), archive(zipfile.ZIP_DEFLATED)],
 }
