@@ -59,6 +59,16 @@ struct Entry {
     last_used: Instant,
 }
 
+impl Entry {
+    fn is_in_use(&self) -> bool {
+        match &self.state {
+            State::Zipped => false,
+            State::Loading(_) => true,
+            State::Ready(unpacked) => Rc::strong_count(unpacked) > 1,
+        }
+    }
+}
+
 enum State {
     /// Left by an earlier run. Power may have failed since, so only a zip is kept, which its hash vouches for.
     Zipped,
@@ -152,7 +162,7 @@ impl<S: Source> Cache<S> {
             move || Package::open(zip)
         });
         let package = package.await??;
-        self.reserve(name, code.zip_bytes + package.unpacked_bytes())?;
+        self.reserve(name, tenant, code.zip_bytes + package.unpacked_bytes())?;
         let threads = self.unpackers;
         let unpack = PORTERS.spawn_blocking(move || package.unpack(&folder, threads));
         let keep =
@@ -164,13 +174,18 @@ impl<S: Source> Cache<S> {
     }
 
     /// Charges an entry for its size, and evicts what has gone unused for longest until all fits.
-    fn reserve(&self, name: &str, bytes: u64) -> Result<()> {
+    fn reserve(&self, name: &str, tenant: TenantId, bytes: u64) -> Result<()> {
         self.change(name, |entry| {
             self.used_bytes.set(self.used_bytes.get() - entry.bytes + bytes);
             entry.bytes = bytes;
         });
+        let own = format!("{tenant}-");
+        while self.exceeds_share(&own, bytes) {
+            let oldest = self.oldest_unused(&own);
+            self.forget(&oldest.context("this tenant's code in use fills its share; raise code_cache_mb")?);
+        }
         while self.used_bytes.get() > self.limit_bytes
-            && let Some(oldest) = self.oldest_unused()
+            && let Some(oldest) = self.oldest_unused("")
         {
             self.forget(&oldest);
         }
@@ -182,13 +197,26 @@ impl<S: Source> Cache<S> {
         Ok(())
     }
 
-    fn oldest_unused(&self) -> Option<String> {
+    /// Idle sandboxes keep their code in place. So that one tenant's can't shut everyone else out, it may
+    /// add more only while it has less than half of the room that others are not using.
+    fn exceeds_share(&self, prefix: &str, adding: u64) -> bool {
+        if self.used_bytes.get() <= self.limit_bytes / 2 {
+            return false;
+        }
+        let (mut own, mut others) = (0, 0);
+        for (name, entry) in self.entries.borrow().iter() {
+            if name.starts_with(prefix) {
+                own += entry.bytes;
+            } else if entry.is_in_use() {
+                others += entry.bytes;
+            }
+        }
+        own - adding > self.limit_bytes.saturating_sub(others) / 2
+    }
+
+    fn oldest_unused(&self, prefix: &str) -> Option<String> {
         let entries = self.entries.borrow();
-        let unused = entries.iter().filter(|(_, entry)| match &entry.state {
-            State::Zipped => true,
-            State::Loading(_) => false,
-            State::Ready(unpacked) => Rc::strong_count(unpacked) == 1,
-        });
+        let unused = entries.iter().filter(|(name, entry)| name.starts_with(prefix) && !entry.is_in_use());
         unused.min_by_key(|(_, entry)| entry.last_used).map(|(name, _)| name.clone())
     }
 

@@ -108,3 +108,18 @@ async fn only_code_that_no_sandbox_uses_makes_way() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn one_tenants_code_in_use_leaves_room_for_anothers() {
+    with_worker(async |worker| {
+        let cache = worker.start(100_000);
+        let mut hoard = Vec::new();
+        while let Ok(code) = cache.get(TENANT, worker.store.upload(&hoard.len().to_string())).await {
+            hoard.push(code);
+        }
+
+        assert!(hoard.len() > 5);
+        assert!(cache.get(TenantId(2), worker.store.upload("checkout")).await.is_ok());
+    })
+    .await;
+}
