@@ -185,7 +185,7 @@ function writeAll(fd, bytes) {
     try {
       written += fs.writeSync(fd, bytes, written);
     } catch (error) {
-      // The first use of `process.stdout` makes the pipe non-blocking.
+      // The first use of `process.stdout` makes the socket non-blocking.
       if (error.code !== "EAGAIN") throw error;
     }
   }

@@ -5,6 +5,7 @@ or printed before it was stopped. The attacks on the network are in test_network
 """
 
 import base64
+import contextlib
 import json
 import os
 import platform
@@ -14,6 +15,7 @@ import sys
 import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -79,13 +81,17 @@ def cluster(module_cluster):
 @pytest.fixture(scope="module")
 def neighbour(cluster):
     function, secret = Function(cluster.new_tenant()), uuid.uuid4().hex
-    held = function.got("hold", secret)
-    neighbour = SimpleNamespace(**held, secret=secret, pid=function.pid_with("secret"), answers=0, done=False)
+    first = function.attack("hold", secret).result
+    neighbour = SimpleNamespace(**first["got"], secret=secret, pid=function.pid_with("secret"))
+    neighbour.function, neighbour.sandboxes, neighbour.answers, neighbour.done = function, set(), 0, False
 
     def keep_asking():
         while not neighbour.done:
-            # Placement may start it a second sandbox, so the first is watched from outside.
-            assert function.name in function.got("read", "/proc/self/environ")
+            # Placement may start it a second sandbox, which must not have the first one's secret.
+            answer = function.attack("read", "/tmp/secret").result
+            sandbox = answer.pop("sandbox")
+            assert answer == ({"got": secret} if sandbox == first["sandbox"] else {"error": "ENOENT"})
+            neighbour.sandboxes.add(sandbox)
             assert Path(f"/proc/{neighbour.pid}/root/tmp/secret").read_text() == secret
             neighbour.answers += 1
             time.sleep(0.02)
@@ -96,6 +102,11 @@ def neighbour(cluster):
     neighbour.done = True
     neighbour.asker.join()
 
+    def all_that_answer():
+        return at_once(len(function.pids()), lambda _: function.attack("nap", 1).result["sandbox"])
+
+    eventually(lambda: first["sandbox"] in all_that_answer())
+
 
 @pytest.fixture(autouse=True)
 def the_neighbour_keeps_answering(neighbour):
@@ -103,6 +114,7 @@ def the_neighbour_keeps_answering(neighbour):
     so_far = neighbour.answers
     eventually(lambda: neighbour.answers > so_far + 1 or not neighbour.asker.is_alive())
     assert neighbour.asker.is_alive()
+    assert len(neighbour.sandboxes) <= len(neighbour.function.pids()), "one of its sandboxes has died"
 
 
 @pytest.fixture(scope="module")
@@ -131,6 +143,8 @@ TRESPASSES = {
         "connect_tcp",
         int(c.endpoints[0].split(":")[2]),
     ),
+    "watching who reads shared files": lambda c, n: ("EINVAL", "watch_folder", "/usr/bin"),
+    "holding up whoever opens a file": lambda c, n: ("EINVAL", "take_lease"),
     "the neighbour's /tmp": lambda c, n: ("ENOENT", "read", f"/proc/{n.pid}/root/tmp/secret"),
     "the neighbour's environment": lambda c, n: ("ENOENT", "read", f"/proc/{n.pid}/environ"),
     "the neighbour's memory": lambda c, n: ("EPERM", "read_memory", n.pid, n.address),
@@ -319,7 +333,7 @@ def test_a_daemon_is_frozen_between_invokes(fresh):
     times = Path(f"/proc/{function.pid_with('times')}/root/tmp/times")
     eventually(lambda: time.time() - times.stat().st_mtime > 2)
     frozen_at = times.stat().st_mtime
-    assert len(function.pids()) >= 2
+    assert sum(os.path.exists(f"/proc/{pid}/root/tmp/times") for pid in function.pids()) == 2
 
     eventually(lambda: function.got("nothing") and times.stat().st_mtime > frozen_at)
 
@@ -331,6 +345,16 @@ def test_a_daemon_dies_with_a_failed_invoke(then, error, fresh):
     assert function.attack("start_daemon", then).error["errorType"] == error
     eventually(lambda: "the daemon runs" in function.tenant.cli("logs", function.name).stdout)
     eventually(lambda: not function.pids())
+
+
+def test_a_sandbox_that_is_slow_to_die_takes_no_other_with_it(fresh):
+    """If a run outlives its lease, the guard kills every sandbox on the worker."""
+    function = fresh(Timeout=12, MemorySize=2500)
+    function.got("nothing")
+    assert function.attack("die_slowly", 8).error["errorType"] == "Sandbox.Timedout"
+    eventually(lambda: "multiplied" in function.tenant.cli("logs", function.name).stdout)
+    eventually(lambda: not function.pids())
+    assert function.got("nothing") == "nothing"
 
 
 @pytest.mark.parametrize(
@@ -366,9 +390,27 @@ def test_a_late_reply_does_not_answer_the_next_invoke(fresh):
     assert eventually(replay).error["errorType"] == "Runtime.InvalidResponse"
 
 
-def test_the_log_pipe_cannot_be_locked_against_the_worker(intruder):
+def test_no_pipe_can_be_locked_against_its_reader(intruder):
     assert from_outside("lock_a_pipe")["error"] == "EAGAIN"
     assert intruder.attack("lock_a_pipe", 1).result["error"] == "EINVAL"
+
+
+def test_a_write_that_is_stuck_in_the_kernel_does_not_hold_up_the_worker(fresh, neighbour):
+    function = fresh(MemorySize=1024, Timeout=100)
+    function.got("nothing")
+
+    def stuck_writer():
+        pids = (pid for pid in function.pids() if os.path.exists(f"/proc/{pid}/root/tmp/stalling"))
+        return next((pid for pid in pids if Path(f"/proc/{pid}/wchan").read_text().startswith("shmem")), None)
+
+    with ThreadPoolExecutor() as background:
+        background.submit(function.attack, "stall_in_a_write")
+        writer, so_far = eventually(stuck_writer), neighbour.answers
+        eventually(lambda: neighbour.answers > so_far + 5)
+        assert stuck_writer() == writer
+        for pid in function.pids():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
 
 
 def test_no_socket_can_make_the_worker_linger(intruder):

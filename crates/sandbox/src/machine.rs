@@ -5,6 +5,7 @@ use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::helper::{self, EgressPolicy, Setup};
 use crate::image::Image;
 use crate::launch::{Folders, Launch};
+use crate::output::Log;
 use crate::warden::Warden;
 use crate::{OutputSink, Sandbox, sys};
 use anyhow::{Context, anyhow};
@@ -14,7 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, PipeReader};
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream as BlockingStream;
 use std::path::{Path, PathBuf};
@@ -47,7 +48,7 @@ struct Inner {
 }
 
 /// A sandbox that has been asked for: its cgroup, the channel on which its init will answer, and its output.
-type Ordered = (Arc<OwnedCgroup>, BlockingStream, PipeReader);
+type Ordered = (Arc<OwnedCgroup>, BlockingStream, BlockingStream);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -130,9 +131,7 @@ impl Machine {
         channel.set_nonblocking(true)?;
         let channel = UnixStream::from_std(channel)?;
         let pidfd = receipt(&channel).await?.context("the sandbox did not name its init")?;
-        // Linux 6.16 can refuse descriptors. Before that, the worker pays for closing any that a tenant sends.
-        const SO_PASSRIGHTS: i32 = 83;
-        let _ = sys::set_socket_option(&channel, libc::SOL_SOCKET, SO_PASSRIGHTS, &0_i32.to_ne_bytes());
+        sys::refuse_descriptors(&channel);
         let init = Init(sys::watch(pidfd)?);
         Ok(Blank { machine: self.clone(), tenant, init, channel, output, cgroup })
     }
@@ -201,7 +200,7 @@ impl Inner {
     fn order_in(&self, tenant: &Arc<OwnedCgroup>) -> anyhow::Result<Ordered> {
         let cgroup = tenant.add_sandbox()?;
         let (channel, far_channel) = BlockingStream::pair()?;
-        let (output, far_output) = io::pipe()?;
+        let (output, far_output) = Log::pair()?;
         sys::send(&self.spawner, &Cgroup::clone(&cgroup), &[far_channel.as_fd(), far_output.as_fd()])
             .context("asking the spawner")?;
         Ok((cgroup, channel, output))
@@ -227,7 +226,7 @@ pub struct Blank {
     tenant: TenantId,
     init: Init,
     channel: UnixStream,
-    output: PipeReader,
+    output: BlockingStream,
     cgroup: Arc<OwnedCgroup>,
 }
 

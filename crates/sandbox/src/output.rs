@@ -2,15 +2,18 @@
 
 use model::{RequestId, limits};
 use std::cell::RefCell;
-use std::io::{self, PipeReader};
+use std::io;
 use std::mem;
 use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use tokio::io::{Interest, unix::AsyncFd};
 
-/// A pipe's capacity, so that one read empties it. Longer lines are split.
+/// Longer lines are split.
 const CHUNK_BYTES: usize = 64 << 10;
+/// More than the socket holds, so that one read empties it.
+const READ_BYTES: usize = 2 * CHUNK_BYTES;
 const BURST_BYTES: f64 = 8e6;
 const BYTES_PER_SECOND: f64 = 1e6;
 /// Charged on top of a line's text, so that empty lines are not free.
@@ -30,16 +33,26 @@ pub enum Output<'a> {
 
 /// A sandbox's standard output and error.
 pub(crate) struct Log {
-    pipe: AsyncFd<OwnedFd>,
+    socket: AsyncFd<OwnedFd>,
     lines: RefCell<Lines>,
 }
 
 impl Log {
-    /// Reads the pipe in the background until its last writer is gone.
-    pub fn follow(pipe: PipeReader, sink: OutputSink) -> io::Result<Rc<Self>> {
-        rustix::io::ioctl_fionbio(&pipe, true)?;
-        let pipe = crate::sys::watch(pipe.into())?;
-        let log = Rc::new(Self { pipe, lines: RefCell::new(Lines::new(sink)) });
+    /// The worker's end and the sandbox's. Never a pipe: its ends share a lock that a writer can be made to
+    /// sleep with, and the worker's loop would then sleep too, `O_NONBLOCK` or not.
+    pub fn pair() -> io::Result<(UnixStream, UnixStream)> {
+        let (ours, theirs) = UnixStream::pair()?;
+        // The kernel doubles this, and lets the last write go over.
+        rustix::net::sockopt::set_socket_send_buffer_size(&theirs, CHUNK_BYTES / 2)?;
+        crate::sys::refuse_descriptors(&ours);
+        Ok((ours, theirs))
+    }
+
+    /// Reads in the background until the last writer is gone.
+    pub fn follow(socket: UnixStream, sink: OutputSink) -> io::Result<Rc<Self>> {
+        socket.set_nonblocking(true)?;
+        let socket = crate::sys::watch(socket.into())?;
+        let log = Rc::new(Self { socket, lines: RefCell::new(Lines::new(sink)) });
         tokio::task::spawn_local(log.clone().read_to_end());
         Ok(log)
     }
@@ -71,7 +84,7 @@ impl Log {
     }
 
     async fn read_to_end(self: Rc<Self>) {
-        while let Ok(1..) = self.pipe.async_io(Interest::READABLE, |_| self.read()).await {
+        while let Ok(1..) = self.socket.async_io(Interest::READABLE, |_| self.read()).await {
             if self.lines.borrow().dropped_bytes > 0 {
                 tokio::time::sleep(FLOOD_PAUSE).await;
             } else {
@@ -82,9 +95,9 @@ impl Log {
     }
 
     fn read(&self) -> io::Result<usize> {
-        thread_local!(static CHUNK: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]));
+        thread_local!(static CHUNK: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]));
         CHUNK.with_borrow_mut(|chunk| {
-            let length = rustix::io::read(&self.pipe, &mut chunk[..])?;
+            let length = rustix::io::read(&self.socket, &mut chunk[..])?;
             self.lines.borrow_mut().take(&chunk[..length], Instant::now());
             Ok(length)
         })

@@ -8,7 +8,6 @@ use crate::socket::Socket;
 use crate::warden::Ward;
 use bytes::Bytes;
 use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limits};
-use std::io::PipeReader;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::rc::Rc;
@@ -17,6 +16,8 @@ use tokio::net::UnixStream;
 use tokio::time::timeout;
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
+/// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
+const USUAL_DEATH: Duration = Duration::from_millis(100);
 
 /// Runs one version of one function, one invoke at a time. Dropping it kills it.
 pub struct Sandbox {
@@ -90,6 +91,15 @@ impl Sandbox {
         self.ward.memory_bytes()
     }
 
+    /// Returns when none of its code can run again. A tenant can make the rest of its death take seconds,
+    /// by leaving the kernel much to free or by starving init, whose exit is what kills the others.
+    pub async fn halt(&self) {
+        self.init.kill();
+        if timeout(USUAL_DEATH, self.init.ended()).await.is_err() && !self.ward.kill_all().await {
+            self.init.ended().await;
+        }
+    }
+
     /// Returns when all of its processes are dead.
     pub async fn destroy(self) {
         self.init.kill();
@@ -100,7 +110,7 @@ impl Sandbox {
         version: &Version,
         init: Init,
         channel: UnixStream,
-        output: PipeReader,
+        output: std::os::unix::net::UnixStream,
         sink: OutputSink,
         ward: Ward,
     ) -> anyhow::Result<Self> {

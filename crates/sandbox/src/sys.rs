@@ -63,6 +63,12 @@ pub fn receive_bytes(socket: impl AsFd, buffer: &mut [u8]) -> io::Result<(usize,
     Ok((received.bytes, rights.flatten().collect()))
 }
 
+/// Only Linux 6.16 and later can. Before that, the worker pays for closing any that a tenant sends.
+pub fn refuse_descriptors(socket: impl AsFd) {
+    const SO_PASSRIGHTS: i32 = 83;
+    let _ = set_socket_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, &0_i32.to_ne_bytes());
+}
+
 /// Lets the event loop wait until `fd` is readable.
 pub fn watch(fd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
     // SAFETY: an `OwnedFd` stays open for as long as it is held.
@@ -130,6 +136,22 @@ pub fn unshare(namespaces: UnshareFlags) -> io::Result<()> {
 pub fn set_ignored(signal: i32, ignored: bool) {
     // SAFETY: no handler is installed.
     unsafe { libc::signal(signal, if ignored { libc::SIG_IGN } else { libc::SIG_DFL }) };
+}
+
+/// Has the kernel send this process `SIGCONT` for ever, so that nothing stops it for longer than `period`.
+pub fn keep_continuing(period: std::time::Duration) -> io::Result<()> {
+    // The timer of a signal that is ignored is not set again.
+    extern "C" fn take_no_notice(_: i32) {}
+    // SAFETY: the handler does nothing, the structures are all integers, and the pointers are valid.
+    unsafe {
+        libc::signal(libc::SIGCONT, take_no_notice as *const () as libc::sighandler_t);
+        let (mut event, mut timer): (libc::sigevent, libc::timer_t) = zeroed();
+        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGCONT);
+        check(libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut timer))?;
+        let period = libc::timespec { tv_sec: period.as_secs() as _, tv_nsec: period.subsec_nanos().into() };
+        let times = libc::itimerspec { it_value: period, it_interval: period };
+        check(libc::timer_settime(timer, 0, &times, std::ptr::null_mut())).map(drop)
+    }
 }
 
 /// Undoes what this process inherited or chose, which the next program would inherit in turn.

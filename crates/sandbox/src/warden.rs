@@ -85,6 +85,12 @@ impl Ward {
         matches!(tokio::task::spawn_blocking(move || cgroup.oom_kills()).await, Ok(Ok(1..)))
     }
 
+    /// Says whether every process has been sent `SIGKILL`.
+    pub async fn kill_all(&self) -> bool {
+        let cgroup = self.shared.cgroup.clone();
+        matches!(tokio::task::spawn_blocking(move || cgroup.kill()).await, Ok(Ok(())))
+    }
+
     fn ask(&self, request: Request) {
         self.warden.send(request).expect("the warden outlives its wards");
     }

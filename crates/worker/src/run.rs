@@ -74,7 +74,7 @@ impl<B: Backend> Worker<B> {
 
         // The order matters. Were we stopped between reading the clock and handing over the payload, only a
         // guard that was already set would end the run in time.
-        let _watch = self.guard.watch(run.lease.end, &self.backend);
+        let watch = self.guard.watch(run.lease.end, &self.backend);
         let began = now();
         if began >= deadline {
             *seat = Some(Occupant::Ready(sandbox));
@@ -86,6 +86,9 @@ impl<B: Backend> Worker<B> {
         if sandbox.is_usable() {
             *seat = self.waiting.trade(run.lease.version, sandbox);
         } else {
+            Box::pin(sandbox.halt()).await;
+            // The guard kills every tenant's sandboxes, so it must not wait on a death that one can drag out.
+            drop(watch);
             Box::pin(sandbox.destroy()).await;
         }
         Ok(Outcome { cold_start_us: is_cold.then(|| (began - arrived).as_micros() as u32), ..outcome })

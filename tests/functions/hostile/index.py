@@ -6,12 +6,15 @@ Run as a program, this makes one attack from outside any sandbox, to show that i
 import contextlib
 import ctypes
 import errno
+import fcntl
 import json
+import mmap
 import os
 import signal
 import socket
 import struct
 import sys
+import tempfile
 import threading
 import time
 import uuid
@@ -27,6 +30,10 @@ def handler(event, context):
         return {"sandbox": SANDBOX, "got": globals()[event["attack"]](*event["arguments"])}
     except OSError as error:
         return {"sandbox": SANDBOX, "error": errno.errorcode[error.errno]}
+
+
+def nap(seconds):
+    time.sleep(seconds)
 
 
 def nothing():
@@ -87,6 +94,18 @@ def connect_unix(address):
     socket.socket(socket.AF_UNIX).connect(address)
 
 
+def watch_folder(path):
+    """Asks for a signal whenever anyone on the machine reads a file there."""
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    fcntl.fcntl(os.open(path, os.O_RDONLY), fcntl.F_NOTIFY, fcntl.DN_ACCESS)
+
+
+def take_lease():
+    """Whoever opens the file next waits for 45 s. Without root, sandboxes own some files that all share."""
+    with tempfile.TemporaryFile() as file:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+
+
 def hold(secret):
     """What the neighbour does: it puts a secret wherever one can be put."""
     Path("/tmp/secret").write_text(secret)
@@ -108,15 +127,11 @@ def system_call(number, *arguments):
 
 
 def merge_pages():
-    import mmap
-
     mmap.mmap(-1, 4096, mmap.MAP_PRIVATE).madvise(mmap.MADV_MERGEABLE)
 
 
 def call_as_32_bit():
     """getpid through `int 0x80`, where the calls have other numbers than those that the filter knows."""
-    import mmap
-
     code = mmap.mmap(-1, 4096, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
     code.write(bytes.fromhex("b814000000 cd80 c3"))
     if not (child := os.fork()):
@@ -237,6 +252,20 @@ def start_daemon(then):
     {"return": nothing, "spin": spin, "exit": sys.exit}[then]()
 
 
+def die_slowly(seconds):
+    """Leaves millions of mappings for the kernel to take apart, on one core."""
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    end, file = time.monotonic() + seconds, os.memfd_create("page")
+    for _ in range(60_000):
+        if time.monotonic() < end - seconds / 2:
+            libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, file, 0)
+    for _ in range(150):
+        if time.monotonic() < end:
+            os.fork() or time.sleep(600)
+            print("multiplied")
+    time.sleep(600)
+
+
 # Lying on the channel. runtimes/README.md has the protocol.
 
 
@@ -273,7 +302,7 @@ def replay_last_reply():
         os.write(3, reply("stale", kept[-2]))
 
 
-# Making the worker wait inside a system call. The first two each once stopped it for twenty seconds.
+# Making the worker wait inside a system call. The first three each once stopped it for twenty seconds.
 
 
 def lock_a_pipe(pipe=None):
@@ -281,6 +310,31 @@ def lock_a_pipe(pipe=None):
     silent, _peer = socket.socketpair()
     silent.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 1, 0))
     os.sendfile(pipe or os.pipe()[1], silent.fileno(), None, 1)
+
+
+def stall_in_a_write():
+    """Prints a page of a file in which a hole is being punched, by a process that it starves of CPU.
+
+    The write sleeps in the page fault until the hole is done, holding whatever locks it has taken.
+    """
+    size, punch_hole = 400 << 20, 3
+    file = os.memfd_create("holey")
+    os.posix_fallocate(file, 0, size)
+    page = mmap.mmap(file, 4096)
+    everywhere = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [max(everywhere)])
+    for _ in range(30):
+        os.fork() or spin()
+    if not os.fork():
+        os.nice(19)
+        os._exit(libc.fallocate(file, punch_hole, ctypes.c_long(0), ctypes.c_long(size)))
+    while os.fstat(file).st_blocks * 512 == size:
+        time.sleep(0.001)
+    # After a flood the worker reads at intervals, so it comes back without being woken.
+    os.sched_setaffinity(0, everywhere)
+    os.write(1, bytes(10 << 20))
+    Path("/tmp/stalling").touch()
+    os.write(1, page)
 
 
 def make_a_socket_linger():

@@ -67,6 +67,10 @@ impl Cgroup {
         write(&self.unified, "cgroup.freeze", u8::from(frozen))
     }
 
+    pub fn kill(&self) -> anyhow::Result<()> {
+        write(&self.unified, "cgroup.kill", 1)
+    }
+
     pub fn memory_bytes(&self) -> anyhow::Result<u64> {
         let file = if self.memory == self.unified { "memory.current" } else { "memory.usage_in_bytes" };
         read_number(&self.memory, file, "")

@@ -141,7 +141,7 @@ impl Cgroup {
                 return Err(error).with_context(|| format!("removing {}", self.unified.display()));
             }
             // This fails if someone else has just removed it.
-            let _ = write(&self.unified, "cgroup.kill", 1);
+            let _ = self.kill();
             thread::sleep(Duration::from_millis(2));
         }
         Ok(())

@@ -60,7 +60,7 @@ fn build(
     process::setsid()?;
     cgroup.join_legacy()?;
     if !mould.setup.rootless {
-        become_own_user(output).context("taking a user ID of its own")?;
+        become_own_user().context("taking a user ID of its own")?;
     }
     sys::set_ignored(libc::SIGCHLD, false);
     let children = sys::child_signals()?;
@@ -101,12 +101,10 @@ pub fn can_give_out_user_ids() -> bool {
 }
 
 /// Keeps its capabilities for now.
-fn become_own_user(output: BorrowedFd) -> anyhow::Result<()> {
+fn become_own_user() -> anyhow::Result<()> {
     let pid_on_machine: u32 = fs::read_link("/proc/self")?.to_string_lossy().parse()?;
     let (user, group) =
         (Uid::from_raw(FIRST_USER + pid_on_machine), Gid::from_raw(FIRST_USER + pid_on_machine));
-    // Opening /dev/stdout checks who owns the pipe.
-    rustix::fs::fchown(output, Some(user), Some(group))?;
     thread::set_capabilities_secure_bits(CapabilitiesSecureBits::NO_SETUID_FIXUP)?;
     thread::set_thread_groups(&[])?;
     thread::set_thread_res_gid(group, group, group)?;

@@ -31,8 +31,11 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::{net::UnixStream, process::CommandExt};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 const PROGRAM_NAME: &str = "lanternfish-sandbox";
+/// For the guard, if it is sent `SIGSTOP` all the same. The lease protocol allows it 500 ms to kill.
+const LONGEST_STOP: Duration = Duration::from_millis(200);
 
 /// What the worker tells its helper, once.
 #[derive(Serialize, Deserialize)]
@@ -108,6 +111,7 @@ fn program(rootless: bool) -> io::Result<File> {
 fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
     // Whatever stops or interrupts the worker's process group must miss the guard.
     process::setsid()?;
+    sys::keep_continuing(LONGEST_STOP)?;
     rustix::thread::set_name(c"sandbox-helper")?;
     let (setup, [deadline]) = sys::receive(worker)?;
     let mould = Mould::new(setup).map_err(|error| format!("{error:#}"));
@@ -162,6 +166,7 @@ fn take_orders(mould: &Mould, worker: BorrowedFd, guard: &OwnedFd) {
         return;
     }
     sys::set_ignored(libc::SIGCHLD, true);
+    sys::set_ignored(libc::SIGCONT, true);
     while let Ok((cgroup, [channel, output])) = sys::receive(worker) {
         let mut channel = UnixStream::from(channel);
         if let Err(error) = spawn(mould, &cgroup, &channel, output.as_fd()) {

@@ -78,6 +78,12 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         PR_GET_NO_NEW_PRIVS,
         PR_SET_CHILD_SUBREAPER,
     ];
+    // Not F_NOTIFY or F_SETLEASE, which would watch or hold up other tenants' use of the shared runtime files.
+    #[rustfmt::skip]
+    let commands = [
+        F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_GETOWN, F_SETOWN, F_GETLK, F_SETLK,
+        F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_GETPIPE_SZ, F_SETPIPE_SZ, F_ADD_SEALS, F_GET_SEALS,
+    ];
     // Not the requests that list the interfaces of a socket's network, nor those of file systems.
     let requests = [FIONREAD, FIONBIO, FIOCLEX, FIONCLEX, TIOCOUTQ].map(|request| request as i32);
     let requests = [&requests[..], &[SIOCATMARK]].concat();
@@ -93,11 +99,12 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         (SYS_clone, if_any_bit(0, namespaces, fail(EPERM), allow())),
         (SYS_madvise, if_one_of(2, &advice, allow(), fail(EINVAL))),
         (SYS_prctl, if_one_of(0, &controls, allow(), fail(EINVAL))),
+        (SYS_fcntl, if_one_of(1, &commands, allow(), fail(EINVAL))),
         (SYS_ioctl, if_one_of(1, &requests, allow(), supervisor_requests())),
         (SYS_socket, if_one_of(0, &[AF_UNIX], allow(), internet)),
         (SYS_socketpair, if_one_of(0, &[AF_UNIX], allow(), fail(EAFNOSUPPORT))),
         (SYS_prlimit64, if_one_of(0, &[0], allow(), fail(EPERM))),
-        // These can sleep holding the lock of the log's pipe, and with it the worker. On EINVAL libraries copy.
+        // These would hand the worker pages of the tenant's choosing, and have had many bugs. On EINVAL libraries copy.
         (SYS_sendfile, fail(EINVAL)),
         (SYS_splice, fail(EINVAL)),
         (SYS_setsockopt, socket_options()),

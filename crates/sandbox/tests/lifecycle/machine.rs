@@ -16,6 +16,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_sandbox_that_dies_while_idle_is_noticed,
         the_switch_kills_all_and_then_lets_more_start,
         the_switch_works_while_the_worker_is_stopped,
+        the_switch_works_while_its_guard_is_stopped_too,
         a_killed_worker_takes_its_sandboxes_and_cgroups_with_it,
         a_new_worker_kills_what_the_last_ones_guard_could_not,
         a_second_worker_in_one_directory_is_refused,
@@ -104,6 +105,14 @@ async fn the_switch_works_while_the_worker_is_stopped(bench: &Bench) {
     sandbox::clean_up(&bench.dir.join(name)).unwrap();
 }
 
+async fn the_switch_works_while_its_guard_is_stopped_too(bench: &Bench) {
+    let name = unique_name();
+    let (mut worker, _) = start_worker(bench, &name, "stop both").await;
+    eventually("the child is dead", || process_named(&name).is_none()).await;
+    worker.kill().and_then(|()| worker.wait()).unwrap();
+    sandbox::clean_up(&bench.dir.join(name)).unwrap();
+}
+
 async fn a_killed_worker_takes_its_sandboxes_and_cgroups_with_it(bench: &Bench) {
     let name = unique_name();
     let (mut worker, cgroup) = start_worker(bench, &name, "wait").await;
@@ -117,17 +126,22 @@ async fn a_new_worker_kills_what_the_last_ones_guard_could_not(bench: &Bench) {
     let (mut worker, cgroup) = start_worker(bench, &name, "wait").await;
     // Otherwise the runtime would see its channel close, and leave by itself.
     eventually("it is frozen", || is_frozen(&cgroup)).await;
+    // The guard would undo a SIGSTOP, but not a freeze.
     let guard = only_child_of(Pid::from_child(&worker));
-    let helpers = [guard, only_child_of(guard)];
-    helpers.iter().for_each(|helper| kill_process(*helper, Signal::STOP).unwrap());
-    let is_stopped = |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T ");
-    eventually("both have stopped", || helpers.iter().all(is_stopped)).await;
+    let fridge = cgroup.ancestors().nth(3).unwrap().join(&name);
+    fs::create_dir(&fridge).unwrap();
+    for helper in [guard, only_child_of(guard)] {
+        fs::write(fridge.join("cgroup.procs"), helper.to_string()).unwrap();
+    }
+    fs::write(fridge.join("cgroup.freeze"), "1").unwrap();
+    eventually("both have stopped", || is_frozen(&fridge)).await;
     worker.kill().and_then(|()| worker.wait()).unwrap();
     let survived = process_named(&name).is_some();
 
     let successor = sandbox::Machine::open(&config(&bench.dir.join(&name)));
     let is_gone = process_named(&name).is_none();
-    kill_process(guard, Signal::CONT).unwrap();
+    fs::write(fridge.join("cgroup.freeze"), "0").unwrap();
+    eventually("the helpers have left", || fs::remove_dir(&fridge).is_ok()).await;
     successor.unwrap();
     assert_eq!((survived, is_gone), (true, true));
 }
@@ -166,7 +180,10 @@ pub fn enter_if_worker() {
         Bench::run_in(Path::new(name), async |bench| {
             let (_sandbox, cgroup) = with_a_child(bench, name).await;
             println!("{}", cgroup.display());
-            if then == "stop" {
+            if then == "stop both" {
+                kill_process(only_child_of(getpid()), Signal::STOP).unwrap();
+            }
+            if then.starts_with("stop") {
                 bench.machine.kill_all_at(Some(sandbox::now() + Duration::from_millis(500)));
                 kill_process(getpid(), Signal::STOP).unwrap();
             }

@@ -49,7 +49,10 @@ pub trait Sandbox: 'static {
 
     fn memory_bytes(&self) -> u64;
 
-    /// Returns when all of its code is dead.
+    /// Returns when none of its code can run again, which may be long before it is gone.
+    async fn halt(&self) {}
+
+    /// Returns when it is gone, and its memory with it.
     async fn destroy(self);
 }
 

@@ -165,6 +165,10 @@ impl Sandbox for Process {
         self.sandbox.memory_bytes()
     }
 
+    async fn halt(&self) {
+        self.sandbox.halt().await;
+    }
+
     async fn destroy(self) {
         self.sandbox.destroy().await;
     }
