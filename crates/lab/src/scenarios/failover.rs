@@ -1,5 +1,7 @@
 //! A full partition loses its owner under load, in every way that we can think of.
 
+use std::collections::{HashMap, HashSet};
+
 use anyhow::{Context, Result};
 use model::Role;
 
@@ -8,7 +10,7 @@ use crate::{
     clock,
     cluster::Partition,
     faults::{Fault, Injected},
-    functions::{Limit, Spec},
+    functions::{Function, Limit, Spec},
     handlers::Runtime,
     load::{Call, Load, Pace, Spread, Stream},
     record::Entry,
@@ -64,17 +66,34 @@ pub async fn run(options: &Options) -> Result<Lab> {
     // Their limit keeps the platform from starting more ahead of what it takes for a ramp.
     let sleeper = Spec { limit: Limit::Tenant(SLEEPERS_PER_FUNCTION as u32), ..spec };
     let sleepers = lab.deploy_all(vec![sleeper; scaled(SLEEPERS / SLEEPERS_PER_FUNCTION, scale, 1)]).await?;
-    let hold = |function| vec![Call::to(function).lasting(Spread::fixed(2.0)); SLEEPERS_PER_FUNCTION];
-    let filling = Stream::new(Pace::Sweep { clients: 30_000, pause_s: 0.0 }, sleepers.iter().flat_map(hold));
-    lab.drive("filling the cell", filling).await?;
+    let before = roll_call(&lab, &sleepers).await?;
     lose_owners(&lab, spec, scale).await?;
     // Every sandbox that a worker has ever started must still be there, and known to the last owner.
     let started = lab.cluster.metric(Role::Worker, "lanternfish_sandbox_start_seconds_count").await?;
-    lab.report("warm_sandboxes_lost", started - resident(&lab.cluster.partitions().await?[0]));
+    let unaccounted = (started - resident(&lab.cluster.partitions().await?[0])).abs();
+    // Nor is the cluster taken at its word: they must serve again.
+    let replaced = replaced(&before, &roll_call(&lab, &sleepers).await?);
+    lab.report("warm_sandboxes_lost", unaccounted.max(replaced as f64));
     if lab.wants("silent_host") {
         lose_owner_and_host(&lab, spec, scale).await?;
     }
     Ok(lab)
+}
+
+/// Makes each function run in as many sandboxes at once as it may.
+async fn roll_call(lab: &Lab, functions: &[Function]) -> Result<Invokes> {
+    let hold = |function| vec![Call::to(function).lasting(Spread::fixed(2.0)); SLEEPERS_PER_FUNCTION];
+    let calls = functions.iter().flat_map(hold);
+    lab.drive("roll call", Stream::new(Pace::Sweep { clients: 30_000, pause_s: 0.0 }, calls)).await
+}
+
+/// A sandbox may miss a roll call, but a function is served by more than its limit only if some were replaced.
+fn replaced(before: &Invokes, after: &Invokes) -> usize {
+    let mut sandboxes = HashMap::<_, HashSet<_>>::new();
+    for entry in before.all().chain(after.all()).filter(|entry| entry.succeeded()) {
+        sandboxes.entry(entry.function).or_default().insert(entry.run.sandbox);
+    }
+    sandboxes.values().map(|seen| seen.len().saturating_sub(SLEEPERS_PER_FUNCTION)).sum()
 }
 
 async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
