@@ -111,9 +111,11 @@ impl Api {
             *signed.uri_mut() = format!("{}{}", endpoint.trim_end_matches('/'), request.uri()).parse()?;
             self.signer.sign(&mut signed, request.body());
             let mut signed = reqwest::Request::try_from(signed)?;
-            // A read can be tried again elsewhere, so a paused front-end isn't waited for.
+            // A read can be tried again elsewhere, so a paused front-end isn't waited for. The last is given
+            // as long as it gives a control node.
             let is_read = request.method() == Method::GET;
-            *signed.timeout_mut() = is_read.then_some(Duration::from_secs(10));
+            let patience = Duration::from_secs(if Some(endpoint) == self.endpoints.last() { 50 } else { 10 });
+            *signed.timeout_mut() = is_read.then_some(patience);
             match self.http.execute(signed).await {
                 Ok(answer) => return accept(answer).await,
                 Err(error) if error.is_connect() || is_read => {

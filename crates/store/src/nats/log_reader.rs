@@ -7,7 +7,7 @@ use super::{
     session::Start,
 };
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use model::{LogLine, NodeConfig, RequestId, TenantId};
 use std::{
     collections::{BTreeMap, HashSet},
@@ -19,7 +19,9 @@ use std::{
 const PAGE_BYTES: usize = 1 << 20;
 /// How far a worker's clock may be from a server's before reads by time miss lines at their edges.
 const SKEW_MS: u64 = 2000;
-const READ_PATIENCE: Duration = Duration::from_secs(20);
+/// For each step of a scan, and for all of it. One page of a burst takes reading the whole burst.
+const STEP_PATIENCE: Duration = Duration::from_secs(20);
+const READ_PATIENCE: Duration = Duration::from_secs(40);
 /// How long to wait for the last server once a majority has answered.
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -105,13 +107,13 @@ impl LogReader {
 /// One server's first page. It holds batches in order of arrival, which is near to the order of
 /// `sent_ms`, so the scan starts a little early and ends a little late.
 async fn scan(server: &Server, query: &LogQuery) -> Result<Earliest> {
-    let session = server.session().await;
+    let session = within(STEP_PATIENCE, server.session().map(Ok)).await?;
     let filter = format!("log.{}.{}.*", query.tenant, query.function);
     let from_ms = query.from_ms.max(query.after.map(|cursor| cursor.sent_ms));
     let mut start = from_ms.map_or(Start::Sequence(1), |ms| Start::UnixMs(ms.saturating_sub(SKEW_MS)));
     let mut page = Earliest::new(query);
     loop {
-        let messages = session.read("LOGS", &filter, start).await?;
+        let messages = within(STEP_PATIENCE, session.read("LOGS", &filter, start)).await?;
         for message in &messages {
             let Ok(Batch { sent_ms, id, lines }) = postcard::from_bytes(&message.payload) else { continue };
             for (index, line) in lines.into_iter().enumerate() {
