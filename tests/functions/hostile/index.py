@@ -97,7 +97,11 @@ def connect_unix(address):
 def watch_folder(path):
     """Asks for a signal whenever anyone on the machine reads a file there."""
     signal.signal(signal.SIGIO, signal.SIG_IGN)
-    fcntl.fcntl(os.open(path, os.O_RDONLY), fcntl.F_NOTIFY, fcntl.DN_ACCESS)
+    folder = os.open(path, os.O_RDONLY)
+    try:
+        fcntl.fcntl(folder, fcntl.F_NOTIFY, fcntl.DN_ACCESS)
+    finally:
+        os.close(folder)
 
 
 def take_lease():
