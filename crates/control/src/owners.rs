@@ -33,7 +33,7 @@ impl Owners {
             queries: broadcast::Sender::new(4096),
             statuses: broadcast::Sender::new(256),
             counts: broadcast::Sender::new(4096),
-            figures: broadcast::Sender::new(256),
+            figures: broadcast::Sender::new(4096),
             applied: (0..topology.partitions).map(|_| watch::Sender::default()).collect(),
         };
         for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
