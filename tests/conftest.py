@@ -101,7 +101,8 @@ def page():
     expect.set_options(timeout=60_000)
     with sync_playwright() as playwright:
         names = "--host-resolver-rules=MAP *.test 127.0.0.1"
-        page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=[names]).new_page()
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=[names])
+        page = browser.new_page(ignore_https_errors=True)
         faults = []
         page.on("pageerror", lambda error: faults.append(error.stack))
         page.on("console", lambda line: "Security Policy" in line.text and faults.append(line.text))

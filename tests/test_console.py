@@ -27,8 +27,8 @@ def deploy(tenant, name="checkout", **settings):
     tenant.deploy(name, code=zip_of({"index.py": HANDLER}), **settings)
 
 
-def sign_in(page, caller, place="", secret=None):
-    page.goto(f"{caller.cluster.endpoints[0].replace('127.0.0.1', 'cluster.test')}/console/{place}")
+def sign_in(page, caller, place="", secret=None, at="http://cluster.test"):
+    page.goto(f"{caller.cluster.endpoints[0].replace('http://127.0.0.1', at)}/console/{place}")
     page.get_by_label("Access key ID").fill(caller.access_key_id)
     page.get_by_label("Secret access key").fill(secret or caller.secret_access_key)
     page.get_by_role("button", name="Sign in").click()
@@ -64,6 +64,13 @@ def test_only_a_good_key_gets_in_and_a_revoked_one_is_put_out(page, tenant):
     tenant.http("DELETE", f"/lanternfish/v1/keys/{key.access_key_id}")
     expect(page.locator("form").get_by_role("alert")).to_contain_text("revoked")
     assert "signer" not in page.evaluate("Object.keys(sessionStorage)")
+
+
+def test_it_works_over_https_where_the_browser_speaks_http2(page, tenant):
+    sign_in(page, tenant, at="https://127.0.0.1")
+
+    until_counting(page)
+    assert page.evaluate("performance.getEntriesByType('navigation')[0].nextHopProtocol") == "h2"
 
 
 def test_the_pages_own_hashes_are_right_at_every_length(page, cluster):
