@@ -11,7 +11,7 @@ ones we ran the variants at the same time on a busy Intel machine (*paired*), wh
 
 We expected to find wasted system calls. `strace` showed next to none: a read and a write for each message. `perf` put a
 quarter of the front-end and over half of the worker in the scheduler, waking and switching, and the rest was flat. With
-everything on one core, where no wake-up crosses cores, a serial invoke still took 379 µs against nginx's 183. The cost
+everything on one core, where no wake-up crosses cores, a serial invoke still took 379 µs. The cost
 is in the number of processes that an invoke visits, each with cold caches.
 
 ## What paid
@@ -57,5 +57,5 @@ a network round trip. They save no CPU, and do nothing for the rarely called fun
 spare lease needs a use-by time; every change's acknowledgement must wait that long; and a pool's spares must be recalled
 before anyone gets a 429. That is a change to the protocol and to its proof. It is the next thing to try for latency.
 
-**Node** costs 2.8 times what Python does at the peak, though no more in series. We suspect that 256 new sandboxes, with a
+**Node** costs 2.8 times what Python does at the peak, though little more in series. We suspect that 256 new sandboxes, with a
 few hundred invokes each, never warm their compiler; we have not checked. It also still sleeps in `read`.
