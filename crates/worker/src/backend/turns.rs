@@ -23,14 +23,15 @@ const WAITING_PER_TURN: usize = 48;
 /// many of its starts queue for the common turns, so with several stampedes each tenant gets an equal share.
 pub struct Turns {
     per_tenant: usize,
-    common: Semaphore,
+    /// Its references count those who hold or await a turn, as do each tenant's.
+    common: Rc<Semaphore>,
     tenants: RefCell<FxHashMap<TenantId, Rc<Semaphore>>>,
 }
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
         let per_tenant = (cores / 2).max(2);
-        Self { per_tenant, common: Semaphore::new(2 * per_tenant), tenants: RefCell::default() }
+        Self { per_tenant, common: Semaphore::new(2 * per_tenant).into(), tenants: RefCell::default() }
     }
 
     pub async fn take<T>(
@@ -44,7 +45,12 @@ impl Turns {
             if Rc::strong_count(&own) > self.per_tenant * WAITING_PER_TURN {
                 return Err(Failure::Refused(Refusal::NoRoom));
             }
-            let _turn = (own.acquire().await, self.common.acquire().await);
+            let _own_turn = own.acquire().await;
+            let common = self.common.clone();
+            if Rc::strong_count(&common) > 2 * self.per_tenant * WAITING_PER_TURN {
+                return Err(Failure::Refused(Refusal::NoRoom));
+            }
+            let _common_turn = common.acquire().await;
             if let Ok(result) = timeout(LONGEST_TURN, &mut work).await {
                 return result;
             }
@@ -98,10 +104,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_excess_is_refused_at_once_and_the_rest_succeed() {
-        let (served, refused): (Vec<_>, Vec<_>) =
-            arrive(vec![1; 500], START).await.into_iter().partition(|(is_served, _)| *is_served);
-        assert!(served.len() > 50 && served.iter().all(|(_, took)| *took <= Duration::from_secs(1)));
-        assert!(!refused.is_empty() && refused.iter().all(|(_, took)| took.is_zero()));
+        for tenants in [vec![1; 500], (0..500).collect()] {
+            let (served, refused): (Vec<_>, Vec<_>) =
+                arrive(tenants, START).await.into_iter().partition(|(is_served, _)| *is_served);
+            assert!(served.len() > 50 && served.iter().all(|(_, took)| *took <= Duration::from_secs(1)));
+            assert!(!refused.is_empty() && refused.iter().all(|(_, took)| took.is_zero()));
+        }
     }
 
     #[tokio::test(start_paused = true)]
