@@ -30,6 +30,7 @@ pub use launch::Folders;
 pub use machine::{Blank, Machine, StartError, clean_up};
 pub use output::{Output, OutputSink};
 pub use sandbox::Sandbox;
+pub use sys::shorten_time_slice;
 
 use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;

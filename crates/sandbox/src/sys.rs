@@ -197,6 +197,18 @@ pub fn disable_huge_pages() -> io::Result<()> {
     check(unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64) }).map(drop)
 }
 
+/// Gives this thread and its descendants, sandboxes included, the shortest time slice (since Linux 6.12). With
+/// the usual one, an invoke that wakes on the core of a starting sandbox waits milliseconds for it to end.
+pub fn shorten_time_slice() -> io::Result<()> {
+    // SAFETY: the structure is all integers.
+    let mut attributes: libc::sched_attr = unsafe { zeroed() };
+    attributes.size = size_of_val(&attributes) as u32;
+    attributes.sched_nice = rustix::process::getpriority_process(None)?;
+    attributes.sched_runtime = 100_000;
+    // SAFETY: the kernel only reads the structure, whose size it is told.
+    check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }).map(drop)
+}
+
 pub fn bring_up_loopback() -> io::Result<()> {
     let socket = std::os::unix::net::UnixDatagram::unbound()?;
     // SAFETY: all zeroes is a valid request.
