@@ -5,8 +5,8 @@ use model::{NodeConfig, Role};
 use serde_json::{Value, json};
 use std::time::Duration;
 
-/// Workers run tenants' code, so they get the least: they fetch code whose hash they were told, and add
-/// to the logs.
+/// Workers run tenants' code, so they get the least: they fetch code, and add to the logs. NATS lets a
+/// request hold wildcards, so that means any tenant's code.
 const FOR_WORKERS: [&str; 2] = ["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>"];
 
 /// Which writes a server takes.

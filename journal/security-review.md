@@ -1,0 +1,71 @@
+# The independent security review
+
+The reviewer wrote none of the code. The method was to read it for holes, make each attack on a running cluster, fix
+it, and keep the attack as a test. It took under an hour, on a busy 32-core machine with Linux 7.3, as root. Kernel
+exploits were out of scope.
+
+Nothing got out of a sandbox, and nothing read another tenant's memory, files, logs or events. What was found is
+mostly one tenant making others wait or die, and one way to take over an account.
+
+## Found and fixed
+
+| Attack | What happened | Fix | Test |
+|---|---|---|---|
+| Get a tenant to sign a request to your public function URL, with a path such as `/lanternfish/v1/keys`. Replay it with the same `Host` header, which is signed, and another host in the request line, which routes | 201, with a new key of the victim's | The two hosts must agree | `test_urls.py` |
+| Make millions of mappings and time out. The kernel takes seconds to free them, and the run counted as alive meanwhile | The guard killed **every tenant's** sandboxes. The neighbour lost its own, and waited 4.5 s | After 100 ms, `cgroup.kill`; the guard stops watching once no code can run | `test_hostile.py` |
+| Print a page of a file while a starved process punches a hole in it. The write sleeps in the page fault, with the log pipe's lock held | The worker stood still until the neighbour's invokes failed | Output is a socket, whose ends share no sleeping lock | `test_hostile.py` |
+| A layer whose 1,000 files each claim the same megabyte. Inflating stops early, so it passes; merging copies all that is claimed | A 1.1 MB upload took a control node from 44 MB to 1,094 MB. The limits allowed terabytes | Compressed sizes must fit in the zip | `package` |
+| Use a key just revoked, through a front-end that has not heard | 201, with a new key | Control checks the key itself, within the transaction for changes to keys | `test_links.py` |
+| `fcntl(F_NOTIFY)`, the forerunner of inotify, on a shared folder | A signal whenever anyone on the machine read a file there | An allow-list of `fcntl` commands | `test_hostile.py` |
+| `fcntl(F_SETLEASE)` | Allowed. Without root, sandboxes own files that all share, so a lease should hold up others' starts (not tried) | The same | `test_hostile.py` |
+| Keep some 40 functions of 250 MB warm | By reading: they pin the whole 10 GB cache, and every other tenant's new code is refused | A tenant may take half of what others leave | `worker` |
+| `SIGSTOP` the guard with the worker | Known: nothing was killed | A kernel timer sends the guard `SIGCONT` every 200 ms | `sandbox` |
+
+The tests for the first three, the revoked key and both uses of `fcntl` were also run on the old program, and failed.
+The first test of the slow death passed on it, and had to be made stronger by pinning the sandbox to one core.
+
+**The pipe is the lesson.** An earlier fix had banned `sendfile` for sleeping with that lock. But any write can be made
+to sleep, by choosing what memory it reads, so banning calls could never be enough. Banning hole punching would have
+been the same mistake again. Reading pipes on other threads would cost a hop for each invoke that prints, and a thread
+for each attacker. The socket's price is that `/dev/stdout` can't be opened by name. A first try, with a page that was
+merely untouched, stalled nothing.
+
+## Read, and found sound
+
+- **What was added for speed.** A spare has held no tenant's data, and goes to one tenant. Shared bytecode is keyed by a
+  random version ID and comes only from that version's init. A run trades its sandbox only within a version. The code
+  cache is keyed by tenant, so equal zips share no pages. Peers' chunks are checked against the whole zip's hash.
+- **Init as a deputy:** racing a `connect`, reusing a socket that it handed in, paths through its `/proc/self`, signals.
+- **Getting in:** forged principal headers, other tenants' ARNs for invokes and layers, wildcards in log names, other
+  tenants' dead letters, framing headers in a URL's response, markup in the console, links in zips and between layers.
+  Function URLs now have [a fuzz target](fuzzing.md).
+
+The floods were not attacked afresh, and the console was only read.
+
+## Still open
+
+- **A worker's certificate reads all code.** `docs/security.md` said that it needed the hash. NATS answers a request for
+  `code.TENANT.*.0` with "Invalid Publish Subject", and then with the code. Workers also share one inbox prefix. The
+  document is corrected. A fix needs more than NATS, since a worker can attract any function by offering hosts.
+- **Invokes honour a revoked key** until the front-end's watch has it, and for as long as it is cut off from etcd. The
+  owner could say in each grant which revision the front-end must have.
+- **Before Linux 6.16** a sandbox can send the worker descriptors that are slow to close.
+
+These were seen by reading, and not tried:
+
+- One tenant can use up a worker's source ports towards one destination.
+- A worker fetches and unpacks code in order of arrival, not fairly among tenants. Several tenants together can still
+  fill most of its cache.
+- Merged layers are stored before the rest of the request is checked, so refused requests take space until it is
+  collected.
+- Function URLs share a parent domain, and so can set each other's cookies.
+
+## Changes to fault tests, checked
+
+| Change | Verdict |
+|---|---|
+| The hostile tests' neighbour may be served by a second sandbox | Right, but weaker: the first could have hung for good, or later ones died, unseen. Now each answer must show whether it has the secret, none may die, and the first must serve again |
+| Signals to init; the frozen daemon | The first is stricter. The second counts its own sandbox's processes exactly again |
+| The emulated machine has more cores and fewer nodes | The same attacks and assertions on the same single worker. It asks less of the cluster around it |
+| `failover`'s idle functions have a limit of 100 | As strict: the cell has the size that was intended, and the faults and load are the same |
+| `failover` counts lost sandboxes from the cluster's own figures | Weaker: nothing showed that they still served. The second roll call is back, and counts those that clients saw replaced |
