@@ -53,6 +53,8 @@ pub const CLAUSES: &[Clause] = &[
         "«self.missed_rounds < round»", "true"),
     clause("no-429-for-stray-leases", "a_lease_that_never_reached_its_caller", "lease/src/owner/recount.rs",
         "«now - run.granted_at >= STRAY_AFTER»", "false"),
+    clause("give-back-unused-leases", "an_unused_lease_goes_back", "lease/src/call.rs",
+        "«self.unused.take()»", "None"),
     clause("no-leases-for-lost-callers", "a_dead_caller_is_not_given", "lease/src/owner/sweep.rs",
         "«self.recounts.forget(caller)»", "()"),
 

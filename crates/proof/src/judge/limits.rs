@@ -34,13 +34,15 @@ impl Judge {
         }
     }
 
-    /// A 429 is true if the client had the pool's limit of other invokes in flight when it asked.
+    /// A 429 is true if the client had the pool's limit of other invokes in flight when it asked the node
+    /// that refused it.
     ///
     /// One thing is excused. An owner can't tell a lease that is on its way from one that a broken or stalled
     /// link has left without an invoke, so that counts as an invoke for a moment.
     pub(super) fn check_429(&mut self, call: CallId) {
-        let record @ Record { name, asks, .. } = self.call(call);
-        if !asks.values().any(|(asked_at, rivals)| self.was_full(record, *asked_at, rivals)) {
+        let record @ Record { name, asks, denier, .. } = self.call(call);
+        let ask = denier.and_then(|denier| asks.get(&denier));
+        if !ask.is_some_and(|(asked_at, rivals)| self.was_full(record, *asked_at, rivals)) {
             self.condemn(
                 Promise::NoFalse429,
                 format!("{call} got 429 for {name}, with too few in flight: {asks:?}"),
@@ -85,6 +87,10 @@ impl Judge {
             |&other: &CallId| other != call && self.call(other).name.tenant == acquire.target.tenant;
         let rivals = self.contenders.keys().copied().filter(is_rival).collect();
         self.record(call).asks.insert(node, (now, rivals));
+    }
+
+    pub fn denied(&mut self, ticket: Ticket, by: Node) {
+        self.record(CallId::of(ticket)).denier = Some(by);
     }
 
     pub fn presented(&mut self, lease: &Lease) {

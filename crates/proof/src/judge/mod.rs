@@ -75,6 +75,8 @@ pub struct Record {
     finished: bool,
     /// When its acquire last reached each placement node, and its tenant's other contenders at that moment.
     asks: BTreeMap<Node, (Time, Vec<CallId>)>,
+    /// The placement node whose denial its caller heard last.
+    denier: Option<Node>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -118,6 +120,7 @@ impl Judge {
             run: None,
             finished: false,
             asks: BTreeMap::new(),
+            denier: None,
         });
         self.contenders.insert(call, None);
         call

@@ -133,7 +133,8 @@ impl World {
             }
             Response::Watched(_) => {}
             Response::Denied(ticket, denial) => {
-                _ = self.answer(node, ticket, asked, CallEvent::Denied(denial))
+                self.judge.denied(ticket, port.peer);
+                self.answer(node, ticket, asked, CallEvent::Denied(denial));
             }
         }
     }

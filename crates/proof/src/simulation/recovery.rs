@@ -1,4 +1,4 @@
-//! What must be true some time after the last fault, with no help from anyone.
+//! What must be true some time after the last fault. The only help is to take back operators' orders.
 
 use super::{GREEDY, PATIENT, storm::LONGEST_FAULT};
 use crate::{
@@ -20,19 +20,30 @@ pub fn expect(world: &mut World) {
             world.change(Change::Order(host, None));
         }
     }
-    // The storm may have given every seat to provisioned sandboxes, or left a partition without hosts.
-    GREEDY.into_iter().for_each(|name| world.change(Change::Provision(name, 0)));
-    for host in world.setup.clone().hosts().take(world.setup.partitions.into()) {
-        world.change(Change::MoveHost(host.id, host.partition));
+    if is_a_partition_bare(world) {
+        for host in world.setup.clone().hosts().take(world.setup.partitions.into()) {
+            world.change(Change::MoveHost(host.id, host.partition));
+        }
     }
     world.eventually(LONGEST_FAULT + PATIENCE, Promise::ServiceResumes, World::outage);
     world.dismiss_clients();
     world.eventually(PATIENCE, Promise::NothingLeaks, World::unfinished_business);
     world.eventually(PATIENCE, Promise::NothingLeaks, World::stale_record);
     world.eventually(PATIENCE, Promise::ServiceResumes, World::outage);
+    // Provisioned sandboxes keep their seats, and `fill` counts on all of a host's.
+    GREEDY.into_iter().for_each(|name| world.change(Change::Provision(name, 0)));
+    world.eventually(PATIENCE, Promise::ServiceResumes, World::outage);
     for name in [PATIENT].into_iter().chain(GREEDY) {
         fill(world, name);
     }
+}
+
+/// The storm may have ordered all of a partition's hosts elsewhere, which only an operator can mend.
+fn is_a_partition_bare(world: &World) -> bool {
+    let moves = &world.etcd.catalog.host_moves;
+    let homes: Vec<_> =
+        world.setup.hosts().map(|host| *moves.get(&host.id).unwrap_or(&host.partition)).collect();
+    world.setup.partition_ids().any(|partition| !homes.contains(&partition))
 }
 
 impl World {
