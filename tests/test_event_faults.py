@@ -58,7 +58,7 @@ class Scene:
     def metric(self, role, name):
         try:
             pages = [urllib.request.urlopen(it["metrics"]).read().decode() for it in self.cluster.nodes(role)]
-        except OSError:  # A node is still starting.
+        except OSError:  # A node is still starting. No test may wait for 0.
             return 0
         return sum(float(value) for page in pages for value in re.findall(rf"^{name}\S* (\S+)$", page, re.M))
 
@@ -167,10 +167,12 @@ def accepts(scene, **event):
     return True
 
 
-def test_full_disks_refuse_events_lose_none_and_recover_by_themselves(scene):
+@pytest.mark.parametrize("wardens", [signal.SIGCONT, signal.SIGSTOP], ids=["watched", "unseen"])
+def test_full_disks_refuse_events_lose_none_and_recover_by_themselves(scene, wardens):
     with small_disks(scene):
-        # Something else takes all the room before the wardens can see it, and later gives it back.
-        signal_wardens(scene, signal.SIGSTOP)
+        # Something else takes all the room, and later gives it back. If the wardens don't see it coming,
+        # a write is sure to fail. If they do, it can take the room of their ballast too.
+        signal_wardens(scene, wardens)
         for store in STORES:
             run("dd", "if=/dev/zero", f"of={scene.disk(store)}/hog", "bs=1M", check=False)
         eventually(lambda: not accepts(scene, pad="x" * 500_000))
