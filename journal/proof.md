@@ -82,7 +82,7 @@ recount, `a_run_granted_far_from_the_limit_causes_no_429_when_it_ends_at_the_lim
 ## Can the checks fail?
 
 Switches inside `lease` would have put dead branches in the code that matters most, and patching and rebuilding for each
-clause takes some 20 s apiece. So `sabotage` builds one copy with a switch around every quoted clause. All 74 are
+clause takes some 20 s apiece. So `sabotage` builds one copy with a switch around every quoted clause. All 75 are
 noticed, in about 10 s. Seventeen are left to the seeds or to the model checker, and the rest have a story each.
 
 The first survey was humbling: 600 seeds missed 20 of the 60 clauses listed then. Uniformly random faults hardly
@@ -113,7 +113,8 @@ mistake in the code that handles links.
 ## The judge's own mistakes
 
 It counted a client's other invokes when its request last reached *any* node, so a copy that arrived late at a deposed
-owner hid them. The model checker found that within two seconds. It is still too strict about stray leases in two rare
+owner hid them. The model checker found that within two seconds. It now counts them at the node that refused.
+It is still too strict about stray leases in two rare
 ways, both of which led us to real bugs: it takes a lease as returned when any node is told, and it counts an invoke
 with one stray lease and one real one only once until the real one runs.
 
