@@ -1,0 +1,47 @@
+# Journal
+
+One file for each decision: the problem, what was tried, the numbers, and the wrong guesses. A design that lost is
+gone from the tree; where it was built, its file names the commit.
+
+**The protocol**
+
+- [lease-based-placement](lease-based-placement.md): what others learned, and what we took. Start here.
+- [seats](seats.md): why a lease names a seat, and not a sandbox.
+- [offers](offers.md): send a run at once, or ask the worker first?
+- [moves](moves.md): moving a tenant or a host to another partition, under load.
+- [failover](failover.md): how overload deposed owners, and takeovers at full size.
+
+**Speed**
+
+- [baseline](baseline.md): the commit that gains are measured against.
+- [warm-path](warm-path.md): where a warm invoke's CPU goes, and the targets that we missed.
+- [links](links.md): what carries messages between nodes, and why it is not gRPC.
+- [cold-starts](cold-starts.md): what a start costs, and what made it cheaper.
+- [code-distribution](code-distribution.md): getting a 20 MB zip to every machine within a second.
+- [stampede](stampede.md): who waits when a sale opens, and why.
+- [region](region.md): the whole workload on many machines, and what gave way.
+
+**Storage**
+
+- [configuration](configuration.md): how a tenant's change reaches the data plane.
+- [start-gate](start-gate.md): keeping an old or damaged etcd disk from voting.
+- [replication](replication.md): three copies of code and events, without consensus.
+- [event-queue](event-queue.md): a fair queue for many tenants, as a log of batches.
+
+**Isolation**
+
+- [sandbox-processes](sandbox-processes.md): why every sandbox has an init of its own.
+- [outbound-network](outbound-network.md): three ways to let a function connect out.
+- [floods](floods.md): bounding what one client can cost a front-end.
+
+**Running it**
+
+- [operating](operating.md): one way to run a cluster, on a laptop or a fleet.
+- [console](console.md): live figures for 40,000 tenants, and signing in without a cookie.
+
+**Checking it**
+
+- [proof](proof.md): simulating and model-checking the protocol, and the bugs that were found.
+- [checker](checker.md): what the lab can know from outside, and second opinions on changed fault tests.
+- [fuzzing](fuzzing.md): each parser, what is asserted of it, and for how long it ran.
+- [security-review](security-review.md): what an independent reviewer broke, and what is still open.
