@@ -2,7 +2,7 @@ BIN := target/release
 VENV := target/venv
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help dist build up test lint test-rust test-cluster fuzz test-vm
+.PHONY: help dist build up test lint test-rust test-cluster audit fuzz test-vm
 .DELETE_ON_ERROR:
 
 help: ## List the targets
@@ -37,6 +37,10 @@ test-rust: $(ENGINES) ## Run the crates' own tests
 test-cluster: build $(VENV)/installed ## Run tests/ against real clusters; ARGS go to pytest
 	@scripts/need --install $$(cat tests/programs.txt)
 	$(VENV)/bin/pytest -n auto --maxprocesses 8 $(ARGS)
+
+audit: build $(VENV)/installed ## Check the promises from outside, as root; ARGS such as --seed 2 --seconds 3600
+	@scripts/need --install ip nft
+	$(VENV)/bin/python -m audit local $(ARGS)
 
 fuzz: ## Fuzz every parser of outside bytes for ten minutes
 	fuzz/run

@@ -1,0 +1,112 @@
+"""Stock boto3 with retries off, recording all that it sends and gets back."""
+
+import functools
+import io
+import json
+import random
+import time
+import uuid
+import zipfile
+from pathlib import Path
+
+import boto3
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+
+from . import witness
+
+TIMEOUT_S = 4  # Of every function.
+CONFIG = Config(
+    retries={"total_max_attempts": 1}, read_timeout=20, connect_timeout=2, max_pool_connections=64
+)
+
+
+class Clients:
+    """Functions are named `tenant/function`, and builds of them `tenant/function/version`."""
+
+    def __init__(self, cluster, journal):
+        self.cluster, self.journal = cluster, journal
+        self.keys = {}
+        self.session = boto3.Session()
+
+    @functools.cache
+    def sdk(self, key, frontend, service="lambda"):
+        return self.session.client(
+            service,
+            endpoint_url=self.cluster.frontends[frontend],
+            region_name=self.cluster.region,
+            aws_access_key_id=self.keys[key]["access_key_id"],
+            aws_secret_access_key=self.keys[key]["secret_access_key"],
+            config=CONFIG,
+        )
+
+    def disconnect(self):
+        """Makes every client, with no connection open, so that processes can fork and threads share them."""
+        for key in self.keys:
+            for frontend in self.cluster.frontends:
+                self.sdk(key, frontend).close()
+
+    def invoke(self, function, seconds=0.0, act="finish", mode="RequestResponse", key=None, phase="load"):
+        token = uuid.uuid4().hex
+        tenant, name = function.split("/")
+        payload = json.dumps({"token": token, "seconds": seconds, "act": act})
+        answer = self.send(key or tenant, "invoke", FunctionName=name, InvocationType=mode, Payload=payload)
+        call = dict(token=token, function=function, act=act, mode=mode, key=key, phase=phase, **answer)
+        self.journal.write("calls", **call)
+        return call
+
+    def change(self, what, function, value, operation, **arguments):
+        tenant, name = function.split("/")
+        answer = self.send(tenant, operation, FunctionName=name, **arguments)
+        acknowledged = answer["status"] in (200, 201)
+        self.journal.write(
+            "changes", what=what, of=function, value=value, acknowledged=acknowledged, **answer
+        )
+        return acknowledged
+
+    def create(self, function):
+        settings = dict(Runtime="python3.11", Handler="handler.handle", Timeout=TIMEOUT_S, Publish=True)
+        role, code = "arn:aws:iam::123456789012:role/audit", {"ZipFile": self.pack(function, 1)}
+        return self.change("code", function, 1, "create_function", Role=role, Code=code, **settings)
+
+    def publish(self, function, version):
+        code = self.pack(function, version)
+        return self.change("code", function, version, "update_function_code", ZipFile=code, Publish=True)
+
+    def point(self, function, version, operation="update_alias"):
+        return self.change("alias", function, version, operation, Name="live", FunctionVersion=str(version))
+
+    def reserve(self, function, limit):
+        operation = "put_function_concurrency"
+        return self.change("limit", function, limit, operation, ReservedConcurrentExecutions=limit)
+
+    def pack(self, function, version):
+        build = {"code": f"{function}/{version}", "witness": [self.cluster.witness, witness.PORT]}
+        packed = io.BytesIO()
+        with zipfile.ZipFile(packed, "w") as archive:
+            archive.write(Path(__file__).with_name("handler.py"), "handler.py")
+            archive.writestr("build.json", json.dumps(build))
+        return packed.getvalue()
+
+    def send(self, key, operation, **arguments):
+        """One request to any front-end. `status` is None if no whole answer came."""
+        frontend = random.choice(list(self.cluster.frontends))
+        sdk = self.sdk(key, frontend)
+        answer = dict(frontend=frontend, status=None, error=None, result=None, version=None, request_id=None)
+        reply, sent = {}, time.time()
+        try:
+            reply = getattr(sdk, operation)(**arguments)
+            body = reply["Payload"].read() if "Payload" in reply else b""
+            answer.update(result=json.loads(body or "null"), version=reply.get("ExecutedVersion"))
+            if "FunctionError" in reply:
+                answer["error"] = answer["result"]["errorType"]
+        except ClientError as error:
+            reply = error.response
+            answer.update(error=reply["Error"]["Code"], result=reply["Error"].get("Message"))
+        except BotoCoreError as error:
+            reply, answer["error"] = {}, type(error).__name__
+            for other in self.keys:  # Their idle connections may be just as dead.
+                self.sdk(other, frontend).close()
+        if metadata := reply.get("ResponseMetadata"):
+            answer.update(status=metadata["HTTPStatusCode"], request_id=metadata.get("RequestId"))
+        return dict(answer, sent=sent, done=time.time())

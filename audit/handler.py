@@ -1,0 +1,43 @@
+"""The function under audit. It tells the witness all that it does, and waits for each reply."""
+
+import json
+import os
+import socket
+import time
+from pathlib import Path
+
+# Packed beside this file, so it is evidence of whose code runs, whatever the platform says.
+BUILD = json.loads(Path(__file__).with_name("build.json").read_text())
+# In /tmp, so that other code in the same sandbox would give the same name.
+SANDBOX = Path("/tmp/sandbox")
+if not SANDBOX.exists():
+    SANDBOX.write_text(os.urandom(8).hex())
+WITNESS = socket.create_connection(tuple(BUILD["witness"])).makefile("rw")
+
+
+def handle(event, context):
+    run, token, act = os.urandom(8).hex(), event["token"], event["act"]
+
+    def tell(step, **facts):
+        print(json.dumps({"run": run, "step": step, **facts}), file=WITNESS, flush=True)
+        return int(WITNESS.readline())
+
+    attempt = tell(
+        "begin",
+        token=token,
+        code=BUILD["code"],
+        sandbox=SANDBOX.read_text(),
+        request_id=context.aws_request_id,
+    )
+    print(token)
+    end = time.monotonic() + event["seconds"]
+    while (left := end - time.monotonic()) > 0:
+        time.sleep(min(left, 0.25))
+        tell("alive")
+    if act == "exit":
+        os._exit(0)
+    if act == "fail" or (act == "fail once" and attempt == 1):
+        tell("failed")
+        raise RuntimeError("as asked")
+    tell("finished")
+    return {"run": run, "token": token}

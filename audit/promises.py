@@ -1,0 +1,281 @@
+"""The promises. Each check yields every thing that it judged, and whether the promise held for it."""
+
+import itertools
+import math
+
+from .clients import TIMEOUT_S
+from .record import grouped
+from .workload import ALIASED, BYSTANDERS, POLITE, RESERVED, TENANTS
+
+SLACK_S = 1  # For the clients' own delays: they are Python threads, often on the cluster's machine.
+LEASE_S = TIMEOUT_S + 0.5 + 1.5  # The longest that a run can hold a slot (docs/protocol.md, rule 6).
+STRAGGLER_S = 20  # A change that got an error may still land for this long; no fault lasts as long.
+OUTAGE_S = 10
+GROWTH = {"memory_mb": 128, "descriptors": 64, "cgroups": 32, "disk_mb": 256}
+ROUTINE = {"restart", "hand-over", "move tenant"}
+
+PROMISES = []
+
+
+def promise(check):
+    PROMISES.append(check)
+    return check
+
+
+@promise
+def events_run(record):
+    """An event that got 202 runs to its end, or fails three times and is kept as a dead letter."""
+    runs, dead = record.runs_by_token(), set(found(record, "dead letters"))
+    for call in (call for call in record.calls if call.status == 202):
+        steps = [run.step for run in runs[call.token]]
+        given_up = call.act == "fail" and len(steps) >= 3 and call.request_id in dead
+        yield (call, steps), "finished" in steps or given_up
+
+
+@promise
+def events_keep_their_id(record):
+    """Every attempt at an event carries the ID of its 202."""
+    runs = record.runs_by_token()
+    for call in (call for call in record.calls if call.mode == "Event"):
+        for run in runs[call.token]:
+            expected = call.request_id if call.status == 202 else runs[call.token][0].request_id
+            yield (call, run), run.request_id == expected
+
+
+@promise
+def one_run_at_a_time(record):
+    """A sandbox never runs two invokes at once."""
+    for runs in grouped(record.runs, lambda run: run.sandbox).values():
+        for earlier, later in itertools.pairwise(sorted(runs, key=lambda run: run.began)):
+            yield (earlier, later), earlier.until <= later.began
+
+
+@promise
+def only_its_own_code(record):
+    """A sandbox runs one version's code, and an invoke runs the tenant's function and version that it names."""
+    calls, first = {call.token: call for call in record.calls}, {}
+    for run in record.runs:
+        call, (function, version) = calls.get(run.token), run.code.rsplit("/", 1)
+        asked = (
+            call and call.function.split(":")[0] == function and call.version in (None, "$LATEST", version)
+        )
+        yield (run, call), asked and first.setdefault(run.sandbox, run.code) == run.code
+
+
+@promise
+def limits_hold(record):
+    """Neither a function nor a tenant exceeds its concurrency limit, even while it changes."""
+    sent = {call.token: call.sent for call in record.calls}
+
+    def pool_of(run):
+        tenant, name, _ = run.code.split("/")
+        return f"{tenant}/{name}" if f"{tenant}/{name}" in RESERVED else tenant
+
+    for pool, runs in grouped(record.runs, pool_of).items():
+        limits, running = history(record, "limit", pool), []
+        for run in sorted(runs, key=lambda run: run.began):
+            if run.until == run.began:
+                continue  # It may have been dead by the time that the witness heard it.
+            running = [other for other in running if other.until > run.began] + [run]
+            # The last of these to be admitted was admitted after all had been sent.
+            since = max(sent.get(other.token, 0) for other in running)
+            limit = max(possible(limits, since, run.began), default=TENANTS.get(pool))
+            yield (pool, len(running), limit, run), len(running) <= limit
+
+
+@promise
+def excess_gets_429(record):
+    """After the faults, a rush of twice a limit fills it exactly. The rest get 429, and don't wait."""
+    rushes = grouped((call for call in record.calls if call.phase == "rush"), lambda call: call.function)
+    for calls in rushes.values():
+        served = [call.done for call in calls if succeeded(call)]
+        refused = [call.done for call in calls if call.status == 429]
+        yield calls, len(served) == len(refused) == len(calls) / 2 and max(refused) < min(served)
+
+
+@promise
+def no_false_429(record):
+    """A client within its limit gets no 429, unless a link between its front-end and an owner just failed."""
+    calls = [
+        call for call in record.calls if call.function == POLITE and call.phase == "load" and not call.key
+    ]
+    perhaps_running = [call for call in calls if call.error and call.status in (None, 200)]
+    for call in calls:
+        held = call.status != 429 or disturbed(record, call, (call.frontend, "placement"), SLACK_S)
+        yield call, held or any(other.sent < call.done < other.done + LEASE_S for other in perhaps_running)
+
+
+def alias_is_followed(record, grace):
+    versions, runs = history(record, "alias", ALIASED), record.runs_by_token()
+    for call in (call for call in record.calls if call.function == f"{ALIASED}:live"):
+        for run in runs[call.token]:
+            yield (call, run), int(run.code.split("/")[2]) in possible(versions, call.sent - grace, run.began)
+
+
+@promise
+def alias_in_five_seconds(record):
+    """Within 5 seconds of an acknowledged alias change, new invokes run only the new version."""
+    return alias_is_followed(record, grace=5)
+
+
+@promise
+def alias_at_once(record):
+    """An invoke that is sent after a change was acknowledged sees that change."""
+    return alias_is_followed(record, grace=0)
+
+
+@promise
+def answered_in_time(record):
+    """A synchronous invoke is answered within its timeout, unless its own front-end is dead or paused."""
+    for call in synchronous(record):
+        answered = call.status is not None and call.done - call.sent <= TIMEOUT_S + SLACK_S
+        stopped = {"kill", "pause", "restart", "power loss"}
+        yield call, answered or disturbed(record, call, call.frontend, SLACK_S, stopped)
+
+
+@promise
+def success_is_true(record):
+    """Success is reported only for a run that finished, and with that run's own result."""
+    runs = record.runs_by_token()
+    for call in filter(succeeded, synchronous(record)):
+        finished = [run for run in runs[call.token] if run.step == "finished"]
+        yield call, call.result in [{"run": run.run, "token": run.token} for run in finished]
+
+
+@promise
+def refusal_is_true(record):
+    """A synchronous invoke that got 429 or 5xx never began."""
+    runs = record.runs_by_token()
+    for call in (call for call in synchronous(record) if (call.status or 0) >= 400):
+        yield call, not runs[call.token]
+
+
+@promise
+def never_twice(record):
+    """No synchronous invoke runs twice."""
+    runs = record.runs_by_token()
+    for call in synchronous(record):
+        yield (call, runs[call.token]), len(runs[call.token]) <= 1
+
+
+@promise
+def runs_end(record):
+    """A run is killed when its lease ends, even if its worker is paused or dead."""
+    for run in record.runs:
+        yield run, run.until - run.began <= LEASE_S
+
+
+@promise
+def strangers_stay_out(record):
+    """A forged, revoked or other tenant's key runs nothing."""
+    runs = record.runs_by_token()
+    for call in (call for call in record.calls if call.key):
+        yield call, call.status != 200 and not runs[call.token]
+
+
+@promise
+def nothing_saved_is_lost(record):
+    """Every function whose creation was acknowledged is never said to be missing, and runs in the end."""
+    for call in (call for call in record.calls if not call.key):
+        yield call, succeeded(call) if call.phase == "roll call" else call.status not in (403, 404)
+
+
+@promise
+def logs_are_kept(record):
+    """What a handler prints can be read back."""
+    printed = found(record, "logs")
+    for call in record.calls:
+        if call.phase == "roll call" and call.function.startswith("shop/page") and succeeded(call):
+            yield call, call.token in printed
+
+
+@promise
+def stores_and_routine_fail_nothing(record):
+    """No invoke fails for a store's failure, an outage of etcd, a restart, a hand-over or a move."""
+    failures = {fault.kind for fault in record.faults} - ROUTINE
+    for call in synchronous(record):
+        if call.function in BYSTANDERS and call.act == "finish" and call.status is not None:
+            if not disturbed(record, call, ("frontend", "placement", "worker"), LEASE_S, failures):
+                yield call, succeeded(call)
+
+
+@promise
+def events_are_accepted(record):
+    """A healthy front-end accepts events while one store, a dispatcher or all of etcd is down."""
+    for call in (call for call in record.calls if call.mode == "Event"):
+        # After a cut, TCP takes up to as long again to notice that it is over.
+        if not disturbed(record, call, call.frontend, OUTAGE_S):
+            yield call, call.status == 202
+
+
+@promise
+def service_goes_on(record):
+    """The cluster survives the loss of any node: no tenant goes unserved for ten seconds."""
+    calls = [call for call in record.calls if call.function in BYSTANDERS and call.phase == "load"]
+    for tenant, its in grouped(calls, lambda call: call.function.split("/")[0]).items():
+        sent = sorted(call.sent for call in its)
+        served = sorted(call.sent for call in its if succeeded(call))
+        for before, after in itertools.pairwise([sent[0], *served, sent[-1]]):
+            yield (tenant, before, after), after - before < OUTAGE_S
+
+
+@promise
+def nodes_recover(record):
+    """A node that is started again, even on an old or empty disk, is repaired and serves within a minute."""
+    for fault in record.faults:
+        yield fault, not fault.trouble
+
+
+@promise
+def nothing_leaks(record):
+    """Once idle again, a node holds about the memory, descriptors, cgroups and disk that it began with."""
+    before = {sample.node: sample for sample in record.samples if sample.phase == "before"}
+    after = {sample.node: sample for sample in record.samples if sample.phase == "after"}
+    for node, (what, allowed) in itertools.product(before, GROWTH.items()):
+        growth = getattr(after.get(node), what, math.inf) - getattr(before[node], what)
+        yield (node, what, growth), growth <= allowed
+
+
+@promise
+def down_leaves_nothing(record):
+    """`lanternfish down` leaves no process, mount or cgroup."""
+    for ending in (ending for ending in record.endings if ending.what == "leftovers"):
+        yield ending, not ending.found
+
+
+def synchronous(record):
+    return (call for call in record.calls if call.mode == "RequestResponse")
+
+
+def succeeded(call):
+    return call.status == 200 and not call.error
+
+
+def found(record, what):
+    return [item for ending in record.endings if ending.what == what for item in ending.found]
+
+
+def disturbed(record, call, names, after_s, kinds=None):
+    """Whether a fault was on a node whose name starts so, during the call or just before it."""
+    return any(
+        fault.began <= call.done
+        and call.sent <= fault.ended + after_s
+        and (kinds is None or fault.kind in kinds)
+        and any(node.startswith(names) for node in fault.nodes)
+        for fault in record.faults
+    )
+
+
+def history(record, what, of):
+    """Each value written, with the earliest and the latest time at which it can have been in force."""
+    changes = [change for change in record.changes if (change.what, change.of) == (what, of)]
+
+    def replaced(change):
+        landed = change.done + (0 if change.acknowledged else STRAGGLER_S)
+        return min((c.done for c in changes if c.acknowledged and c.sent >= landed), default=math.inf)
+
+    return [(change.value, change.sent, replaced(change)) for change in changes]
+
+
+def possible(history, since, until):
+    return [value for value, earliest, latest in history if earliest <= until and since <= latest]

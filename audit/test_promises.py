@@ -1,0 +1,123 @@
+"""Every check passes an innocent record, and catches a violation planted in it."""
+
+import pytest
+
+from .promises import PROMISES
+from .record import Fact, Record, runs_of
+from .workload import ALIASED, CAPPED, POLITE
+
+PAGE = "shop/page-0"
+
+
+class Story(Record):
+    """A short history in which every promise is tried and kept. A call's token is its name here."""
+
+    def __init__(self):
+        super().__init__()
+        self.change("limit", POLITE, 4, at=0)
+        self.change("limit", CAPPED, 2, at=0)
+        self.change("limit", CAPPED, 1, at=20)
+        self.change("alias", ALIASED, 1, at=0)
+        self.change("alias", ALIASED, 2, at=20)
+        self.serve("page", PAGE, at=10)
+        self.serve("next page", PAGE, at=12, sandbox="page")
+        self.serve("polite", POLITE, at=10)
+        self.serve("before the limit fell", CAPPED, at=19.8)
+        self.serve("beside it", CAPPED, at=19.9)
+        self.serve("just after the alias moved", f"{ALIASED}:live", at=21, version=2)
+        self.serve("long after", f"{ALIASED}:live", at=26, version=2)
+        self.serve("event", "mail/send", at=10, mode="Event", status=202)
+        self.serve("rush", CAPPED, at=30, phase="rush")
+        self.serve("roll call", PAGE, at=40, phase="roll call")
+        self.ask("excess", CAPPED, at=30, phase="rush", status=429, error="TooManyRequestsException")
+        self.ask("forged", POLITE, at=10, key="forged", status=403, error="InvalidSignatureException")
+        self.ask("poison", "mail/send", at=10, mode="Event", status=202, act="fail")
+        for attempt in range(3):
+            self.run("poison", "mail/send/1", at=11 + attempt, step="failed")
+        self.faults.append(Fact(kind="pause", nodes=["frontend-1"], began=50, ended=55, trouble=None))
+        held = dict(node="worker-0", memory_mb=20, descriptors=50, cgroups=10, disk_mb=1)
+        self.samples += [Fact(phase="before", **held), Fact(phase="after", **held)]
+        found = {"dead letters": ["poison"], "logs": ["roll call"], "leftovers": []}
+        self.endings += [Fact(what=what, found=items) for what, items in found.items()]
+
+    def change(self, what, of, value, at, acknowledged=True):
+        self.changes.append(
+            Fact(what=what, of=of, value=value, sent=at, done=at + 0.1, acknowledged=acknowledged)
+        )
+
+    def ask(self, token, function, at, **facts):
+        usual = dict(act="finish", mode="RequestResponse", key=None, phase="load", frontend="frontend-0")
+        answer = dict(status=200, error=None, version=None, request_id=token, sent=at, done=at + 0.1)
+        self.calls.append(Fact(token=token, function=function, **{**usual, **answer, **facts}))
+
+    def run(self, token, code, at, step="finished", sandbox=None):
+        names = dict(run=token, token=token, request_id=token, sandbox=sandbox or token)
+        self.runs.append(Fact(code=code, began=at, until=at + 0.8, step=step, **names))
+
+    def serve(self, token, function, at, version=1, sandbox=None, **facts):
+        self.ask(token, function, at, done=at + 1, result={"run": token, "token": token}, **facts)
+        self.run(token, f"{function.split(':')[0]}/{version}", at + 0.1, sandbox=sandbox)
+
+    def alter_call(self, token, **facts):
+        vars(next(call for call in self.calls if call.token == token)).update(facts)
+
+    def alter_run(self, token, **facts):
+        vars(self.runs_by_token()[token][0]).update(facts)
+
+
+PLANTED = [
+    ("events_run", lambda s: s.ask("lost", "mail/send", at=10, mode="Event", status=202)),
+    ("events_run", lambda s: s.alter_run("event", step="alive")),
+    ("events_run", lambda s: s.endings[0].found.clear()),
+    ("events_keep_their_id", lambda s: s.alter_run("poison", request_id="another")),
+    ("one_run_at_a_time", lambda s: s.serve("intruder", PAGE, at=10.5, sandbox="page")),
+    ("only_its_own_code", lambda s: s.alter_run("polite", code="blog/polite/1")),
+    ("only_its_own_code", lambda s: s.serve("reuse", PAGE, at=15, version=2, sandbox="page")),
+    ("only_its_own_code", lambda s: s.alter_call("long after", version="1")),
+    ("limits_hold", lambda s: s.serve("third of two", CAPPED, at=19.95)),
+    ("limits_hold", lambda s: s.serve("second of one", CAPPED, at=30.2)),
+    ("limits_hold", lambda s: [s.serve(f"{n} of six", f"small/{n % 2}", at=10) for n in range(7)]),
+    ("excess_gets_429", lambda s: s.alter_call("excess", done=32)),
+    ("excess_gets_429", lambda s: s.alter_call("rush", status=429)),
+    ("no_false_429", lambda s: s.ask("refused", POLITE, at=12, status=429, error="TooManyRequestsException")),
+    ("alias_in_five_seconds", lambda s: s.alter_run("long after", code=f"{ALIASED}/1")),
+    ("alias_at_once", lambda s: s.alter_run("just after the alias moved", code=f"{ALIASED}/1")),
+    ("answered_in_time", lambda s: s.alter_call("page", done=15.1)),
+    ("answered_in_time", lambda s: s.ask("dropped", PAGE, at=51, status=None, error="ConnectionClosedError")),
+    ("success_is_true", lambda s: s.alter_run("page", step="alive")),
+    ("success_is_true", lambda s: s.alter_call("page", result={"run": "polite", "token": "polite"})),
+    ("refusal_is_true", lambda s: s.alter_call("page", status=503, error="ServiceException")),
+    ("never_twice", lambda s: s.run("page", f"{PAGE}/1", at=11)),
+    ("runs_end", lambda s: s.alter_run("polite", until=17)),
+    ("strangers_stay_out", lambda s: s.run("forged", f"{POLITE}/1", at=10)),
+    ("nothing_saved_is_lost", lambda s: s.alter_call("page", status=404)),
+    ("nothing_saved_is_lost", lambda s: s.alter_call("roll call", status=503)),
+    ("logs_are_kept", lambda s: s.endings[1].found.clear()),
+    ("stores_and_routine_fail_nothing", lambda s: s.alter_call("page", error="Lanternfish.OutcomeUnknown")),
+    ("events_are_accepted", lambda s: s.alter_call("event", status=503)),
+    ("service_goes_on", lambda s: s.ask("unserved", PAGE, at=23, status=503)),
+    ("nodes_recover", lambda s: setattr(s.faults[0], "trouble", "not ready")),
+    ("nothing_leaks", lambda s: s.samples.pop()),
+    *[
+        ("nothing_leaks", lambda s, what=what: setattr(s.samples[1], what, 300))
+        for what in ("memory_mb", "descriptors", "cgroups", "disk_mb")
+    ],
+    ("down_leaves_nothing", lambda s: s.endings[2].found.append("/proc/7")),
+]
+
+
+@pytest.mark.parametrize("check", PROMISES)
+def test_a_check_passes_the_innocent_and_catches_what_is_planted(check):
+    assert {held for _, held in check(Story())} == {True}
+    plants = [plant for name, plant in PLANTED if name == check.__name__]
+    assert plants
+    for plant in plants:
+        story = Story()
+        plant(story)
+        assert not all(held for _, held in check(story))
+
+
+def test_a_run_lasts_only_as_long_as_the_witness_can_prove():
+    steps = [Fact(run="a", step=step, at=at) for step, at in [("begin", 1), ("alive", 2), ("finished", 9)]]
+    [run] = runs_of(steps)
+    assert (run.began, run.until, run.step) == (1, 2, "finished")

@@ -1,0 +1,33 @@
+"""Hears from every handler, so that runs on all machines are timed by one clock.
+
+A handler waits for each reply before it goes on. So when it speaks again, that proves that it was running
+at the time that its previous line was stamped, however slow the network or the witness.
+"""
+
+import asyncio
+import collections
+import contextlib
+import json
+import time
+
+PORT = 7000
+
+
+def serve(journal, address):
+    attempts = collections.Counter()
+
+    async def listen(reader, writer):
+        with contextlib.suppress(ConnectionError):
+            while (line := await reader.readline()).endswith(b"\n"):
+                said = json.loads(line)
+                if said["step"] == "begin":
+                    attempts[said["token"]] += 1
+                journal.write("steps", at=time.time(), **said)
+                writer.write(b"%d\n" % attempts[said.get("token")])
+        writer.close()
+
+    async def main():
+        server = await asyncio.start_server(listen, address, PORT, backlog=4096)
+        await server.serve_forever()
+
+    asyncio.run(main())
