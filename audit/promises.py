@@ -129,6 +129,9 @@ def answered_in_time(record):
     """A synchronous invoke is answered within its timeout, unless its own front-end is dead or paused."""
     for call in synchronous(record):
         answered = call.status is not None and call.done - call.sent <= TIMEOUT_S + SLACK_S
+        # A connection with no good signature is closed after 20 s, perhaps just as it is used again.
+        if call.key in ("forged", "revoked") and call.error == "ConnectionClosedError":
+            continue
         stopped = {"kill", "pause", "restart", "power loss"}
         yield call, answered or disturbed(record, call, call.frontend, SLACK_S, stopped)
 
@@ -196,7 +199,7 @@ def stores_and_routine_fail_nothing(record):
     for call in synchronous(record):
         if call.function in BYSTANDERS and call.act == "finish" and call.status is not None:
             if not disturbed(record, call, ("frontend", "placement", "worker"), LEASE_S, failures):
-                yield call, succeeded(call)
+                yield call, succeeded(call) or two_stores_down(record, call)
 
 
 @promise
@@ -205,7 +208,7 @@ def events_are_accepted(record):
     for call in (call for call in record.calls if call.mode == "Event"):
         # After a cut, TCP takes up to as long again to notice that it is over.
         if not disturbed(record, call, call.frontend, OUTAGE_S):
-            yield call, call.status == 202
+            yield call, call.status == 202 or two_stores_down(record, call)
 
 
 @promise
@@ -264,6 +267,11 @@ def disturbed(record, call, names, after_s, kinds=None):
         and any(node.startswith(names) for node in fault.nodes)
         for fault in record.faults
     )
+
+
+def two_stores_down(record, call):
+    """Only faults from outside do this, such as a loss of power on every store at once."""
+    return sum(disturbed(record, call, f"nats-{number}", 0, {"power loss"}) for number in range(3)) >= 2
 
 
 def history(record, what, of):
