@@ -53,6 +53,16 @@ has since got a client that never cancels, so chaos would not find this again; `
 Reading the failures also showed that an invoke on a vanished worker was told "Task timed out", which blames the
 function. It now gets `Lanternfish.OutcomeUnknown` if the front-end knows that the worker is out of reach.
 
+After the fixes, at `8f0b191`, twenty fresh seeds of `chaos --scale 0.5` showed no violation: 316,978 invokes, 615 faults,
+126 takeovers. They ran four at a time on a 32-core machine with a load average over 130, and from 18% to 72% of a
+run's invokes succeeded. Runs that shared a minute fared alike. On quiet machines it had been 54% to 81%; the
+workload asks for more than its limits on purpose.
+
+**On real machines** it has run once, before those fixes: ten 4-core machines for the cluster and two for the load,
+for 158 s. They suffered 8 cuts, 7 one-way cuts, 10 pauses of a whole machine's programs, a power loss, one spell of
+20% loss, and 6 clock steps of up to half an hour. There were 86,596 invokes, 392 changes and 7 takeovers, and no
+violation. A second run, on later code and with more loss, could not get its machines.
+
 ## Changes to fault tests, checked
 
 By someone who wrote neither the tests nor the code. [The security review](security-review.md) checked others.
