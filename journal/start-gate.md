@@ -51,9 +51,12 @@ The trial brought a bug of its own. It listened on `localhost`, and on a machine
 disks were called damaged, and the cluster waited. It now uses an address, and a failure that is plainly the machine's
 stops the node instead of condemning its disk.
 
-**Two holes remain**, and that test steps round both: a deletion whose key is flipped into another that exists, and a
-flipped deletion within a compaction that a crash cut short. Both also need a restart of all of etcd. Damage under a
-running member is not looked for; the seal keeps such a value from being believed, but a rejoining node may copy it.
+That rule left two holes: a deletion whose key is flipped into another that exists, and a flipped deletion within a
+compaction that a crash cut short. For a while the test stepped round both, which was the wrong way to make it pass.
+Every key now ends in a checksum of its own, which closes both with less code, and the test has its neighbouring keys
+and unfinished compactions back.
+
+Damage under a running member is not looked for; the seal keeps such a value from being believed, but a rejoining node may copy it.
 
 ## Results
 

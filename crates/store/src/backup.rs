@@ -119,7 +119,7 @@ struct Restore<'a> {
 impl<'a> Restore<'a> {
     async fn begin(etcd: &'a Etcd, backup: &Records) -> Result<Self> {
         let fingerprint = backup.values().fold(0, |sum, value| crc32c::crc32c_append(sum, value));
-        let restore = Self { etcd, key: format!("restoring/{fingerprint:08x}") };
+        let restore = Self { etcd, key: Key::Restoring(fingerprint).to_string() };
         let (present, catalog) = read_all(etcd).await?;
         if present.contains_key(&restore.key) {
             return Ok(restore);

@@ -52,7 +52,7 @@ impl Change {
             let Some(function) = function else {
                 change
                     .writes
-                    .extend([Write::Delete(key.to_string()), Write::DeleteBeneath(format!("{key}/"))]);
+                    .extend([Write::Delete(key.to_string()), Write::DeleteBeneath(key.path() + "/")]);
                 continue;
             };
             change.put(key, &Function { published: BTreeMap::new(), ..function.clone() });

@@ -29,34 +29,51 @@ pub(crate) enum Key<'a> {
     /// Says that a key from a file has been entered, so that it is not entered again once revoked.
     /// Not mirrored.
     Entered(&'a str),
+    /// Marks the restore of the backup with this fingerprint as under way. Not mirrored.
+    Restoring(u32),
     /// Puts the changes that belong to no tenant in one order. Not mirrored.
     Operator,
 }
 
 impl fmt::Display for Key<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Tenant(tenant) => write!(f, "tenant/{tenant}"),
-            Self::Function(tenant, name) => write!(f, "tenant/{tenant}/function/{name}"),
-            Self::Version(tenant, name, number) => write!(f, "tenant/{tenant}/function/{name}/{number}"),
-            Self::Layer(tenant, name) => write!(f, "tenant/{tenant}/layer/{name}"),
-            Self::Home(tenant) => write!(f, "tenant/{tenant}/home"),
-            Self::Access(id) => write!(f, "key/{id}"),
-            Self::Cell(partition) => write!(f, "cell/{partition}"),
-            Self::Allowances(tenant) => write!(f, "allowances/{tenant}"),
-            Self::HostOrder(host) => write!(f, "host/{host}"),
-            Self::HostMove(host) => write!(f, "host/{host}/partition"),
-            Self::TenantName(name) => write!(f, "name/{name}"),
-            Self::Entered(id) => write!(f, "entered/{id}"),
-            Self::Operator => f.write_str("operator"),
-        }
+        f.write_str(&with_checksum(&self.path()))
     }
 }
 
+/// A deletion has no value to carry a checksum, so every key ends in its own. The mark before it sorts before
+/// any character of a path.
+pub(crate) fn with_checksum(path: &str) -> String {
+    format!("{path}#{:08x}", crc32c::crc32c(path.as_bytes()))
+}
+
+pub(crate) fn is_intact(key: &str) -> bool {
+    key.rsplit_once('#').is_some_and(|(path, _)| with_checksum(path) == key)
+}
+
 impl<'a> Key<'a> {
+    pub fn path(self) -> String {
+        match self {
+            Self::Tenant(tenant) => format!("tenant/{tenant}"),
+            Self::Function(tenant, name) => format!("tenant/{tenant}/function/{name}"),
+            Self::Version(tenant, name, number) => format!("tenant/{tenant}/function/{name}/{number}"),
+            Self::Layer(tenant, name) => format!("tenant/{tenant}/layer/{name}"),
+            Self::Home(tenant) => format!("tenant/{tenant}/home"),
+            Self::Access(id) => format!("key/{id}"),
+            Self::Cell(partition) => format!("cell/{partition}"),
+            Self::Allowances(tenant) => format!("allowances/{tenant}"),
+            Self::HostOrder(host) => format!("host/{host}"),
+            Self::HostMove(host) => format!("host/{host}/partition"),
+            Self::TenantName(name) => format!("name/{name}"),
+            Self::Entered(id) => format!("entered/{id}"),
+            Self::Restoring(backup) => format!("restoring/{backup:08x}"),
+            Self::Operator => "operator".to_owned(),
+        }
+    }
+
     /// `None` for what a catalog doesn't hold.
     pub fn mirrored(text: &'a str) -> Option<Self> {
-        Some(match text.split('/').collect::<Vec<_>>()[..] {
+        Some(match text.rsplit_once('#')?.0.split('/').collect::<Vec<_>>()[..] {
             ["tenant", tenant] => Self::Tenant(tenant.parse().ok()?),
             ["tenant", tenant, "function", name] => Self::Function(tenant.parse().ok()?, name),
             ["tenant", tenant, "function", name, number] => {
@@ -113,7 +130,7 @@ pub(crate) fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Rev
         Key::Allowances(tenant) => _ = catalog.allowances.insert(tenant, decode(json)?),
         Key::HostOrder(host) => _ = catalog.host_orders.insert(host, decode(json)?),
         Key::HostMove(host) => _ = catalog.host_moves.insert(host, decode(json)?),
-        Key::TenantName(_) | Key::Entered(_) | Key::Operator => {}
+        Key::TenantName(_) | Key::Entered(_) | Key::Restoring(_) | Key::Operator => {}
     }
     Ok(())
 }
@@ -137,7 +154,7 @@ pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) {
         Some(Key::Allowances(tenant)) => _ = catalog.allowances.remove(&tenant),
         Some(Key::HostOrder(host)) => _ = catalog.host_orders.remove(&host),
         Some(Key::HostMove(host)) => _ = catalog.host_moves.remove(&host),
-        Some(Key::TenantName(_) | Key::Entered(_) | Key::Operator) | None => {}
+        Some(Key::TenantName(_) | Key::Entered(_) | Key::Restoring(_) | Key::Operator) | None => {}
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bolt::Database;
 use super::wal::{self, Position};
-use crate::seal;
+use crate::{layout, seal};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Disk {
@@ -79,7 +79,7 @@ struct Record {
     value: Vec<u8>,
 }
 
-/// etcd has no checksum on what it has applied, and would serve a flipped bit. Every value of ours has one.
+/// etcd has no checksum on what it has applied, and would serve a flipped bit. Every key and value of ours has one.
 pub fn check_database(path: &Path, log_end: Position) -> Result<()> {
     let database = Database::open(path)?;
     database.walk(b"members", |id, member| {
@@ -87,11 +87,11 @@ pub fn check_database(path: &Path, log_end: Position) -> Result<()> {
         ensure!(named == Some(u64::from_str_radix(str::from_utf8(id)?, 16)?), "a member has another's ID");
         Ok(())
     })?;
-    let (mut compacted, mut swept) = (1, 1);
+    let mut compacted = 1;
     database.walk(b"meta", |key, value| {
         match key {
             b"scheduledCompactRev" => compacted = revision_in(value)?,
-            b"finishedCompactRev" => swept = revision_in(value)?,
+            b"finishedCompactRev" => _ = revision_in(value)?,
             b"consistent_index" => {
                 let applied = u64::from_be_bytes(value.try_into()?);
                 ensure!(applied <= log_end.index, "it claims entry {applied}, which the log lacks");
@@ -100,19 +100,14 @@ pub fn check_database(path: &Path, log_end: Position) -> Result<()> {
         }
         Ok(())
     })?;
-    let (mut live, mut newest) = (std::collections::HashSet::new(), compacted);
+    let mut newest = compacted;
     database.walk(b"key", |at, bytes| {
         let (revision, record) = (revision_in(at)?, Record::decode(bytes)?);
         ensure!(revision <= newest + 1, "revision {} is missing", newest + 1);
         newest = newest.max(revision);
         let sound = match at.get(REVISION_BYTES..) {
-            // A deletion has no checksum. It must name a key that exists, unless compaction has taken that.
-            Some(b"t") => live.remove(&record.key) || (swept..=compacted).contains(&revision),
-            Some(b"") => {
-                let sound = record.mod_revision == revision && seal::is_intact(&record.key, &record.value);
-                live.insert(record.key);
-                sound
-            }
+            Some(b"t") => layout::is_intact(&record.key),
+            Some(b"") => record.mod_revision == revision && seal::is_intact(&record.key, &record.value),
             _ => false,
         };
         ensure!(sound, "the record of revision {revision} fails its check");

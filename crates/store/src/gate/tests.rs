@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
-use etcd_client::{Client, CompactionOptions, GetOptions};
+use etcd_client::{Client, GetOptions};
 use tokio::process::{Child, Command};
 
 use super::wal::Position;
@@ -39,9 +39,6 @@ async fn a_flipped_bit_in_the_database_is_noticed_or_changes_no_record() {
     let (mut etcd, mut client) = member.start().await;
     member.churn(&mut client, 300).await;
     let records = read_all(&mut client).await;
-    // Deletions are checked only against the keys that exist, which a half-done compaction makes impossible.
-    let newest = records.values().map(|(revision, _)| *revision).max().unwrap();
-    client.compact(newest - 20, Some(CompactionOptions::new().with_physical())).await.unwrap();
     etcd.kill().await.unwrap();
     let path = disk::member_dir(member.dir.path()).join("snap/db");
     let (file, bytes) = (File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
@@ -131,10 +128,10 @@ impl Member {
         (etcd, client)
     }
 
-    /// Puts, some larger than a page, among deletions and compactions. No key is one bit from another.
+    /// Puts, some larger than a page, among deletions and compactions.
     async fn churn(&self, client: &mut Client, changes: u32) {
         for change in 1..=changes {
-            let key = format!("key/{0}/{0}", rand::random_range(0..100));
+            let key = crate::layout::with_checksum(&format!("key/{}", rand::random_range(0..100)));
             let value = self.seal.seal(&key, vec![0; 1 << rand::random_range(0..14)]);
             if change % 4 == 0 {
                 client.delete(key, None).await.unwrap();
