@@ -82,3 +82,10 @@ def test_disks(engine):
     cases = [f"{engine}_{damage}_with_laggard" for damage in ["old", "empty", "flipped_record"]]
     metrics = lab("disks", "--cases", ",".join(cases))
     assert (metrics["cases"], metrics["lost"]) == (3, 0)
+
+
+def test_region():
+    metrics = lab("region", "--scale", 0.005, "--stretch", 0.05, "--rate", 1000, "--cases", "region,restarts")
+    assert metrics["failed_share"] == metrics["deploys_failed_share"] == 0
+    assert metrics["resident"] > 0.9 * 400 * metrics["hosts"] and metrics["deploys"] > 0
+    assert metrics["workers_restart_ms"] < NEVER
