@@ -10,8 +10,8 @@ Each ran for ten minutes, on one core of a busy 32-core machine, with overflow c
 | `signature` | Nothing passes without the secret; whatever we sign passes | 12 million | 1,709 | none |
 | `route` | A URI is refused, or names the caller's own function and reads back the same | 237 million | 445 | none |
 | `url` | A body reaches the function intact and with no identity; no result can frame the response | 24 million | 3,598 | none |
-| `zip` | What control accepts unpacks, inside its folder and its declared size | 11 million | 1,461 | none |
-| `frame` | Any split into reads gives the same messages, for all eight kinds of link | 27 million | 2,304 | none |
+| `zip` | What control accepts unpacks, inside its folder and its declared size | 15 million | 1,566 | none |
+| `frame` | Any split into reads gives the same messages, for all eight kinds of link | 29 million | 2,800 | none |
 | `reply` | Nothing counts as an answer without this invoke's token | 363 million | 59 | none |
 | `runtime_api` | Whatever HTTP a custom runtime sends, the worker gets at most one whole reply an event, in order | 5 million | 858 | none |
 
