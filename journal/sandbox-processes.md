@@ -45,7 +45,7 @@ things to use up, not for ways to make someone else wait.
 
 ## On users' machines
 
-`make test-vm` emulates Debian 12 (Linux 6.1, systemd, pure cgroup v2) in software. We ran it five times, on a
+`make test-vm` emulates Debian 12 (Linux 6.1, systemd, pure cgroup v2) in software. We first ran it five times, on a
 32-core machine that other work kept at a load of 50 to 170. The crate's own tests passed every time they ran, as root
 and not. The hostile suite needs a whole cluster, and no run passed from end to end:
 
@@ -59,3 +59,11 @@ and not. The hostile suite needs a whole cluster, and no run passed from end to 
 
 One test is skipped there, because that kernel refuses the call outside a sandbox too. No attack succeeded in any run.
 What failed was the cluster around the sandboxes: so starved, its partition changed owner about every 15 s.
+
+A sixth run failed as the third had: `lanternfish logs` gave up after 10 s on a page that takes reading a 9 MB burst
+from three stores. It now waits as long as the front-end does when it has no other endpoint to try. For run 5's 503,
+control now waits longer while owners are taking over, since each must outwait the last before it confirms anything.
+That fix is from reading, and has no test of its own. The seventh run, with these and no test loosened, passed from end
+to end in 15 minutes, at a load of 20 to 500: 18 and 85 tests as root, the same as an ordinary user, and the systemd
+units. (A copy of it at a higher priority was stopped early, to spare the machine.) It is one pass, and nothing was
+done about the changes of owner: a host grows more patient only if they come less than 5 s apart.
