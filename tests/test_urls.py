@@ -72,6 +72,21 @@ def test_a_result_may_describe_the_response(url):
     assert returning(url, [404]).json() == [404]
 
 
+def test_a_cookie_cannot_be_set_for_other_functions_urls(url):
+    result = {
+        "statusCode": 200,
+        "headers": {"SET-COOKIE": "a=1;domain=localhost"},
+        "cookies": [
+            "b=2; Domain=lambda-url.localhost; Path=/domain;\tDOMAIN = .localhost; Secure",
+            "domain=3",
+        ],
+    }
+
+    cookies = returning(url, result).headers.getlist("Set-Cookie")
+
+    assert cookies == ["a=1", "b=2; Path=/domain; Secure", "domain=3"]
+
+
 def test_a_failure_is_a_502_that_tells_strangers_nothing(url):
     for response in [
         browse("GET", url + "crash"),

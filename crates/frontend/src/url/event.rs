@@ -133,11 +133,21 @@ pub fn response(result: Bytes) -> Option<Response<Bytes>> {
     for (name, value) in headers.into_iter().chain(cookies) {
         let name = HeaderName::try_from(name).ok()?;
         if !WITHHELD.contains(&name.as_str()) {
-            response.headers_mut().try_append(name, plain(value).try_into().ok()?).ok()?;
+            let value = if name == SET_COOKIE { without_domain(&plain(value)) } else { plain(value) };
+            response.headers_mut().try_append(name, value.try_into().ok()?).ok()?;
         }
     }
     response.headers_mut().try_entry(CONTENT_TYPE).ok()?.or_try_insert(JSON).ok()?;
     Some(response)
+}
+
+/// Every tenant's URLs share a parent domain. A cookie that names no domain goes back only to its own host.
+fn without_domain(cookie: &str) -> String {
+    let is_domain =
+        |part: &str| part.split('=').next().is_some_and(|name| name.trim().eq_ignore_ascii_case("domain"));
+    let mut parts = cookie.split(';');
+    let name_and_value = parts.next();
+    name_and_value.into_iter().chain(parts.filter(|part| !is_domain(part))).collect::<Vec<_>>().join(";")
 }
 
 fn small<'a, T: Deserialize<'a> + Default>(field: Option<&'a RawValue>) -> Option<T> {
