@@ -21,6 +21,7 @@ mostly one tenant making others wait or die, and one way to take over an account
 | Keep some 40 functions of 250 MB warm | By reading: they pin the whole 10 GB cache, and every other tenant's new code is refused | A tenant may take half of what others leave | `worker` |
 | `SIGSTOP` the guard with the worker | Known: nothing was killed | A kernel timer sends the guard `SIGCONT` every 200 ms | `sandbox` |
 | Answer a function URL with a cookie whose `Domain` is the parent of all URLs | It was passed on, for browsers to send to other tenants' functions | The attribute is dropped | `test_urls.py` |
+| Attach several layers in a request that will be refused | The merged zip was stored all the same, outside the tenant's quota | It is stored only after the edit is rehearsed, quota included | `test_layers.py` |
 
 The tests for the first three, the revoked key and both uses of `fcntl` were also run on the old program, and failed.
 The first test of the slow death passed on it, and had to be made stronger by pinning the sandbox to one core.
@@ -57,8 +58,6 @@ These were seen by reading, and not tried:
 - One tenant can use up a worker's source ports towards one destination.
 - A worker fetches and unpacks code in order of arrival, not fairly among tenants. Several tenants together can still
   fill most of its cache.
-- Merged layers are stored before the rest of the request is checked, so refused requests take space until it is
-  collected.
 - Function URLs share a parent domain, so a page's script can still set cookies for the others. Only the Public
   Suffix List stops that.
 

@@ -1,6 +1,8 @@
 """Layers: zips that functions share, unpacked in /opt."""
 
+import contextlib
 import io
+import re
 import zipfile
 
 from harness import refused, sample_code, zip_of
@@ -21,6 +23,15 @@ def with_link(files, path, target):
         link.external_attr = 0o120777 << 16
         archive.writestr(link, target)
     return buffer.getvalue()
+
+
+def stored_zips(cluster, account):
+    """The hashes of that account's zips on any store's disk."""
+    hashes = set()
+    for block in cluster.dir.glob("data/*/jetstream/store/streams/CODE/msgs/*.blk"):
+        with contextlib.suppress(FileNotFoundError):
+            hashes.update(re.findall(rb"code\.%s\.([0-9a-f]{64})" % account.encode(), block.read_bytes()))
+    return hashes
 
 
 def test_each_runtime_finds_what_a_layer_brings(tenant, client):
@@ -65,6 +76,22 @@ def test_one_layer_cant_write_through_anothers_link(tenant, client):
     ]
     with refused(400, "InvalidParameterValueException", "can't be combined"):
         tenant.deploy(Layers=layers)
+
+
+def test_a_refused_request_stores_no_merged_layers(cluster, tenant, client):
+    layers = [publish(client, name, zip_of({name: name})) for name in "ab"]
+    account = tenant.deploy(code=READS_OPT)["FunctionArn"].split(":")[4]
+    before = stored_zips(cluster, account)
+
+    with refused(409, "ResourceConflictException"):
+        tenant.deploy(Layers=layers)
+    with refused(404, "ResourceNotFoundException"):
+        client.update_function_configuration(FunctionName="missing", Layers=layers)
+    assert stored_zips(cluster, account) == before
+
+    client.update_function_configuration(FunctionName="sample", Layers=layers)
+    assert len(stored_zips(cluster, account) - before) == 1
+    assert tenant.invoke("sample", ["a", "b"]).result == ["a", "b"]
 
 
 def test_layers_are_listed_newest_first_and_only_to_their_tenant(cluster, tenant, client):

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::layers;
+use super::upload::Zip;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{in_range, no_longer_than};
@@ -66,10 +67,12 @@ struct Environment {
 }
 
 impl Settings {
-    /// Does the slow part, so that [`Self::apply`] can be repeated.
-    pub async fn prepare(&mut self, caller: &Caller) -> Result<()> {
-        self.attached = layers::attach(caller, self.layers.as_deref().unwrap_or_default()).await?;
-        Ok(())
+    /// Does the slow part, so that [`Self::apply`] can be repeated. Returns the merged layers, if they
+    /// must be stored for the settings to work.
+    pub async fn prepare(&mut self, caller: &Caller) -> Result<Option<Zip>> {
+        let (attached, merged) = layers::attach(caller, self.layers.as_deref().unwrap_or_default()).await?;
+        self.attached = attached;
+        Ok(merged)
     }
 
     pub fn apply(&self, version: &mut Version) -> Result<()> {

@@ -48,7 +48,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
     if request.settings.runtime.is_none() || request.settings.role.is_none() {
         return Err(Error::invalid("Runtime and Role are mandatory parameters"));
     }
-    request.settings.prepare(&named.caller).await?;
+    let merged = request.settings.prepare(&named.caller).await?;
     let defaults = Version {
         tenant: named.caller.id,
         function_name: named.name.clone(),
@@ -75,7 +75,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
         within_quota(account.functions.len(), MOST_FUNCTIONS, "functions")?;
         created(describe(&version, named.arn()))
     };
-    zip.store_for(&named.caller, edit).await
+    upload::store_all_for([zip].into_iter().chain(merged), &named.caller, edit).await
 }
 
 async fn read(named: Named) -> Reply {
@@ -132,13 +132,16 @@ struct Configure {
 
 async fn configure(named: Named, Body(mut request): Body<Configure>) -> Reply {
     let named = named.unqualified()?;
-    request.settings.prepare(&named.caller).await?;
+    let merged = request.settings.prepare(&named.caller).await?;
     let edit = |function: &mut Function| {
         check_revision_id(&request.revision_id, &function.latest.revision_id)?;
         request.settings.apply(revise(function))?;
         Ok(Json(describe(&function.latest, named.arn())))
     };
-    named.edit(edit).await
+    match merged {
+        Some(zip) => zip.store_for(&named.caller, |account| edit(named.function_in(account)?)).await,
+        None => named.edit(edit).await,
+    }
 }
 
 #[derive(Deserialize)]

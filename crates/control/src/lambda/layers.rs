@@ -27,10 +27,10 @@ pub fn routes() -> Routes {
         .route("/2018-10-31/layers/{layer}/versions/{number}", get(read).delete(delete))
 }
 
-/// Merges the versions with these ARNs, and stores the result.
-pub async fn attach(caller: &Caller, arns: &[String]) -> Result<Option<Layers>> {
+/// Merges the versions with these ARNs. If that makes a new zip, it is the caller's to store.
+pub async fn attach(caller: &Caller, arns: &[String]) -> Result<(Option<Layers>, Option<Zip>)> {
     if in_range("layers", arns.len(), 0..=MOST_ATTACHED)? == 0 {
-        return Ok(None);
+        return Ok((None, None));
     }
     let account = caller.account().await?;
     let mut codes = Vec::new();
@@ -45,12 +45,10 @@ pub async fn attach(caller: &Caller, arns: &[String]) -> Result<Option<Layers>> 
             limits::ZIP_BYTES
         )));
     }
-    let merged = match codes[..] {
-        [only] => only,
-        _ => Zip::merge(caller, &codes).await?.store(caller).await?,
-    };
+    let zip = if codes.len() > 1 { Some(Zip::merge(caller, &codes).await?) } else { None };
+    let merged = zip.as_ref().map_or(codes[0], |zip| zip.code);
     let parts = arns.iter().cloned().zip(codes.iter().map(|code| code.zip_bytes)).collect();
-    Ok(Some(Layers { parts, merged }))
+    Ok((Some(Layers { parts, merged }), zip))
 }
 
 #[derive(Deserialize)]

@@ -103,21 +103,31 @@ impl Zip {
         Self { code: Code { hash: package::hash(&bytes), zip_bytes: bytes.len() as u64 }, bytes }
     }
 
-    pub async fn store(self, caller: &Caller) -> Result<Code> {
+    async fn store(self, caller: &Caller) -> Result<Code> {
         caller.control.code.put(caller.id, self.bytes).await.map_err(|cause| {
             unavailable("The code could not be stored and nothing was changed; retry later", &cause)
         })
     }
 
-    /// Stores the zip and then makes the edit that refers to it. The edit is rehearsed first, so that a
-    /// request that must fail stores nothing.
     pub async fn store_for<T>(self, caller: &Caller, edit: impl Fn(&mut Account) -> Result<T>) -> Result<T> {
-        let edit = |account: &mut Account| {
-            let answer = edit(account)?;
-            super::account::check_code_storage(account).map(|()| answer)
-        };
-        edit(&mut Account::clone(&*caller.account().await?))?;
-        self.store(caller).await?;
-        caller.edit(edit).await
+        store_all_for([self], caller, edit).await
     }
+}
+
+/// Stores the zips and then makes the edit that refers to them. The edit is rehearsed first, so that a
+/// request that must fail stores nothing.
+pub async fn store_all_for<T>(
+    zips: impl IntoIterator<Item = Zip>,
+    caller: &Caller,
+    edit: impl Fn(&mut Account) -> Result<T>,
+) -> Result<T> {
+    let edit = |account: &mut Account| {
+        let answer = edit(account)?;
+        super::account::check_code_storage(account).map(|()| answer)
+    };
+    edit(&mut Account::clone(&*caller.account().await?))?;
+    for zip in zips {
+        zip.store(caller).await?;
+    }
+    caller.edit(edit).await
 }
