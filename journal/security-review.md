@@ -22,8 +22,10 @@ mostly one tenant making others wait or die, and one way to take over an account
 | `SIGSTOP` the guard with the worker | Known: nothing was killed | A kernel timer sends the guard `SIGCONT` every 200 ms | `sandbox` |
 | Answer a function URL with a cookie whose `Domain` is the parent of all URLs | It was passed on, for browsers to send to other tenants' functions | The attribute is dropped | `test_urls.py` |
 | Attach several layers in a request that will be refused | The merged zip was stored all the same, outside the tenant's quota | It is stored only after the edit is rehearsed, quota included | `test_layers.py` |
+| Start many large functions at once on one worker | Their fetches filled the 512 MB for loading, and another tenant's waited behind them all | A tenant may hold half, and its other loads queue behind its own | `worker` |
 
-The tests for the first three, the revoked key and both uses of `fcntl` were also run on the old program, and failed.
+The last three were seen by reading, and fixed after the review. Their tests, and those for the first three, the
+revoked key and both uses of `fcntl`, were also run on the old program, and failed.
 The first test of the slow death passed on it, and had to be made stronger by pinning the sandbox to one core.
 
 **The pipe is the lesson.** An earlier fix had banned `sendfile` for sleeping with that lock. But any write can be made
@@ -55,9 +57,10 @@ The floods were not attacked afresh, and the console was only read.
 
 These were seen by reading, and not tried:
 
-- One tenant can use up a worker's source ports towards one destination.
-- A worker fetches and unpacks code in order of arrival, not fairly among tenants. Several tenants together can still
-  fill most of its cache.
+- One tenant can use up a worker's source ports towards one destination. A limit must count across all of a tenant's
+  sandboxes, whose inits each connect on their own.
+- Several tenants together can still fill most of a worker's cache, and two can fill its room for loading code. Loads
+  that have room share the network and the unpacking threads without regard to tenant.
 - Function URLs share a parent domain, so a page's script can still set cookies for the others. Only the Public
   Suffix List stops that.
 

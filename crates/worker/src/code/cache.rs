@@ -21,6 +21,9 @@ use super::PORTERS;
 
 /// How much of zips may be in memory at once, on their way to the disk.
 const LOADING_KB: u32 = 512 << 10;
+/// One tenant's loads queue behind each other for this much, and only then for the common room. So they never
+/// fill it, and however many there are, only a few are ahead of another tenant's.
+const TENANTS_LOADING_KB: u32 = LOADING_KB / 2;
 const MOST_UNPACKERS: usize = 4;
 
 /// Two tenants never share an entry, even for the same bytes: they would share its pages in memory.
@@ -33,6 +36,7 @@ pub struct Cache<S> {
     entries: RefCell<HashMap<String, Entry>>,
     used_bytes: Cell<u64>,
     loading: Semaphore,
+    tenants_loading: RefCell<HashMap<TenantId, Rc<Semaphore>>>,
 }
 
 /// Where zips come from when they are not on the disk.
@@ -104,6 +108,7 @@ impl<S: Source> Cache<S> {
             used_bytes: entries.values().map(|entry| entry.bytes).sum::<u64>().into(),
             entries: entries.into(),
             loading: Semaphore::new(LOADING_KB as usize),
+            tenants_loading: RefCell::default(),
         }))
     }
 
@@ -144,7 +149,10 @@ impl<S: Source> Cache<S> {
     }
 
     async fn fill(&self, name: &str, tenant: TenantId, code: Code, folder: PathBuf) -> Result<()> {
-        let _room = self.loading.acquire_many(LOADING_KB.min((code.zip_bytes >> 10) as u32 + 1024)).await?;
+        let kilobytes = TENANTS_LOADING_KB.min((code.zip_bytes >> 10) as u32 + 1024);
+        let share = self.loading_share(tenant);
+        let _own_room = share.acquire_many(kilobytes).await?;
+        let _common_room = self.loading.acquire_many(kilobytes).await?;
         let began = Instant::now();
         let zip_path = zip_path(&self.root, name);
         let kept = PORTERS.spawn_blocking({
@@ -171,6 +179,12 @@ impl<S: Source> Cache<S> {
         unpacked??;
         metrics::histogram!("lanternfish_code_unpack_seconds").record(fetched.elapsed());
         Ok(kept??)
+    }
+
+    fn loading_share(&self, tenant: TenantId) -> Rc<Semaphore> {
+        let mut shares = self.tenants_loading.borrow_mut();
+        shares.retain(|_, share| Rc::strong_count(share) > 1);
+        shares.entry(tenant).or_insert_with(|| Semaphore::new(TENANTS_LOADING_KB as usize).into()).clone()
     }
 
     /// Charges an entry for its size, and evicts what has gone unused for longest until all fits.

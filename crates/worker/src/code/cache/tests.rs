@@ -1,12 +1,16 @@
 use std::io::Cursor;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tempfile::TempDir;
-use tokio::task::LocalSet;
+use tokio::task::{LocalSet, yield_now};
+use tokio::time::timeout;
 
 use super::*;
 
 const TENANT: TenantId = TenantId(1);
+/// Its zips never arrive.
+const STALLED: TenantId = TenantId(9);
 const ROOMY: u64 = 1 << 30;
 
 /// Has nothing once `zips` is cleared, like a store that is down.
@@ -29,8 +33,11 @@ impl Store {
 }
 
 impl Source for Rc<Store> {
-    async fn fetch(&self, _: TenantId, code: Code) -> Result<Bytes> {
+    async fn fetch(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
         self.fetches.set(self.fetches.get() + 1);
+        if tenant == STALLED {
+            std::future::pending::<()>().await;
+        }
         self.zips.borrow().get(&code).cloned().context("the store is down")
     }
 }
@@ -120,6 +127,25 @@ async fn one_tenants_code_in_use_leaves_room_for_anothers() {
 
         assert!(hoard.len() > 5);
         assert!(cache.get(TenantId(2), worker.store.upload("checkout")).await.is_ok());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn one_tenants_backlog_of_fetches_does_not_hold_up_anothers() {
+    with_worker(async |worker| {
+        let cache = worker.start(ROOMY);
+        for index in 0..20 {
+            let large = Code { hash: package::hash(&[index]), zip_bytes: 50 << 20 };
+            assert!(cache.get(STALLED, large).now_or_never().is_none());
+        }
+        while worker.store.fetches.get() == 0 {
+            yield_now().await;
+        }
+
+        let theirs = timeout(Duration::from_secs(30), cache.get(TENANT, worker.store.upload("checkout")));
+
+        assert_eq!(content(&theirs.await.expect("it waits behind the backlog").unwrap()), "checkout");
     })
     .await;
 }
