@@ -73,7 +73,8 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let unaccounted = (started - resident(&lab.cluster.partitions().await?[0])).abs();
     // Nor is the cluster taken at its word: they must serve again.
     let replaced = replaced(&before, &roll_call(&lab, &sleepers).await?);
-    lab.report("warm_sandboxes_lost", unaccounted.max(replaced as f64));
+    lab.report_case("counted", "warm_sandboxes_lost", unaccounted);
+    lab.report_case("called", "warm_sandboxes_lost", replaced as f64);
     if lab.wants("silent_host") {
         lose_owner_and_host(&lab, spec, scale).await?;
     }
