@@ -80,3 +80,7 @@ By someone who wrote neither the tests nor the code. [The security review](secur
 
 With the stricter judge and recovery, `cargo test -p proof -p sabotage` and `simulate --from 2000000 --seeds 4000`
 (254,758 faults and changes) passed at the first try. The [larger runs](proof.md) were judged the old way.
+
+The changes that those two reviews made themselves were read by a third person: the judge at the refusing node, the
+recovery that helps less, the full disk watched and unseen, the hostile neighbour, the second roll call, and the guard
+that is frozen where it was stopped. Each keeps its assertions or adds to them.
