@@ -50,13 +50,18 @@ notices (without it, `turns`: 9.9 ms). A step, 2,000 invokes a second from the f
 We kept the budget for the bystanders' sake. In a step, first-ready spreads the wait over everyone: the first invoke of a
 sandbox waited 165 ms at the median instead of 1,385, and the median buyer paid for it.
 
+The queue is bounded by its length, not by time. On a machine so overloaded that it made only a few starts a second, a
+function whose alias moved every second got no new sandbox for 20 s. Probably each start reached the head of the queue
+as its invoke gave up. That is not fixed.
+
 ## Tearing down costs more than building
 
 With `--variant full-hosts` 22% of the sale was refused, and `--variant teardown` took bystanders' p99 from 5 ms to 39.
 The stacks of blocked threads showed starts waiting for the kernel's cgroup lock, and `perf` showed who held it:
 `memcg_reparent_list_lrus`, which visits every mounted file system on the machine for each memory cgroup that is removed.
 Each worker removed its own one at a time, but there were ten workers. Now a machine removes 40 a second, unless a
-thousand are waiting on one worker, and the owner clears four idle sandboxes a second on a host (d68bf8b).
+thousand are waiting on one worker, and the owner clears four idle sandboxes a second on a host (d68bf8b). After
+that nothing was refused on full hosts (p99 9.5 ms), and the teardown left bystanders at 6.0 ms.
 
 ## Bystanders
 

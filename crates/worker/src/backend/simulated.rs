@@ -52,7 +52,7 @@ impl Backend for Simulated {
     }
 }
 
-/// The medians of real sandboxes, from `lanternfish-lab run cold`.
+/// The targets for `lanternfish-lab run cold`. Real sandboxes take about a quarter less, on a quiet machine.
 fn start_time(runtime: Runtime) -> Duration {
     Duration::from_millis(match runtime {
         Runtime::Provided => 10,
