@@ -71,3 +71,17 @@ twelve runs was 105 ms ([offers](offers.md)).
 
 With every control and etcd node dead for ten minutes (`OUTAGE_S=600 pytest tests/test_outages.py`), warm invokes and
 cold starts went on throughout.
+
+## Still wrong: a takeover can cost warm sandboxes
+
+With the second roll call restored, three runs of `failover` at `8d58250` on a quiet 32-core machine gave gaps of 389, 358
+and 343 ms, and 562, 745 and 642 with etcd's leader, with no invoke failed. But the second of them **evicted 16,028 warm
+sandboxes**, and the roll call, itself evicting as it went, then found 89,118 replaced. Of seven runs on a shared machine,
+two lost some: 48, and 2,230 (23,666 by the roll call).
+
+The successor forgets nothing. The invokes that waited arrive together, functions of short runs need more sandboxes for
+that moment than ever before, and one takeover starts up to 12,600. In the bad run, seven faults started 25,000 and filled
+the cell's 150,000 seats; from then on each start evicted. A cell that is full already would pay that at once.
+
+Not yet tried: for a moment after a takeover, let an invoke wait for one of its version's running sandboxes instead of
+starting another. That trades wait for sandboxes, so it must be measured.
