@@ -79,3 +79,8 @@ a third are Node, whose timers overshoot, and a Node checkout's median wait is 3
 CPU is shared among tenants first and sandboxes second, by nested cgroups of equal weight; we tried no other weights.
 A version with over twice another's sandboxes may not evict one that was used in the last ten seconds, so a sale that
 fills the cell is refused and its neighbours are not.
+
+Provisioned sandboxes are never evicted, and were checked only against their tenant's limit, so one tenant could
+provision a whole cell. In the simulation its neighbour's first invoke then got `OutOfCapacity`. Refusing the call in
+control would not last, since hosts are lost and tenants moved afterwards. So the owner rations: provisioning gets three
+quarters of the seats that the cell has now, and the tenants that ask most go short first. The fraction is a guess.

@@ -7,6 +7,7 @@ use super::{
     Owner,
     accounts::Provision,
     member::MemberIndex,
+    ration::ration,
     seats::{SeatId, State},
 };
 use crate::{
@@ -45,6 +46,8 @@ pub struct Ahead {
     paused_until: Table<VersionId, Time>,
     /// Each provisioned version's sandboxes on hosts that can't be used.
     stranded: Table<VersionId, u32>,
+    /// What is kept for those provisioned versions that the cell is too small for.
+    rations: Table<VersionId, u32>,
     provisioned_at: Time,
     backlog_until: Time,
     /// Goes round the hosts, so that a version's sandboxes are spread as evenly as its allowances.
@@ -109,9 +112,11 @@ impl Owner {
         }
         self.ahead.provisioned_at = turn.now;
         self.ahead.stranded = self.count_stranded(turn);
+        let seats = self.ring.iter().map(|&index| self.seats.of(index).len() as u64).sum();
+        self.ahead.rations = ration(&self.accounts.provisions, seats);
         let at_once = PROVISIONING_PER_HOST * self.ring.len() as u32;
         let lacking = |(&version, provision): (_, &Provision)| {
-            let lacking = provision.sandboxes.saturating_sub(self.usable(version));
+            let lacking = self.to_keep(provision).saturating_sub(self.usable(version));
             let count = lacking.min(at_once.saturating_sub(self.seats.stock(version).starting));
             (count > 0).then(|| (provision.clone(), count))
         };
@@ -123,10 +128,12 @@ impl Owner {
 
     /// True if giving up one of this version's sandboxes would leave fewer than are provisioned.
     pub(super) fn must_keep(&self, version: VersionId) -> bool {
-        self.accounts
-            .provisions
-            .get(&version)
-            .is_some_and(|provision| self.usable(version) <= provision.sandboxes)
+        let provision = self.accounts.provisions.get(&version);
+        provision.is_some_and(|provision| self.usable(version) <= self.to_keep(provision))
+    }
+
+    fn to_keep(&self, Provision { version, sandboxes, .. }: &Provision) -> u32 {
+        self.ahead.rations.get(&version.id).map_or(*sandboxes, |ration| *ration.min(sandboxes))
     }
 
     /// How many of a version's sandboxes are initialized, whether idle or running.

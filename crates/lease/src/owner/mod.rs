@@ -9,6 +9,7 @@ mod host_clock;
 mod inheritance;
 mod member;
 mod moving;
+mod ration;
 mod recording;
 mod recount;
 mod seats;

@@ -213,3 +213,18 @@ fn a_change_is_in_force_and_acknowledged_at_once() {
     assert!(world.is_acknowledged());
     assert_eq!(world.try_to_buy(), Err(NotFound));
 }
+
+#[test]
+fn a_tenant_that_provisions_the_whole_cell_leaves_seats_for_its_neighbour() {
+    let mut world = World::selling(Setup { seats: 4, ..workers(3) }, 100, 1);
+    let neighbour = Name { tenant: model::TenantId(3), function: "thumbnail" };
+    world.change(Change::Tenant { id: neighbour.tenant, concurrency: 10 });
+    world.change(Change::Deploy { name: neighbour, timeout_s: 1 });
+    world.change(Change::Provision(CHECKOUT, 100));
+    world.wait(secs(5));
+
+    let call = world.invoke_at(CALLER, neighbour, ms(1));
+
+    assert_eq!(world.outcome(call), Ok(Success));
+    assert_eq!(world.sandboxes(), 9 + 1);
+}
