@@ -47,7 +47,19 @@ us: see [event-queue.md](event-queue.md). Repair is ours too.
   to map `code.>` to a plain subject.
 - **A server that had just come back counted as down**, for the 100 ms until we dialled again. When a second died in
   that moment, an event was refused though two stores were up. The old-disk test met this in one of its first few runs.
-  A write now waits up to a second for a server to connect.
+  A write now waits for a server to connect.
+- **A cut outlasts itself.** The audit had four events refused with one store down, just after another's cut had healed.
+  We dropped one server's packets with `nft`, healed the cut, killed a second server and offered an event. There were two
+  causes. After a short cut TCP is still backing off, so the session dies of unanswered pings *after* the cut, with the
+  write inside it. After a long one the dial in progress waits out its second, as a lost SYN is not repeated sooner.
+  Now a write goes on in the next session (a batch or a chunk stored twice is harmless), and a new SYN leaves every 100 ms.
+
+  | Cut, s | 0.2 | 1 | 1.6 | 2 | 2.5 | 3.1 | 3.5 | 4.2 | 7 |
+  |---|---|---|---|---|---|---|---|---|---|
+  | Before: stored after, ms | 4 | 465 | 1,505 | refused | refused | refused | 665 | refused | 485 |
+  | Now | 10 | 452 | 1,546 | 1,058 | 582 | 75 | 71 | 65 | 75 |
+
+  The 1.5 s is TCP's back-off. Quicker pings would shorten it, but would also end sessions that are only busy with code.
 - **The server answers "not found" for a message that it can't read**, which looks like the end of the log. We found
   this in its source. Readers step over such a position, and the batch is repaired like a missing one.
 - **Permissions don't cover reply subjects.** A worker may only fetch code and add logs, yet by naming

@@ -1,7 +1,7 @@
 //! Tenants' zips, by tenant and hash, in chunks.
 
 use super::{
-    servers::{Server, Servers, spawn, within},
+    servers::{Servers, spawn, within},
     session::Session,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -30,9 +30,9 @@ impl CodeStore {
     pub async fn put(&self, tenant: TenantId, zip: Bytes) -> Result<Code> {
         let code = Code { hash: hash(zip.clone()).await?, zip_bytes: zip.len() as u64 };
         let blob = Blob { tenant, code };
-        let write = |server: Server| {
+        let write = move |session| {
             let zip = zip.clone();
-            async move { blob.write(&server.session().await, &zip).await }
+            async move { blob.write(&session, &zip).await }
         };
         self.servers.write(blob.patience(), write).await.context("storing code")?;
         Ok(code)

@@ -2,18 +2,26 @@
 
 use super::{config, session::Session};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use model::{NodeConfig, Role};
 use std::{
     net::SocketAddr,
     ops::Deref,
     path::PathBuf,
+    pin::pin,
     sync::{Arc, LazyLock},
     time::Duration,
 };
-use tokio::{runtime::Runtime, sync::watch, task::JoinHandle};
+use tokio::{
+    net::TcpStream,
+    runtime::Runtime,
+    sync::watch,
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 const REDIAL: Duration = Duration::from_millis(100);
+const KNOCKS_AT_ONCE: u32 = 10;
 
 /// One connection to each server, in the topology's order.
 #[derive(Clone)]
@@ -47,13 +55,15 @@ impl Servers {
     }
 
     /// Writes to every server, and returns once a majority is done. The others go on meanwhile.
-    pub async fn write<F>(&self, patience: Duration, write: impl Fn(Server) -> F) -> Result<()>
+    /// A server may be given the same write twice.
+    pub async fn write<W, F>(&self, patience: Duration, write: W) -> Result<()>
     where
-        F: Future<Output = Result<()>> + Send + 'static,
+        W: Fn(Session) -> F + Clone + Send + 'static,
+        F: Future<Output = Result<()>> + Send,
     {
         let start = |server: &Server| {
-            let (name, write) = (server.name.clone(), write(server.clone()));
-            spawn(async move { within(patience, write).await.context(name) })
+            let (server, write) = (server.clone(), write.clone());
+            spawn(async move { within(patience, server.insist(write)).await.context(server.name) })
         };
         let mut writes: FuturesUnordered<_> = self.iter().map(start).collect();
         let (mut copies, mut failures) = (0, Vec::new());
@@ -100,6 +110,19 @@ impl Server {
             changes.changed().await.expect("the dialler lives as long as any receiver");
         }
     }
+
+    /// Tries in one session after another until the server itself answers. A short cut ends a session only after
+    /// it has healed, and a server that has just come back may be needed, if another is going down.
+    async fn insist<F: Future<Output = Result<()>>>(&self, write: impl Fn(Session) -> F) -> Result<()> {
+        loop {
+            let session = self.session().await;
+            tokio::select! {
+                biased;
+                () = session.closed() => {}
+                answer = write(session.clone()) => return answer,
+            }
+        }
+    }
 }
 
 pub(super) struct Login {
@@ -126,8 +149,19 @@ async fn keep_connected(address: SocketAddr, login: Arc<Login>, publish: watch::
             }
             Err(_) => {}
         }
-        tokio::time::sleep(REDIAL).await;
+        tokio::select! {
+            () = until_listening(address) => {}
+            () = publish.closed() => {}
+        }
     }
+}
+
+/// TCP repeats a lost greeting only after a second, so we send a new one without waiting for the last.
+async fn until_listening(address: SocketAddr) {
+    let pauses = stream::repeat(REDIAL).then(sleep);
+    let knocks = pauses.map(|()| timeout(REDIAL * KNOCKS_AT_ONCE, TcpStream::connect(address)));
+    let mut answers = pin!(knocks.buffer_unordered(KNOCKS_AT_ONCE as usize));
+    while !matches!(answers.next().await, Some(Ok(Ok(_)))) {}
 }
 
 async fn prepare(address: SocketAddr, login: &Login) -> Result<Session> {
@@ -149,5 +183,5 @@ pub(super) fn spawn<T: Send + 'static>(task: impl Future<Output = T> + Send + 's
 }
 
 pub(super) async fn within<T>(patience: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::time::timeout(patience, work).await.unwrap_or_else(|_| Err(anyhow!("no answer in {patience:?}")))
+    timeout(patience, work).await.unwrap_or_else(|_| Err(anyhow!("no answer in {patience:?}")))
 }

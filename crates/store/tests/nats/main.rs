@@ -1,5 +1,6 @@
 //! The stores against three real NATS servers.
 
 mod code;
+mod cuts;
 mod harness;
 mod logs;

@@ -2,10 +2,11 @@
 
 use super::{BatchId, Bus, Progress, Purpose, Record, Shard, Writer, record};
 use crate::nats::{
-    servers::{Server, Servers, spawn},
+    servers::{Servers, spawn},
+    session::Session,
     unix_ms,
 };
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::StreamExt;
 use model::{Event, NodeConfig, TenantId};
 use std::{
@@ -123,13 +124,9 @@ async fn write_batches(
 
 async fn write(servers: &Servers, shard: Shard, batch: Record) -> bool {
     let message = record::encode(&[batch]);
-    let append = |server: Server| {
+    let append = move |session: Session| {
         let message = message.clone();
-        async move {
-            // A server that has only just come back may be needed, if another is going down.
-            let session = timeout(CONNECT_PATIENCE, server.session()).await.context("it is down")?;
-            session.append(shard.subject(Purpose::Add), message).await.map(drop)
-        }
+        async move { session.append(shard.subject(Purpose::Add), message).await.map(drop) }
     };
     let written = servers.write(WRITE_PATIENCE, append).await;
     written.inspect_err(|error| tracing::warn!("can't store events: {error:#}")).is_ok()
