@@ -4,19 +4,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use axum::Json;
 use axum::extract::{FromRequestParts, Request, State};
-use axum::http::{StatusCode, request::Parts};
-use axum::{Json, middleware::Next, response::Response, routing::delete, routing::get};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
+use axum::routing::{delete, get};
 use model::{AccessKey, Catalog, KeyPair, Principal, Secret};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use store::Change;
+use wire::unix_ms;
 
 use crate::caller::{Caller, principal};
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Path, Query};
-use crate::{Control, Routes, operator, timestamp, unix_ms};
+use crate::{Control, Routes, operator, timestamp};
 
 const MOST_KEYS: usize = 20;
 

@@ -24,7 +24,7 @@ use axum::extract::{MatchedPath, Request};
 use axum::middleware::{self, Next};
 use axum::{Router, response::Response, routing::post};
 use model::{Catalog, NodeConfig, Revision, Role, Topology};
-use store::nats::{CodeStore, LogReader, events::Bus, unix_ms};
+use store::nats::{CodeStore, LogReader, events::Bus};
 use store::{Change, Etcd, Mirror};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;

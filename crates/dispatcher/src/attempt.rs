@@ -11,11 +11,9 @@ use std::{
     pin::pin,
     time::{Duration, Instant},
 };
-use store::nats::{
-    events::{Failure, Progress, Slot},
-    unix_ms,
-};
+use store::nats::events::{Failure, Progress, Slot};
 use tokio::time::{sleep, timeout};
+use wire::unix_ms;
 
 /// A run that lasts this long is noted in the log, so that no other dispatcher starts the event again
 /// before the run must have ended.

@@ -6,10 +6,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use model::{DeadLetter, DeadLetterAction, DeadLetterPage, RequestId};
 use std::ops::Bound;
-use store::nats::{
-    events::{Inquiry, Progress, Purpose, Record, Responder, Slot},
-    unix_ms,
-};
+use store::nats::events::{Inquiry, Progress, Purpose, Record, Responder, Slot};
+use wire::unix_ms;
 
 const PAGE: usize = 1000;
 const INQUIRIES_AT_ONCE: usize = 8;

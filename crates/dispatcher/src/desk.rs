@@ -15,11 +15,9 @@ use std::{
     rc::Rc,
     time::{Duration, Instant},
 };
-use store::nats::{
-    events::{Depth, Replica, Shard, Slot},
-    unix_ms,
-};
+use store::nats::events::{Depth, Replica, Shard, Slot};
 use tokio::{sync::Notify, task::spawn_local, time::timeout};
+use wire::unix_ms;
 
 /// How much one shard does before it lets the others, and the heartbeats, have the thread.
 const STARTS_AT_ONCE: usize = 64;

@@ -7,7 +7,8 @@ use model::{
 };
 use serde_json::{Value, json};
 use std::time::Duration;
-use store::nats::{events::Progress, unix_ms};
+use store::nats::events::Progress;
+use wire::unix_ms;
 
 const DEFAULT_RETRIES: u8 = 2;
 const DEFAULT_MAX_AGE_S: u32 = 6 * 3600;

@@ -171,7 +171,7 @@ impl Invokes {
                 .await
                 .map_err(|error| ApiError::not_run(error, || self.arn(target)))?;
         }
-        let accepted_unix_ms = store::nats::unix_ms();
+        let accepted_unix_ms = wire::unix_ms();
         let event = Event { id, target: target.clone(), accepted_unix_ms, trace, hops: 0, payload };
         self.events.accept(event).await.map_err(|error| match error {
             AcceptError::BacklogFull => ApiError::throttled(error),

@@ -7,7 +7,7 @@ mod owners;
 mod tallies;
 mod workers;
 
-use lease::{Call, CallEvent, Step, Time};
+use lease::{Call, CallEvent, Step};
 use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Role, Tally, Target};
 use owners::Owners;
 use std::{
@@ -44,7 +44,7 @@ impl Invoker {
         timeout_hint: Duration,
     ) -> Result<Answer, InvokeError> {
         let waited = arrived.elapsed();
-        let mut now = now();
+        let mut now = wire::now();
         let arrived = Duration::from(now).saturating_sub(waited).into();
         let (call, mut step) = Call::begin(invocation.request_id, partition, arrived, timeout_hint, now);
         let mut open = OpenCall { call, owners: &self.owners };
@@ -73,7 +73,7 @@ impl Invoker {
                     return result;
                 }
             };
-            now = self::now();
+            now = wire::now();
             step = open.call.handle(event, now);
             open.return_unused();
         }
@@ -99,8 +99,4 @@ impl Drop for OpenCall<'_> {
         self.call.give_back();
         self.return_unused();
     }
-}
-
-fn now() -> Time {
-    wire::since_boot().into()
 }

@@ -1,6 +1,6 @@
 //! Links to the workers, and the offers and runs that wait on them.
 
-use crate::{now, owners::Owners};
+use crate::owners::Owners;
 use lease::{CallEvent, Reach, Time, message::*, time::WORKER_LINK_SILENCE};
 use model::{Invocation, Outcome};
 use rustc_hash::FxHashMap;
@@ -10,7 +10,7 @@ use tokio::{
     task::{spawn_local, yield_now},
     time::{sleep, timeout},
 };
-use wire::{Identity, Limits, Receiver, Sender};
+use wire::{Identity, Limits, Receiver, Sender, now};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 256 << 20, silence: WORKER_LINK_SILENCE };
 /// A payload must leave this much room on its link, so that it can't make small ones overflow it.

@@ -1,11 +1,9 @@
 //! Every duration that the protocol depends on. Clocks must run at nearly the same rate; they need
 //! never agree.
 
-use serde::{Deserialize, Serialize};
-use std::{
-    ops::{Add, Sub},
-    time::Duration,
-};
+use std::time::Duration;
+
+pub use model::Time;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -40,10 +38,6 @@ pub const PLACEMENT_LINK_SILENCE: Duration = ms(1500);
 /// The same for a link that carries runs. It is longer, because giving up fails them.
 pub const WORKER_LINK_SILENCE: Duration = ms(15_000);
 
-/// A reading of one machine's `CLOCK_BOOTTIME`, in microseconds. It means nothing on another machine.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Time(pub u64);
-
 /// The most that another clock can show while this one shows `span`.
 pub fn at_most(span: Duration) -> Duration {
     span + span / DRIFT
@@ -57,35 +51,6 @@ pub fn at_least(span: Duration) -> Duration {
 /// How long an owner must wait to be sure that a run is over, if its lease has `remaining` left (rule 6).
 pub fn surely_over(remaining: Duration) -> Duration {
     at_most(remaining + GUARD_GRACE + KILL_TIME)
-}
-
-impl From<Duration> for Time {
-    fn from(since_boot: Duration) -> Self {
-        Self(since_boot.as_micros() as u64)
-    }
-}
-
-impl From<Time> for Duration {
-    fn from(time: Time) -> Self {
-        Duration::from_micros(time.0)
-    }
-}
-
-impl Add<Duration> for Time {
-    type Output = Self;
-
-    fn add(self, span: Duration) -> Self {
-        Self(self.0.saturating_add(span.as_micros() as u64))
-    }
-}
-
-/// Zero if `earlier` is later.
-impl Sub for Time {
-    type Output = Duration;
-
-    fn sub(self, earlier: Self) -> Duration {
-        Duration::from_micros(self.0.saturating_sub(earlier.0))
-    }
 }
 
 /// Counts only the time during which its node was running. Others' silence is measured with it, so a

@@ -44,8 +44,8 @@ pub struct Bound {
     pub timeout_s: u32,
 }
 
-/// Where a tenant that has been asked to move is. Only one partition's owner writes this at a time: the one
-/// that has runs left behind, or else the tenant's own.
+/// Where a tenant is served, once it has been asked to move. One owner at a time writes this: that of the
+/// partition where runs are left behind, or else that of the tenant's own.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Home {
     pub partition: PartitionId,

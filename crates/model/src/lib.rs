@@ -15,6 +15,7 @@ mod log;
 pub mod probe;
 mod tally;
 mod tenant;
+mod time;
 mod topology;
 mod url;
 
@@ -30,5 +31,6 @@ pub use layer::*;
 pub use log::*;
 pub use tally::*;
 pub use tenant::*;
+pub use time::*;
 pub use topology::*;
 pub use url::*;

@@ -60,6 +60,6 @@ pub struct Figures {
     pub counted_until: u64,
     /// Otherwise they come from a node that does not own the partition just now.
     pub from_owner: bool,
-    /// Each second in which this node was the owner has one with no name, for all that was running.
+    /// Second, function and tally. An owner adds one with an empty name, for all that the tenant had running.
     pub tallies: Vec<(u64, String, Tally)>,
 }

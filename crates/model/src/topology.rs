@@ -19,7 +19,7 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    /// How many share this machine's cores and kernel; at least one.
+    /// How many workers share this machine's cores and kernel; at least one.
     pub fn workers_on_machine(&self) -> usize {
         self.topology.with_role(Role::Worker).filter(|node| node.machine == self.node.machine).count().max(1)
     }
@@ -90,6 +90,11 @@ impl Role {
         Self::Frontend,
         Self::Dispatcher,
     ];
+
+    /// Whether the node is a stock program, and not our own code.
+    pub fn is_engine(self) -> bool {
+        matches!(self, Self::Etcd | Self::Nats)
+    }
 
     pub fn name(self) -> &'static str {
         match self {

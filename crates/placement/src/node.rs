@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc, time::Duration};
 use store::Etcd;
 use tokio::{task::spawn_local, time::timeout};
-use wire::Sender;
+use wire::{Sender, now};
 
 /// Bounds the calls that pile up while etcd is down. The state machine asks again for what it needs.
 const ETCD_PATIENCE: Duration = Duration::from_secs(2);
@@ -153,8 +153,4 @@ impl Node {
             self.placement.borrow_mut().confirmed(partition, asked_at, epoch);
         }
     }
-}
-
-fn now() -> Time {
-    wire::since_boot().into()
 }

@@ -13,13 +13,14 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp};
 use model::*;
+use wire::unix_ms;
 use zip::write::SimpleFileOptions;
 use zip::{CompressionMethod, ZipArchive, ZipWriter};
 
 use crate::Etcd;
 use crate::etcd::revision_of;
 use crate::layout::{self, Key};
-use crate::nats::{CodeStore, unix_ms};
+use crate::nats::CodeStore;
 use crate::seal::Seal;
 
 const RECORDS_FILE: &str = "records.json";

@@ -1,14 +1,17 @@
+//! The clocks that nodes read.
+
 use std::io;
 use std::time::Duration;
 
+use model::Time;
 use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::net::unix::pipe;
 
 /// The clock that times in messages are read from. It is never stepped, and unlike `Instant` it goes on
 /// while the machine is suspended.
-pub fn since_boot() -> Duration {
+pub fn now() -> Time {
     let time = time::clock_gettime(ClockId::Boottime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32).into()
 }
 
 /// A timer that is exact to some microseconds. Tokio's can be 2 ms late.
@@ -37,6 +40,11 @@ impl Alarm {
         self.0.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into())).ok();
         Ok(())
     }
+}
+
+/// The time of day. Nothing's safety depends on it.
+pub fn unix_ms() -> u64 {
+    since_epoch().as_millis() as u64
 }
 
 pub fn unix_s() -> u64 {

@@ -15,7 +15,7 @@ mod listener;
 mod redial;
 mod stream;
 
-pub use clock::{Alarm, end_of_second, since_boot, unix_s};
+pub use clock::{Alarm, end_of_second, now, unix_ms, unix_s};
 pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, node_hostname, role_hostname};
 pub use identity::{Identity, Peer, crypto_provider};
 pub use link::{Limits, Receiver, Sender, link};

@@ -19,6 +19,7 @@ use std::rc::{Rc, Weak};
 
 use anyhow::Result;
 use model::{Node, NodeConfig, Settings};
+use wire::now;
 
 use backend::{Backend, Real, Simulated};
 use guard::Guard;
@@ -80,11 +81,6 @@ impl<B: Backend> Worker<B> {
             }
         })
     }
-}
-
-/// The clock that leases end on.
-fn now() -> lease::Time {
-    wire::since_boot().into()
 }
 
 #[cfg(test)]

@@ -1,12 +1,14 @@
 //! A tenant's limits, and the concurrency that its functions reserve.
 
+use axum::Json;
+use axum::http::StatusCode;
 use axum::routing::{get, put};
-use axum::{Json, http::StatusCode};
 use model::{Account, Function, limits};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Reply, named::Named};
+use super::Reply;
+use super::named::Named;
 use crate::Routes;
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use axum::{Json, http::StatusCode, routing::get, routing::post};
+use axum::Json;
+use axum::http::StatusCode;
+use axum::routing::{get, post};
 use model::{Alias, Canary, Function, Qualifier, VersionNumber};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Created, Reply, check_revision_id, created, named::Named, new_revision_id};
+use super::named::Named;
+use super::{Created, Reply, check_revision_id, created, new_revision_id};
 use crate::Routes;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Path, Query, in_range, no_longer_than, plain_name};

@@ -1,14 +1,18 @@
 //! Lambda's EventInvokeConfig: how a version's or an alias's events are retried, and where they go next.
 
-use axum::{Json, http::StatusCode, routing::get};
+use axum::Json;
+use axum::http::StatusCode;
+use axum::routing::get;
 use model::{Account, Destination, EventPolicy, FunctionName, Qualifier};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wire::unix_ms;
 
-use super::{Reply, named::Named};
+use super::Reply;
+use super::named::Named;
+use crate::Routes;
 use crate::error::{Error, Result};
 use crate::request::{Body, Paging, Query, in_range};
-use crate::{Routes, unix_ms};
 
 pub fn routes() -> Routes {
     let path = "/2019-09-25/functions/{function}/event-invoke-config";

@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
+use axum::Json;
+use axum::http::StatusCode;
 use axum::routing::{get, put};
-use axum::{Json, http::StatusCode};
 use model::{Account, Function, FunctionId, Qualifier, Version, VersionId};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wire::unix_ms;
 
 use super::configuration::{Others, Settings, describe};
+use super::named::Named;
 use super::upload::{self, Source};
-use super::{Created, Reply, check_revision_id, created, named::Named, new_revision_id, tags, versions};
+use super::{Created, Reply, check_revision_id, created, new_revision_id, tags, versions};
+use crate::Routes;
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Query};
-use crate::{Routes, unix_ms};
 
 const MOST_FUNCTIONS: usize = 10_000;
 

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::{Json, http::StatusCode, routing::get};
+use axum::Json;
+use axum::http::StatusCode;
+use axum::routing::get;
 use model::{Account, LayerVersion, Layers, limits};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wire::unix_ms;
 
 use super::configuration::sha256;
 use super::upload::{self, Source, Zip};
@@ -13,7 +16,7 @@ use super::{Created, Reply, created};
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Paging, Path, Query, in_range, no_longer_than, plain_name};
-use crate::{Routes, timestamp, unix_ms};
+use crate::{Routes, timestamp};
 
 const MOST_LAYERS: usize = 500;
 /// A layer with all its versions is one value in etcd.

@@ -1,15 +1,19 @@
 //! Lambda's provisioned concurrency: sandboxes that the partition's owner keeps ready for a version or alias.
 
-use axum::{Json, http::StatusCode, routing::get};
+use axum::Json;
+use axum::http::StatusCode;
+use axum::routing::get;
 use futures::future::join_all;
 use model::{Account, Function, Provisioned, Qualifier, VersionNumber};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wire::unix_ms;
 
-use super::{Reply, named::Named};
+use super::Reply;
+use super::named::Named;
 use crate::error::{Error, Result};
 use crate::request::{Body, Paging, Query, in_range};
-use crate::{Routes, timestamp, unix_ms};
+use crate::{Routes, timestamp};
 
 pub fn routes() -> Routes {
     let path = "/2019-09-30/functions/{function}/provisioned-concurrency";

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use axum::{Json, http::StatusCode, routing::get};
+use axum::Json;
+use axum::http::StatusCode;
+use axum::routing::get;
 use model::Function;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Reply, named::Named};
+use super::Reply;
+use super::named::Named;
 use crate::Routes;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Query, no_longer_than};

@@ -1,16 +1,19 @@
 //! Function URLs' settings. Front-ends serve the URLs themselves.
 
+use axum::Json;
+use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::{Json, http::StatusCode};
 use model::{Cors, Function, FunctionUrl, Qualifier};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wire::unix_ms;
 
-use super::{Created, Reply, created, named::Named};
+use super::named::Named;
+use super::{Created, Reply, created};
 use crate::error::{Error, Result};
 use crate::request::{Body, Paging, Query, in_range};
-use crate::{Routes, timestamp, unix_ms};
+use crate::{Routes, timestamp};
 
 /// They go into the headers of answers.
 const CORS_BYTES: usize = 4096;

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use axum::{Json, routing::get};
+use axum::Json;
+use axum::routing::get;
 use model::{Account, Function, Version, VersionId, VersionNumber};
 use serde::Deserialize;
 
 use super::configuration::{describe, sha256};
-use super::{Created, Reply, account, check_revision_id, created, named::Named, new_revision_id};
+use super::named::Named;
+use super::{Created, Reply, account, check_revision_id, created, new_revision_id};
 use crate::Routes;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Query, no_longer_than};

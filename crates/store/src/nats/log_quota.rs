@@ -5,13 +5,13 @@ use super::{
     log_sink::{BATCH_BYTES, Batch},
     servers::{Server, within},
     session::Session,
-    unix_ms,
 };
 use anyhow::Result;
 use model::LogLine;
 use serde_json::json;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, sleep};
+use wire::unix_ms;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 

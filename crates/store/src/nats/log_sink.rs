@@ -1,9 +1,6 @@
 //! The way out of a worker for what its handlers print.
 
-use super::{
-    servers::{Servers, spawn, within},
-    unix_ms,
-};
+use super::servers::{Servers, spawn, within};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::FuturesUnordered};
@@ -18,6 +15,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::oneshot;
+use wire::unix_ms;
 
 const FLUSH_EVERY: Duration = Duration::from_millis(100);
 /// What may wait in a worker, for one tenant and for all. Lines beyond it are dropped.

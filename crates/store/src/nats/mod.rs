@@ -24,8 +24,3 @@ pub use log_sink::LogSink;
 pub use session::Extent;
 pub use upkeep::start_upkeep;
 pub use warden::Warden;
-
-/// The time of day. Nothing's safety depends on it.
-pub fn unix_ms() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
-}

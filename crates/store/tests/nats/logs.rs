@@ -1,6 +1,7 @@
 use crate::harness::{Stores, eventually};
 use model::{LogLine, RequestId, Role, TenantId};
-use store::nats::{LogQuery, LogReader, LogSink, unix_ms};
+use store::nats::{LogQuery, LogReader, LogSink};
+use wire::unix_ms;
 
 const TOLLGATE: TenantId = TenantId(1);
 

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::TryFutureExt;
@@ -71,7 +71,7 @@ impl Real {
                     format!("[lanternfish] {bytes} bytes were dropped: they were printed too fast"),
                 ),
             };
-            let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+            let unix_ms = wire::unix_ms();
             logs.push(version.tenant, &version.function_name, LogLine { unix_ms, request_id, message });
         })
     }

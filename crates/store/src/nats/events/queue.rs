@@ -4,7 +4,6 @@ use super::{BatchId, Bus, Progress, Purpose, Record, Shard, Writer, record};
 use crate::nats::{
     servers::{Servers, spawn},
     session::Session,
-    unix_ms,
 };
 use anyhow::Result;
 use futures::StreamExt;
@@ -18,6 +17,7 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until, timeout},
 };
+use wire::unix_ms;
 
 const MOST_WAITING: usize = 8192;
 const BATCH_WEIGHT: u64 = 1 << 20;
