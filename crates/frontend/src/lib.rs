@@ -11,6 +11,7 @@ mod body;
 mod budget;
 mod connection;
 mod console;
+mod cork;
 mod directory;
 mod error;
 mod gateway;

@@ -19,6 +19,7 @@ use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use crate::connection::{Connection, Connections};
+use crate::cork::Corked;
 use crate::gateway::Gateway;
 use crate::pacing::Paced;
 
@@ -112,16 +113,17 @@ async fn converse(
             response
         })
     });
-    let mut conversation = pin!(http.serve_connection(TokioIo::new(socket), service));
+    let socket = Corked::new(socket);
+    let mut conversation = pin!(http.serve_connection(TokioIo::new(socket.clone()), service));
     tokio::select! {
         biased;
-        ended = conversation.as_mut() => return ended.map_err(io::Error::other),
+        ended = socket.serving(conversation.as_mut()) => return ended,
         () = connection.outstayed() => conversation.as_mut().graceful_shutdown(),
         () = connection.dismissed() => conversation.as_mut().graceful_shutdown(),
     }
     tokio::select! {
         biased;
-        ended = conversation => ended.map_err(io::Error::other),
+        ended = socket.serving(conversation) => ended,
         () = connection.stalled() => Err(io::ErrorKind::TimedOut.into()),
     }
 }

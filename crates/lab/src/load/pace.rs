@@ -75,6 +75,15 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
     Ok(())
 }
 
+impl Pace {
+    /// A generous guess, where there can be one.
+    pub(super) fn most_invokes(&self) -> usize {
+        let Self::Open(curve) = self else { return 0 };
+        let spans = curve.array_windows().map(|[(from_s, from), (to_s, to)]| (to_s - from_s) * from.max(*to));
+        (1.05 * spans.sum::<f64>()) as usize
+    }
+}
+
 /// A Poisson process that follows the curve: arrivals at its highest rate, thinned to the rate of the moment.
 fn arrivals(curve: &[(f64, f64)], share: f64, rng: &mut SmallRng) -> impl Iterator<Item = f64> {
     let highest = curve.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);

@@ -1,0 +1,51 @@
+//! What the cluster and the generator spend in some seconds of a load.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use model::Role;
+
+use crate::{
+    cpu,
+    histogram::Histogram,
+    session::{Lab, Start},
+};
+
+const LEASES: &str = "lanternfish_warm_lease_seconds";
+
+pub struct Cost {
+    pub cluster_us: f64,
+    pub lab_us: f64,
+    /// From the nodes' own metrics, so they are known for other machines too, but leave out sandboxes.
+    pub roles_us: Vec<(Role, f64)>,
+    pub leases: Histogram,
+}
+
+impl Cost {
+    pub async fn during(lab: &Lab, start: Start, seconds: Range<f64>) -> Result<Self> {
+        start.at(seconds.start).await;
+        let before = Self::so_far(lab).await?;
+        start.at(seconds.end).await;
+        Ok(Self::so_far(lab).await?.since(before))
+    }
+
+    async fn so_far(lab: &Lab) -> Result<Self> {
+        let (cluster_us, lab_us) = (lab.cluster.cpu_us()?, cpu::of_lab_us());
+        let mut roles_us = Vec::new();
+        for role in [Role::Frontend, Role::Placement, Role::Worker] {
+            roles_us.push((role, lab.cluster.metric(role, "process_cpu_seconds_total").await? * 1e6));
+        }
+        let leases = lab.cluster.histogram(Role::Frontend, LEASES).await?;
+        Ok(Self { cluster_us, lab_us, roles_us, leases })
+    }
+
+    fn since(self, before: Self) -> Self {
+        let roles = self.roles_us.into_iter().zip(before.roles_us);
+        Self {
+            cluster_us: self.cluster_us - before.cluster_us,
+            lab_us: self.lab_us - before.lab_us,
+            roles_us: roles.map(|((role, after_us), (_, before_us))| (role, after_us - before_us)).collect(),
+            leases: self.leases.since(&before.leases),
+        }
+    }
+}
