@@ -1,7 +1,8 @@
 """Records a cluster under load and faults, and checks the record against each promise."""
 
 import argparse
-import collections
+import gc
+import json
 import multiprocessing
 import os
 import shutil
@@ -12,68 +13,104 @@ import time
 from pathlib import Path
 from random import Random
 
-from . import witness, workload
+from . import timetable, witness, workload
 from .clients import Clients
 from .cluster import KEEP_ALIVE_S, NODES, Cluster, LocalCluster, describe
-from .faults import Faults
+from .faults import LocalFaults
 from .leaks import Watch
-from .promises import PROMISES
+from .machine import Machine
 from .record import Journal, Record
+from .report import report
 
 
 def main():
+    options = parse_options()
+    match options.command:
+        case "local":
+            if "AUDIT_ALONE" not in os.environ:
+                alone = {**os.environ, "AUDIT_ALONE": "1"}
+                os.execvpe("unshare", ["unshare", "--net", *sys.orig_argv], alone)
+            journal = begin(options)
+            record_locally(journal, options)
+            return judge(journal.folder)
+        case "describe":
+            print(describe(options.addresses, options.witness))
+        case "timetable":
+            for entry in timetable.timetable(options.seed, options.seconds):
+                print(json.dumps(vars(entry)))
+        case "victim":
+            options.record.mkdir(exist_ok=True)
+            cluster, machine = Cluster(options.cluster, options.witness), Machine(options.node, options.dir)
+            timetable.Victim(cluster, machine, Journal(options.record), options).play()
+        case "remote":
+            record_remotely(begin(options), options)
+        case "check":
+            return judge(*options.records)
+
+
+def parse_options():
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
-    commands = parser.add_subparsers(dest="command", required=True)
-    local = commands.add_parser("local", help="make twenty machines on this one, and fail them; needs root")
-    plan = commands.add_parser("describe", help="print a cluster file for twenty real machines")
-    remote = commands.add_parser(
-        "remote", help="record a new cluster of those, whose faults come from outside"
-    )
-    check = commands.add_parser("check", help="judge a record; add outside faults to its faults.jsonl first")
-    for command in (local, remote):
+    add = parser.add_subparsers(dest="command", required=True).add_parser
+    local = add("local", help="make twenty machines on this one, and fail them; needs root")
+    plan = add("describe", help="print a cluster file for twenty real machines")
+    times = add("timetable", help="print the faults that a seed gives those")
+    victim = add("victim", help="on each of those, as root: carry out its own faults, and measure its node")
+    remote = add("remote", help="on one more machine: send the load, and record it")
+    check = add("check", help="judge a record")
+    for command in (local, times, victim, remote):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--seconds", type=int, default=200, help="of load and faults")
-        command.add_argument("--record", type=Path, help="a new folder for the record and the logs")
-    for command in (plan, remote):
+    for command in (local, victim, remote):
+        command.add_argument("--record", type=Path, required=command is victim, help="a new folder")
+    for command in (plan, victim, remote):
         command.add_argument("--witness", required=True, help="the address of the machine that records")
+    for command in (victim, remote):
+        command.add_argument("--cluster", type=Path, required=True, help="of `lanternfish configure`")
+        command.add_argument("--start", type=float, required=True, help="a Unix time, 20 s or more from now")
     plan.add_argument("addresses", nargs=len(NODES), metavar="ADDRESS")
-    remote.add_argument("--cluster", type=Path, required=True, help="the folder of `lanternfish configure`")
-    check.add_argument("record", type=Path)
-    options = parser.parse_args()
+    victim.add_argument("--node", choices=NODES, required=True)
+    victim.add_argument("--dir", type=Path, required=True, help="the folder that the node runs from")
+    victim.add_argument(
+        "--outside-cuts", action="store_true", help="leave cuts to the network, and time them"
+    )
+    check.add_argument("records", nargs="+", type=Path, help="the folder of each machine that recorded")
+    return parser.parse_args()
 
-    if options.command == "describe":
-        return print(describe(options.addresses, options.witness))
-    if options.command == "check":
-        return judge(options.record)
-    if options.command == "local" and "AUDIT_ALONE" not in os.environ:
-        os.execvpe("unshare", ["unshare", "--net", *sys.orig_argv], {**os.environ, "AUDIT_ALONE": "1"})
+
+def begin(options):
     journal = Journal((options.record or Path(tempfile.mkdtemp(prefix="audit-"))).resolve())
     journal.folder.mkdir(exist_ok=not options.record)
     print(f"Recording seed {options.seed} for {options.seconds} s in {journal.folder}", flush=True)
-    if options.command == "remote":
-        return load(prepare(Cluster(options.cluster, options.witness), journal), options)
-    record_locally(journal, options)
-    return judge(journal.folder)
+    return journal
 
 
 def record_locally(journal, options):
     assert socket.if_nameindex() == [(1, "lo")], "this needs a network namespace of its own"
     cluster = LocalCluster(journal.folder / "cluster")
-    faults, watch = Faults(cluster, journal), Watch(cluster, journal)
+    machines = cluster.machines.values()
     try:
         cluster.start()
+        faults, watch = LocalFaults(cluster, journal), Watch(machines, journal)
         clients = prepare(cluster, journal)
-        faults.keep_old_disks()
+        for machine in machines:
+            machine.keep_old_disk()
         watch.sample("before")
         load(clients, options, lambda end: faults.inflict(options.seed, end), watch.keep_sampling)
-        time.sleep(KEEP_ALIVE_S + 5)
         watch.sample("after")
     finally:
-        cluster.stop()
-    watch.note_leftovers()
-    for node in NODES:
-        for disk in ("data", "old"):
-            shutil.rmtree(cluster.home(node) / disk, ignore_errors=True)
+        cluster.on_all("down")
+    watch.note_endings()
+    for machine in machines:
+        shutil.rmtree(machine.home / "data")
+        shutil.rmtree(machine.old_disk, ignore_errors=True)
+
+
+def record_remotely(journal, options):
+    cluster = Cluster(options.cluster, options.witness)
+    clients = prepare(cluster, journal)
+    assert time.time() < options.start - 3, "setting up took too long; choose a later start"
+    timetable.sleep_until(options.start)
+    load(clients, options, lambda _: timetable.operate(cluster, journal, options))
 
 
 def prepare(cluster, journal):
@@ -87,34 +124,20 @@ def load(clients, options, *meanwhile):
     end = time.time() + options.seconds
     streams = [fork(s, clients, Random(f"{options.seed} {s.__name__}"), end) for s in workload.STREAMS]
     workload.together(*[lambda task=task: task(end) for task in meanwhile], *[s.join for s in streams])
-    assert not any(stream.exitcode for stream in streams), "a client crashed"
+    clients.journal.write("endings", what="crashed clients", found=[s.name for s in streams if s.exitcode])
     workload.look_back(clients)
+    time.sleep(KEEP_ALIVE_S + 5)
 
 
 def fork(task, *arguments):
-    process = multiprocessing.get_context("fork").Process(target=task, args=arguments, daemon=True)
+    process = multiprocessing.get_context("fork").Process(None, task, task.__name__, arguments, daemon=True)
     process.start()
     return process
 
 
-def judge(folder):
-    record, broken = Record.read(folder), False
-    print(f"{len(record.calls)} calls:", tally(f"{c.status} {c.error or 'ok'}" for c in record.calls))
-    print(f"{len(record.changes)} changes:", tally(f"{c.what} {c.status}" for c in record.changes))
-    print(f"{len(record.faults)} faults:", tally(fault.kind for fault in record.faults))
-    for check in PROMISES:
-        verdicts = list(check(record))
-        violations = [evidence for evidence, held in verdicts if not held]
-        result = f"{len(violations)} BROKEN" if violations else "held" if verdicts else "not tried"
-        print(f"{result:>12} of {len(verdicts):>7}  {check.__name__}: {check.__doc__}")
-        for evidence in violations[:3]:
-            print(f"{'':>14}{evidence}")
-        broken |= bool(violations)
-    return int(broken)
-
-
-def tally(names):
-    return ", ".join(f"{name} ({count})" for name, count in collections.Counter(names).most_common())
+def judge(*folders):
+    gc.disable()  # An hour's record is millions of objects, and none is garbage.
+    return report(Record.read(*folders))
 
 
 if __name__ == "__main__":

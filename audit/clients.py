@@ -1,6 +1,6 @@
 """Stock boto3 with retries off, recording all that it sends and gets back."""
 
-import functools
+import hashlib
 import io
 import json
 import random
@@ -26,11 +26,15 @@ class Clients:
 
     def __init__(self, cluster, journal):
         self.cluster, self.journal = cluster, journal
-        self.keys = {}
+        self.keys, self.sdks = {}, {}
         self.session = boto3.Session()
 
-    @functools.cache
     def sdk(self, key, frontend, service="lambda"):
+        if (key, frontend, service) not in self.sdks:
+            self.sdks[key, frontend, service] = self.connect(key, frontend, service)
+        return self.sdks[key, frontend, service]
+
+    def connect(self, key, frontend, service):
         return self.session.client(
             service,
             endpoint_url=self.cluster.frontends[frontend],
@@ -46,32 +50,54 @@ class Clients:
             for frontend in self.cluster.frontends:
                 self.sdk(key, frontend).close()
 
-    def invoke(self, function, seconds=0.0, act="finish", mode="RequestResponse", key=None, phase="load"):
+    def replace_key(self, name, key):
+        self.keys[name] = key
+        for frontend in self.cluster.frontends:
+            if old := self.sdks.get((name, frontend, "lambda")):
+                old.close()
+            self.sdks[name, frontend, "lambda"] = self.connect(name, frontend, "lambda")
+
+    def invoke(
+        self,
+        function,
+        seconds=0.0,
+        act="finish",
+        mode="RequestResponse",
+        key=None,
+        phase="load",
+        frontend=None,
+        parcel=None,
+    ):
+        """A parcel is text for the handler to send back. Only its digests are recorded."""
         token = uuid.uuid4().hex
         tenant, name = function.split("/")
-        payload = json.dumps({"token": token, "seconds": seconds, "act": act})
-        answer = self.send(key or tenant, "invoke", FunctionName=name, InvocationType=mode, Payload=payload)
+        payload = {"token": token, "seconds": seconds, "act": act} | ({"parcel": parcel} if parcel else {})
+        request = dict(FunctionName=name, InvocationType=mode, Payload=json.dumps(payload))
+        answer = self.send(key or tenant, "invoke", frontend, **request)
         call = dict(token=token, function=function, act=act, mode=mode, key=key, phase=phase, **answer)
+        if parcel:
+            echo = answer["result"].pop("parcel", "") if isinstance(answer["result"], dict) else ""
+            call.update(parcel=digest(parcel), echo=digest(echo))
         self.journal.write("calls", **call)
         return call
 
     def change(self, what, function, value, operation, **arguments):
         tenant, name = function.split("/")
         answer = self.send(tenant, operation, FunctionName=name, **arguments)
-        acknowledged = answer["status"] in (200, 201)
+        acknowledged = answer["status"] in (200, 201, 204)
         self.journal.write(
             "changes", what=what, of=function, value=value, acknowledged=acknowledged, **answer
         )
         return acknowledged
 
-    def create(self, function):
+    def create(self, function, what="code", build=1):
         settings = dict(Runtime="python3.11", Handler="handler.handle", Timeout=TIMEOUT_S, Publish=True)
-        role, code = "arn:aws:iam::123456789012:role/audit", {"ZipFile": self.pack(function, 1)}
-        return self.change("code", function, 1, "create_function", Role=role, Code=code, **settings)
+        role, code = "arn:aws:iam::123456789012:role/audit", {"ZipFile": self.pack(function, build)}
+        return self.change(what, function, build, "create_function", Role=role, Code=code, **settings)
 
-    def publish(self, function, version):
+    def publish(self, function, version, what="code"):
         code = self.pack(function, version)
-        return self.change("code", function, version, "update_function_code", ZipFile=code, Publish=True)
+        return self.change(what, function, version, "update_function_code", ZipFile=code, Publish=True)
 
     def point(self, function, version, operation="update_alias"):
         return self.change("alias", function, version, operation, Name="live", FunctionVersion=str(version))
@@ -88,9 +114,9 @@ class Clients:
             archive.writestr("build.json", json.dumps(build))
         return packed.getvalue()
 
-    def send(self, key, operation, **arguments):
-        """One request to any front-end. `status` is None if no whole answer came."""
-        frontend = random.choice(list(self.cluster.frontends))
+    def send(self, key, operation, frontend=None, **arguments):
+        """One request, by default to any front-end. `status` is None if no whole answer came."""
+        frontend = frontend or random.choice(list(self.cluster.frontends))
         sdk = self.sdk(key, frontend)
         answer = dict(frontend=frontend, status=None, error=None, result=None, version=None, request_id=None)
         reply, sent = {}, time.time()
@@ -110,3 +136,13 @@ class Clients:
         if metadata := reply.get("ResponseMetadata"):
             answer.update(status=metadata["HTTPStatusCode"], request_id=metadata.get("RequestId"))
         return dict(answer, sent=sent, done=time.time())
+
+    def read_log(self, function, since, frontend):
+        tenant, name = function.split("/")
+        pages = self.sdk(tenant, frontend, "logs").get_paginator("filter_log_events")
+        lines = pages.paginate(logGroupName=f"/aws/lambda/{name}", startTime=int(since * 1000))
+        return [line["message"].strip() for line in lines.search("events[]")]
+
+
+def digest(text):
+    return hashlib.sha256(text.encode()).hexdigest()

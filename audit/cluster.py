@@ -1,16 +1,17 @@
 """A cluster as its operator sees it, and one of twenty machines made of network namespaces."""
 
 import contextlib
+import functools
 import json
-import os
 import subprocess
 import time
+import urllib.parse
 import urllib.request
 from pathlib import Path
 
+from .machine import PROGRAM, Machine, run
 from .workload import together
 
-PROGRAM = Path(os.environ.get("LANTERNFISH", Path(__file__).parent.parent / "target/release/lanternfish"))
 ROLES = {"etcd": 3, "nats": 3, "control": 2, "placement": 3, "frontend": 3, "dispatcher": 2, "worker": 4}
 NODES = [f"{role}-{number}" for role, count in ROLES.items() for number in range(count)]
 KEEP_ALIVE_S = 15
@@ -28,11 +29,8 @@ def describe(addresses, witness):
     return f'region = "audit-1"\npartitions = 2\n[settings]\n{settings}{machines}'
 
 
-def run(*command, **options):
-    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=120, **options)
-    if done.returncode:
-        raise RuntimeError(f"{' '.join(done.args)}: {done.stderr}")
-    return done.stdout
+def named(role):
+    return [node for node in NODES if node.startswith(role)]
 
 
 def wait_until(condition, seconds):
@@ -43,17 +41,17 @@ def wait_until(condition, seconds):
 
 
 class Cluster:
-    """The cluster that `lanternfish configure` described in a folder."""
+    """The cluster that `lanternfish configure` described in a folder. Only `operate` needs its secrets."""
 
     def __init__(self, folder, witness):
         self.folder, self.witness = folder, witness
         described = json.loads((folder / "cluster.json").read_text())
         self.region = described["region"]
         self.nodes = {node["name"]: node for node in described["nodes"]}
-        self.frontends = dict(zip(self.named("frontend"), described["endpoints"], strict=True))
+        self.frontends = dict(zip(named("frontend"), described["endpoints"], strict=True))
 
-    def named(self, role):
-        return [name for name, node in self.nodes.items() if node["role"] == role]
+    def address(self, node):
+        return urllib.parse.urlsplit(self.nodes[node]["ready"]).hostname
 
     def operate(self, *arguments):
         printed = run(PROGRAM, *arguments, "--dir", self.folder)
@@ -78,9 +76,7 @@ class Cluster:
 
     def copies_are_whole(self):
         """What docs/events.md says to wait for before a second disk is replaced."""
-        pages = [
-            self.fetch(node, "metrics") or "" for node in self.named("dispatcher") + self.named("control")
-        ]
+        pages = [self.fetch(node, "metrics") or "" for node in named("dispatcher") + named("control")]
         gauges = [line.rsplit(" ", 1) for page in pages for line in page.splitlines() if "_whole{" in line]
         events = {name for name, value in gauges if "event_replicas" in name and float(value) == 3}
         code = {name for name, value in gauges if "code_store" in name and float(value) == 1}
@@ -101,19 +97,19 @@ class LocalCluster(Cluster):
         (folder / "cluster.toml").write_text(describe(self.ADDRESSES.values(), self.ROUTER))
         run(PROGRAM, "configure", folder / "cluster.toml", "--dir", folder)
         super().__init__(folder, self.ROUTER)
-        self.namespaces = {}
+        self.namespaces, self.machines = [], {}
 
     def start(self):
         run("ip", "-batch", "-", input=f"link set lo up\naddress add {self.ROUTER}/32 dev lo\n")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         for node in NODES:
             self.plug_in(node)
-            self.on(node, "machine", "bootstrap")
-        together(*[lambda node=node: self.on(node, "machine", "start") for node in NODES])
-        together(*[lambda node=node: self.on(node, "machine", "wait") for node in NODES])
+            self.machines[node].run("machine", "bootstrap")
+        self.on_all("machine", "start")
+        self.on_all("machine", "wait")
 
-    def stop(self):
-        together(*[lambda node=node: self.on(node, "down") for node in self.namespaces])
+    def on_all(self, *arguments):
+        together(*[functools.partial(machine.run, *arguments) for machine in self.machines.values()])
 
     def plug_in(self, node):
         # It holds the namespace until this process ends, and with it the pipe.
@@ -121,7 +117,9 @@ class LocalCluster(Cluster):
             ["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
         )
         holder.stdout.readline()
-        self.namespaces[node], address = holder, self.ADDRESSES[node]
+        self.namespaces.append(holder)
+        address, enter = self.ADDRESSES[node], ["nsenter", "--net", "--target", holder.pid]
+        self.machines[node] = Machine(node, self.folder / "machines" / node, enter)
         outside = f"""link add {node} type veth peer name eth0 netns {holder.pid}
             link set {node} up
             route add {address} dev {node}\n"""
@@ -130,30 +128,4 @@ class LocalCluster(Cluster):
             address add {address}/32 dev eth0
             route add default via {self.ROUTER} dev eth0 onlink\n"""
         run("ip", "-batch", "-", input=outside)
-        run("nsenter", "--net", "--target", holder.pid, "ip", "-batch", "-", input=inside)
-
-    def on(self, node, *arguments):
-        enter = ["nsenter", "--net", "--target", self.namespaces[node].pid]
-        return run(*enter, PROGRAM, *arguments, "--dir", self.home(node))
-
-    def home(self, node):
-        return self.folder / "machines" / node
-
-    def disk(self, node):
-        return self.home(node) / "data" / node
-
-    def pid(self, node):
-        nodes = json.loads((self.home(node) / "cluster.json").read_text())["nodes"]
-        return next(entry.get("pid") for entry in nodes if entry["name"] == node)
-
-    @contextlib.contextmanager
-    def dropping(self, links):
-        """Loses every packet on these (from, to) links."""
-        table = f"cut{time.monotonic_ns()}"
-        rules = "".join(f"ip saddr {self.ADDRESSES[a]} ip daddr {self.ADDRESSES[b]} drop\n" for a, b in links)
-        chain = f"chain forward {{\ntype filter hook forward priority 0\n{rules}}}"
-        run("nft", "-f", "-", input=f"table ip {table} {{\n{chain}\n}}\n")
-        try:
-            yield
-        finally:
-            run("nft", "delete", "table", "ip", table)
+        run(*enter, "ip", "-batch", "-", input=inside)

@@ -1,5 +1,6 @@
 """The function under audit. It tells the witness all that it does, and waits for each reply."""
 
+import hashlib
 import json
 import os
 import socket
@@ -17,6 +18,7 @@ WITNESS = socket.create_connection(tuple(BUILD["witness"])).makefile("rw")
 
 def handle(event, context):
     run, token, act = os.urandom(8).hex(), event["token"], event["act"]
+    parcel = {"parcel": event["parcel"]} if "parcel" in event else {}
 
     def tell(step, **facts):
         print(json.dumps({"run": run, "step": step, **facts}), file=WITNESS, flush=True)
@@ -28,6 +30,7 @@ def handle(event, context):
         code=BUILD["code"],
         sandbox=SANDBOX.read_text(),
         request_id=context.aws_request_id,
+        **{name: hashlib.sha256(text.encode()).hexdigest() for name, text in parcel.items()},
     )
     print(token)
     end = time.monotonic() + event["seconds"]
@@ -40,4 +43,4 @@ def handle(event, context):
         tell("failed")
         raise RuntimeError("as asked")
     tell("finished")
-    return {"run": run, "token": token}
+    return {"run": run, "token": token, **parcel}

@@ -1,4 +1,4 @@
-"""Measures what each node of a local cluster holds: memory, descriptors, cgroups and disk."""
+"""Measures what each node holds: memory, descriptors, cgroups and disk."""
 
 import contextlib
 import os
@@ -7,16 +7,19 @@ import subprocess
 import time
 from pathlib import Path
 
-from .cluster import NODES
+from .record import grouped
 
 CGROUPS = Path("/sys/fs/cgroup")
+GROWTH = {"memory_mb": 128, "descriptors": 64, "cgroups": 32, "disk_mb": 256}
+LONG_LIFE_S = 600
+PANIC = re.compile(r"panicked at|^panic: |^fatal error: ")
 
 
 class Watch:
-    def __init__(self, cluster, journal):
-        self.cluster, self.journal = cluster, journal
+    def __init__(self, machines, journal):
+        self.machines, self.journal = machines, journal
         # Over all of a node's lives, so that what a killed worker left behind is counted.
-        self.cgroups = {node: set() for node in NODES}
+        self.cgroups = {machine: set() for machine in machines}
 
     def keep_sampling(self, end):
         while time.time() < end:
@@ -24,36 +27,56 @@ class Watch:
             time.sleep(5)
 
     def sample(self, phase):
-        for node in NODES:
-            with contextlib.suppress(OSError, TypeError):  # It is dead just now.
-                held = self.measure(node)
-                self.journal.write("samples", node=node, phase=phase, at=time.time(), **held)
+        for machine in self.machines:
+            with contextlib.suppress(OSError, TypeError, ValueError):  # It is dead just now.
+                held = self.measure(machine)
+                self.journal.write("samples", node=machine.node, phase=phase, at=time.time(), **held)
 
-    def measure(self, node):
-        pid = self.cluster.pid(node)
+    def measure(self, machine):
+        pid = machine.pid()
         for process in descendants(pid):
             with contextlib.suppress(OSError):
-                self.cgroups[node] |= sandbox_cgroups(process)
-        disk = subprocess.run(["du", "-sm", self.cluster.disk(node)], capture_output=True, text=True).stdout
+                self.cgroups[machine] |= sandbox_cgroups(process)
+        disk = subprocess.run(["du", "-sm", machine.disk], capture_output=True, text=True).stdout
+        memory_kb = re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]
         return {
             "pid": pid,
-            "memory_mb": int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
-            >> 10,
+            "memory_mb": int(memory_kb) >> 10,
             "descriptors": len(os.listdir(f"/proc/{pid}/fd")),
-            "cgroups": sum(1 for top in self.cgroups[node] for _ in os.walk(top)),
+            "cgroups": sum(1 for top in self.cgroups[machine] for _ in os.walk(top)),
             "disk_mb": int(re.match(r"\d+", disk)[0]),
         }
 
-    def note_leftovers(self):
+    def note_endings(self):
+        """Once the nodes are down."""
         left = [str(top) for tops in self.cgroups.values() for top in tops if top.exists()]
+        homes = [str(machine.home) for machine in self.machines]
         for command in Path("/proc").glob("[0-9]*/cmdline"):
             with contextlib.suppress(OSError):
-                if bytes(self.cluster.folder) in command.read_bytes():
-                    left.append(str(command.parent))
-        left += [
-            line for line in Path("/proc/mounts").read_text().splitlines() if str(self.cluster.folder) in line
-        ]
+                words = command.read_text(errors="replace")
+                if any(home in words for home in homes) and command.parent.name != str(os.getpid()):
+                    left.append(words)
+        mounts = Path("/proc/mounts").read_text().splitlines()
+        left += [mount for mount in mounts if any(home in mount for home in homes)]
         self.journal.write("endings", what="leftovers", found=left)
+        for machine in self.machines:
+            with (machine.home / "logs" / f"{machine.node}.log").open(errors="replace") as log:
+                panics = [line for line in log if PANIC.search(line)]
+            self.journal.write("endings", what="panics", node=machine.node, found=panics)
+
+
+def long_lives(samples):
+    """The least of each thing that a process held in the second fifth of its life, and in the last.
+
+    Load comes and goes, but a leak raises the floor.
+    """
+    loaded = (sample for sample in samples if sample.phase == "load")
+    for (node, _), life in sorted(grouped(loaded, lambda sample: (sample.node, sample.pid)).items()):
+        if (seconds := round(life[-1].at - life[0].at)) >= LONG_LIFE_S:
+            fifth = len(life) // 5
+            parts = life[fifth : 2 * fifth], life[-fifth:]
+            floors = {what: [min(getattr(s, what) for s in part) for part in parts] for what in GROWTH}
+            yield node, seconds, floors
 
 
 def descendants(pid):

@@ -4,15 +4,16 @@ import itertools
 import math
 
 from .clients import TIMEOUT_S
+from .cluster import NODES, named
+from .history import History
+from .leaks import GROWTH, long_lives
 from .record import grouped
-from .workload import ALIASED, BYSTANDERS, POLITE, RESERVED, TENANTS
+from .workload import ALIASED, BYSTANDERS, DIARY, PARCELS, POLITE, REBORN, RESERVED, TENANTS
 
 SLACK_S = 1  # For the clients' own delays: they are Python threads, often on the cluster's machine.
 LEASE_S = TIMEOUT_S + 0.5 + 1.5  # The longest that a run can hold a slot (docs/protocol.md, rule 6).
-STRAGGLER_S = 20  # A change that got an error may still land for this long; no fault lasts as long.
 OUTAGE_S = 10
-GROWTH = {"memory_mb": 128, "descriptors": 64, "cgroups": 32, "disk_mb": 256}
-ROUTINE = {"restart", "hand-over", "move tenant"}
+ROUTINE = {"restart", "hand-over", "move tenant", "drain"}
 
 PROMISES = []
 
@@ -25,7 +26,7 @@ def promise(check):
 @promise
 def events_run(record):
     """An event that got 202 runs to its end, or fails three times and is kept as a dead letter."""
-    runs, dead = record.runs_by_token(), set(found(record, "dead letters"))
+    runs, dead = record.runs_by_token, set(found(record, "dead letters"))
     for call in (call for call in record.calls if call.status == 202):
         steps = [run.step for run in runs[call.token]]
         given_up = call.act == "fail" and len(steps) >= 3 and call.request_id in dead
@@ -33,9 +34,18 @@ def events_run(record):
 
 
 @promise
+def attempts_are_not_wasted(record):
+    """An event is given up only when its handler has failed three times: our failures use up no attempt."""
+    dead = set(found(record, "dead letters"))
+    for call in (call for call in record.calls if call.status == 202 and call.request_id in dead):
+        steps = [run.step for run in record.runs_by_token[call.token]]
+        yield (call, steps), steps.count("failed") >= 3
+
+
+@promise
 def events_keep_their_id(record):
     """Every attempt at an event carries the ID of its 202."""
-    runs = record.runs_by_token()
+    runs = record.runs_by_token
     for call in (call for call in record.calls if call.mode == "Event"):
         for run in runs[call.token]:
             expected = call.request_id if call.status == 202 else runs[call.token][0].request_id
@@ -72,14 +82,14 @@ def limits_hold(record):
         return f"{tenant}/{name}" if f"{tenant}/{name}" in RESERVED else tenant
 
     for pool, runs in grouped(record.runs, pool_of).items():
-        limits, running = history(record, "limit", pool), []
+        limits, running = History(record, "limit", pool), []
         for run in sorted(runs, key=lambda run: run.began):
             if run.until == run.began:
                 continue  # It may have been dead by the time that the witness heard it.
             running = [other for other in running if other.until > run.began] + [run]
             # The last of these to be admitted was admitted after all had been sent.
             since = max(sent.get(other.token, 0) for other in running)
-            limit = max(possible(limits, since, run.began), default=TENANTS.get(pool))
+            limit = max(limits.possible(since, run.began), default=TENANTS.get(pool))
             yield (pool, len(running), limit, run), len(running) <= limit
 
 
@@ -106,10 +116,10 @@ def no_false_429(record):
 
 
 def alias_is_followed(record, grace):
-    versions, runs = history(record, "alias", ALIASED), record.runs_by_token()
+    versions, runs = History(record, "alias", ALIASED), record.runs_by_token
     for call in (call for call in record.calls if call.function == f"{ALIASED}:live"):
         for run in runs[call.token]:
-            yield (call, run), int(run.code.split("/")[2]) in possible(versions, call.sent - grace, run.began)
+            yield (call, run), int(run.code.split("/")[2]) in versions.possible(call.sent - grace, run.began)
 
 
 @promise
@@ -122,6 +132,17 @@ def alias_in_five_seconds(record):
 def alias_at_once(record):
     """An invoke that is sent after a change was acknowledged sees that change."""
     return alias_is_followed(record, grace=0)
+
+
+@promise
+def code_changes_at_once(record):
+    """So does one sent after a function was created, given new code or deleted, though its name is reused."""
+    builds = History(record, "life", REBORN)
+    for call in (call for call in record.calls if call.function == REBORN):
+        for run in record.runs_by_token[call.token]:
+            yield (call, run), int(run.code.split("/")[2]) in builds.possible(call.sent, run.began)
+        if call.status == 404:
+            yield call, None in builds.possible(call.sent, call.done)
 
 
 @promise
@@ -139,16 +160,26 @@ def answered_in_time(record):
 @promise
 def success_is_true(record):
     """Success is reported only for a run that finished, and with that run's own result."""
-    runs = record.runs_by_token()
+    runs = record.runs_by_token
     for call in filter(succeeded, synchronous(record)):
         finished = [run for run in runs[call.token] if run.step == "finished"]
         yield call, call.result in [{"run": run.run, "token": run.token} for run in finished]
 
 
 @promise
+def payloads_arrive_whole(record):
+    """Payloads and results of up to 5 MB, and events of up to 1 MB, arrive as they were sent."""
+    for call in (call for call in record.calls if call.function == PARCELS and call.phase == "load"):
+        for run in record.runs_by_token[call.token]:
+            yield (call, run), run.parcel == call.parcel
+        if succeeded(call):
+            yield call, call.echo == call.parcel
+
+
+@promise
 def refusal_is_true(record):
     """A synchronous invoke that got 429 or 5xx never began."""
-    runs = record.runs_by_token()
+    runs = record.runs_by_token
     for call in (call for call in synchronous(record) if (call.status or 0) >= 400):
         yield call, not runs[call.token]
 
@@ -156,7 +187,7 @@ def refusal_is_true(record):
 @promise
 def never_twice(record):
     """No synchronous invoke runs twice."""
-    runs = record.runs_by_token()
+    runs = record.runs_by_token
     for call in synchronous(record):
         yield (call, runs[call.token]), len(runs[call.token]) <= 1
 
@@ -171,15 +202,30 @@ def runs_end(record):
 @promise
 def strangers_stay_out(record):
     """A forged, revoked or other tenant's key runs nothing."""
-    runs = record.runs_by_token()
-    for call in (call for call in record.calls if call.key):
+    runs = record.runs_by_token
+    for call in (call for call in record.calls if call.key and call.phase == "load"):
         yield call, call.status != 200 and not runs[call.token]
+
+
+@promise
+def revoked_at_once(record):
+    """Once a revocation is acknowledged, the key runs nothing on any front-end, even one that is cut off."""
+    for call in (call for call in record.calls if call.phase == "just revoked"):
+        yield call, call.status not in (200, 202) and not record.runs_by_token[call.token]
+
+
+@promise
+def new_keys_work(record):
+    """A new key works at once on every healthy front-end."""
+    for call in (call for call in record.calls if call.phase == "new key"):
+        if not disturbed(record, call, call.frontend, OUTAGE_S):
+            yield call, call.status != 403
 
 
 @promise
 def nothing_saved_is_lost(record):
     """Every function whose creation was acknowledged is never said to be missing, and runs in the end."""
-    for call in (call for call in record.calls if not call.key):
+    for call in (call for call in record.calls if not call.key and call.function != REBORN):
         yield call, succeeded(call) if call.phase == "roll call" else call.status not in (403, 404)
 
 
@@ -193,9 +239,22 @@ def logs_are_kept(record):
 
 
 @promise
+def logs_outlast_a_store(record):
+    """A line can be read two seconds after it was printed, whichever one store is failing."""
+    calls = {call.token: call for call in record.calls if call.function == DIARY and succeeded(call)}
+    for read in (read for read in record.endings if read.what == "diary" and read.token in calls):
+        call = calls[read.token]
+        struck = {node for fault in record.faults_during(call.sent, read.at) for node in fault.nodes}
+        if len(struck & set(named("nats"))) < 2 and not disturbed(
+            record, call, "worker", OUTAGE_S, before_s=1
+        ):
+            yield (call, read), read.token in read.found
+
+
+@promise
 def stores_and_routine_fail_nothing(record):
     """No invoke fails for a store's failure, an outage of etcd, a restart, a hand-over or a move."""
-    failures = {fault.kind for fault in record.faults} - ROUTINE
+    failures = {fault.kind for fault in record.faults} - ROUTINE - {"cut from etcd"}
     for call in synchronous(record):
         if call.function in BYSTANDERS and call.act == "finish" and call.status is not None:
             if not disturbed(record, call, ("frontend", "placement", "worker"), LEASE_S, failures):
@@ -205,7 +264,7 @@ def stores_and_routine_fail_nothing(record):
 @promise
 def events_are_accepted(record):
     """A healthy front-end accepts events while one store, a dispatcher or all of etcd is down."""
-    for call in (call for call in record.calls if call.mode == "Event"):
+    for call in (call for call in record.calls if call.mode == "Event" and not call.key):
         # After a cut, TCP takes up to as long again to notice that it is over.
         if not disturbed(record, call, call.frontend, OUTAGE_S):
             yield call, call.status == 202 or two_stores_down(record, call)
@@ -219,7 +278,7 @@ def service_goes_on(record):
         sent = sorted(call.sent for call in its)
         served = sorted(call.sent for call in its if succeeded(call))
         for before, after in itertools.pairwise([sent[0], *served, sent[-1]]):
-            yield (tenant, before, after), after - before < OUTAGE_S
+            yield (tenant, before, after), after - before < OUTAGE_S or blackout(record, before, after)
 
 
 @promise
@@ -237,6 +296,23 @@ def nothing_leaks(record):
     for node, (what, allowed) in itertools.product(before, GROWTH.items()):
         growth = getattr(after.get(node), what, math.inf) - getattr(before[node], what)
         yield (node, what, growth), growth <= allowed
+
+
+@promise
+def nothing_creeps(record):
+    """Nor does a process that lives for ten minutes under load hold much more late in its life than early."""
+    for node, seconds, figures in long_lives(record.samples):
+        for what, (early, late) in figures.items():
+            yield (node, seconds, what, early, late), late - early <= GROWTH[what]
+
+
+@promise
+def nothing_crashes(record):
+    """No node panics, but on a damaged disk. Nor does any of the audit's clients."""
+    damaged = {node for fault in record.faults if fault.kind == "damaged disk" for node in fault.nodes}
+    for ending in record.endings:
+        if ending.what == "crashed clients" or (ending.what == "panics" and ending.node not in damaged):
+            yield ending, not ending.found
 
 
 @promise
@@ -258,32 +334,20 @@ def found(record, what):
     return [item for ending in record.endings if ending.what == what for item in ending.found]
 
 
-def disturbed(record, call, names, after_s, kinds=None):
-    """Whether a fault was on a node whose name starts so, during the call or just before it."""
+def disturbed(record, call, names, after_s, kinds=None, before_s=0):
+    """Whether a fault was on a node whose name starts so, during the call or close to it."""
     return any(
-        fault.began <= call.done
-        and call.sent <= fault.ended + after_s
-        and (kinds is None or fault.kind in kinds)
-        and any(node.startswith(names) for node in fault.nodes)
-        for fault in record.faults
+        (kinds is None or fault.kind in kinds) and any(node.startswith(names) for node in fault.nodes)
+        for fault in record.faults_during(call.sent - after_s, call.done + before_s)
     )
 
 
 def two_stores_down(record, call):
-    """Only faults from outside do this, such as a loss of power on every store at once."""
-    return sum(disturbed(record, call, f"nats-{number}", 0, {"power loss"}) for number in range(3)) >= 2
+    """Only a loss of power on every store at once does this."""
+    return sum(disturbed(record, call, node, 0, {"power loss"}) for node in named("nats")) >= 2
 
 
-def history(record, what, of):
-    """Each value written, with the earliest and the latest time at which it can have been in force."""
-    changes = [change for change in record.changes if (change.what, change.of) == (what, of)]
-
-    def replaced(change):
-        landed = change.done + (0 if change.acknowledged else STRAGGLER_S)
-        return min((c.done for c in changes if c.acknowledged and c.sent >= landed), default=math.inf)
-
-    return [(change.value, change.sent, replaced(change)) for change in changes]
-
-
-def possible(history, since, until):
-    return [value for value, earliest, latest in history if earliest <= until and since <= latest]
+def blackout(record, since, until):
+    """Whether every machine lost power, which nothing is promised to ride out."""
+    losses = [fault for fault in record.faults_during(since, until) if fault.kind == "power loss"]
+    return {node for fault in losses for node in fault.nodes} == set(NODES)

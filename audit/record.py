@@ -1,7 +1,10 @@
 """What happened in a run: a file of JSON lines for each kind of fact, timed in Unix seconds."""
 
 import collections
+import functools
 import json
+import os
+import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import SimpleNamespace as Fact
@@ -17,13 +20,34 @@ class Record:
     endings: list = field(default_factory=list)  # What was found once the faults were over.
 
     @classmethod
-    def read(cls, folder):
-        kinds = ("calls", "changes", "faults", "samples", "endings")
-        journal = Journal(folder)
-        return cls(runs=runs_of(journal.read("steps")), **{kind: journal.read(kind) for kind in kinds})
+    def read(cls, *folders):
+        def facts(kind):
+            return (fact for folder in folders for fact in Journal(folder).read(kind))
 
+        kinds = ("calls", "changes", "faults", "samples", "endings")
+        return cls(runs=runs_of(facts("steps")), **{kind: list(facts(kind)) for kind in kinds})
+
+    @functools.cached_property
     def runs_by_token(self):
         return grouped(self.runs, lambda run: run.token)
+
+    @functools.cached_property
+    def faults_by_minute(self):
+        """Each fault under every minute that it touches, since an hour has thousands."""
+        minutes = collections.defaultdict(list)
+        for fault in self.faults:
+            for minute in range(int(fault.began // 60), int(fault.ended // 60) + 1):
+                minutes[minute].append(fault)
+        return minutes
+
+    def faults_during(self, since, until):
+        """One that spans two minutes may come twice."""
+        return [
+            fault
+            for minute in range(int(since // 60), int(until // 60) + 1)
+            for fault in self.faults_by_minute[minute]
+            if fault.began <= until and since <= fault.ended
+        ]
 
 
 @dataclass
@@ -35,20 +59,32 @@ class Journal:
     def write(self, kind, /, **fact):
         with open(self.folder / f"{kind}.jsonl", "ab", buffering=0) as file:
             file.write(json.dumps(fact).encode() + b"\n")
+            if kind not in (
+                "calls",
+                "steps",
+                "changes",
+            ):  # The rest may come from a machine that loses power.
+                os.fsync(file.fileno())
 
-    def read(self, kind):
+    def read(self, kind, containing=""):
         path = self.folder / f"{kind}.jsonl"
-        whole_lines = path.read_text().split("\n")[:-1] if path.exists() else []
-        return [Fact(**json.loads(line)) for line in whole_lines]
+        if path.exists():
+            with path.open() as lines:
+                for line in lines:
+                    if line.endswith("\n") and containing in line:
+                        yield Fact(**{sys.intern(name): value for name, value in json.loads(line).items()})
 
 
 def runs_of(steps):
     """Each run was certainly under way from `began` to `until`, and perhaps for longer."""
-    for_each_run = grouped(steps, lambda step: step.run).values()
-    return [
-        Fact(**{**vars(said[0]), "step": said[-1].step}, began=said[0].at, until=said[-2:][0].at)
-        for said in for_each_run
-    ]
+    runs = {}
+    for step in steps:
+        if run := runs.get(step.run):
+            run.until, run.at, run.step = run.at, step.at, step.step
+        else:
+            step.began = step.until = step.at
+            runs[step.run] = step
+    return list(runs.values())
 
 
 def grouped(items, key):

@@ -2,9 +2,11 @@
 
 import pytest
 
+from .cluster import ROLES
 from .promises import PROMISES
 from .record import Fact, Record, runs_of
-from .workload import ALIASED, CAPPED, POLITE
+from .timetable import timetable
+from .workload import ALIASED, CAPPED, DIARY, DOOR, PARCELS, POLITE, REBORN
 
 PAGE = "shop/page-0"
 
@@ -34,11 +36,25 @@ class Story(Record):
         self.ask("poison", "mail/send", at=10, mode="Event", status=202, act="fail")
         for attempt in range(3):
             self.run("poison", "mail/send/1", at=11 + attempt, step="failed")
+        for at, build in [(0, 1), (10, None), (20, 2)]:
+            self.change("life", REBORN, build, at=at)
+        self.ask("deleted", REBORN, at=11, status=404, error="ResourceNotFoundException")
+        self.serve("reborn", REBORN, at=21, version=2)
+        self.serve("new key", DOOR, at=10, key="passing", phase="new key")
+        self.ask(
+            "old key", DOOR, at=12, key="passing", phase="just revoked", status=403, error="Unrecognized"
+        )
+        self.serve("parcel", PARCELS, at=10, parcel="digest", echo="digest")
+        self.alter_run("parcel", parcel="digest")
+        self.serve("diary", DIARY, at=10)
         self.faults.append(Fact(kind="pause", nodes=["frontend-1"], began=50, ended=55, trouble=None))
         held = dict(node="worker-0", memory_mb=20, descriptors=50, cgroups=10, disk_mb=1)
         self.samples += [Fact(phase="before", **held), Fact(phase="after", **held)]
+        self.samples += [Fact(phase="load", pid=7, at=at, **held) for at in range(0, 1000, 100)]
         found = {"dead letters": ["poison"], "logs": ["roll call"], "leftovers": []}
         self.endings += [Fact(what=what, found=items) for what, items in found.items()]
+        self.endings.append(Fact(what="diary", token="diary", found=["diary"], at=13))
+        self.endings.append(Fact(what="panics", node="worker-0", found=[]))
 
     def change(self, what, of, value, at, acknowledged=True):
         self.changes.append(
@@ -62,7 +78,7 @@ class Story(Record):
         vars(next(call for call in self.calls if call.token == token)).update(facts)
 
     def alter_run(self, token, **facts):
-        vars(self.runs_by_token()[token][0]).update(facts)
+        vars(next(run for run in self.runs if run.token == token)).update(facts)
 
 
 PLANTED = [
@@ -97,11 +113,22 @@ PLANTED = [
     ("events_are_accepted", lambda s: s.alter_call("event", status=503)),
     ("service_goes_on", lambda s: s.ask("unserved", PAGE, at=23, status=503)),
     ("nodes_recover", lambda s: setattr(s.faults[0], "trouble", "not ready")),
-    ("nothing_leaks", lambda s: s.samples.pop()),
+    ("nothing_leaks", lambda s: s.samples.pop(1)),
     *[
         ("nothing_leaks", lambda s, what=what: setattr(s.samples[1], what, 300))
         for what in ("memory_mb", "descriptors", "cgroups", "disk_mb")
     ],
+    ("nothing_creeps", lambda s: [setattr(sample, "descriptors", 120) for sample in s.samples[-2:]]),
+    ("nothing_crashes", lambda s: s.endings[4].found.append("thread 'main' panicked at")),
+    ("attempts_are_not_wasted", lambda s: s.alter_run("poison", step="begin")),
+    ("code_changes_at_once", lambda s: s.alter_run("reborn", code=f"{REBORN}/1")),
+    ("code_changes_at_once", lambda s: s.run("deleted", f"{REBORN}/1", at=11)),
+    ("code_changes_at_once", lambda s: s.alter_call("reborn", status=404)),
+    ("payloads_arrive_whole", lambda s: s.alter_run("parcel", parcel="another")),
+    ("payloads_arrive_whole", lambda s: s.alter_call("parcel", echo="another")),
+    ("revoked_at_once", lambda s: s.run("old key", f"{DOOR}/1", at=12)),
+    ("new_keys_work", lambda s: s.alter_call("new key", status=403)),
+    ("logs_outlast_a_store", lambda s: s.endings[3].found.clear()),
     ("down_leaves_nothing", lambda s: s.endings[2].found.append("/proc/7")),
 ]
 
@@ -121,3 +148,9 @@ def test_a_run_lasts_only_as_long_as_the_witness_can_prove():
     steps = [Fact(run="a", step=step, at=at) for step, at in [("begin", 1), ("alive", 2), ("finished", 9)]]
     [run] = runs_of(steps)
     assert (run.began, run.until, run.step) == (1, 2, "finished")
+
+
+def test_ten_minutes_of_timetable_fail_every_role_in_every_way():
+    struck = {(entry.kind, entry.nodes[0].split("-")[0]) for entry in timetable(1, 600)}
+    ways = ["kill", "pause", "cut", "cut inward", "cut outward", "restart", "power loss"]
+    assert {(way, role) for way in ways for role in ROLES} <= struck

@@ -1,11 +1,14 @@
 """The tenants, what they do while nodes fail, and what they look at afterwards."""
 
+import contextlib
+import functools
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from botocore.exceptions import BotoCoreError, ClientError
+
 from .clients import TIMEOUT_S
-from .record import Record
 
 TENANTS = {"tollgate": 1000, "shop": 1000, "blog": 1000, "mail": 1000, "small": 6}
 BYSTANDERS = [f"{tenant}/page-{number}" for number in range(4) for tenant in ("shop", "blog", "mail")]
@@ -15,6 +18,10 @@ CAPPED = "blog/capped"  # Always asked for more than its changing limit.
 POLITE = "shop/polite"  # Never asked for more than its limit.
 SHARING = ["small/one", "small/two"]  # Their limit is their tenant's.
 EVENTS = ["mail/send", "tollgate/tickets"]
+DOOR = "mail/door"  # Invoked with keys that come and go.
+PARCELS = "blog/parcels"
+DIARY = "blog/diary"  # Its log is read back while nodes fail.
+REBORN = "shop/reborn"  # Created, updated and deleted, over and over.
 RESERVED = {SALE: 200, CAPPED: 5, POLITE: 4}
 VERSIONS = 24
 
@@ -27,7 +34,9 @@ def set_up(clients):
     clients.keys["revoked"] = run("key", "create", "--tenant", "shop", "--json")
     run("key", "revoke", clients.keys["revoked"]["access_key_id"], "--tenant", "shop")
     clients.disconnect()
-    done = [clients.create(name) for name in [*BYSTANDERS, *RESERVED, *SHARING, *EVENTS, ALIASED]]
+    names = [*BYSTANDERS, *RESERVED, *SHARING, *EVENTS, ALIASED, DOOR, PARCELS, DIARY]
+    done = [clients.create(name) for name in names]
+    done += [clients.create(REBORN, "life")]
     done += [clients.reserve(name, limit) for name, limit in RESERVED.items()]
     done += [clients.publish(ALIASED, version) for version in range(2, VERSIONS + 1)]
     done += [clients.point(ALIASED, 1, "create_alias")]
@@ -111,21 +120,76 @@ def owners(clients, random, end):
     )
 
 
+def locksmiths(clients, random, end):
+    """Makes a key and revokes it, and tries it on every front-end straight after each answer."""
+
+    def keys(*arguments):
+        return clients.cluster.operate("key", *arguments, "--tenant", "mail")
+
+    def try_everywhere(phase):
+        knock = functools.partial(clients.invoke, DOOR, key="passing", phase=phase)
+        ways = itertools.product(clients.cluster.frontends, ["RequestResponse", "Event"])
+        together(*[functools.partial(knock, frontend=frontend, mode=mode) for frontend, mode in ways])
+
+    while time.time() < end:
+        time.sleep(random.uniform(0.5, 2))
+        with contextlib.suppress(RuntimeError):  # An answer that is an error promises nothing.
+            for stray in {key["access_key_id"] for key in keys("list", "--json")}:
+                if stray != clients.keys["mail"]["access_key_id"]:
+                    keys("revoke", stray)
+            clients.replace_key("passing", keys("create", "--json"))
+            try_everywhere("new key")
+            time.sleep(random.uniform(0, 3))  # So that a cut can come between the two.
+            keys("revoke", clients.keys["passing"]["access_key_id"])
+            try_everywhere("just revoked")
+
+
+def rebirths(clients, random, end):
+    builds = itertools.count(2)
+    for change in itertools.cycle(
+        [
+            lambda: clients.publish(REBORN, next(builds), "life"),
+            lambda: clients.change("life", REBORN, None, "delete_function"),
+            lambda: clients.create(REBORN, "life", next(builds)),
+        ]
+    ):
+        if time.time() > end:
+            return
+        change()
+        together(*[lambda f=f: clients.invoke(REBORN, frontend=f) for f in clients.cluster.frontends])
+        time.sleep(random.uniform(0, 1.5))
+
+
+def parcels(clients, random, end):
+    for start in arrivals(random, end, lambda _: 3):
+        mode, most = random.choice([("RequestResponse", 2_500_000)] * 2 + [("Event", 500_000)])
+        parcel = random.randbytes(int(most ** random.random())).hex()
+        start(clients.invoke, PARCELS, mode=mode, parcel=parcel)
+
+
+def diarists(clients, random, end):
+    while time.time() < end:
+        call = clients.invoke(DIARY)
+        time.sleep(2)
+        with contextlib.suppress(BotoCoreError, ClientError):
+            found = clients.read_log(DIARY, call["sent"] - 1, random.choice(list(clients.cluster.frontends)))
+            clients.journal.write("endings", what="diary", token=call["token"], found=found, at=time.time())
+
+
 STREAMS = [bystanders, sale, crowds, polite, aliased, events, strangers, owners]
+STREAMS += [locksmiths, rebirths, parcels, diarists]
 
 
 def look_back(clients):
     """With every node up again: are the events run, the slots free, and the code and logs there?"""
     journal = clients.journal
     time.sleep(TIMEOUT_S + 3)  # Until every lease has ended.
-    deadline = time.time() + 60
-    while True:
-        record = Record.read(journal.folder)
+    accepted = {call.token: call.request_id for call in journal.read("calls", '"status": 202')}
+    for _ in range(12):
         dead = [line for tenant in TENANTS for line in clients.cluster.dead_letters(clients.keys[tenant])]
-        settled = {run.request_id for run in record.runs if run.step == "finished"} | set(dead)
-        if time.time() > deadline or all(c.request_id in settled for c in record.calls if c.status == 202):
+        if set(unfinished(journal, accepted).values()) <= set(dead):
             break
-        time.sleep(2)
+        time.sleep(5)
     journal.write("endings", what="dead letters", found=dead)
 
     clients.reserve(CAPPED, RESERVED[CAPPED])
@@ -135,19 +199,22 @@ def look_back(clients):
         (SHARING[1], TENANTS["small"]),
     ]:
         together(*[lambda name=name: clients.invoke(name, 2, phase="rush")] * (2 * limit))
-    since = int(time.time() * 1000) - 1000
-    for name in sorted({c.of for c in record.changes if c.what == "code" and c.acknowledged}):
+    since = time.time() - 1
+    for name in sorted({c.of for c in journal.read("changes") if c.what == "code" and c.acknowledged}):
         clients.invoke(name, phase="roll call")
 
     time.sleep(2)
-    logs = clients.sdk("shop", next(iter(clients.cluster.frontends)), "logs")
-    printed = []
-    for name in (name.removeprefix("shop/") for name in BYSTANDERS if name.startswith("shop/")):
-        pages = logs.get_paginator("filter_log_events")
-        lines = pages.paginate(logGroupName=f"/aws/lambda/{name}", startTime=since).search("events[]")
-        printed += [line["message"].strip() for line in lines]
+    frontend, pages = next(iter(clients.cluster.frontends)), [n for n in BYSTANDERS if n.startswith("shop/")]
+    printed = [line for name in pages for line in clients.read_log(name, since, frontend)]
     journal.write("endings", what="logs", found=printed)
     clients.disconnect()
+
+
+def unfinished(journal, events):
+    """Reads only the lines that it needs, since an hour leaves millions."""
+    tokens = {step.run: step.token for step in journal.read("steps", '"begin"') if step.token in events}
+    finished = {tokens.get(step.run) for step in journal.read("steps", '"finished"')}
+    return {token: event_id for token, event_id in events.items() if token not in finished}
 
 
 def together(*tasks):

@@ -1,0 +1,34 @@
+"""Prints what a record holds, and the verdict on each promise."""
+
+import collections
+
+from .leaks import long_lives
+from .promises import PROMISES
+
+
+def report(record):
+    """Returns the exit code."""
+    print(f"{len(record.calls)} calls:", tally(f"{c.status} {c.error or 'ok'}" for c in record.calls))
+    print(f"{len(record.changes)} changes:", tally(f"{c.what} {c.status}" for c in record.changes))
+    print(f"{len(record.faults)} faults:", tally(fault.kind for fault in record.faults))
+    for node, seconds, floors in long_lives(record.samples):
+        held = ", ".join(f"{what} {early} to {late}" for what, (early, late) in floors.items())
+        print(f"{node} lived for {seconds} s: {held}")
+    return int(not all([verdict(check, record) for check in PROMISES]))
+
+
+def verdict(check, record):
+    judged, violations = 0, []
+    for evidence, held in check(record):
+        judged += 1
+        if not held:
+            violations.append(evidence)
+    result = f"{len(violations)} BROKEN" if violations else "held" if judged else "not tried"
+    print(f"{result:>12} of {judged:>7}  {check.__name__}: {check.__doc__}", flush=True)
+    for evidence in violations[:3]:
+        print(f"{'':>14}{evidence}")
+    return not violations
+
+
+def tally(names):
+    return ", ".join(f"{name} ({count})" for name, count in collections.Counter(names).most_common())
