@@ -54,9 +54,14 @@ impl Caller {
 
     /// A tenant that has ever been moved may have changed hands between our reading and our writing.
     async fn confirm(&self, settled_in: Option<PartitionId>, revision: Revision) -> anyhow::Result<()> {
-        if let Some(partition) = settled_in {
-            return self.confirm_in(partition, revision).await;
+        match settled_in {
+            Some(partition) => self.confirm_in(partition, revision).await,
+            None => self.confirm_all().await,
         }
+    }
+
+    /// Returns once the tenant's owner has all that was saved before this call.
+    pub async fn confirm_all(&self) -> anyhow::Result<()> {
         let catalog = self.control.mirror.catch_up().await?;
         let account = catalog.accounts.get(&self.id).context("the tenant is gone")?;
         self.confirm_in(account.home(), catalog.revision).await

@@ -19,7 +19,7 @@ use store::Change;
 use wire::unix_ms;
 
 use crate::caller::{Caller, principal};
-use crate::error::{Error, Result, within_quota};
+use crate::error::{Error, Result, unavailable, within_quota};
 use crate::request::{Path, Query};
 use crate::{Control, Routes, operator, timestamp};
 
@@ -67,6 +67,7 @@ async fn create(holder: Holder) -> Result<(StatusCode, Json<KeyPair>)> {
     Ok((StatusCode::CREATED, Json(pair)))
 }
 
+/// Answers once no new invoke with the key will run (rule 9).
 async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
     let plan = |catalog: &Catalog| {
         if catalog.keys.get(&id).is_none_or(|key| key.holder != holder.principal) {
@@ -77,8 +78,16 @@ async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
         }
         Ok((holder.change(catalog, &id, None)?, ()))
     };
-    holder.control.transact(plan).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let revoked = holder.control.transact(plan).await;
+    // A 404 waits too, since it may answer the retry of a revocation that was saved but not confirmed.
+    if let Some(tenant) = &holder.tenant
+        && revoked.as_ref().err().is_none_or(|error| error.status == StatusCode::NOT_FOUND)
+    {
+        let confirmed = tenant.confirm_all().await;
+        confirmed
+            .map_err(|cause| unavailable("The key is gone, but invokes may not see that yet", &cause))?;
+    }
+    revoked.map(|_| StatusCode::NO_CONTENT)
 }
 
 /// Makes the key in `operator.json` an operator's key, once. So a new file is the way back in for

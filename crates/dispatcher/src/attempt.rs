@@ -6,7 +6,7 @@ use crate::{
     policy::{self, Report},
     schedule::End,
 };
-use model::{Answer, Cause, Ending, Event, EventPolicy, Invocation, InvokeError, PartitionId};
+use model::{Answer, Cause, Ending, Event, EventPolicy, Invocation, InvokeError, PartitionId, Pass};
 use std::{
     pin::pin,
     time::{Duration, Instant},
@@ -89,8 +89,9 @@ impl Attempt<'_> {
             payload: payload.clone(),
             ..Invocation::default()
         };
-        let invoker = &self.desk.services.invoker;
-        let mut answer = pin!(invoker.invoke(partition, target, &invocation, Instant::now(), run_timeout));
+        let (invoker, pass) = (&self.desk.services.invoker, Pass::default());
+        let mut answer =
+            pin!(invoker.invoke(partition, target, &pass, &invocation, Instant::now(), run_timeout));
         if let Ok(answer) = timeout(LONG_RUN, &mut answer).await {
             return answer;
         }

@@ -4,9 +4,8 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::StatusCode;
 use http::request::Parts;
-use model::{Account, ApiError, Catalog, Principal, Revision, Secret};
+use model::{Account, ApiError, Catalog, Principal, Revision, Secret, Seen};
 use rustc_hash::FxHashMap;
 use sigv4::{BodyHash, Claim, SigningKey};
 
@@ -53,13 +52,13 @@ impl Keys {
 
     /// Reads a request's body, of at most `limit` bytes, and checks the signature that covers it.
     /// Also returns the key's ID.
-    pub async fn authenticate<'r>(
+    pub async fn authenticate(
         &self,
         directory: &Directory,
-        request: &'r Parts,
+        request: &Parts,
         upload: &mut Upload<'_>,
         limit: usize,
-    ) -> Result<(Caller, &'r str, Bytes), ApiError> {
+    ) -> Result<(Caller, Seen, Bytes), ApiError> {
         let claim = Claim::parse(request, jiff::Timestamp::now())?;
         if claim.region != self.region {
             let message = format!("Credential should be scoped to this cluster's region, '{}'.", self.region);
@@ -75,10 +74,12 @@ impl Keys {
             let unsure =
                 || ApiError::unavailable("This key is new or wrong, and can't be looked up just now.");
             let catalog = directory.caught_up().await.ok_or_else(unsure)?;
-            look_up(&catalog, claim.access_key_id).ok_or_else(unknown_key)?;
+            look_up(&catalog, claim.access_key_id).ok_or_else(ApiError::unknown_key)?;
         }
         let (body, hash) = upload.read(limit).await?;
-        Ok((self.verify(&directory.catalog(), &claim, hash)?, claim.access_key_id, body))
+        let catalog = directory.catalog();
+        let caller = self.verify(&catalog, &claim, hash)?;
+        Ok((caller, Seen { id: claim.access_key_id.into(), at: catalog.revision }, body))
     }
 
     fn verify(&self, catalog: &Catalog, claim: &Claim, body: BodyHash) -> Result<Caller, ApiError> {
@@ -97,7 +98,7 @@ impl Keys {
                 return Ok(key.caller.clone());
             }
         }
-        let (caller, secret) = look_up(catalog, claim.access_key_id).ok_or_else(unknown_key)?;
+        let (caller, secret) = look_up(catalog, claim.access_key_id).ok_or_else(ApiError::unknown_key)?;
         let signing = SigningKey::derive(&secret.0, claim.scope);
         claim.verify(&signing, body)?;
         if remembered.len() >= MOST_REMEMBERED_KEYS {
@@ -121,9 +122,4 @@ fn look_up<'a>(catalog: &'a Catalog, access_key_id: &str) -> Option<(Caller, &'a
         Principal::Operator => Caller::Operator,
     };
     Some((caller, &key.secret))
-}
-
-fn unknown_key() -> ApiError {
-    let message = "The access key ID is unknown, or has been revoked.";
-    ApiError::new(StatusCode::FORBIDDEN, "UnrecognizedClientException", message)
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
-use model::{ApiError, NodeConfig, RequestId};
+use model::{ApiError, NodeConfig, Pass, RequestId};
 use store::Mirror;
 use store::nats::events::EventQueue;
 use tokio_rustls::TlsAcceptor;
@@ -18,7 +18,7 @@ use crate::budget::{Budget, Charge, Holder, Standing};
 use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error;
-use crate::invoke::{self, Invokes, Order};
+use crate::invoke::{self, Invokes, Order, Sender};
 use crate::overload::Overload;
 use crate::proxy::Proxy;
 use crate::route::Route;
@@ -144,13 +144,14 @@ impl Gateway {
         let _running = upload.connection.run_for(holder);
         match (route, caller) {
             (Route::Invoke { function }, Caller::Tenant(account)) => {
-                self.invokes.receive(&self.directory, account, function, request, request_id, body).await
+                let sender = Sender { account, pass: Pass { key: Some(key), url: None } };
+                self.invokes.receive(&self.directory, sender, function, request, request_id, body).await
             }
             (Route::Invoke { .. }, Caller::Operator) => {
                 Err(ApiError::forbidden("The operator has no functions. Sign with a tenant's key."))
             }
             (_, caller) => {
-                let forward = self.proxy.forward(caller.principal(), key, request, request_id, body);
+                let forward = self.proxy.forward(caller.principal(), &key.id, request, request_id, body);
                 Box::pin(forward).await.map(Received::Answered)
             }
         }

@@ -13,12 +13,13 @@ use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use invoker::Invoker;
 use metrics::Counter;
 use model::{
-    Account, Answer, ApiError, Ending, Event, Invocation, InvokeError, NodeConfig, Outcome, Qualifier,
+    Account, Answer, ApiError, Ending, Event, Invocation, InvokeError, NodeConfig, Outcome, Pass, Qualifier,
     RequestId, Target, Version, VersionNumber, limits,
 };
 use serde::de::IgnoredAny;
 use store::nats::events::{AcceptError, EventQueue};
 use tokio::task::JoinError;
+use tokio::time::sleep;
 
 use crate::directory::Directory;
 use crate::gateway::Received;
@@ -40,6 +41,9 @@ const TRACE_BYTES: usize = 512;
 const IN_PLACE_BYTES: usize = 128 << 10;
 /// Assumed until the owner answers, for a function that is too new for this node to know.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
+/// An owner that has not vetted an invoke by then may be gone, so etcd is asked as well.
+const OWNERS_HEAD_START: Duration = Duration::from_millis(50);
+const VET_WITHIN: Duration = Duration::from_secs(3);
 const MOST_FAILURES_LOGGED_A_SECOND: u32 = 200;
 
 pub struct Invokes {
@@ -52,9 +56,15 @@ pub struct Invokes {
     failures_logged: Cell<(Instant, u32)>,
 }
 
+/// Whose invoke it is, and on what grounds we think so.
+pub struct Sender {
+    pub account: Arc<Account>,
+    pub pass: Pass,
+}
+
 /// A synchronous invoke that has passed every check.
 pub struct Order {
-    account: Arc<Account>,
+    sender: Sender,
     target: Target,
     invocation: Invocation,
     arrived: Instant,
@@ -77,14 +87,14 @@ impl Invokes {
     pub async fn receive(
         &self,
         directory: &Directory,
-        account: Arc<Account>,
+        sender: Sender,
         function: &str,
         request: &Parts,
         request_id: RequestId,
         body: Bytes,
     ) -> Result<Received, ApiError> {
         let arrived = Instant::now();
-        let target = route::target(function, request.uri.query(), account.tenant.id, &self.region)?;
+        let target = route::target(function, request.uri.query(), sender.account.tenant.id, &self.region)?;
         let invocation = Invocation {
             request_id,
             qualifier: target.qualifier.clone(),
@@ -95,29 +105,29 @@ impl Invokes {
         };
         match request.headers.get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
             None | Some(b"RequestResponse") => {
-                Ok(Received::Invoke(Order { account, target, invocation, arrived }))
+                Ok(Received::Invoke(Order { sender, target, invocation, arrived }))
             }
             // Boxed, so as not to enlarge the future of every synchronous invoke.
             Some(b"Event") => {
-                Box::pin(self.enqueue(directory, &account, &target, invocation)).await.map(Received::Answered)
+                Box::pin(self.enqueue(directory, &sender, &target, invocation)).await.map(Received::Answered)
             }
-            Some(b"DryRun") => match dry_run(directory, &target, request_id).await {
-                Ok(response) => Ok(Received::Answered(response)),
-                Err(error) => Err(ApiError::not_run(error, || self.arn(&target))),
-            },
+            Some(b"DryRun") => {
+                Box::pin(self.vet(directory, &sender, &target, request_id)).await?;
+                Ok(Received::Answered(empty(StatusCode::NO_CONTENT)))
+            }
             Some(_) => Err(ApiError::malformed("invocationType", "be Event, RequestResponse or DryRun")),
         }
     }
 
     pub async fn carry_out(&self, order: Order) -> Result<Response<Bytes>, ApiError> {
-        let answer = self.run(&order.account, &order.target, &order.invocation, order.arrived).await;
+        let answer = self.run(&order.sender, &order.target, &order.invocation, order.arrived).await;
         answer.map(respond).map_err(|error| ApiError::not_run(error, || self.arn(&order.target)))
     }
 
     /// The partition's owner says whether the function exists. Our catalog only hints at its timeout.
     pub async fn run(
         &self,
-        account: &Account,
+        Sender { account, pass }: &Sender,
         target: &Target,
         invocation: &Invocation,
         arrived: Instant,
@@ -125,12 +135,9 @@ impl Invokes {
         let timeout =
             version(account, target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
         let request_id = invocation.request_id;
-        let answer = self.invoker.invoke(account.home(), target, invocation, arrived, timeout).await;
+        let answer = self.invoker.invoke(account.home(), target, pass, invocation, arrived, timeout).await;
         let answer = answer.inspect_err(|error| {
-            if !matches!(
-                error,
-                InvokeError::NotFound | InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit
-            ) {
+            if error.is_our_fault() {
                 self.log_failure(request_id, target, error);
             }
         })?;
@@ -159,27 +166,46 @@ impl Invokes {
     async fn enqueue(
         &self,
         directory: &Directory,
-        account: &Account,
+        sender: &Sender,
         target: &Target,
         Invocation { request_id: id, trace, payload, .. }: Invocation,
     ) -> Result<Response<Bytes>, ApiError> {
         if payload.len() > limits::ASYNC_REQUEST_BYTES {
             return Err(ApiError::too_large(limits::ASYNC_REQUEST_BYTES));
         }
-        if version(account, target, id).is_none() {
-            dry_run(directory, target, id)
-                .await
-                .map_err(|error| ApiError::not_run(error, || self.arn(target)))?;
-        }
+        self.vet(directory, sender, target, id).await?;
         let accepted_unix_ms = wire::unix_ms();
         let event = Event { id, target: target.clone(), accepted_unix_ms, trace, hops: 0, payload };
         self.events.accept(event).await.map_err(|error| match error {
             AcceptError::BacklogFull => ApiError::throttled(error),
             AcceptError::Busy | AcceptError::NotStored => ApiError::unavailable(error),
         })?;
-        let mut response = Response::default();
-        *response.status_mut() = StatusCode::ACCEPTED;
-        Ok(response)
+        Ok(empty(StatusCode::ACCEPTED))
+    }
+
+    /// Makes the checks that come with a lease, for an invoke that takes none here. Our own catalog won't do:
+    /// only the owner and etcd are sure to know of every change that was acknowledged.
+    async fn vet(
+        &self,
+        directory: &Directory,
+        Sender { account, pass }: &Sender,
+        target: &Target,
+        id: RequestId,
+    ) -> Result<(), ApiError> {
+        let by_etcd = async {
+            sleep(OWNERS_HEAD_START).await;
+            let catalog = directory.caught_up().await?;
+            let version =
+                catalog.accounts.get(&target.tenant).and_then(|account| version(account, target, id));
+            Some(pass.check(target, &catalog).and(version.map(drop).ok_or(InvokeError::NotFound)))
+        };
+        let verdict = tokio::select! {
+            biased;
+            verdict = self.invoker.vet(account.home(), target, pass) => verdict,
+            Some(verdict) = by_etcd => verdict,
+            () = sleep(VET_WITHIN) => Err(InvokeError::Unavailable),
+        };
+        verdict.map_err(|error| ApiError::not_run(error, || self.arn(target)))
     }
 
     fn arn(&self, Target { tenant, function, qualifier }: &Target) -> String {
@@ -192,19 +218,10 @@ fn version<'a>(account: &'a Account, target: &Target, request_id: RequestId) -> 
     Some(account.functions.get(&target.function)?.resolve(qualifier, request_id.dice())?)
 }
 
-/// With etcd out of reach it vouches for a function that it knows, but does not deny one that it lacks.
-async fn dry_run(
-    directory: &Directory,
-    target: &Target,
-    id: RequestId,
-) -> Result<Response<Bytes>, InvokeError> {
-    let caught_up = directory.caught_up().await;
-    let missing = if caught_up.is_some() { InvokeError::NotFound } else { InvokeError::Unavailable };
-    let catalog = caught_up.unwrap_or_else(|| directory.catalog());
-    catalog.accounts.get(&target.tenant).and_then(|account| version(account, target, id)).ok_or(missing)?;
+fn empty(status: StatusCode) -> Response<Bytes> {
     let mut response = Response::default();
-    *response.status_mut() = StatusCode::NO_CONTENT;
-    Ok(response)
+    *response.status_mut() = status;
+    response
 }
 
 fn respond(Answer { version, outcome }: Answer) -> Response<Bytes> {

@@ -7,8 +7,8 @@ mod owners;
 mod tallies;
 mod workers;
 
-use lease::{Call, CallEvent, Step};
-use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Role, Tally, Target};
+use lease::{Call, CallEvent, Step, message::Denial};
+use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target};
 use owners::Owners;
 use std::{
     rc::Rc,
@@ -17,6 +17,8 @@ use std::{
 use tokio::time::{sleep, timeout};
 use wire::Identity;
 use workers::Workers;
+
+const VET_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// One thread's links to every placement node and worker. It must live where `spawn_local` works.
 pub struct Invoker {
@@ -39,6 +41,7 @@ impl Invoker {
         &self,
         partition: PartitionId,
         target: &Target,
+        pass: &Pass,
         invocation: &Invocation,
         arrived: Instant,
         timeout_hint: Duration,
@@ -57,7 +60,8 @@ impl Invoker {
                         if !pause.is_zero() {
                             sleep(pause).await;
                         }
-                        self.owners.acquire(open.call.partition(), target, invocation.request_id.dice()).await
+                        let dice = invocation.request_id.dice();
+                        self.owners.acquire(open.call.partition(), target, pass, dice).await
                     };
                     timeout(until - now, acquire).await.unwrap_or(CallEvent::TimeUp)
                 }
@@ -76,6 +80,24 @@ impl Invoker {
             now = wire::now();
             step = open.call.handle(event, now);
             open.return_unused();
+        }
+    }
+
+    /// The owner's word on whether the pass is good and the function exists. Waits for as long as there is none.
+    pub async fn vet(
+        &self,
+        mut partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+    ) -> Result<(), InvokeError> {
+        loop {
+            match self.owners.vet(partition, target, pass).await {
+                Ok(()) => return Ok(()),
+                Err(Denial::Because(error)) => return Err(error),
+                Err(Denial::Moved(home)) => partition = home,
+                Err(Denial::NotNow) => {}
+            }
+            sleep(VET_AGAIN_AFTER).await;
         }
     }
 }

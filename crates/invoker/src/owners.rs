@@ -3,7 +3,7 @@
 use crate::tallies::Tallies;
 use lease::{CallEvent, Reach, Warnings, message::*, time::PLACEMENT_LINK_SILENCE};
 use metrics::Histogram;
-use model::{Epoch, PartitionId, Role, Target, Topology};
+use model::{Epoch, PartitionId, Pass, Role, Target, Topology};
 use rustc_hash::FxHashMap;
 use std::{cell::RefCell, net::SocketAddr, rc::Rc, time::Instant};
 use tokio::{sync::oneshot, task::spawn_local};
@@ -60,18 +60,38 @@ impl Owners {
     }
 
     /// Waits for as long as the partition has no owner, and asks each new one.
-    pub async fn acquire(&self, partition: PartitionId, target: &Target, dice: u32) -> CallEvent {
+    pub async fn acquire(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+        dice: u32,
+    ) -> CallEvent {
         let began = dice.is_multiple_of(TIMED_ONE_IN).then(Instant::now);
-        let (answer, answered) = oneshot::channel();
-        let ticket = self.state.borrow_mut().enqueue(partition, target.clone(), dice, answer);
-        let mut question = Question { owners: self, partition, ticket, answered };
-        let event = (&mut question.answered).await.expect("only its asker withdraws a question");
+        let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice };
+        let event = self.ask(partition, |ticket| Request::Acquire(partition, acquire(ticket))).await;
         if let Some(began) = began
             && matches!(&event, CallEvent::Granted(grant) if grant.start.is_none())
         {
             self.warm_lease_seconds.record(began.elapsed());
         }
         event
+    }
+
+    /// Waits in the same way.
+    pub async fn vet(&self, partition: PartitionId, target: &Target, pass: &Pass) -> Result<(), Denial> {
+        let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice: 0 };
+        match self.ask(partition, |ticket| Request::Vet(partition, acquire(ticket))).await {
+            CallEvent::Denied(denial) => Err(denial),
+            _ => Ok(()),
+        }
+    }
+
+    async fn ask(&self, partition: PartitionId, request: impl FnOnce(Ticket) -> Request) -> CallEvent {
+        let (answer, answered) = oneshot::channel();
+        let ticket = self.state.borrow_mut().enqueue(partition, request, answer);
+        let mut question = Question { owners: self, partition, ticket, answered };
+        (&mut question.answered).await.expect("only its asker withdraws a question")
     }
 
     /// A lease from an owner that we no longer follow is given to every node, since one may still count it.
@@ -115,6 +135,7 @@ impl Owners {
                         sender.send(&Request::Unused(partition, lease));
                     }
                 }
+                Response::Vetted(ticket) => _ = state.answer(ticket, node, CallEvent::Ready),
                 Response::Denied(ticket, denial) => _ = state.answer(ticket, node, CallEvent::Denied(denial)),
                 Response::Watched(tenants) => self.tallies.borrow_mut().watch(tenants),
             }
@@ -136,13 +157,12 @@ impl State {
     fn enqueue(
         &mut self,
         partition: PartitionId,
-        target: Target,
-        dice: u32,
+        request: impl FnOnce(Ticket) -> Request,
         answer: oneshot::Sender<CallEvent>,
     ) -> Ticket {
         self.last_ticket += 1;
         let ticket = self.last_ticket;
-        let request = Request::Acquire(partition, Acquire { ticket, target, dice });
+        let request = request(ticket);
         let asked = self.owner(partition).inspect(|(_, link)| link.send(&request)).map(|(node, _)| node);
         self.waiting.insert(ticket, Waiting { partition, request, asked, answer });
         ticket

@@ -69,6 +69,8 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Request {
     Acquire(PartitionId, Acquire),
+    /// Is the pass good, and does the function exist? For an invoke that needs no lease yet.
+    Vet(PartitionId, Acquire),
     /// The caller has no answer from the worker and wants none: revoke this lease, unless it is running.
     Unused(PartitionId, Lease),
     /// The caller's view of a worker has changed. A new link starts with all of them reachable.
@@ -88,6 +90,7 @@ pub enum Request {
 pub struct Acquire {
     pub ticket: Ticket,
     pub target: Target,
+    pub pass: Pass,
     pub dice: u32,
 }
 
@@ -96,6 +99,7 @@ pub enum Response {
     /// Callers follow the highest epoch that they hear of, so they find an owner without etcd.
     Owns(PartitionId, Epoch),
     Granted(PartitionId, Ticket, Grant),
+    Vetted(Ticket),
     Denied(Ticket, Denial),
     /// Send [`Request::Tallies`] for these tenants, for the next few seconds.
     Watched(Vec<TenantId>),

@@ -81,6 +81,15 @@ impl Placement {
                 Some((owner, mut turn)) => owner.acquire(caller, acquire, &mut turn),
                 None => out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow))),
             },
+            Request::Vet(partition, acquire) => {
+                let owner = self.owner(partition, now, out);
+                let verdict = owner.map_or(Err(Denial::NotNow), |(owner, _)| owner.vet(&acquire, now));
+                let response = match verdict {
+                    Ok(()) => Response::Vetted(acquire.ticket),
+                    Err(denial) => Response::Denied(acquire.ticket, denial),
+                };
+                out.push(Effect::Respond(caller, response));
+            }
             Request::Unused(partition, lease) => {
                 if let Some((owner, mut turn)) = self.owner(partition, now, out) {
                     owner.unused(&lease, &mut turn);

@@ -44,6 +44,11 @@ impl ApiError {
         Self::new(StatusCode::FORBIDDEN, "InvalidSignatureException", message)
     }
 
+    pub fn unknown_key() -> Self {
+        let message = "The access key ID is unknown, or has been revoked.";
+        Self::new(StatusCode::FORBIDDEN, "UnrecognizedClientException", message)
+    }
+
     pub fn forbidden(message: impl Display) -> Self {
         Self::new(StatusCode::FORBIDDEN, "AccessDeniedException", message)
     }
@@ -75,6 +80,8 @@ impl ApiError {
         let at_limit = |reason| Self { reason: Some(reason), ..Self::throttled("Rate Exceeded.") };
         match error {
             InvokeError::NotFound => Self::not_found(format!("Function not found: {}", arn())),
+            InvokeError::KeyRevoked => Self::unknown_key(),
+            InvokeError::UrlClosed => Self::forbidden(error),
             InvokeError::FunctionAtLimit => at_limit("ReservedFunctionConcurrentInvocationLimitExceeded"),
             InvokeError::TenantAtLimit => at_limit("ConcurrentInvocationLimitExceeded"),
             InvokeError::OutOfCapacity => Self { kind: "OutOfCapacityException", ..Self::unavailable(error) },

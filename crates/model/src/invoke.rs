@@ -96,6 +96,12 @@ pub struct Answer {
 pub enum InvokeError {
     #[error("the function, version or alias does not exist")]
     NotFound,
+    /// 403.
+    #[error("the access key has been revoked")]
+    KeyRevoked,
+    /// 403.
+    #[error("the function URL has been deleted, or is no longer public")]
+    UrlClosed,
     /// 429.
     #[error("all of the function's reserved concurrency is in use; retry later or reserve more")]
     FunctionAtLimit,
@@ -114,4 +120,11 @@ pub enum InvokeError {
     /// 503.
     #[error("no sandbox could be reached in time; retry later")]
     Unavailable,
+}
+
+impl InvokeError {
+    /// Whether it is answered with 503.
+    pub fn is_our_fault(self) -> bool {
+        matches!(self, Self::OutOfCapacity | Self::HostsSilent | Self::CodeUnavailable | Self::Unavailable)
+    }
 }

@@ -23,7 +23,7 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Of one invoke, which was sent to a worker this long after it arrived. A wrong name has none.
+    /// Of one invoke, which was sent to a worker this long after it arrived. A wrong name or key has none.
     pub fn of(result: &Result<Answer, InvokeError>, sent_after: Duration) -> Option<Self> {
         let none = Self::default();
         Some(match result {
@@ -33,7 +33,7 @@ impl Tally {
                 let cold_starts = outcome.cold_start_us.is_some().into();
                 Self { invokes: 1, errors, cold_starts, wait_us, longest_wait_us: wait_us, ..none }
             }
-            Err(InvokeError::NotFound) => return None,
+            Err(InvokeError::NotFound | InvokeError::KeyRevoked | InvokeError::UrlClosed) => return None,
             Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit) => Self { throttles: 1, ..none },
             Err(_) => Self { unserved: 1, ..none },
         })

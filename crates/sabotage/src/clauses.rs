@@ -170,6 +170,8 @@ pub const CLAUSES: &[Clause] = &[
         "«self.authority.alone_for(now)»?", "Some(Duration::ZERO)"),
     clause("acknowledge-only-what-is-in-force", SEEDS, "lease/src/owner/mod.rs",
         "«self.accounts.oldest_unapplied()»", "None"),
+    clause("check-the-pass", "a_revoked_key_runs_nothing", "lease/src/owner/grant.rs",
+        "«pass.check(target, &self.catalog)».map_err", "Ok(())"),
 
     // Rule 10: one deadline.
     clause("one-deadline", SEEDS, "lease/src/call.rs",

@@ -8,10 +8,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use http::request::Parts;
-use http::{Response, StatusCode, header::HOST};
+use http::{
+    Response, StatusCode,
+    header::{AUTHORIZATION, HOST},
+};
 use model::{
-    Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, Qualifier, RequestId, Target,
-    TenantId, limits,
+    Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, InvokeError, Pass, Qualifier,
+    RequestId, Seen, Target, TenantId, limits,
 };
 
 use crate::auth::{Caller, Keys};
@@ -19,7 +22,7 @@ use crate::body::Upload;
 use crate::budget::{Holder, Standing};
 use crate::directory::Directory;
 use crate::error;
-use crate::invoke::{self, Invokes, off_thread_if_large};
+use crate::invoke::{self, Invokes, Sender, off_thread_if_large};
 
 /// The URL that a request's host names, which may not exist.
 #[derive(Clone, Copy)]
@@ -45,6 +48,7 @@ impl<'a> Address<'a> {
         Some(Found {
             account: account.clone(),
             target: Target { tenant: self.tenant, function: function.name.clone(), qualifier },
+            seen: Seen { id: self.id.into(), at: catalog.revision },
             is_public: url.is_public,
             cors: url.cors.clone(),
         })
@@ -54,6 +58,7 @@ impl<'a> Address<'a> {
 struct Found {
     account: Arc<Account>,
     target: Target,
+    seen: Seen,
     is_public: bool,
     cors: Option<Cors>,
 }
@@ -108,10 +113,12 @@ impl Urls<'_> {
         upload: &mut Upload<'_>,
     ) -> Result<Response<Bytes>, ApiError> {
         let limit = limits::SYNC_REQUEST_BYTES;
-        let body = match url.is_public {
-            true => upload.read(limit).await?.0,
+        let (key, body) = match url.is_public {
+            true => (None, upload.read(limit).await?.0),
             false => match self.keys.authenticate(self.directory, request, upload, limit).await? {
-                (Caller::Tenant(account), _, body) if account.tenant.id == address.tenant => body,
+                (Caller::Tenant(account), key, body) if account.tenant.id == address.tenant => {
+                    (Some(key), body)
+                }
                 _ => {
                     return Err(ApiError::forbidden(
                         "This URL needs a key of the account that it belongs to.",
@@ -141,8 +148,15 @@ impl Urls<'_> {
             payload,
             ..Invocation::default()
         };
-        let answer = self.invokes.run(&url.account, &url.target, &invocation, arrived).await;
-        let outcome = answer.map_err(|error| ApiError::not_run(error, || address.host.to_owned()))?.outcome;
+        let sender = Sender { account: url.account.clone(), pass: Pass { key, url: Some(url.seen.clone()) } };
+        let outcome = match self.invokes.run(&sender, &url.target, &invocation, arrived).await {
+            Ok(answer) => answer.outcome,
+            // We did not check the signature, which may be good.
+            Err(InvokeError::UrlClosed) if url.is_public && request.headers.contains_key(AUTHORIZATION) => {
+                return Err(ApiError::unavailable("This URL's settings have just changed; retry."));
+            }
+            Err(error) => return Err(ApiError::not_run(error, || address.host.to_owned())),
+        };
         let response = match outcome.ending {
             Ending::Success => off_thread_if_large(outcome.payload, event::response).await.ok().flatten(),
             Ending::FunctionError | Ending::PlatformError => None,

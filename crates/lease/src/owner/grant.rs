@@ -124,7 +124,7 @@ impl Owner {
         Ok(grant)
     }
 
-    pub(super) fn resolve(&self, Acquire { target, dice, .. }: &Acquire) -> Result<Wish<'_>, Denial> {
+    pub(super) fn resolve(&self, Acquire { target, pass, dice, .. }: &Acquire) -> Result<Wish<'_>, Denial> {
         const NOT_FOUND: Denial = Denial::Because(InvokeError::NotFound);
         let Some(terms) = self.accounts.terms(target.tenant) else {
             return Err(match self.catalog.accounts.get(&target.tenant).map(|account| account.home()) {
@@ -133,6 +133,7 @@ impl Owner {
                 None => NOT_FOUND,
             });
         };
+        pass.check(target, &self.catalog).map_err(Denial::Because)?;
         let function = terms.account.functions.get(&target.function).ok_or(NOT_FOUND)?;
         let version = function
             .resolve(target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST), *dice)

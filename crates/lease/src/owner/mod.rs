@@ -143,6 +143,10 @@ impl Owner {
         self.gathering.is_none() && self.authority.has_proof(now)
     }
 
+    pub fn vet(&self, acquire: &Acquire, now: Time) -> Result<(), Denial> {
+        if self.is_serving(now) { self.resolve(acquire).map(drop) } else { Err(Denial::NotNow) }
+    }
+
     pub fn announcement(&self) -> Response {
         Response::Owns(self.partition, self.epoch)
     }

@@ -5,7 +5,7 @@ use crate::{
     world::{Event, Name, Node, Packet, Port, World},
 };
 use lease::{Call, CallEvent, Reach, Step, Time, message::*};
-use model::{Epoch, PartitionId};
+use model::{Epoch, PartitionId, Pass};
 use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -19,6 +19,7 @@ pub struct Caller {
 struct OpenCall {
     protocol: Call,
     name: Name,
+    pass: Pass,
     /// That of its latest acquire or run.
     ticket: Ticket,
     waits_for: Wait,
@@ -44,6 +45,10 @@ impl Caller {
 impl World {
     /// An invoke arrives at a caller that is running. Its handler would take `runs_for`.
     pub fn invoke_at(&mut self, node: Node, name: Name, runs_for: Duration) -> CallId {
+        self.invoke_with(Pass::default(), node, name, runs_for)
+    }
+
+    pub fn invoke_with(&mut self, pass: Pass, node: Node, name: Name, runs_for: Duration) -> CallId {
         let account = &self.etcd.catalog.accounts[&name.tenant];
         // Half of all calls, and without luck all of them, are routed by a catalog that has seen no move.
         let is_misled = account.moved.is_some() && !self.luck.percent(50);
@@ -53,7 +58,7 @@ impl World {
         self.note(node, format_args!("{call} arrives for {name}, to run {runs_for:?}"));
         let now = self.clock(node);
         let (protocol, step) = Call::begin(Default::default(), partition, now, hint, now);
-        let open = OpenCall { protocol, name, ticket: call.ticket(), waits_for: Wait::Owner(None) };
+        let open = OpenCall { protocol, name, pass, ticket: call.ticket(), waits_for: Wait::Owner(None) };
         self.caller(node).calls.insert(call, open);
         self.take_step(node, call, step);
         call
@@ -131,7 +136,7 @@ impl World {
                     self.send(port, Packet::Request(unused));
                 }
             }
-            Response::Watched(_) => {}
+            Response::Vetted(_) | Response::Watched(_) => {}
             Response::Denied(ticket, denial) => {
                 self.judge.denied(ticket, port.peer);
                 self.answer(node, ticket, asked, CallEvent::Denied(denial));
@@ -230,9 +235,9 @@ impl World {
     }
 
     fn ask(&mut self, node: Node, call: CallId) {
-        let OpenCall { name, ticket, ref protocol, .. } = *self.open_call(node, call);
+        let OpenCall { name, ticket, ref pass, ref protocol, .. } = *self.open_call(node, call);
         let partition = protocol.partition();
-        let acquire = Acquire { ticket, target: name.target(), dice: call.0 };
+        let acquire = Acquire { ticket, target: name.target(), pass: pass.clone(), dice: call.0 };
         let asked = self.tell_owner(node, partition, Request::Acquire(partition, acquire));
         self.open_call(node, call).waits_for = Wait::Owner(asked);
     }

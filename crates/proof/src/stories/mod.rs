@@ -9,6 +9,8 @@ mod holes;
 #[cfg(test)]
 mod inheriting;
 #[cfg(test)]
+mod keys;
+#[cfg(test)]
 mod leasing;
 #[cfg(test)]
 mod moving;

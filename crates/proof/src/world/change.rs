@@ -19,6 +19,8 @@ pub enum Change {
     Reserve(Name, Option<u32>),
     Provision(Name, u32),
     Delete(Name),
+    RevokeKey(&'static str),
+    AddKey(&'static str, TenantId),
     MoveTenant(TenantId, PartitionId),
     MoveHost(HostId, PartitionId),
     Order(HostId, Option<HostOrder>),
@@ -63,6 +65,15 @@ impl World {
             Change::MoveTenant(tenant, partition) => account(catalog, tenant).move_to(partition),
             Change::MoveHost(host, partition) => _ = catalog.host_moves.insert(host, partition),
             Change::Delete(name) => _ = account(catalog, name.tenant).functions.remove(name.function),
+            Change::RevokeKey(id) => _ = catalog.keys.remove(id),
+            Change::AddKey(id, tenant) => {
+                let key = AccessKey {
+                    holder: Principal::Tenant(tenant),
+                    secret: Secret::default(),
+                    created_unix_ms: 0,
+                };
+                catalog.keys.insert(id.into(), key.into());
+            }
             Change::Order(host, order) => catalog.host_orders = catalog.host_orders.alter(|_| order, host),
         });
         let revision = self.etcd.catalog.revision;

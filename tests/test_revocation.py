@@ -1,0 +1,127 @@
+"""An acknowledged revocation holds at once, even at a front-end that can't hear of it."""
+
+import json
+import socket
+import threading
+from contextlib import suppress
+from signal import SIGKILL
+
+import pytest
+from harness import Caller, browse, eventually, events
+
+KEYS = "/lanternfish/v1/keys"
+MAIL = {"FunctionName": "mail"}
+ACCEPTED = {"RequestResponse": 200, "Event": 202, "DryRun": 204}
+REFUSED = dict.fromkeys(ACCEPTED, 403)
+
+
+class Wire:
+    """Passes connections on to an address until it is cut."""
+
+    def __init__(self, address):
+        host, port = address.rsplit(":", 1)
+        self.far_end, self.is_cut = (host, int(port)), False
+        self.listener = socket.create_server((host, 0))
+        self.address = f"{host}:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        with self.listener, suppress(OSError):
+            while True:
+                near, far = self.listener.accept()[0], socket.create_connection(self.far_end)
+                for ends in [(near, far), (far, near)]:
+                    threading.Thread(target=self.carry, args=ends, daemon=True).start()
+
+    def carry(self, source, sink):
+        with sink, suppress(OSError):
+            while (data := source.recv(1 << 16)) and not self.is_cut:
+                sink.sendall(data)
+
+    def cut(self):
+        self.is_cut = True
+        self.listener.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.fixture
+def cluster(own_cluster):
+    return own_cluster("--workers", 2, "--partitions", 1)
+
+
+@pytest.fixture
+def cut_off(cluster):
+    """Call it to part the first front-end from etcd for good."""
+    file, frontend = cluster.dir / "machine.json", cluster.nodes("frontend")[0]["name"]
+    original = file.read_text()
+    machine, wires = json.loads(original), []
+    for node in machine["topology"]["nodes"]:
+        if node["role"] == "etcd":
+            wires.append(Wire(node["address"]))
+            node["address"] = wires[-1].address
+    cluster.cli("node", "stop", frontend)
+    file.write_text(json.dumps(machine))
+    cluster.cli("node", "start", frontend)
+    cluster.until_ready(frontend)
+    file.write_text(original)
+    return lambda: [wire.cut() for wire in wires]
+
+
+def statuses(caller, kinds=ACCEPTED):
+    """Of each kind of invoke, at the first front-end."""
+    path = "/2015-03-31/functions/mail/invocations"
+    return {kind: caller.http("POST", path, {}, {"X-Amz-Invocation-Type": kind}).status for kind in kinds}
+
+
+def kill(cluster, role):
+    for node in cluster.nodes(role):
+        cluster.signal(node, SIGKILL)
+
+
+def test_a_revoked_key_runs_nothing_at_a_front_end_that_is_cut_off(cluster, cut_off, tenant):
+    neighbour = cluster.new_tenant()
+    events.deploy(tenant)
+    events.deploy(neighbour)
+    thief = Caller(cluster, tenant.http("POST", KEYS).json())
+    eventually(lambda: statuses(thief) == ACCEPTED)
+    cut_off()
+
+    assert tenant.http("DELETE", f"{KEYS}/{thief.access_key_id}").status == 204
+
+    assert (statuses(thief), statuses(tenant), statuses(neighbour)) == (REFUSED, ACCEPTED, ACCEPTED)
+    kill(cluster, "etcd")
+    assert (statuses(thief), statuses(tenant), statuses(neighbour)) == (REFUSED, ACCEPTED, ACCEPTED)
+
+
+def test_with_no_owner_only_a_front_end_that_hears_etcd_takes_events(cluster, cut_off, tenant):
+    events.deploy(tenant)
+    thief = Caller(cluster, tenant.http("POST", KEYS).json())
+    eventually(lambda: statuses(thief) == ACCEPTED)
+    cut_off()
+    kill(cluster, "placement")
+
+    for _attempt in range(2):
+        assert tenant.http("DELETE", f"{KEYS}/{thief.access_key_id}").status == 503
+
+    assert statuses(thief, ["Event"]) == {"Event": 503}
+    assert tenant.connect(frontend=1).invoke(**MAIL, InvocationType="Event")["StatusCode"] == 202
+
+
+def test_a_url_that_was_closed_runs_nothing_there_either(cluster, cut_off, tenant, client):
+    events.deploy(tenant)
+    events.deploy(tenant, "signed")
+    public = client.create_function_url_config(**MAIL, AuthType="NONE")["FunctionUrl"]
+    signed = client.create_function_url_config(FunctionName="signed", AuthType="AWS_IAM")["FunctionUrl"]
+    thief = Caller(cluster, tenant.http("POST", KEYS).json())
+
+    def status(url, caller=None):
+        return browse("GET", url, headers=caller and dict(caller.sign("GET", url).headers)).status
+
+    eventually(lambda: (status(signed, thief), status(public)) == (200, 200))
+    cut_off()
+
+    assert tenant.http("DELETE", f"{KEYS}/{thief.access_key_id}").status == 204
+    assert (status(signed, thief), status(signed, tenant), status(public)) == (403, 200, 200)
+    client.update_function_url_config(**MAIL, AuthType="AWS_IAM")
+    assert (status(public), status(public, tenant)) == (403, 503)
+    client.delete_function_url_config(**MAIL)
+    client.create_function_url_config(**MAIL, AuthType="NONE")
+    assert status(public) == 403, "a new URL does not bring the old one back"
