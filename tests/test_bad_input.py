@@ -28,7 +28,7 @@ def single(tenant):
 
 def send(request, body):
     return urllib3.request(
-        request.method, request.url, body=body, headers=dict(request.headers), retries=False
+        request.method, request.url, body=body, headers=dict(request.headers), retries=False, timeout=120
     )
 
 

@@ -80,5 +80,5 @@ def browse(method, url, body=None, headers=None):
     url = urllib3.util.parse_url(url)
     local = url._replace(host="127.0.0.1").url
     return urllib3.request(
-        method, local, body=body, headers={"Host": url.netloc} | (headers or {}), retries=False
+        method, local, body=body, headers={"Host": url.netloc} | (headers or {}), retries=False, timeout=120
     )

@@ -78,7 +78,9 @@ class Caller:
         """A signed request that boto3 can't or won't make. Gives urllib3's response."""
         body = body if isinstance(body, bytes) else json.dumps(body).encode()
         request = self.sign(method, path, body, headers)
-        return urllib3.request(method, request.url, body=body, headers=dict(request.headers), retries=False)
+        return urllib3.request(
+            method, request.url, body=body, headers=dict(request.headers), retries=False, timeout=120
+        )
 
 
 class Tenant(Caller):
