@@ -1,6 +1,7 @@
 //! All that the worker asks of sandboxes. Another kind of isolation, a microVM say, would plug in here.
 
 mod alarms;
+mod crew;
 mod real;
 mod simulated;
 mod turns;

@@ -16,6 +16,7 @@ use model::{Invocation, LogLine, NodeConfig, Outcome, TenantId, Version};
 use sandbox::{Blank, Folders, Machine, Output, StartError};
 use store::nats::{CodeStore, LogSink};
 
+use super::crew::{Crew, Member};
 use super::turns::Turns;
 use super::{Backend, Failure, Sandbox, Stage};
 use crate::code::{self, Cache, Relay, Unpacked};
@@ -28,6 +29,7 @@ pub struct Real {
     code: Rc<Cache<Arc<Relay>>>,
     relay: Arc<Relay>,
     turns: Turns,
+    crews: std::cell::RefCell<rustc_hash::FxHashMap<model::VersionId, Rc<Crew<Process>>>>,
     logs: LogSink,
     memory_limit: Option<u64>,
 }
@@ -52,6 +54,7 @@ impl Real {
             code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,
             turns: Turns::new(cores),
+            crews: Default::default(),
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })
@@ -78,9 +81,9 @@ impl Real {
 }
 
 impl Backend for Real {
-    type Sandbox = Process;
+    type Sandbox = Member<Process>;
 
-    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Process, Failure> {
+    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Self::Sandbox, Failure> {
         let get = |code| self.code.get(version.tenant, code);
         let layers = OptionFuture::from(version.layers.as_ref().map(|layers| get(layers.merged)));
         let fetch = try_join(get(version.code), async { layers.await.transpose() });
@@ -101,7 +104,8 @@ impl Backend for Real {
             Ok(blank.start(version, folders, self.log_for(version)).await?)
         };
         let sandbox = self.turns.take(version.tenant, start).await?;
-        Ok(Process { sandbox, _code: code, _layers: layers })
+        let crew = self.crews.borrow_mut().entry(version.id).or_insert_with(|| Crew::new(usize::MAX)).clone();
+        Ok(crew.enlist(Process { sandbox, _code: code, _layers: layers }))
     }
 
     fn is_backlogged(&self) -> bool {
