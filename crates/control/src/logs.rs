@@ -5,7 +5,7 @@
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use model::RequestId;
+use model::{Account, RequestId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use store::nats::{LogPage, LogQuery, StoredLine};
@@ -116,13 +116,15 @@ async fn read(caller: &Caller, function: &str, wanted: Wanted) -> Result<LogPage
     let page = caller.control.logs.read(&query).await;
     let page = page.map_err(|cause| unavailable("Too few log stores can be reached", &cause))?;
     // No lines and no function is most likely a misspelt name.
-    if page.lines.is_empty()
-        && !caller
-            .account_in(&caller.control.mirror.catalog())
-            .is_ok_and(|account| account.functions.contains_key(function))
-        && !caller.account().await?.functions.contains_key(function)
-    {
+    if page.lines.is_empty() && !exists(caller, function).await? {
         return Err(Error::not_found(format!("Function not found: {function}")));
     }
     Ok(page)
+}
+
+/// Asks etcd only before it says no, so that logs can be read while etcd is down.
+async fn exists(caller: &Caller, function: &str) -> Result<bool> {
+    let has_it = |account: &Account| account.functions.contains_key(function);
+    let is_known = caller.account_in(&caller.control.mirror.catalog()).is_ok_and(|account| has_it(account));
+    Ok(is_known || has_it(&*caller.account().await?))
 }

@@ -91,8 +91,8 @@ async fn update(
     named.edit(edit).await
 }
 
-/// Ours. It goes by the alias's history, since the version numbered one lower may be the very one that
-/// was rolled back last time.
+/// Not one of Lambda's calls. It goes by the alias's history, since the version numbered one lower may be
+/// the very one that was rolled back last time.
 async fn roll_back(named: Named, Path(InPath { alias: name }): Path<InPath>) -> Reply {
     let edit = |function: &mut Function| {
         let mut alias = Alias { revision_id: new_revision_id(), ..find(&named, function, &name)?.clone() };

@@ -51,7 +51,7 @@ pub struct Settings {
     #[serde(skip)]
     attached: Option<Layers>,
     #[serde(flatten)]
-    others: Others,
+    unsupported: Unsupported,
 }
 
 #[derive(Deserialize)]
@@ -76,7 +76,7 @@ impl Settings {
     }
 
     pub fn apply(&self, version: &mut Version) -> Result<()> {
-        self.others.refuse(&version.function_name)?;
+        self.unsupported.refuse(&version.function_name)?;
         if let Some(name) = &self.runtime {
             version.runtime = runtime(name)?;
         }
@@ -119,9 +119,9 @@ impl Settings {
 /// The fields of Lambda's features that we lack. Tools send them switched off, which is fine, but a
 /// function that asked for a VPC or a dead-letter queue must not silently go without.
 #[derive(Deserialize)]
-pub struct Others(Map<String, Value>);
+pub struct Unsupported(Map<String, Value>);
 
-impl Others {
+impl Unsupported {
     pub fn refuse(&self, function_name: &str) -> Result<()> {
         fn is_off(value: &Value, defaults: &[&str]) -> bool {
             match value {
@@ -142,7 +142,7 @@ impl Others {
     }
 }
 
-pub fn runtime(name: &str) -> Result<Runtime> {
+fn runtime(name: &str) -> Result<Runtime> {
     Runtime::ALL.into_iter().find(|runtime| runtime.name() == name).ok_or_else(|| {
         let known = Runtime::ALL.map(Runtime::name).join(", ");
         Error::invalid(format!("The runtime {name} is not supported. Use one of {known}."))

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
 
-use super::configuration::{Others, Settings, describe};
+use super::configuration::{Settings, Unsupported, describe};
 use super::named::Named;
 use super::upload::{self, Source};
 use super::{Created, Reply, check_revision_id, created, new_revision_id, tags, versions};
@@ -78,7 +78,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
         within_quota(account.functions.len(), MOST_FUNCTIONS, "functions")?;
         created(describe(&version, named.arn()))
     };
-    upload::store_all_for([zip].into_iter().chain(merged), &named.caller, edit).await
+    upload::store_and_edit([zip].into_iter().chain(merged), &named.caller, edit).await
 }
 
 async fn read(named: Named) -> Reply {
@@ -142,7 +142,9 @@ async fn configure(named: Named, Body(mut request): Body<Configure>) -> Reply {
         Ok(Json(describe(&function.latest, named.arn())))
     };
     match merged {
-        Some(zip) => zip.store_for(&named.caller, |account| edit(named.function_in(account)?)).await,
+        Some(zip) => {
+            upload::store_and_edit([zip], &named.caller, |account| edit(named.function_in(account)?)).await
+        }
         None => named.edit(edit).await,
     }
 }
@@ -158,14 +160,14 @@ struct UpdateCode {
     #[serde(flatten)]
     source: Source,
     #[serde(flatten)]
-    others: Others,
+    unsupported: Unsupported,
 }
 
 async fn update_code(named: Named, body: axum::body::Body) -> Reply {
     let named = named.unqualified()?;
     let (request, zip) =
         upload::receive(&named.caller, body, |request: &mut UpdateCode| &mut request.source).await?;
-    request.others.refuse(&named.name)?;
+    request.unsupported.refuse(&named.name)?;
     let code = zip.code;
     let edit = |account: &mut Account| -> Result<Json<Value>> {
         let function = named.function_in(account)?;
@@ -180,7 +182,7 @@ async fn update_code(named: Named, body: axum::body::Body) -> Reply {
     if request.dry_run {
         return edit(&mut Account::clone(&*named.caller.account().await?));
     }
-    zip.store_for(&named.caller, edit).await
+    upload::store_and_edit([zip], &named.caller, edit).await
 }
 
 async fn delete(named: Named) -> Result<StatusCode> {

@@ -93,7 +93,7 @@ async fn publish(caller: Caller, Path(layer): Path<String>, body: axum::body::Bo
         }
         created(describe(&caller, name, number, &version))
     };
-    zip.store_for(&caller, edit).await
+    upload::store_and_edit([zip], &caller, edit).await
 }
 
 async fn read(caller: Caller, Path((layer, number)): Path<(String, u32)>) -> Reply {
@@ -156,6 +156,7 @@ async fn list_versions(
     let name = parse_name(&caller, &layer)?;
     let layer = caller.account().await?.layers.get(name).cloned().unwrap_or_default();
     let versions = layer.versions.iter().rev().filter(|(_, version)| filter.passes(version));
+    // Pages go by rising keys, so the keys count down.
     let versions =
         versions.map(|(number, version)| (format!("{:010}", u32::MAX - number), (*number, version)));
     paging

@@ -48,22 +48,25 @@ pub async fn receive<T: DeserializeOwned + Send + 'static>(
 
 /// The right to hold a zip in memory and to use a thread.
 struct Turn {
-    _tenants: OwnedMutexGuard<()>,
-    _nodes: OwnedSemaphorePermit,
+    _of_the_tenant: OwnedMutexGuard<()>,
+    _of_this_node: OwnedSemaphorePermit,
 }
 
 impl Turn {
     async fn wait(caller: &Caller) -> Self {
         Self {
-            _tenants: caller.desk.uploading.clone().lock_owned().await,
-            _nodes: caller.control.uploads.clone().acquire_owned().await.expect("it is never closed"),
+            _of_the_tenant: caller.desk.uploading.clone().lock_owned().await,
+            _of_this_node: caller.control.uploads.clone().acquire_owned().await.expect("it is never closed"),
         }
     }
 
     async fn spend<T: Send + 'static>(self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         // The thread has the turn, because it goes on even if the client hangs up.
-        let done = tokio::task::spawn_blocking(move || (work(), self).0).await;
-        done.map_err(|cause| unavailable("The zip could not be checked", &cause.into()))?
+        let thread = tokio::task::spawn_blocking(move || {
+            let _turn = self;
+            work()
+        });
+        thread.await.map_err(|cause| unavailable("The zip could not be checked", &cause.into()))?
     }
 }
 
@@ -81,7 +84,7 @@ impl Zip {
         Ok(Self::new(bytes))
     }
 
-    /// Of zips that are stored already.
+    /// Combines zips that are stored already.
     pub async fn merge(caller: &Caller, codes: &[Code]) -> Result<Self> {
         let turn = Turn::wait(caller).await;
         let mut zips = Vec::new();
@@ -108,15 +111,11 @@ impl Zip {
             unavailable("The code could not be stored and nothing was changed; retry later", &cause)
         })
     }
-
-    pub async fn store_for<T>(self, caller: &Caller, edit: impl Fn(&mut Account) -> Result<T>) -> Result<T> {
-        store_all_for([self], caller, edit).await
-    }
 }
 
 /// Stores the zips and then makes the edit that refers to them. The edit is rehearsed first, so that a
 /// request that must fail stores nothing.
-pub async fn store_all_for<T>(
+pub async fn store_and_edit<T>(
     zips: impl IntoIterator<Item = Zip>,
     caller: &Caller,
     edit: impl Fn(&mut Account) -> Result<T>,

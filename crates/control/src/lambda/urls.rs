@@ -79,6 +79,7 @@ async fn delete(named: Named) -> Result<StatusCode> {
 
 async fn list(named: Named, Query(paging): Query<Paging>) -> Reply {
     let function = named.read().await?;
+    // The colon is there because a page never includes the empty key.
     let urls =
         function.urls.iter().map(|url| (format!(":{}", url.alias.as_deref().unwrap_or_default()), url));
     paging.page("FunctionUrlConfigs", urls, |url| describe(&named, url)).map(Json)

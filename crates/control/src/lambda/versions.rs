@@ -51,6 +51,7 @@ pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc
     let latest = &function.latest;
     if let Some(newest) = function.published.get(&function.last_published) {
         let Version { id, number, revision_id, modified_unix_ms, .. } = Version::clone(newest);
+        // It may also have been changed and changed back, which leaves only these four fields different.
         let renamed = Version { id, number, revision_id, modified_unix_ms, ..Version::clone(latest) };
         if latest.modified_unix_ms == modified_unix_ms || renamed == **newest {
             return Ok(newest.clone());

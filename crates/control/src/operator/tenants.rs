@@ -1,0 +1,130 @@
+//! Making tenants, and setting their limits and partitions.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::routing::{get, put};
+use model::api::{CreatedTenant, NewTenant, TenantSummary};
+use model::{Account, Catalog, PartitionId, Principal, Tenant, TenantId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use store::Change;
+
+use super::{Destination, existing};
+use crate::caller::{Caller, Operator};
+use crate::error::{Error, Result};
+use crate::request::{Body, Path, in_range, plain_name};
+use crate::{Control, Routes, keys};
+
+const MOST_CONCURRENCY: u32 = 10_000_000;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/lanternfish/v1/tenants", get(list).post(create))
+        .route("/lanternfish/v1/tenants/{name}", put(set_limit))
+        .route("/lanternfish/v1/tenants/{name}/partition", put(move_to))
+}
+
+/// Nothing can be invoked until the tenant has a function, so there is no owner to wait for.
+async fn create(
+    Operator(control): Operator,
+    Body(new): Body<NewTenant>,
+) -> Result<(StatusCode, Json<CreatedTenant>)> {
+    plain_name("name", &new.name, 64)?;
+    let partition = match new.partition {
+        Some(chosen) => existing(&control, chosen)?,
+        None => {
+            let turn = control.tenants_dealt.fetch_add(1, Ordering::Relaxed);
+            PartitionId((turn % usize::from(control.topology.partitions)) as u16)
+        }
+    };
+    let mut tenant = Tenant {
+        id: TenantId::default(),
+        name: new.name,
+        partition,
+        concurrency: in_range("concurrency", new.concurrency, 0..=MOST_CONCURRENCY)?,
+    };
+    while tenant.id == TenantId::default() || control.mirror.catalog().accounts.contains_key(&tenant.id) {
+        tenant.id = TenantId(rand::random_range(100_000_000_000..1_000_000_000_000));
+    }
+    let (pair, key) = keys::draw(Principal::Tenant(tenant.id));
+    let mut change = Change::new_tenant(&tenant);
+    change.set_access_key(&pair.access_key_id, Some(&key));
+    if control.commit(change).await?.is_none() {
+        return Err(Error::conflict(format!("A tenant named {} exists already", tenant.name)));
+    }
+    let tenant = summary(&Account { tenant, ..Account::default() });
+    Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, key: pair })))
+}
+
+async fn list(Operator(control): Operator) -> Result<Json<Value>> {
+    let mut tenants: Vec<_> =
+        control.catalog().await?.accounts.values().map(|account| summary(account)).collect();
+    tenants.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+    Ok(Json(json!({ "tenants": tenants })))
+}
+
+#[derive(Deserialize)]
+struct Limit {
+    concurrency: u32,
+}
+
+async fn set_limit(
+    Operator(control): Operator,
+    Path(name): Path<String>,
+    Body(Limit { concurrency }): Body<Limit>,
+) -> Result<Json<TenantSummary>> {
+    in_range("concurrency", concurrency, 0..=MOST_CONCURRENCY)?;
+    let tenant = act_as(&control, &name).await?;
+    let edit = |account: &mut Account| {
+        let reserved = account.tenant.concurrency - account.unreserved_concurrency();
+        if concurrency < reserved {
+            return Err(Error::invalid(format!("The tenant's functions have reserved {reserved}")));
+        }
+        account.tenant.concurrency = concurrency;
+        Ok(Json(summary(account)))
+    };
+    tenant.edit(edit).await
+}
+
+/// The owners carry it out. Until they have, the tenant's summary has a `moving_from`.
+async fn move_to(
+    Operator(control): Operator,
+    Path(name): Path<String>,
+    Body(Destination { partition }): Body<Destination>,
+) -> Result<Json<TenantSummary>> {
+    existing(&control, partition)?;
+    let tenant = act_as(&control, &name).await?;
+    let edit = |account: &mut Account| {
+        account.move_to(partition);
+        Ok(Json(summary(account)))
+    };
+    tenant.edit(edit).await
+}
+
+async fn act_as(control: &Arc<Control>, name: &str) -> Result<Caller> {
+    Caller::admit(control, tenant_named(&*control.catalog().await?, name)?)
+}
+
+pub fn tenant_named(catalog: &Catalog, name: &str) -> Result<TenantId> {
+    let account = catalog.accounts.values().find(|account| account.tenant.name == name);
+    account
+        .map(|account| account.tenant.id)
+        .ok_or_else(|| Error::not_found(format!("No tenant is named {name}")))
+}
+
+pub fn summary(account: &Account) -> TenantSummary {
+    let Tenant { id, name, partition, concurrency } = account.tenant.clone();
+    let not_yet_left = Some(account.home()).filter(|&home| home != partition);
+    let moving_from = not_yet_left.or(account.left_behind().map(|runs| runs.partition));
+    TenantSummary {
+        name,
+        id: id.to_string(),
+        partition,
+        moving_from,
+        concurrency,
+        functions: account.functions.len(),
+    }
+}
