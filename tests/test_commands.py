@@ -1,6 +1,7 @@
 """The commands that tenants use."""
 
 import json
+import os
 import re
 import subprocess
 import tarfile
@@ -194,3 +195,16 @@ def test_logs_follow_prints_each_line_once_as_it_comes(tenant):
 
     assert "order 0" in tenant.cli("logs", "sample", "--since", "1d").stdout
     assert tenant.cli("logs", "sample", "--until", "2020-01-01T00:00Z").stdout == ""
+
+
+@pytest.mark.parametrize("command", ["status", "status --json", "tenant list"])
+def test_a_reader_that_has_gone_is_no_error(cluster, command):
+    reader, writer = os.pipe()
+    os.close(reader)
+
+    with open(writer, "wb") as pipe:
+        done = subprocess.run(
+            [BINARY, *command.split(), "--dir", cluster.dir], stdout=pipe, stderr=subprocess.PIPE
+        )
+
+    assert (done.returncode, done.stderr) == (0, b"")

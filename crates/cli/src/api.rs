@@ -32,6 +32,12 @@ pub struct Refusal {
     pub message: String,
 }
 
+impl Refusal {
+    pub fn is(error: &anyhow::Error, kind: &str) -> bool {
+        error.downcast_ref().is_some_and(|refusal: &Self| refusal.kind == kind)
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("can't reach {endpoint}: {cause}. Is the cluster up?")]
 pub struct Unreachable {
@@ -111,8 +117,8 @@ impl Api {
             *signed.uri_mut() = format!("{}{}", endpoint.trim_end_matches('/'), request.uri()).parse()?;
             self.signer.sign(&mut signed, request.body());
             let mut signed = reqwest::Request::try_from(signed)?;
-            // A read can be tried again elsewhere, so a paused front-end isn't waited for. The last is given
-            // as long as it gives a control node.
+            // A read can be tried again elsewhere, so a paused front-end isn't waited for. The last one gets
+            // longer than it waits for a control node itself.
             let is_read = request.method() == Method::GET;
             let patience = Duration::from_secs(if Some(endpoint) == self.endpoints.last() { 50 } else { 10 });
             *signed.timeout_mut() = is_read.then_some(patience);
@@ -131,7 +137,7 @@ impl Api {
     }
 }
 
-/// It doesn't look for the system's certificates, which takes time and fails where there are none.
+/// A client that doesn't look for the system's certificates, which takes time and fails where there are none.
 pub fn plain_http() -> ClientBuilder {
     ClientBuilder::new().no_proxy().tls_certs_only([])
 }
@@ -161,6 +167,11 @@ async fn accept(answer: reqwest::Response) -> Result<Response<Bytes>> {
 fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     serde_json::from_slice(if body.is_empty() { b"null" } else { body })
         .context("the answer is not as expected")
+}
+
+/// Checks an argument that goes into the path of a call.
+pub fn plain_name(text: &str) -> Result<String, &'static str> {
+    model::is_name(text, 128).then(|| text.into()).ok_or("expected letters, digits, - and _")
 }
 
 /// What makes this program, the AWS CLI and the SDKs act as a tenant.

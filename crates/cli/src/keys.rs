@@ -8,10 +8,10 @@ use http::Method;
 use model::KeyPair;
 use serde_json::{Value, json};
 
-use crate::api::Api;
+use crate::api::{Api, plain_name};
+use crate::files;
+use crate::output::{Output, say, table};
 use crate::plan::OPERATOR_KEY_FILE;
-use crate::tenant::{Output, plain_name};
-use crate::{files, table};
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -62,12 +62,12 @@ impl KeyCommand {
                     ["access_key_id", "created"].map(|field| key[field].as_str().unwrap_or("").into())
                 };
                 let rows = listed["keys"].as_array().into_iter().flatten().map(text);
-                holder.output.print(&listed["keys"], || table::print(["KEY", "CREATED"], rows))
+                holder.output.print(&listed["keys"], || table(["KEY", "CREATED"], rows))
             }
             Self::Create(holder) => holder.show(&holder.create(&holder.api()?).await?),
             Self::Revoke { access_key_id: id, holder } => {
                 holder.api()?.delete(&holder.path(&format!("/{id}"))).await?;
-                holder.output.print(&json!({ "revoked": id }), || println!("Revoked {id}."))
+                holder.output.print(&json!({ "revoked": id }), || say!("Revoked {id}."))
             }
             Self::Rotate { dir, output } => Holder { dir, tenant: None, output }.rotate().await,
         }
@@ -83,9 +83,8 @@ impl Holder {
             Some(dir) => {
                 let (file, id) = (dir.join(OPERATOR_KEY_FILE), &new.access_key_id);
                 files::write_json(&file, &new)?;
-                self.output.print(&json!({ "access_key_id": id }), || {
-                    println!("{} now holds {id}.", file.display())
-                })?;
+                self.output
+                    .print(&json!({ "access_key_id": id }), || say!("{} now holds {id}.", file.display()))?;
             }
             None => self.show(&new)?,
         }
@@ -101,7 +100,7 @@ impl Holder {
 
     fn show(&self, key: &KeyPair) -> Result<()> {
         let (id, secret) = (&key.access_key_id, &key.secret_access_key.0);
-        self.output.print(key, || println!("export AWS_ACCESS_KEY_ID={id} AWS_SECRET_ACCESS_KEY={secret}"))
+        self.output.print(key, || say!("export AWS_ACCESS_KEY_ID={id} AWS_SECRET_ACCESS_KEY={secret}"))
     }
 
     fn api(&self) -> Result<Api> {

@@ -8,8 +8,8 @@ mod local;
 mod machine;
 mod node;
 mod operator;
+mod output;
 mod plan;
-mod table;
 mod tenant;
 
 use std::io::{self, Write};
@@ -98,7 +98,7 @@ fn main() -> ExitCode {
     sandbox::enter_if_helper();
     match run(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
-        // Whoever read our output, `head` perhaps, has seen enough.
+        // Whoever read a stream of lines from us, `head` perhaps, has seen enough.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
             ExitCode::SUCCESS
         }

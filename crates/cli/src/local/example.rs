@@ -13,6 +13,8 @@ use zip::write::SimpleFileOptions;
 
 use crate::api::{self, Api, Refusal};
 use crate::machine::Manifest;
+use crate::output::say;
+use crate::tenant::{FUNCTIONS, ROLE};
 use crate::{files, operator};
 
 const HANDLER: &str = include_str!("../../templates/handler.py");
@@ -26,14 +28,11 @@ pub async fn offer(dir: &Path, cluster: &Manifest) -> Result<()> {
     }
     let key: KeyPair = files::read_json(&key_file)?;
     match create_function(&Api::new(cluster.endpoints.clone(), &cluster.region, &key)?).await {
-        Err(error)
-            if error
-                .downcast_ref()
-                .is_some_and(|Refusal { kind, .. }| kind == "ResourceConflictException") => {}
+        Err(error) if Refusal::is(&error, "ResourceConflictException") => {}
         created => drop(created?),
     }
     let exports = api::exports(cluster, &key).replace('\n', "\n  ");
-    println!(
+    say!(
         r#"
 Paste this into another terminal to invoke the example function:
 
@@ -55,8 +54,8 @@ async fn create_function(tenant: &Api) -> Result<Value> {
         "FunctionName": "hello",
         "Runtime": "python3.11",
         "Handler": "handler.handler",
-        "Role": "arn:aws:iam::000000000000:role/lanternfish",
+        "Role": ROLE,
         "Code": { "ZipFile": BASE64_STANDARD.encode(zip.finish()?.into_inner()) },
     });
-    tenant.call(Method::POST, "/2015-03-31/functions", &function).await
+    tenant.call(Method::POST, FUNCTIONS, &function).await
 }

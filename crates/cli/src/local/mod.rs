@@ -13,8 +13,9 @@ use model::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
-use crate::machine::{Machine, Manifest};
-use crate::plan::{ClusterFile, MachineEntry, Plan, Ports, Secrets};
+use crate::machine::{Entry, Machine, Manifest};
+use crate::output::say;
+use crate::plan::{ClusterFile, MachineEntry, OPERATOR_KEY_FILE, Plan, Ports, Secrets};
 use crate::{Folder, files, node};
 
 const MACHINE: &str = "local";
@@ -71,14 +72,14 @@ impl Up {
         let machine = self.configure()?;
         let mut children = Vec::new();
         let serve = async {
-            machine.stop(|node| machine.node(&node.name).is_err())?;
+            machine.stop(|node| machine.has_lost(node))?;
             children = machine.start(|_| true)?;
             let manifest = machine.manifest()?;
             wait::until_serving(&machine).await?;
-            println!("Lanternfish serves at {}", manifest.endpoints.join(" and "));
+            say!("Lanternfish serves at {}", manifest.endpoints.join(" and "));
             if let Some(endpoint) = manifest.endpoints.first() {
-                let key = machine.dir.join("operator.json");
-                println!(
+                let key = machine.dir.join(OPERATOR_KEY_FILE);
+                say!(
                     "The console is at {endpoint}/console/, for a tenant's key or the one in {}",
                     key.display()
                 );
@@ -87,7 +88,7 @@ impl Up {
                 example::offer(&machine.dir, &manifest).await?;
             }
             if !self.detach {
-                println!("Logs are in {}. Ctrl-C stops it.", machine.dir.join("logs").display());
+                say!("Logs are in {}. Ctrl-C stops it.", machine.dir.join("logs").display());
                 outlive(&machine, &mut children).await?;
             }
             Ok(())
@@ -98,9 +99,10 @@ impl Up {
         };
         if outcome.is_err() || !self.detach {
             // A failure to add to a running cluster is no reason to end the rest of it.
-            let is_ours = |pid| children.iter().any(|child| child.id() == pid);
-            machine
-                .stop(|node| outcome.is_ok() || node.process.is_some_and(|process| is_ours(process.pid)))?;
+            let is_ours = |node: &Entry| {
+                node.process.is_some_and(|process| children.iter().any(|child| child.id() == process.pid))
+            };
+            machine.stop(|node| outcome.is_ok() || is_ours(node))?;
             reap(&mut children);
         }
         outcome

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use lease::message::Condition;
 
 use crate::machine::Machine;
 use crate::operator::Status;
@@ -24,8 +23,7 @@ pub async fn until_serving(machine: &Machine) -> Result<()> {
 
 fn what_is_missing(status: &Status) -> Option<String> {
     let partition = status.partitions.iter().find(|partition| !partition.serving);
-    let host =
-        status.hosts.iter().find(|host| host.order.is_none() && host.condition != Some(Condition::Serving));
+    let host = status.hosts.iter().find(|host| host.order.is_none() && !host.is_serving());
     (status.error.clone())
         .or(partition.map(|partition| format!("no owner serves partition {}", partition.id)))
         .or(host.map(|host| format!("host {} of {} hasn't joined its partition", host.id, host.worker)))

@@ -5,6 +5,7 @@ use clap::Subcommand;
 use store::gate::Permit;
 
 use super::Machine;
+use crate::output::say;
 use crate::{Folder, NodeIn, node};
 
 #[derive(Subcommand)]
@@ -26,10 +27,10 @@ impl MachineCommand {
             Self::Start(folder) => folder.machine()?.start(|_| true).map(drop),
             Self::Restart(folder) => {
                 let machine = folder.machine()?;
-                machine.stop_gently(|node| machine.node(&node.name).is_err())?;
+                machine.stop_gently(|node| machine.has_lost(node))?;
                 for node in machine.nodes() {
                     restart(&machine, &node.name).await?;
-                    println!("{} is back.", node.name);
+                    say!("{} is back.", node.name);
                 }
                 Ok(())
             }
@@ -50,6 +51,7 @@ pub enum NodeCommand {
     Run(NodeIn),
     /// Let an etcd node start once without comparing its disk with the others'. This can lose changes
     TrustDisk(NodeIn),
+    /// Be the companion of a NATS server
     #[command(hide = true)]
     Monitor(NodeIn),
 }

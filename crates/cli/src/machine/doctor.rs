@@ -12,6 +12,7 @@ use model::{Node, Role};
 use rustix::process::{Resource, getrlimit};
 
 use super::{Health, Machine};
+use crate::output::say;
 use crate::plan::{Plan, Ports, Secrets};
 use crate::{local, node};
 
@@ -67,8 +68,8 @@ impl Report {
 
     fn print(what: &str, finding: Result<String>, failure: &str) {
         match finding {
-            Ok(detail) => println!("ok       {what:14}  {detail}"),
-            Err(error) => println!("{failure}  {what:14}  {error:#}"),
+            Ok(detail) => say!("ok       {what:14}  {detail}"),
+            Err(error) => say!("{failure}  {what:14}  {error:#}"),
         }
     }
 }

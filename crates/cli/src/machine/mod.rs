@@ -68,6 +68,11 @@ impl Machine {
         })
     }
 
+    /// Whether a node that once ran here has been taken out of the cluster file, or moved elsewhere.
+    pub fn has_lost(&self, node: &Entry) -> bool {
+        self.node(&node.name).is_err()
+    }
+
     pub fn config(&self, node: &Node) -> NodeConfig {
         NodeConfig {
             node: node.clone(),
@@ -82,8 +87,7 @@ impl Machine {
         self.dir.join("credentials").join(&node.name)
     }
 
-    /// Those of nodes that have moved to another machine, or left the cluster.
-    pub fn remove_strangers_credentials(&self) -> Result<()> {
+    pub fn remove_lost_nodes_credentials(&self) -> Result<()> {
         for entry in std::fs::read_dir(self.dir.join("credentials")).into_iter().flatten() {
             let path = entry?.path();
             if self.nodes().all(|node| self.credentials_dir(node) != path) {

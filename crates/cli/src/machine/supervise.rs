@@ -15,6 +15,7 @@ use super::manifest::{Entry, Health, Manifest};
 use super::process::Process;
 use crate::files;
 
+/// How long a node has to end by itself before it is killed.
 const BRIEFLY: Duration = Duration::from_secs(3);
 const LONGEST_RUN: Duration = Duration::from_secs(930);
 /// The stores lose nothing by being killed, and would only wait for a peer to hand over to.
@@ -53,8 +54,7 @@ impl Machine {
 
     fn stop_within(&self, grace: Duration, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
         let nodes = self.manifest()?.nodes.into_iter().filter(chosen);
-        let (stores, others): (Vec<_>, Vec<_>) =
-            nodes.partition(|node| matches!(node.role, Role::Etcd | Role::Nats));
+        let (stores, others): (Vec<_>, Vec<_>) = nodes.partition(|node| node.role.is_engine());
         // The stores go last, to take the others' last writes.
         for (wave, grace) in [(&others, grace), (&stores, FOR_STORES)] {
             let processes: Vec<Process> = wave.iter().filter_map(|node| node.process).collect();

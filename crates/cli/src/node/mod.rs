@@ -27,7 +27,7 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
     }
     tracing::info!(node = name, version = env!("CARGO_PKG_VERSION"), "starting");
 
-    if !matches!(node.role, Role::Etcd | Role::Nats) {
+    if !node.role.is_engine() {
         telemetry::serve_metrics(&config)?;
     }
     match node.role {

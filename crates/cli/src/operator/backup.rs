@@ -10,6 +10,7 @@ use clap::Args;
 use model::Catalog;
 
 use crate::Folder;
+use crate::output::say;
 use crate::plan::{self, Plan};
 
 #[derive(Args)]
@@ -33,8 +34,8 @@ impl Backup {
         writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
         draft.persist(&path)?;
         File::open(folder)?.sync_all()?;
-        println!("Saved {} to {}.", contents(&saved), self.file.display());
-        println!(
+        say!("Saved {} to {}.", contents(&saved), self.file.display());
+        say!(
             "Restoring it takes {}; keep a copy of that elsewhere.",
             plan::seal_key_in(&self.folder.dir).display()
         );
@@ -60,7 +61,7 @@ impl Restore {
         let file = File::open(&self.file).with_context(|| format!("reading {}", self.file.display()))?;
         let seal_key = self.seal_key.unwrap_or_else(|| plan::seal_key_in(dir));
         let restored = store::backup::restore(&config, BufReader::new(file), &seal_key).await?;
-        println!("Restored {}.", contents(&restored));
+        say!("Restored {}.", contents(&restored));
         Ok(())
     }
 }

@@ -1,11 +1,14 @@
 //! What an operator asks of a running cluster, with the key in its folder.
 
 mod backup;
-mod orders;
+mod partitions;
 mod status;
 mod tenants;
+mod wait;
+mod workers;
 
 pub use self::backup::{Backup, Restore};
-pub use self::orders::{PartitionCommand, WorkerCommand};
+pub use self::partitions::PartitionCommand;
 pub use self::status::{Status, StatusCommand};
 pub use self::tenants::{TenantCommand, create_tenant};
+pub use self::workers::WorkerCommand;

@@ -7,10 +7,10 @@ use model::PartitionId;
 use model::api::{CreatedTenant, NewTenant, TenantSummary};
 use serde_json::{Value, json};
 
-use crate::api::{self, Api};
+use crate::Folder;
+use crate::api::{self, Api, plain_name};
 use crate::machine::Manifest;
-use crate::tenant::{Output, plain_name};
-use crate::{Folder, table};
+use crate::output::{Output, say, table};
 
 const TENANTS: &str = "/lanternfish/v1/tenants";
 
@@ -62,7 +62,7 @@ impl TenantCommand {
                 let created = create_tenant(&api, &name, concurrency, partition).await?;
                 output.print(&created, || {
                     eprintln!("Created {name}. Its secret is shown only this once; these lines make a shell act as it.");
-                    println!("{}", api::exports(&cluster, &created.key));
+                    say!("{}", api::exports(&cluster, &created.key));
                 })
             }
             Self::List { output, .. } => {
@@ -74,7 +74,7 @@ impl TenantCommand {
                 let limit = json!({ "concurrency": concurrency });
                 let tenant: TenantSummary =
                     api.call(Method::PUT, &format!("{TENANTS}/{name}"), &limit).await?;
-                output.print(&tenant, || println!("{name} may have {concurrency} runs at once."))
+                output.print(&tenant, || say!("{name} may have {concurrency} runs at once."))
             }
         }
     }
@@ -84,7 +84,7 @@ fn print_table(tenants: &[TenantSummary]) {
     let row = |TenantSummary { name, id, partition, concurrency, functions, .. }: &TenantSummary| {
         [name.clone(), id.clone(), partition.to_string(), concurrency.to_string(), functions.to_string()]
     };
-    table::print(["TENANT", "ACCOUNT", "PARTITION", "CONCURRENCY", "FUNCTIONS"], tenants.iter().map(row));
+    table(["TENANT", "ACCOUNT", "PARTITION", "CONCURRENCY", "FUNCTIONS"], tenants.iter().map(row));
 }
 
 pub async fn create_tenant(

@@ -27,6 +27,7 @@ pub use self::file::{ClusterFile, MachineEntry};
 pub use self::ports::Ports;
 pub use self::secrets::{OPERATOR_KEY_FILE, Secrets, authority_in, seal_key_in};
 use crate::machine::{Machine, Manifest};
+use crate::output::say;
 use crate::{Folder, files};
 
 const TOPOLOGY_FILE: &str = "topology.json";
@@ -47,7 +48,7 @@ impl Configure {
         for machine in &file.machines {
             let folder = dir.join("machines").join(&machine.name);
             systemd::write_units(&plan.write_machine(&machine.name, &secrets, &folder)?)?;
-            println!("{}: {}", folder.display(), machine.nodes.join(" "));
+            say!("{}: {}", folder.display(), machine.nodes.join(" "));
         }
         Ok(())
     }
@@ -77,7 +78,10 @@ impl Plan {
     }
 
     fn prometheus_targets(&self) -> Vec<Value> {
-        let target = |Node { name, role, machine, metrics, .. }: &Node| json!({ "targets": [metrics], "labels": { "node": name, "role": role, "machine": machine } });
+        let target = |Node { name, role, machine, metrics, .. }: &Node| {
+            let labels = json!({ "node": name, "role": role, "machine": machine });
+            json!({ "targets": [metrics], "labels": labels })
+        };
         self.topology.nodes.iter().map(target).collect()
     }
 
@@ -95,7 +99,7 @@ impl Plan {
         for node in machine.nodes() {
             secrets.hand_to(node, &machine.credentials_dir(node))?;
         }
-        machine.remove_strangers_credentials()?;
+        machine.remove_lost_nodes_credentials()?;
         Ok(machine)
     }
 

@@ -10,10 +10,11 @@ use http::Method;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
 
-use super::lambda::{self, Alias, Configuration, FUNCTIONS, if_found};
+use super::lambda::{self, Alias, Configuration, FUNCTIONS, ROLE, if_found};
+use super::pack;
 use super::project::{Access, Project};
-use super::{Output, pack};
-use crate::api::Api;
+use crate::api::{Api, plain_name};
+use crate::output::{Output, say};
 
 #[derive(Args)]
 pub struct Deploy {
@@ -21,7 +22,7 @@ pub struct Deploy {
     #[arg(default_value = ".")]
     folder: PathBuf,
     /// Move this alias, not the one in lanternfish.toml
-    #[arg(long, value_parser = lambda::plain_name)]
+    #[arg(long, value_parser = plain_name)]
     alias: Option<String>,
     /// Give the new version only this share of the alias's invokes
     #[arg(long, value_name = "PERCENT", value_parser = lambda::percent)]
@@ -60,8 +61,8 @@ impl Deploy {
         let version = &published.version;
         let summary = json!({ "function": name, "version": version, "alias": alias, "zip_bytes": zip.len(), "url": url });
         self.output.print(&summary, || {
-            println!("Deployed version {version} ({size}). {name}:{alias} runs {}.", moved.route());
-            url.inspect(|url| println!("{url}"));
+            say!("Deployed version {version} ({size}). {name}:{alias} runs {}.", moved.route());
+            url.inspect(|url| say!("{url}"));
         })
     }
 }
@@ -81,7 +82,7 @@ async fn upload(api: &Api, project: &Project, zip: &[u8]) -> Result<Configuratio
     let mut code = json!({ "ZipFile": BASE64_STANDARD.encode(zip) });
     let Some(old) = if_found::<Configuration>(api.get(&format!("{function}/configuration")).await)? else {
         settings["FunctionName"] = json!(project.name);
-        settings["Role"] = json!("arn:aws:iam::000000000000:role/lanternfish");
+        settings["Role"] = json!(ROLE);
         settings["Code"] = code;
         return api.call(Method::POST, FUNCTIONS, &settings).await;
     };

@@ -8,9 +8,10 @@ use http::Method;
 use model::{DeadLetter, DeadLetterFilter, DeadLetterPage, RequestId};
 
 use crate::api::Api;
-use crate::table;
+use crate::output::{say, table};
 
 const PATH: &str = "/lanternfish/v1/dead-letters";
+const HEADINGS: [&str; 5] = ["ID", "FUNCTION", "ACCEPTED", "ATTEMPTS", "CAUSE"];
 
 #[derive(Args)]
 pub struct Events {
@@ -79,7 +80,7 @@ async fn list(api: &Api, function: Option<String>, json: bool) -> Result<()> {
     };
     if !json {
         let dead = rows.len();
-        table::print(HEADINGS, rows);
+        table(HEADINGS, rows);
         eprintln!("{dead} given up; {} of all your functions' events are still queued", last_page.queued);
     }
     if !last_page.unread_stores.is_empty() {
@@ -114,14 +115,9 @@ async fn change(api: &Api, which: Which, (verb, done): (&str, &str), json: bool)
         }
     }
     ensure!(count > 0 || id.is_none(), "no dead letter has that ID; see `lanternfish events list`");
-    println!(
-        "{}",
-        if json { serde_json::json!({ done: count }).to_string() } else { format!("{count} {done}") }
-    );
+    say!("{}", if json { serde_json::json!({ done: count }).to_string() } else { format!("{count} {done}") });
     Ok(())
 }
-
-const HEADINGS: [&str; 5] = ["ID", "FUNCTION", "ACCEPTED", "ATTEMPTS", "CAUSE"];
 
 fn summary(letter: &DeadLetter) -> [String; 5] {
     let accepted = jiff::Timestamp::from_millisecond(letter.accepted_unix_ms as i64).unwrap_or_default();

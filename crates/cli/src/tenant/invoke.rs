@@ -9,10 +9,10 @@ use clap::Args;
 use http::Request;
 use serde_json::{Value, json};
 
-use super::Output;
 use super::lambda::{FUNCTIONS, Target};
 use crate::api::Api;
 use crate::files;
+use crate::output::{Output, say};
 
 #[derive(Args)]
 pub struct Invoke {
@@ -52,9 +52,7 @@ impl Invoke {
         let header = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
         let request_id = header("x-amzn-requestid").unwrap_or_default();
         if self.queue {
-            return self
-                .output
-                .print(&json!({ "request_id": request_id }), || println!("Queued {request_id}."));
+            return self.output.print(&json!({ "request_id": request_id }), || say!("Queued {request_id}."));
         }
         if let Some(tail) = header("x-amz-log-result") {
             eprintln!("{}", String::from_utf8_lossy(&BASE64_STANDARD.decode(tail)?).trim_end());
@@ -67,8 +65,8 @@ impl Invoke {
             &json!({ "request_id": request_id, "version": version, field: result }),
             || match (failed, io::stdout().is_terminal()) {
                 (true, _) => {}
-                (false, true) => println!("{result:#}"),
-                (false, false) => println!("{text}"),
+                (false, true) => say!("{result:#}"),
+                (false, false) => say!("{text}"),
             },
         )?;
         ensure!(!failed, FunctionFailed(explain(&result, &target, request_id)));

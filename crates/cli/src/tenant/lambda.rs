@@ -15,6 +15,8 @@ use super::project::{PROJECT_FILE, Project};
 use crate::api::{Api, Refusal};
 
 pub const FUNCTIONS: &str = "/2015-03-31/functions";
+/// Lambda's API demands a role. With no IAM, any will do.
+pub const ROLE: &str = "arn:aws:iam::000000000000:role/lanternfish";
 
 /// `NAME` or `NAME:QUALIFIER`.
 #[derive(Clone)]
@@ -137,19 +139,9 @@ pub async fn all_pages<T: DeserializeOwned>(api: &Api, path: &str, field: &str) 
 
 pub fn if_found<T>(answer: Result<T>) -> Result<Option<T>> {
     match answer {
-        Err(error)
-            if error
-                .downcast_ref()
-                .is_some_and(|Refusal { kind, .. }| kind == "ResourceNotFoundException") =>
-        {
-            Ok(None)
-        }
+        Err(error) if Refusal::is(&error, "ResourceNotFoundException") => Ok(None),
         answer => answer.map(Some),
     }
-}
-
-pub fn plain_name(text: &str) -> Result<String, &'static str> {
-    model::is_name(text, 128).then(|| text.into()).ok_or("expected letters, digits, - and _")
 }
 
 /// As a fraction.

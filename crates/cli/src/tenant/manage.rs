@@ -8,15 +8,14 @@ use http::Method;
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
-use super::Output;
 use super::lambda::{self, Alias, Configuration, FUNCTIONS, Target, all_pages};
-use crate::api::Api;
-use crate::table;
+use crate::api::{Api, plain_name};
+use crate::output::{Output, say, table};
 
 #[derive(Args)]
 pub struct List {
     /// List this function's versions and aliases
-    #[arg(value_parser = lambda::plain_name)]
+    #[arg(value_parser = plain_name)]
     function: Option<String>,
     #[command(flatten)]
     output: Output,
@@ -38,11 +37,8 @@ impl List {
         self.output.print(&json!({ "versions": versions, "aliases": aliases }), || {
             print_versions("VERSION", versions.iter().map(|it| (&it.version, it)));
             if !aliases.is_empty() {
-                println!();
-                table::print(
-                    ["ALIAS", "RUNS"],
-                    aliases.iter().map(|alias| [alias.name.clone(), alias.route()]),
-                );
+                say!("");
+                table(["ALIAS", "RUNS"], aliases.iter().map(|alias| [alias.name.clone(), alias.route()]));
             }
         })
     }
@@ -59,7 +55,7 @@ fn print_versions<'a>(heading: &str, rows: impl Iterator<Item = (&'a String, &'a
             version.last_modified.chars().take("2027-01-01T09:30:00".len()).collect(),
         ]
     };
-    table::print([heading, "RUNTIME", "MEMORY", "TIMEOUT", "CODE", "CHANGED (UTC)"], rows.map(row));
+    table([heading, "RUNTIME", "MEMORY", "TIMEOUT", "CODE", "CHANGED (UTC)"], rows.map(row));
 }
 
 #[derive(Args)]
@@ -81,7 +77,7 @@ impl SetAlias {
         let api = Api::from_environment()?;
         let alias =
             Alias::point(&api, &target.function, target.alias()?, &version.to_string(), canary).await?;
-        output.print(&alias, || println!("{target} runs {}.", alias.route()))
+        output.print(&alias, || say!("{target} runs {}.", alias.route()))
     }
 }
 
@@ -100,14 +96,14 @@ impl Rollback {
         let path =
             format!("/lanternfish/v1/functions/{}/aliases/{}/rollback", target.function, target.alias()?);
         let alias: Alias = Api::from_environment()?.call(Method::POST, &path, &json!({})).await?;
-        self.output.print(&alias, || println!("{target} runs {} again.", alias.route()))
+        self.output.print(&alias, || say!("{target} runs {} again.", alias.route()))
     }
 }
 
 #[derive(Args)]
 pub struct Limit {
     /// Without one, show the account's limit
-    #[arg(value_parser = lambda::plain_name)]
+    #[arg(value_parser = plain_name)]
     function: Option<String>,
     /// Reserve this many concurrent runs, and allow no more. 0 switches the function off
     runs: Option<u32>,
@@ -138,12 +134,12 @@ impl Limit {
         self.output.print(&json!({ "reserved": reserved, "account": total, "unreserved": free }), || {
             match (&self.function, reserved.as_u64()) {
                 (Some(function), Some(runs)) => {
-                    println!("{function} has {runs} concurrent runs of its own, and no more.")
+                    say!("{function} has {runs} concurrent runs of its own, and no more.")
                 }
-                (Some(function), None) => println!("{function} shares the account's unreserved runs."),
+                (Some(function), None) => say!("{function} shares the account's unreserved runs."),
                 (None, _) => {}
             }
-            println!("The account has {total} concurrent runs, of which {free} are unreserved.");
+            say!("The account has {total} concurrent runs, of which {free} are unreserved.");
         })
     }
 }
@@ -178,6 +174,6 @@ impl Delete {
             _ => format!("{FUNCTIONS}/{target}"),
         };
         api.delete(&path).await?;
-        output.print(&json!({ "deleted": target.to_string() }), || println!("Deleted {target}."))
+        output.print(&json!({ "deleted": target.to_string() }), || say!("Deleted {target}."))
     }
 }

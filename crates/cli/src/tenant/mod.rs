@@ -10,12 +10,11 @@ mod pack;
 mod project;
 
 use anyhow::Result;
-use clap::{Args, Subcommand};
-use serde::Serialize;
+use clap::Subcommand;
 
 pub use self::events::Events;
 pub use self::invoke::FunctionFailed;
-pub use self::lambda::plain_name;
+pub use self::lambda::{FUNCTIONS, ROLE};
 pub use self::logs::Logs;
 
 #[derive(Subcommand)]
@@ -58,22 +57,5 @@ impl FunctionCommand {
             Self::Limit(limit) => limit.run().await,
             Self::Delete(delete) => delete.run().await,
         }
-    }
-}
-
-#[derive(Args)]
-pub struct Output {
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-}
-
-impl Output {
-    pub fn print(&self, for_programs: &impl Serialize, for_people: impl FnOnce()) -> Result<()> {
-        match self.json {
-            true => println!("{}", serde_json::to_string(for_programs)?),
-            false => for_people(),
-        }
-        Ok(())
     }
 }

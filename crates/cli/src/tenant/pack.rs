@@ -11,7 +11,8 @@ use ignore::WalkBuilder;
 use indicatif::ProgressBar;
 use model::{Runtime, limits};
 use serde_json::Value;
-use zip::{DateTime, ZipWriter, write::SimpleFileOptions};
+use zip::write::SimpleFileOptions;
+use zip::{DateTime, ZipWriter};
 
 use super::project::PROJECT_FILE;
 

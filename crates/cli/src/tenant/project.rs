@@ -10,8 +10,8 @@ use model::Runtime;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::Output;
 use crate::files;
+use crate::output::{Output, say};
 
 pub const PROJECT_FILE: &str = "lanternfish.toml";
 
@@ -137,8 +137,8 @@ impl Init {
             } else {
                 format!("  cd {}\n", self.folder.display())
             };
-            println!("Wrote {}. Next:\n\n{enter}  lanternfish deploy", written.join(", "));
-            println!(r#"  lanternfish invoke --data '{{"name": "Ada"}}'"#);
+            say!("Wrote {}. Next:\n\n{enter}  lanternfish deploy", written.join(", "));
+            say!(r#"  lanternfish invoke --data '{{"name": "Ada"}}'"#);
         })
     }
 }

@@ -1,0 +1,130 @@
+//! `lanternfish status`: what each node says of itself, and what each partition's owner says of its hosts.
+
+mod print;
+mod report;
+
+use std::path::Path;
+
+use anyhow::Result;
+use clap::Args;
+use futures::future::join_all;
+use lease::message::Condition;
+use model::api::TenantSummary;
+use model::{Epoch, HostId, HostOrder, PartitionId, Role};
+use serde::{Deserialize, Serialize};
+
+use self::report::Report;
+use crate::Folder;
+use crate::api::Api;
+use crate::machine::{Entry, Health, Manifest};
+use crate::output::Output;
+use crate::plan::Plan;
+
+#[derive(Args)]
+pub struct StatusCommand {
+    #[command(flatten)]
+    folder: Folder,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl StatusCommand {
+    pub async fn run(self) -> Result<()> {
+        let status = Status::gather(&self.folder.dir).await?;
+        self.output.print(&status, || status.print())
+    }
+}
+
+#[derive(Default, Serialize)]
+pub struct Status {
+    pub nodes: Vec<NodeRow>,
+    pub partitions: Vec<PartitionRow>,
+    pub hosts: Vec<HostRow>,
+    pub moving_tenants: Vec<TenantSummary>,
+    /// Why there are no partitions and hosts to show.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+#[derive(Serialize)]
+pub struct NodeRow {
+    pub name: String,
+    pub role: Role,
+    pub machine: String,
+    pub pid: Option<u32>,
+    pub state: Health,
+}
+
+#[derive(Serialize)]
+pub struct PartitionRow {
+    pub id: PartitionId,
+    pub owner: Option<String>,
+    pub epoch: Epoch,
+    pub serving: bool,
+    pub tenants: u32,
+    pub leases_granted: u64,
+    pub running: u32,
+    /// Its runs for each serving seat, as a multiple of the region's. `None` if it has no such seat, or
+    /// nothing runs anywhere.
+    pub load: Option<f64>,
+    pub busiest: Vec<BusyTenant>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BusyTenant {
+    tenant: String,
+    running: u32,
+}
+
+#[derive(Serialize)]
+pub struct HostRow {
+    pub id: HostId,
+    pub partition: PartitionId,
+    /// Where it is going, once it is drained.
+    pub moving_to: Option<PartitionId>,
+    pub worker: String,
+    /// `None` if its partition's owner didn't answer.
+    pub condition: Option<Condition>,
+    pub order: Option<HostOrder>,
+    pub seats: u32,
+    pub resident: u32,
+    pub running: u32,
+}
+
+impl Status {
+    /// It works while the control plane is down, when it is wanted most.
+    pub async fn gather(dir: &Path) -> Result<Self> {
+        let (manifest, operator) = (Manifest::read(dir)?, Api::operator(dir)?);
+        let http = crate::api::plain_http().build()?;
+        let node_row = async |node: &Entry| NodeRow {
+            name: node.name.clone(),
+            role: node.role,
+            machine: node.machine.clone(),
+            pid: node.process.filter(|process| process.is_alive()).map(|process| process.pid),
+            state: node.health(&http).await,
+        };
+        let nodes = join_all(manifest.nodes.iter().map(node_row));
+        let (nodes, report) = tokio::join!(nodes, operator.get::<Report>("/lanternfish/v1/status"));
+        Ok(match report {
+            Ok(report) => Self {
+                nodes,
+                partitions: report.partition_rows(),
+                hosts: report.host_rows(&Plan::read(dir)?.topology),
+                moving_tenants: report.moving_tenants,
+                error: None,
+            },
+            Err(error) => Self { nodes, error: Some(format!("{error:#}")), ..Self::default() },
+        })
+    }
+
+    /// Fails unless the partitions and hosts are known.
+    pub fn complete(self) -> Result<Self> {
+        self.error.clone().map_or(Ok(self), |error| Err(anyhow::Error::msg(error)))
+    }
+}
+
+impl HostRow {
+    pub fn is_serving(&self) -> bool {
+        self.condition == Some(Condition::Serving)
+    }
+}
