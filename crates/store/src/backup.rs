@@ -57,11 +57,11 @@ pub async fn restore(config: &NodeConfig, file: impl Read + Seek, old_seal_key: 
     let mut archive = ZipArchive::new(file).context("this is not a backup")?;
     let old_seal = Seal::from_file(old_seal_key)?;
     let (records, saved) = read_backup(&mut archive, &old_seal)?;
-    let partitions = |account: &Arc<Account>| {
+    let highest_partition = |account: &Arc<Account>| {
         let last = account.left_behind().map(|runs| runs.partition);
         account.tenant.partition.max(account.home()).max(last.unwrap_or_default())
     };
-    if let Some(highest) = saved.accounts.values().map(partitions).max() {
+    if let Some(highest) = saved.accounts.values().map(highest_partition).max() {
         ensure!(highest.0 < config.topology.partitions, "the backup needs {} partitions", highest.0 + 1);
     }
 
@@ -73,11 +73,11 @@ pub async fn restore(config: &NodeConfig, file: impl Read + Seek, old_seal_key: 
         ensure!(stored == code, "{name} in the backup does not match its hash");
     }
     // Access keys go last, so that no tenant sees half of its functions.
-    let is_tenants = |id: &str| saved.keys[id].holder != Principal::Operator;
+    let is_a_tenants = |id: &str| saved.keys[id].holder != Principal::Operator;
     let accounts = records.iter().filter(|(key, _)| key.starts_with("name/") || key.starts_with("tenant/"));
     let keys = records
         .iter()
-        .filter(|(key, _)| matches!(Key::mirrored(key), Some(Key::Access(id)) if is_tenants(id)));
+        .filter(|(key, _)| matches!(Key::mirrored(key), Some(Key::Access(id)) if is_a_tenants(id)));
     let (mut batch, mut bytes) = (Vec::new(), 0);
     for (key, sealed) in accounts.chain(keys) {
         if batch.len() == RECORDS_PER_WRITE || bytes + sealed.len() > BYTES_PER_WRITE {
@@ -146,11 +146,8 @@ impl<'a> Restore<'a> {
 
     async fn commit(&self, transaction: Txn) -> Result<bool> {
         let transaction = &transaction;
-        Ok(self
-            .etcd
-            .ask(|mut member| async move { member.txn(transaction.clone()).await })
-            .await?
-            .succeeded())
+        let answer = self.etcd.ask(|mut member| async move { member.txn(transaction.clone()).await }).await?;
+        Ok(answer.succeeded())
     }
 }
 

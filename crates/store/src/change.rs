@@ -50,9 +50,8 @@ impl Change {
         for (name, function) in differences(&old.functions, &new.functions) {
             let key = Key::Function(tenant, name);
             let Some(function) = function else {
-                change
-                    .writes
-                    .extend([Write::Delete(key.to_string()), Write::DeleteBeneath(key.path() + "/")]);
+                change.writes.push(Write::Delete(key.to_string()));
+                change.writes.push(Write::DeleteBeneath(key.path() + "/"));
                 continue;
             };
             change.put(key, &Function { published: BTreeMap::new(), ..function.clone() });

@@ -8,7 +8,8 @@ use model::*;
 
 use crate::seal::Seal;
 
-/// In etcd's order a record comes after the one that contains it, and so it does in a transaction.
+/// A record must be applied after the one that contains it, as a version after its function. Both etcd's
+/// order of keys and the order of our transactions see to that.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Key<'a> {
     /// Rewritten by every change to the account, which puts those changes in one order.

@@ -31,7 +31,7 @@ pub struct Ledger {
     views: Vec<Option<View>>,
     /// Events found in the old part of a log. Whether they have finished may be told further on.
     in_doubt: Vec<Slot>,
-    /// Those that were in doubt when a majority had been read.
+    /// Those that were in doubt until a majority of the replicas had been read, and are yet to be scheduled.
     cleared: VecDeque<Slot>,
     to_schedule: Vec<Slot>,
 }
@@ -95,14 +95,11 @@ impl Ledger {
             Record::Progressed(slot, progress) => self.read_note(server, *slot, Some(progress)),
             Record::Finished(slot) => self.read_note(server, *slot, None),
             Record::Retired(writer, numbers) => {
-                let batch = |number| Slot { batch: BatchId { writer: *writer, number }, index: 0 };
+                let first_of = |number| Slot { batch: BatchId { writer: *writer, number }, index: 0 };
                 if self.retired.extend(*writer, numbers.clone()) {
-                    let slots = self.events.range(batch(numbers.start)..batch(numbers.end));
-                    slots
-                        .map(|(slot, _)| *slot)
-                        .collect::<Vec<_>>()
-                        .into_iter()
-                        .for_each(|slot| self.remove(slot));
+                    let finished = self.events.range(first_of(numbers.start)..first_of(numbers.end));
+                    let finished: Vec<_> = finished.map(|(slot, _)| *slot).collect();
+                    finished.into_iter().for_each(|slot| self.remove(slot));
                 }
             }
         }
@@ -123,6 +120,7 @@ impl Ledger {
         }
     }
 
+    /// Whether a majority of the replicas has been read, so that no confirmed event can be missing.
     pub fn is_complete(&self) -> bool {
         self.unread().count() * 2 < self.views.len()
     }
@@ -163,6 +161,7 @@ impl Ledger {
         }
     }
 
+    /// Changes an event's progress, and queues a note of it for every replica.
     pub fn progress(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) -> Option<Record> {
         let mut progress = self.event(slot)?.progress.clone();
         change(&mut progress);
@@ -200,6 +199,7 @@ impl Ledger {
         Depth { queued: self.events.len() as u64 - dead, dead, longest }
     }
 
+    /// The servers that have a batch, and its position on each.
     pub fn copies(&self, batch: BatchId) -> Vec<(usize, u64)> {
         let copy = |(server, view): (usize, &Option<View>)| Some((server, view.as_ref()?.position(batch)?));
         self.views.iter().enumerate().filter_map(copy).collect()
@@ -301,6 +301,7 @@ impl Ledger {
         }
     }
 
+    /// For an event that has finished. The last of a batch retires it.
     fn remove(&mut self, slot: Slot) {
         let was_there = self.events.contains_key(&slot);
         self.take_out(slot);

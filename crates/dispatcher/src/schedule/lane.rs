@@ -16,6 +16,7 @@ const DOUBLING: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(640);
 
 pub struct Lane {
+    /// Each with the memory that running it takes.
     pub waiting: VecDeque<(Slot, u64)>,
     pub running: u32,
     window: u32,
@@ -28,6 +29,7 @@ impl Lane {
         Self { waiting: VecDeque::new(), running: 0, window: FIRST_WINDOW, grows_from: now, pause: DOUBLING }
     }
 
+    /// `None` if the window has room for one more run.
     pub fn held_back_until(&self, now: Instant) -> Option<Instant> {
         let doublings = |time: Duration| (time.as_millis() / DOUBLING.as_millis()).min(30);
         let growth = now.checked_duration_since(self.grows_from).map_or(0, |time| 1 << doublings(time));

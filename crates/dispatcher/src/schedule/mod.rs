@@ -61,7 +61,7 @@ pub enum End {
 
 struct Tenant {
     lanes: HashMap<Rc<str>, Lane>,
-    /// Each lane with a waiting event is in one of these two.
+    /// Each lane with a waiting event is in one of these two. The alarm opens the blocked ones again.
     open: VecDeque<Rc<str>>,
     blocked: VecDeque<Rc<str>>,
     has_turn: bool,

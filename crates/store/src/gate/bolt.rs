@@ -28,9 +28,11 @@ impl Database {
             let mut meta = [0; 64];
             file.read_exact_at(&mut meta, offset + SLOT as u64)?;
             ensure!(fnv1a(&meta[..56]) == number::<8>(&meta, 56)?, "a meta page fails its checksum");
-            Ok((number::<8>(&meta, 48)?, number::<4>(&meta, 8)?, number::<8>(&meta, 16)?))
+            let (transaction, page_size) = (number::<8>(&meta, 48)?, number::<4>(&meta, 8)?);
+            let root = number::<8>(&meta, 16)?;
+            Ok((transaction, page_size, root))
         };
-        // Transactions write the two meta pages in turn, each within one sector.
+        // Transactions write the two meta pages in turn, each within one sector. The later one counts.
         let first @ (_, page_size, _) = meta(0)?;
         let (_transaction, page_size, root) = first.max(meta(page_size)?);
         Ok(Self { file, page_size, root })

@@ -140,6 +140,7 @@ impl<'a> Gate<'a> {
             }
         };
         let ahead = select_all(self.peers().map(|peer| Box::pin(self.until_ahead_of(peer))));
+        // The last three only inform others meanwhile, and end only if they fail.
         tokio::select! {
             (peer, ..) = ahead => {
                 tracing::info!("starting from this disk, which is ahead of {}'s", peer.name);
@@ -150,9 +151,9 @@ impl<'a> Gate<'a> {
                 disk::wipe(&self.config.data_dir).context("wiping the old disk")?;
                 Ok(Launch::Join { members })
             }
-            never = self.show_disk(listener) => never,
-            never = answer_not_ready(self.config) => never,
-            never = self.explain() => never,
+            failed = self.show_disk(listener) => failed,
+            failed = answer_not_ready(self.config) => failed,
+            failed = self.explain() => failed,
         }
     }
 
@@ -226,7 +227,7 @@ async fn answer_not_ready(config: &NodeConfig) -> Result<Launch> {
     }
 }
 
-/// Names break ties, so that of three equal disks two start.
+/// The second way through the gate. Names break ties, so that of three equal disks two start.
 fn is_ahead((ours, our_name): (&Disk, &str), (theirs, their_name): (&Disk, &str)) -> bool {
     ours.position().is_some() && (ours.position(), their_name) > (theirs.position(), our_name)
 }

@@ -19,13 +19,12 @@ const MACHINE_TROUBLES: [&str; 4] =
 pub fn isolation(config: &NodeConfig) -> Vec<OsString> {
     let mut distrust = OsString::from("--peer-trusted-ca-file=");
     distrust.push(config.credentials_dir.join(wire::CERTIFICATE_FILE));
-    let ports = ["--listen-client-urls=https://127.0.0.2:0", "--listen-peer-urls=https://127.0.0.1:0"];
-    ports
-        .into_iter()
-        .chain(["--listen-metrics-urls=http://127.0.0.1:0"])
-        .map(Into::into)
-        .chain([distrust])
-        .collect()
+    vec![
+        "--listen-client-urls=https://127.0.0.2:0".into(),
+        "--listen-peer-urls=https://127.0.0.1:0".into(),
+        "--listen-metrics-urls=http://127.0.0.1:0".into(),
+        distrust,
+    ]
 }
 
 /// etcd's last words, if it dies of this disk.

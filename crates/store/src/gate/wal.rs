@@ -48,6 +48,7 @@ impl Log {
             if header == 0 {
                 break;
             }
+            // The low 56 bits are the length. If the top bit is set, the top byte also says what pads it to 8.
             let padding = if header >> 63 == 1 { (header >> 56) as usize & 7 } else { 0 };
             let (start, length) = (at + 8, (header << 8 >> 8) as usize);
             at = start + length + padding;

@@ -8,19 +8,14 @@
 mod code;
 mod config;
 pub mod events;
-mod log_pattern;
-mod log_quota;
-mod log_reader;
-mod log_sink;
+mod logs;
 mod servers;
 mod session;
 mod upkeep;
 mod warden;
 
 pub use code::{CHUNK_BYTES, CodeStore};
-pub use log_pattern::LogPattern;
-pub use log_reader::{LogCursor, LogPage, LogQuery, LogReader, StoredLine};
-pub use log_sink::LogSink;
+pub use logs::{LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, StoredLine};
 pub use session::Extent;
 pub use upkeep::start_upkeep;
 pub use warden::Warden;

@@ -176,7 +176,7 @@ impl Session {
         Ok(stored(reply.await?)?.map(|stored| stored.payload))
     }
 
-    /// The next megabyte or so of the messages that match `filter`. None means that there are no more.
+    /// The next megabyte or so of the messages that match `filter`. It is empty when there are no more.
     pub async fn read(&self, stream: &str, filter: &str, from: Start) -> Result<Vec<Stored>> {
         let mut request = json!({ "next_by_subj": filter, "batch": 1024, "max_bytes": 1 << 20 });
         match from {

@@ -1,18 +1,20 @@
 //! Chores that keep the code and log stores whole and bounded. Any number of nodes may do them at once.
 
-use super::{
-    code::Blob,
-    log_quota,
-    servers::{Server, Servers, spawn, within},
-    session::Session,
-};
-use crate::Mirror;
+use std::collections::HashSet;
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
-use futures::{StreamExt, future::join_all, stream};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use model::{Account, NodeConfig};
 use serde_json::json;
-use std::{collections::HashSet, time::Duration};
 use tokio::time::{Instant, timeout};
+
+use super::code::Blob;
+use super::logs;
+use super::servers::{Server, Servers, spawn, within};
+use super::session::Session;
+use crate::Mirror;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
@@ -31,7 +33,7 @@ pub fn start_upkeep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
     spawn(async move {
         let look_after = |server| {
             let chores = CodeChores { servers: &servers, mirror: &mirror, server };
-            futures::future::join(chores.forever(), log_quota::enforce(server, log_quota))
+            futures::future::join(chores.forever(), logs::quota::enforce(server, log_quota))
         };
         join_all(servers.iter().map(look_after)).await;
     });
@@ -48,8 +50,15 @@ struct CodeChores<'a> {
 #[derive(Default)]
 struct Disk {
     sound: HashSet<Blob>,
-    /// A time, the stream's last sequence number then, and the zips that nothing has used since.
-    unused: Option<(Instant, u64, HashSet<String>)>,
+    unused: Option<Unused>,
+}
+
+/// The zips that nothing has used since some moment.
+struct Unused {
+    names: HashSet<String>,
+    since: Instant,
+    /// The stream's last sequence number at that moment.
+    last: u64,
 }
 
 impl CodeChores<'_> {
@@ -108,23 +117,20 @@ fn blobs(account: &Account) -> impl Iterator<Item = Blob> {
 /// Deletes the zips that were unused in every round for [`GRACE`]. An upload of the same zip meanwhile
 /// has higher sequence numbers, and so is spared.
 async fn delete_unused(session: &Session, used: &HashSet<String>, disk: &mut Disk) -> Result<()> {
-    if let Some((since, last, unused)) = &mut disk.unused {
-        unused.retain(|name| !used.contains(name));
+    if let Some(Unused { names, since, last }) = &mut disk.unused {
+        names.retain(|name| !used.contains(name));
         if since.elapsed() < GRACE {
             return Ok(());
         }
-        for name in unused.iter() {
-            within(
-                PATIENCE,
-                session.purge("CODE", json!({ "filter": format!("{name}.*"), "seq": *last + 1 })),
-            )
-            .await?;
+        for name in names.iter() {
+            let its_chunks = json!({ "filter": format!("{name}.*"), "seq": *last + 1 });
+            within(PATIENCE, session.purge("CODE", its_chunks)).await?;
         }
     }
     let last = within(PATIENCE, session.extent("CODE")).await?.last;
     let first_chunks = within(PATIENCE, session.subjects("CODE", "code.*.*.0")).await?;
     let names = first_chunks.keys().filter_map(|subject| subject.strip_suffix(".0"));
-    let unused = names.filter(|name| !used.contains(*name)).map(str::to_owned).collect();
-    disk.unused = Some((Instant::now(), last, unused));
+    let names = names.filter(|name| !used.contains(*name)).map(str::to_owned).collect();
+    disk.unused = Some(Unused { names, since: Instant::now(), last });
     Ok(())
 }

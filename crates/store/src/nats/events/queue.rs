@@ -17,7 +17,6 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until, timeout},
 };
-use wire::unix_ms;
 
 const MOST_WAITING: usize = 8192;
 const BATCH_WEIGHT: u64 = 1 << 20;
@@ -58,7 +57,7 @@ impl EventQueue {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         let servers = Servers::connect(config)?;
-        let writer = Writer { started_unix_s: (unix_ms() / 1000) as u32, nonce: rand::random() };
+        let writer = Writer { started_unix_s: wire::unix_s() as u32, nonce: rand::random() };
         let intake = |shard| {
             let (waiting, events) = mpsc::channel(MOST_WAITING);
             spawn(write_batches(servers.clone(), shard, writer, events));

@@ -1,20 +1,19 @@
 //! Reading a function's log back, a page at a time, from the union of the servers.
 
-use super::{
-    LogPattern,
-    log_sink::{Batch, WRITE_PATIENCE},
-    servers::{Server, Servers, within},
-    session::Start,
-};
+use std::collections::{BTreeMap, HashSet};
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use model::{LogLine, NodeConfig, RequestId, TenantId};
-use std::{
-    collections::{BTreeMap, HashSet},
-    fmt,
-    str::FromStr,
-    time::Duration,
-};
+
+use super::LogPattern;
+use super::sink::{Batch, WRITE_PATIENCE};
+use crate::nats::servers::{Server, Servers, within};
+use crate::nats::session::Start;
 
 const PAGE_BYTES: usize = 1 << 20;
 /// How far a worker's clock may be from a server's before reads by time miss lines at their edges.

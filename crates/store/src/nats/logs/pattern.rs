@@ -1,7 +1,8 @@
 //! CloudWatch's patterns for plain text: `error "out of seats" -test ?card ?voucher`.
 
-use anyhow::{Context, Result, ensure};
 use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
 
 /// A line matches if it has every plain term, no `-term`, and one `?term` if there are any.
 #[derive(Clone, Debug, Default)]

@@ -1,21 +1,22 @@
 //! Deletes the oldest lines of a tenant that is over its quota, so that its flood can't push other
 //! tenants' lines out of the store.
 
-use super::{
-    log_sink::{BATCH_BYTES, Batch},
-    servers::{Server, within},
-    session::Session,
-};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::Result;
 use model::LogLine;
 use serde_json::json;
-use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, sleep};
 use wire::unix_ms;
 
+use super::sink::{BATCH_BYTES, Batch};
+use crate::nats::servers::{Server, within};
+use crate::nats::session::Session;
+
 const PATIENCE: Duration = Duration::from_secs(30);
 
-pub(super) async fn enforce(server: &Server, quota: u64) {
+pub async fn enforce(server: &Server, quota: u64) {
     let mut counted_at = 0;
     loop {
         let (session, started) = (server.session().await, Instant::now());

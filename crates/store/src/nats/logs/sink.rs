@@ -1,21 +1,20 @@
 //! The way out of a worker for what its handlers print.
 
-use super::servers::{Servers, spawn, within};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
+
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{StreamExt, stream, stream::FuturesUnordered};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use model::{LogLine, NodeConfig, TenantId};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::{
-        Arc, Mutex, MutexGuard, PoisonError, Weak,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
 use tokio::sync::oneshot;
 use wire::unix_ms;
+
+use crate::nats::servers::{Servers, spawn, within};
 
 const FLUSH_EVERY: Duration = Duration::from_millis(100);
 /// What may wait in a worker, for one tenant and for all. Lines beyond it are dropped.
