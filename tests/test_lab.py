@@ -5,12 +5,15 @@ import os
 from pathlib import Path
 
 import pytest
-from harness import BINARY, require, run
+from harness import BINARY, require, run, skip_unless
+
+LAB = Path(BINARY).with_name("lanternfish-lab")
+NEVER = 1e300
 
 
 def lab(scenario, *flags):
     """The scenario's metrics. The lab fails if its record shows any broken promise."""
-    done = run(Path(BINARY).with_name("lanternfish-lab"), "run", scenario, "--json", *flags)
+    done = run(LAB, "run", scenario, "--json", *flags)
     report = json.loads(done.stdout.splitlines()[-1])
     assert (report["scenario"], report["violations"]) == (scenario, 0) and report["invokes"] > 0
     print(done.stderr, report)
@@ -19,13 +22,9 @@ def lab(scenario, *flags):
 
 def faults(scenario, *flags):
     require("ip")
-    if os.geteuid() != 0 and scenario in ("alias", "chaos"):
-        excuse = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        excuse("real sandboxes on the lab's private network need root")
+    if scenario in ("alias", "chaos"):
+        skip_unless(os.geteuid() == 0, "real sandboxes on the lab's private network need root")
     return lab(scenario, *flags)
-
-
-NEVER = 1e300
 
 
 def test_warm():
@@ -38,6 +37,12 @@ def test_warm():
 def test_cold_against_a_running_cluster(cluster):
     metrics = lab("cold", "--scale", 0.02, "--cluster", cluster.dir / "cluster.json")
     assert all(metrics[f"{runtime}_p99_ms"] < NEVER for runtime in ["native", "python", "node"])
+
+
+def test_a_misspelt_case_is_no_pass(cluster):
+    flags = "--scale", 0.01, "--cases", "nonesuch", "--cluster", cluster.dir / "cluster.json"
+    done = run(LAB, "run", "cold", *flags, check=False)
+    assert done.returncode != 0 and "no case nonesuch" in done.stderr
 
 
 def test_onsale():

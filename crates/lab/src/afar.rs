@@ -40,12 +40,8 @@ impl Lab {
                 clock::sleep(0.02).await;
             }
         };
-        join_all(
-            (0..)
-                .zip(self.cluster.with_role(Role::Frontend)?)
-                .map(|(endpoint, node)| watch_one(endpoint, node)),
-        )
-        .await;
+        let frontends = (0..).zip(self.cluster.with_role(Role::Frontend)?);
+        join_all(frontends.map(|(endpoint, node)| watch_one(endpoint, node))).await;
         let outages = self.record().faults.len() - 1;
         self.report("frontend_outages", outages as f64);
         Ok(())

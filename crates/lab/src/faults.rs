@@ -164,11 +164,8 @@ impl Lab {
     }
 
     async fn set_cut(&self, number: usize, pairs: &[(String, String)], is_cut: bool) -> Result<()> {
-        self.cluster
-            .network()
-            .context("this cluster's links can't be cut")?
-            .set_cut(number, pairs, is_cut)
-            .await
+        let network = self.cluster.network().context("this cluster's links can't be cut")?;
+        network.set_cut(number, pairs, is_cut).await
     }
 }
 

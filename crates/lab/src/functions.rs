@@ -158,11 +158,8 @@ impl Lab {
     ) -> Result<()> {
         let asked_us = now_us();
         let result = change.await;
-        self.record().functions[function.index as usize].route.push(
-            stamp,
-            asked_us,
-            result.is_ok().then(now_us),
-        );
+        let acknowledged_us = result.is_ok().then(now_us);
+        self.record().functions[function.index as usize].route.push(stamp, asked_us, acknowledged_us);
         result.map(drop)
     }
 
@@ -171,7 +168,7 @@ impl Lab {
         let name = format!("probe-{stamp}");
         let request = json!({
             "FunctionName": name,
-            "Runtime": spec.runtime.identifier(),
+            "Runtime": spec.runtime.in_lambda(),
             "Handler": "probe.handler",
             "Role": "arn:aws:iam::000000000000:role/lab",
             "Timeout": spec.timeout_s,

@@ -29,11 +29,11 @@ impl Runtime {
         }
     }
 
-    pub fn identifier(self) -> &'static str {
+    pub fn in_lambda(self) -> model::Runtime {
         match self {
-            Self::Native => "provided.al2023",
-            Self::Python => "python3.11",
-            Self::Node => "nodejs20.x",
+            Self::Native => model::Runtime::Provided,
+            Self::Python => model::Runtime::Python,
+            Self::Node => model::Runtime::Node,
         }
     }
 

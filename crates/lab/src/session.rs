@@ -2,13 +2,13 @@
 
 use std::{
     cell::{Cell, RefCell, RefMut},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     path::PathBuf,
     sync::Arc,
 };
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio::{net::TcpListener, sync::Mutex};
@@ -77,6 +77,7 @@ pub struct Lab {
     generators: Mutex<Vec<Generator>>,
     next_lane: Cell<u32>,
     lost: Cell<usize>,
+    cases_offered: RefCell<BTreeSet<String>>,
     targets: RefCell<Vec<Target>>,
     rng: RefCell<SmallRng>,
     pub(crate) record: RefCell<Record>,
@@ -122,6 +123,7 @@ impl Lab {
             generators: generators.into(),
             next_lane: Cell::new(1),
             lost: Cell::new(0),
+            cases_offered: RefCell::default(),
             targets: RefCell::default(),
             rng: SmallRng::seed_from_u64(options.seed).into(),
             record: RefCell::default(),
@@ -212,7 +214,22 @@ impl Lab {
     }
 
     pub fn wants(&self, case: &str) -> bool {
-        self.options.cases.is_empty() || self.options.cases.iter().any(|wanted| wanted == case)
+        self.was_named(case) || self.options.cases.is_empty()
+    }
+
+    /// Whether `--cases` has it.
+    pub fn was_named(&self, case: &str) -> bool {
+        self.cases_offered.borrow_mut().insert(case.into());
+        self.options.cases.iter().any(|named| named == case)
+    }
+
+    /// A misspelt case would otherwise run nothing, and pass.
+    pub(crate) fn check_cases(&self) -> Result<()> {
+        let offered = self.cases_offered.borrow();
+        match self.options.cases.iter().find(|named| !offered.contains(*named)) {
+            Some(unknown) => bail!("this run has no case {unknown}; it has {offered:?}"),
+            None => Ok(()),
+        }
     }
 
     /// Notes that things which were confirmed as saved are gone. Each is a violation.

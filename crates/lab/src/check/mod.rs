@@ -22,30 +22,30 @@ pub struct Violation {
     pub detail: String,
 }
 
-/// Each variant names a promise of the README by its number.
+/// The ways in which a promise can be broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Broken {
-    /// 1: an event that got a 202 never ran.
+    /// An event that got a 202 never ran.
     EventLost,
-    /// 1: an event ran with another ID or payload.
+    /// An event ran with another ID or payload.
     EventChanged,
-    /// 2: a sandbox ran two invokes at once.
+    /// A sandbox ran two invokes at once.
     DoubleBooked,
-    /// 2: a sandbox ran another version's or another tenant's code.
+    /// A sandbox ran another version's or another tenant's code.
     ForeignCode,
-    /// 3: more runs at once than the limit.
+    /// More runs at once than the limit.
     OverLimit,
-    /// 3: a 429 although the pool had room.
+    /// A 429 although the pool had room.
     FalseThrottle,
-    /// 4: an invoke did not see an acknowledged change.
+    /// An invoke did not see an acknowledged change.
     StaleRoute,
-    /// 5: no answer, or none within the timeout.
+    /// No answer, or none within the timeout.
     NoTimelyAnswer,
-    /// 5: a success that is not the result of a finished run of this request.
+    /// A success that is not the result of a finished run of this request.
     FalseSuccess,
-    /// 6: the platform ran an invoke twice.
+    /// The platform ran an invoke twice.
     RanTwice,
-    /// 6: an invoke ran although its answer invited the client to send it again.
+    /// An invoke ran although its answer invited the client to send it again.
     RanThoughRefused,
 }
 

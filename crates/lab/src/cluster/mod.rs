@@ -89,10 +89,8 @@ impl Cluster {
     }
 
     pub fn node(&self, name: &str) -> Result<Node> {
-        self.nodes()?
-            .into_iter()
-            .find(|node| node.name == name)
-            .with_context(|| format!("there is no {name}"))
+        let found = self.nodes()?.into_iter().find(|node| node.name == name);
+        found.with_context(|| format!("there is no {name}"))
     }
 
     pub fn with_role(&self, role: Role) -> Result<Vec<Node>> {
@@ -101,20 +99,15 @@ impl Cluster {
 
     /// The names of all nodes that have one of these roles.
     pub fn names(&self, roles: &[Role]) -> Result<Vec<String>> {
-        Ok(self
-            .nodes()?
-            .into_iter()
-            .filter(|node| roles.contains(&node.role))
-            .map(|node| node.name)
-            .collect())
+        let chosen = self.nodes()?.into_iter().filter(|node| roles.contains(&node.role));
+        Ok(chosen.map(|node| node.name).collect())
     }
 
     /// Whether every node is a process of this machine.
     pub fn is_local(&self) -> Result<bool> {
-        Ok(self
-            .nodes()?
-            .iter()
-            .all(|node| node.pid.is_some() && node.data_dir.as_ref().is_some_and(|dir| dir.exists())))
+        let is_here =
+            |node: &Node| node.pid.is_some() && node.data_dir.as_ref().is_some_and(|dir| dir.exists());
+        Ok(self.nodes()?.iter().all(is_here))
     }
 
     pub fn network(&self) -> Option<&Network> {

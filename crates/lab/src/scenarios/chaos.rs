@@ -50,20 +50,10 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let lab = Lab::open(options, shape, 1).await?;
     let spec =
         |index: usize| Spec { timeout_s: TIMEOUT_S, aliased: true, ..Spec::new(Runtime::ALL[index % 3]) };
-    let skewed = lab
-        .deploy_all(
-            (0..scaled(SKEWED_FUNCTIONS, scale, 3))
-                .map(|index| Spec { limit: Limit::Tenant(100), ..spec(index) }),
-        )
-        .await?;
-    let tight = lab
-        .deploy_all(
-            TIGHT_LIMITS
-                .iter()
-                .enumerate()
-                .map(|(index, limit)| Spec { limit: Limit::Reserved(*limit), ..spec(index) }),
-        )
-        .await?;
+    let roomy = |index| Spec { limit: Limit::Tenant(100), ..spec(index) };
+    let skewed = lab.deploy_all((0..scaled(SKEWED_FUNCTIONS, scale, 3)).map(roomy)).await?;
+    let reserving = |(index, limit)| Spec { limit: Limit::Reserved(limit), ..spec(index) };
+    let tight = lab.deploy_all(TIGHT_LIMITS.into_iter().enumerate().map(reserving)).await?;
     let mut sharing = vec![lab.deploy(Spec { limit: Limit::Tenant(4), ..spec(1) }).await?];
     sharing.push(lab.deploy_beside(&sharing[0]).await?);
 
@@ -77,9 +67,8 @@ pub async fn run(options: &Options) -> Result<Lab> {
     load.streams.push(Stream::steady(scaled(SKEWED_PER_S, scale, 20) as f64, seconds, calls));
 
     let epochs = async || {
-        Ok::<u64, anyhow::Error>(
-            lab.cluster.partitions().await?.iter().map(|partition| partition.epoch).sum(),
-        )
+        let partitions = lab.cluster.partitions().await?;
+        anyhow::Ok(partitions.iter().map(|partition| partition.epoch).sum::<u64>())
     };
     let epochs_before = epochs().await?;
     let is_local = lab.cluster.is_local()?;

@@ -1,4 +1,5 @@
-//! Each scenario opens a [`Lab`](crate::session::Lab), deploys, drives load, reports figures, and hands the lab back to be checked.
+//! Each scenario opens a [`Lab`](crate::session::Lab), deploys, drives load, reports figures, and hands the
+//! lab back to be checked.
 
 mod alias;
 mod chaos;
@@ -60,7 +61,9 @@ impl Scenario {
             Self::Rebalance => rebalance::run(options).await?,
             Self::Chaos => chaos::run(options).await?,
         };
-        Ok(lab.close(self.to_possible_value().expect("none is hidden").get_name().into()))
+        let cases_exist = lab.check_cases();
+        let report = lab.close(self.to_possible_value().expect("none is hidden").get_name().into());
+        cases_exist.map(|()| report)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Promise 3, from both sides: no more runs than the limit, and no 429 with fewer.
+//! The concurrency limit, from both sides: no more runs than the limit, and no 429 with fewer.
 
 use super::{CallId, Granted, Judge, Promise, Record};
 use crate::world::{Name, Node};

@@ -57,7 +57,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
         false => None,
     };
     let region = Region::open(options, scale).await?;
-    if let Some(small) = small {
+    if region.lab.was_named("growth")
+        && let Some(small) = small
+    {
         region.growth(small).await?;
     }
     let rate = match options.rate {
@@ -71,7 +73,7 @@ pub async fn run(options: &Options) -> Result<Lab> {
         region.one_cell(CELL_PER_S.min(rate)).await?;
     }
     // Only on request, since tenants stay watched for minutes and the later cases would have to bear it.
-    if options.cases.iter().any(|case| case == "consoles") {
+    if region.lab.was_named("consoles") {
         region.consoles(rate).await?;
     }
     if region.lab.wants("sale") {
