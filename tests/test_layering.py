@@ -5,16 +5,21 @@ import tomllib
 
 from harness import ROOT
 
+MANIFESTS = {path.parent.name: tomllib.loads(path.read_text()) for path in ROOT.glob("crates/*/Cargo.toml")}
+
 
 def test_a_crate_imports_only_from_rows_below_its_own():
     section = (ROOT / "docs/architecture.md").read_text().split("\n## Crates\n")[1]
     rows = [line.split("|")[1] for line in section.splitlines() if line.startswith("| `")]
     depth = {crate: number for number, row in enumerate(rows) for crate in re.findall(r"`(\w+)`", row)}
-    manifests = {
-        path.parent.name: tomllib.loads(path.read_text()) for path in ROOT.glob("crates/*/Cargo.toml")
-    }
 
-    assert depth.keys() == manifests.keys()
-    for crate, manifest in manifests.items():
-        ours = manifest["dependencies"].keys() & depth.keys()
+    assert depth.keys() == MANIFESTS.keys()
+    for crate, manifest in MANIFESTS.items():
+        ours = (manifest["dependencies"] | manifest.get("dev-dependencies", {})).keys() & depth.keys()
         assert [other for other in ours if depth[other] <= depth[crate]] == [], f"{crate} imports upwards"
+
+
+def test_only_the_sandbox_crate_may_have_unsafe_code():
+    assert all(manifest["lints"] == {"workspace": True} for manifest in MANIFESTS.values())
+    excused = [path for path in ROOT.glob("crates/**/*.rs") if "allow(unsafe_code)" in path.read_text()]
+    assert [path for path in excused if not path.is_relative_to(ROOT / "crates/sandbox")] == []
