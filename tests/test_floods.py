@@ -3,6 +3,8 @@
 import contextlib
 import json
 import select
+import signal
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -88,6 +90,35 @@ def test_a_flood_of_connections_pushes_out_only_its_own(small):
     eventually(lambda: sum(not is_closed(connection) for connection in flood) < CONNECTIONS, within=15)
     assert waiting.finish(waiting.start(neighbour.sign("POST", INVOKE))).status == 200
     assert is_served(neighbour)
+
+
+def client_hello():
+    client, sent = ssl.create_default_context(), ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        client.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="localhost").do_handshake()
+    return sent.read()
+
+
+def test_a_flood_of_handshakes_waits_behind_itself(own_cluster):
+    cluster = own_cluster("--workers", 1, "--frontends", 1, "--set=frontend_threads=1")
+    [frontend], [endpoint], hello = cluster.nodes("frontend"), cluster.endpoints, client_hello()
+    flood = [(dial(endpoint, ELSEWHERE), hello) for _ in range(600)]
+    neighbours = [(dial(endpoint), hello), (dial(endpoint), b"GET /nowhere HTTP/1.1\r\nHost: x\r\n\r\n")]
+    Http2(dial(endpoint)).socket.close()  # So all before it have been accepted.
+
+    # The kernel lists sockets in the order in which they were answered, however late we come to look.
+    with select.epoll() as answers:
+        cluster.signal(frontend, signal.SIGSTOP)
+        for connection, opening in flood + neighbours:
+            answers.register(connection, select.EPOLLIN | select.EPOLLONESHOT)
+            connection.sendall(opening)
+        cluster.signal(frontend, signal.SIGCONT)
+        order = []
+        while len(order) < len(flood + neighbours):
+            order += [fd for fd, _ in answers.poll(60)] or pytest.fail("some were never answered")
+
+    assert all(order.index(connection.fileno()) < len(flood) / 2 for connection, _ in neighbours)
+    assert {connection.recv(1) for connection, _ in flood} == {b"\x16"}, "a crowd is served, not refused"
 
 
 def test_unfinished_uploads_under_a_stolen_key_id_cost_its_owner_nothing(small):

@@ -15,6 +15,7 @@ mod cork;
 mod directory;
 mod error;
 mod gateway;
+mod handshakes;
 mod invoke;
 mod overload;
 mod pacing;

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use crate::connection::{Connection, Connections};
 use crate::cork::Corked;
 use crate::gateway::Gateway;
+use crate::handshakes::Handshakes;
 use crate::pacing::Paced;
 
 const MAX_HEADER_BYTES: usize = 32 << 10;
@@ -38,17 +39,19 @@ pub struct Accepted {
 /// Returns when no more connections can arrive, and the last has had its answers.
 pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>, most_connections: usize) {
     let http = Rc::new(http_settings());
+    let handshakes = Handshakes::start();
     let mut connections = Connections::new(most_connections);
     let open = metrics::gauge!("lanternfish_frontend_connections");
     while let Some(Accepted { socket, peer, load }) = arrivals.recv().await {
         let Some(connection) = connections.admit(peer) else { continue };
-        let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());
+        let (gateway, http, handshakes, open) =
+            (gateway.clone(), http.clone(), handshakes.clone(), open.clone());
         spawn_local(async move {
             open.increment(1);
             tokio::select! {
                 biased;
                 () = connection.evicted() => {}
-                ended = greet(socket, &http, &gateway, &connection) => {
+                ended = greet(socket, &handshakes, &http, &gateway, &connection) => {
                     tracing::trace!(%peer, ?ended, "a connection ended");
                 }
             }
@@ -73,6 +76,7 @@ fn http_settings() -> Builder<ThisThread> {
 /// One port serves TLS and plain HTTP. The first byte tells which the client speaks.
 async fn greet(
     socket: std::net::TcpStream,
+    handshakes: &Handshakes,
     http: &Builder<ThisThread>,
     gateway: &Rc<Gateway>,
     connection: &Rc<Connection>,
@@ -88,7 +92,8 @@ async fn greet(
     }
     // Boxed, so that plain connections don't carry room for TLS.
     Box::pin(async {
-        let socket = timeout(GREETING_TIMEOUT, gateway.tls.accept(socket)).await??;
+        let handshake = handshakes.run(connection.peer, gateway.tls.accept(socket));
+        let socket = timeout(GREETING_TIMEOUT, handshake).await??;
         connection.is_private.set(true);
         converse(socket, http, gateway, connection).await
     })
