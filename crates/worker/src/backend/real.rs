@@ -36,8 +36,8 @@ pub struct Real {
 
 pub struct Process {
     sandbox: sandbox::Sandbox,
-    _code: Rc<Unpacked>,
-    _layers: Option<Rc<Unpacked>>,
+    code: Rc<Unpacked>,
+    layers: Option<Rc<Unpacked>>,
 }
 
 impl Real {
@@ -105,7 +105,7 @@ impl Backend for Real {
         };
         let sandbox = self.turns.take(version.tenant, start).await?;
         let crew = self.crews.borrow_mut().entry(version.id).or_insert_with(|| Crew::new(usize::MAX)).clone();
-        Ok(crew.enlist(Process { sandbox, _code: code, _layers: layers }))
+        Ok(crew.enlist(Process { sandbox, code, layers }))
     }
 
     fn is_backlogged(&self) -> bool {
@@ -156,13 +156,20 @@ async fn keep_spares(machine: Machine) {
     }
 }
 
+impl Process {
+    fn folders(&self) -> impl Iterator<Item = &Unpacked> {
+        std::iter::once(&*self.code).chain(self.layers.as_deref())
+    }
+}
+
 impl Sandbox for Process {
     async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
+        self.folders().for_each(Unpacked::note_run);
         self.sandbox.invoke(invocation, end.into()).await
     }
 
     fn is_usable(&mut self) -> bool {
-        self.sandbox.is_usable()
+        self.sandbox.is_usable() && !self.folders().any(Unpacked::is_recalled)
     }
 
     fn memory_bytes(&self) -> u64 {

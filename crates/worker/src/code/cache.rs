@@ -6,24 +6,19 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::future::{FutureExt, LocalBoxFuture, Shared};
 use model::{Code, TenantId};
 use package::Package;
-use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::PORTERS;
+use super::loading::LoadingRoom;
 
-/// How much of zips may be in memory at once, on their way to the disk.
-const LOADING_KB: u32 = 512 << 10;
-/// One tenant's loads queue behind each other for this much, and only then for the common room. So they never
-/// fill it, and however many there are, only a few are ahead of another tenant's.
-const TENANTS_LOADING_KB: u32 = LOADING_KB / 2;
 const MOST_UNPACKERS: usize = 4;
 
 /// Two tenants never share an entry, even for the same bytes: they would share its pages in memory.
@@ -35,8 +30,9 @@ pub struct Cache<S> {
     /// By [`name`].
     entries: RefCell<HashMap<String, Entry>>,
     used_bytes: Cell<u64>,
-    loading: Semaphore,
-    tenants_loading: RefCell<HashMap<TenantId, Rc<Semaphore>>>,
+    /// Recalled, and still on the disk until its last sandbox is gone. It is not counted as used.
+    leaving: RefCell<Vec<(Weak<Unpacked>, u64)>>,
+    loading: LoadingRoom,
 }
 
 /// Where zips come from when they are not on the disk.
@@ -49,11 +45,28 @@ pub trait Source: 'static {
 #[derive(Debug)]
 pub struct Unpacked {
     path: PathBuf,
+    last_run: Cell<Instant>,
+    is_recalled: Cell<bool>,
 }
 
 impl Unpacked {
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn note_run(&self) {
+        self.last_run.set(Instant::now());
+    }
+
+    /// Its room is needed, so its sandboxes should go as soon as they are idle.
+    pub fn is_recalled(&self) -> bool {
+        self.is_recalled.get()
+    }
+}
+
+impl Drop for Unpacked {
+    fn drop(&mut self) {
+        remove_later(self.path.clone());
     }
 }
 
@@ -107,8 +120,8 @@ impl<S: Source> Cache<S> {
             unpackers: (cores / 2).min(MOST_UNPACKERS),
             used_bytes: entries.values().map(|entry| entry.bytes).sum::<u64>().into(),
             entries: entries.into(),
-            loading: Semaphore::new(LOADING_KB as usize),
-            tenants_loading: RefCell::default(),
+            leaving: RefCell::default(),
+            loading: LoadingRoom::default(),
         }))
     }
 
@@ -143,16 +156,13 @@ impl<S: Source> Cache<S> {
             self.forget(&name);
             return Err(error.into());
         }
-        let unpacked = Rc::new(Unpacked { path });
+        let unpacked = Rc::new(Unpacked { path, last_run: Instant::now().into(), is_recalled: false.into() });
         self.change(&name, |entry| entry.state = State::Ready(unpacked.clone()));
         Ok(unpacked)
     }
 
     async fn fill(&self, name: &str, tenant: TenantId, code: Code, folder: PathBuf) -> Result<()> {
-        let kilobytes = TENANTS_LOADING_KB.min((code.zip_bytes >> 10) as u32 + 1024);
-        let share = self.loading_share(tenant);
-        let _own_room = share.acquire_many(kilobytes).await?;
-        let _common_room = self.loading.acquire_many(kilobytes).await?;
+        let _room = self.loading.enter(tenant, code.zip_bytes).await;
         let began = Instant::now();
         let zip_path = zip_path(&self.root, name);
         let kept = PORTERS.spawn_blocking({
@@ -181,27 +191,23 @@ impl<S: Source> Cache<S> {
         Ok(kept??)
     }
 
-    fn loading_share(&self, tenant: TenantId) -> Rc<Semaphore> {
-        let mut shares = self.tenants_loading.borrow_mut();
-        shares.retain(|_, share| Rc::strong_count(share) > 1);
-        shares.entry(tenant).or_insert_with(|| Semaphore::new(TENANTS_LOADING_KB as usize).into()).clone()
-    }
-
     /// Charges an entry for its size, and evicts what has gone unused for longest until all fits.
+    /// If that is not enough, it recalls code that is in use.
     fn reserve(&self, name: &str, tenant: TenantId, bytes: u64) -> Result<()> {
         self.change(name, |entry| {
             self.used_bytes.set(self.used_bytes.get() - entry.bytes + bytes);
             entry.bytes = bytes;
         });
+        self.leaving.borrow_mut().retain(|(unpacked, _)| unpacked.strong_count() > 0);
         let own = format!("{tenant}-");
         while self.exceeds_share(&own, bytes) {
             let oldest = self.oldest_unused(&own);
             self.forget(&oldest.context("this tenant's code in use fills its share; raise code_cache_mb")?);
         }
         while self.used_bytes.get() > self.limit_bytes
-            && let Some(oldest) = self.oldest_unused("")
+            && let Some(evicted) = self.oldest_unused("").or_else(|| self.least_deserving(&own))
         {
-            self.forget(&oldest);
+            self.forget(&evicted);
         }
         metrics::gauge!("lanternfish_code_cache_bytes").set(self.used_bytes.get() as f64);
         ensure!(
@@ -211,21 +217,37 @@ impl<S: Source> Cache<S> {
         Ok(())
     }
 
-    /// Idle sandboxes keep their code in place. So that one tenant's can't shut everyone else out, it may
-    /// add more only while it has less than half of the room that others are not using.
+    /// Idle sandboxes keep their code in place. So that one tenant's can't shut everyone else out, it may add
+    /// more only while it has less than half of the room that others are not using, or than an equal share.
     fn exceeds_share(&self, prefix: &str, adding: u64) -> bool {
         if self.used_bytes.get() <= self.limit_bytes / 2 {
             return false;
         }
-        let (mut own, mut others) = (0, 0);
-        for (name, entry) in self.entries.borrow().iter() {
-            if name.starts_with(prefix) {
-                own += entry.bytes;
-            } else if entry.is_in_use() {
-                others += entry.bytes;
-            }
+        let entries = self.entries.borrow();
+        let own: u64 =
+            entries.iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, entry)| entry.bytes).sum();
+        let mut others = holdings(&entries);
+        others.remove(prefix);
+        let left = self.limit_bytes.saturating_sub(others.values().sum());
+        // Among the others, this tenant, and one that is yet to come.
+        let equal_share = self.limit_bytes / (others.len() as u64 + 2);
+        own - adding > equal_share.max(left / 2)
+    }
+
+    /// The code in use that should make way: of a tenant that has more than the one who asks, the more it has
+    /// and the longer since the code ran. So a hoard goes first, and a sale's code, which always runs, last.
+    fn least_deserving(&self, prefix: &str) -> Option<String> {
+        if self.leaving.borrow().iter().map(|(_, bytes)| bytes).sum::<u64>() > self.limit_bytes / 10 {
+            return None;
         }
-        own - adding > self.limit_bytes.saturating_sub(others) / 2
+        let (entries, now) = (self.entries.borrow(), Instant::now());
+        let held = holdings(&entries);
+        let scores = entries.iter().filter_map(|(name, entry)| {
+            let State::Ready(unpacked) = &entry.state else { return None };
+            let bytes = *held.get(prefix_of(name)).filter(|bytes| **bytes > held[prefix])?;
+            Some((u128::from(bytes) * (now - unpacked.last_run.get()).as_micros(), name))
+        });
+        scores.max().map(|(_, name)| name.clone())
     }
 
     fn oldest_unused(&self, prefix: &str) -> Option<String> {
@@ -238,8 +260,11 @@ impl<S: Source> Cache<S> {
         let Some(entry) = self.entries.borrow_mut().remove(name) else { return };
         self.used_bytes.set(self.used_bytes.get() - entry.bytes);
         remove_later(zip_path(&self.root, name));
-        if let State::Ready(unpacked) = entry.state {
-            remove_later(unpacked.path.clone());
+        if let State::Ready(unpacked) = entry.state
+            && Rc::strong_count(&unpacked) > 1
+        {
+            unpacked.is_recalled.set(true);
+            self.leaving.borrow_mut().push((Rc::downgrade(&unpacked), entry.bytes));
         }
     }
 
@@ -259,6 +284,20 @@ fn zip_path(root: &Path, name: &str) -> PathBuf {
 
 fn name(tenant: TenantId, code: Code) -> String {
     format!("{tenant}-{}", code.hash)
+}
+
+/// The part of a [`name`] that says whose it is.
+fn prefix_of(name: &str) -> &str {
+    name.split_inclusive('-').next().unwrap_or(name)
+}
+
+/// The bytes that each tenant has in use, by [`prefix_of`].
+fn holdings(entries: &HashMap<String, Entry>) -> HashMap<&str, u64> {
+    let mut held = HashMap::new();
+    for (name, entry) in entries.iter().filter(|(_, entry)| entry.is_in_use()) {
+        *held.entry(prefix_of(name)).or_default() += entry.bytes;
+    }
+    held
 }
 
 fn write_private(path: &Path, bytes: &[u8]) -> std::io::Result<()> {

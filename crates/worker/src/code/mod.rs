@@ -1,6 +1,7 @@
 //! How a function's code gets from the store into a folder that a sandbox can be given.
 
 mod cache;
+mod loading;
 mod relay;
 
 use std::sync::{Arc, LazyLock};

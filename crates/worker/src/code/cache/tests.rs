@@ -9,8 +9,8 @@ use tokio::time::timeout;
 use super::*;
 
 const TENANT: TenantId = TenantId(1);
-/// Its zips never arrive.
-const STALLED: TenantId = TenantId(9);
+/// Its zips never arrive, nor do those of the tenants after it.
+const STALLED: TenantId = TenantId(900);
 const ROOMY: u64 = 1 << 30;
 
 /// Has nothing once `zips` is cleared, like a store that is down.
@@ -35,7 +35,7 @@ impl Store {
 impl Source for Rc<Store> {
     async fn fetch(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
         self.fetches.set(self.fetches.get() + 1);
-        if tenant == STALLED {
+        if tenant >= STALLED {
             std::future::pending::<()>().await;
         }
         self.zips.borrow().get(&code).cloned().context("the store is down")
@@ -132,12 +132,41 @@ async fn one_tenants_code_in_use_leaves_room_for_anothers() {
 }
 
 #[tokio::test]
-async fn one_tenants_backlog_of_fetches_does_not_hold_up_anothers() {
+async fn the_hoards_of_many_tenants_make_way_for_a_newcomer_and_spare_a_running_sale() {
+    with_worker(async |worker| {
+        let cache = worker.start(400_000);
+        let sale = cache.get(TENANT, worker.store.upload("checkout")).await.unwrap();
+        let mut hoards: Vec<Rc<Unpacked>> = Vec::new();
+        let sweep = |hoards: &mut Vec<Rc<Unpacked>>| hoards.retain(|code| !code.is_recalled());
+        for hoarder in (10..20).map(TenantId) {
+            while let Ok(code) =
+                cache.get(hoarder, worker.store.upload(&rand::random::<u64>().to_string())).await
+            {
+                hoards.push(code);
+                sale.note_run();
+                sweep(&mut hoards);
+            }
+        }
+        assert!(hoards.len() > 40);
+
+        let first = cache.get(TenantId(2), worker.store.upload("first")).await.unwrap();
+        let second = cache.get(TenantId(2), worker.store.upload("second")).await.unwrap();
+
+        assert_eq!([content(&first), content(&second)], ["first", "second"]);
+        assert!(!sale.is_recalled());
+        let recalled = hoards.iter().find(|code| code.is_recalled()).expect("something made way");
+        assert!(!content(recalled).is_empty(), "a run that is under way still needs it");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn several_tenants_backlogs_of_fetches_do_not_hold_up_anothers() {
     with_worker(async |worker| {
         let cache = worker.start(ROOMY);
-        for index in 0..20 {
+        for index in 0..40 {
             let large = Code { hash: package::hash(&[index]), zip_bytes: 50 << 20 };
-            assert!(cache.get(STALLED, large).now_or_never().is_none());
+            assert!(cache.get(TenantId(STALLED.0 + u64::from(index % 4)), large).now_or_never().is_none());
         }
         while worker.store.fetches.get() == 0 {
             yield_now().await;
