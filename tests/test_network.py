@@ -10,14 +10,17 @@ import socket
 import subprocess
 import sys
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
-from harness import ROOT, run, skip_unless, zip_of
+from harness import ROOT, at_once, run, skip_unless, zip_of
 
 pytestmark = pytest.mark.xdist_group("network")
 
 MACHINE, PUBLIC, PUBLIC_V6, ALLOWED = "203.0.113.1", "203.0.113.80", "2001:db8::80", "10.20.0.5"
 FORBIDDEN = ["169.254.169.254", "10.9.0.5", "172.16.0.5", "192.168.0.5", "100.100.100.200", "fd00:ec2::254"]
+FIRST_PORT, PORTS = 40_000, 4096
+CALLER = zip_of({"index.py": (ROOT / "tests/functions/caller/index.py").read_bytes()})
 CLONE_NEWNET = 0x40000000
 libc = ctypes.CDLL(None)
 
@@ -58,6 +61,9 @@ def cluster(module_cluster, tmp_path_factory):
         with internet, socket.create_server(("::", 80), family=socket.AF_INET6, dualstack_ipv6=True):
             assert internet.stdout.readline() == b"serving\n"
             bring_up("uplink", [MACHINE, "2001:db8::1"])
+            Path("/proc/sys/net/ipv4/ip_local_port_range").write_text(
+                f"{FIRST_PORT} {FIRST_PORT + PORTS - 1}"
+            )
             with_our_names = f'mount --bind {resolv_conf} /etc/resolv.conf && exec "$0" "$@"'
             yield module_cluster(
                 *("--workers", 1, "--set", 'reachable_networks=["10.20.0.0/16", "169.254.0.0/16"]'),
@@ -68,8 +74,12 @@ def cluster(module_cluster, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def function(cluster):
+    return caller_in(cluster)
+
+
+def caller_in(cluster):
     tenant = cluster.new_tenant()
-    tenant.deploy(code=zip_of({"index.py": (ROOT / "tests/functions/caller/index.py").read_bytes()}))
+    tenant.deploy(code=CALLER, Timeout=100)
     return lambda do, *arguments: tenant.invoke(event={"do": do, "with": arguments}).result
 
 
@@ -111,6 +121,18 @@ def test_metadata_private_ranges_and_the_machine_are_refused(host, function):
 def test_loopback_is_the_sandboxs_own(host, function):
     socket.create_connection((host, 80)).close()
     assert function("connect", host, 80) == "ECONNREFUSED"
+
+
+def test_a_tenants_sandboxes_together_get_half_of_the_source_ports_and_no_more(cluster, function):
+    greedy = caller_in(cluster)
+
+    taken = at_once(4, lambda _: greedy("use_ports", PUBLIC, 81, PORTS))
+
+    # The cluster's own listeners have a few.
+    assert PORTS / 2 - 200 < len(set().union(*taken)) <= PORTS / 2
+    assert len(function("use_ports", PUBLIC, 81, 200)) == 200
+    assert greedy("fetch", f"http://{PUBLIC}/") == "paid"
+    assert greedy("pick_ports") == "ENOPROTOOPT"
 
 
 def test_datagrams_go_nowhere(function):

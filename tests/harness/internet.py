@@ -32,6 +32,13 @@ class EveryAddress(ThreadingHTTPServer):
         self.socket.bind(self.server_address)
 
 
+class Patient(StreamRequestHandler):
+    """Lets the client close first, which leaves the client's port in TIME_WAIT."""
+
+    def handle(self):
+        self.rfile.read()
+
+
 def answer(query, over_udp):
     """Every name has ADDRESS, but one that begins with `long` is told only over TCP."""
     question = query[12 : query.index(0, 12) + 5]
@@ -57,7 +64,7 @@ secure, context = EveryAddress(("::", 443), Payments), ssl.SSLContext(ssl.PROTOC
 context.load_cert_chain(CERTIFICATE, KEY)
 secure.socket = context.wrap_socket(secure.socket, server_side=True, do_handshake_on_connect=False)
 names = [UDPServer((ADDRESS, 53), NamesOverUdp), ThreadingTCPServer((ADDRESS, 53), NamesOverTcp)]
-for server in [secure, EveryAddress(("::", 80), Payments), *names]:
+for server in [secure, EveryAddress(("::", 80), Payments), EveryAddress(("::", 81), Patient), *names]:
     threading.Thread(target=server.serve_forever, daemon=True).start()
 print("serving", flush=True)
 sys.stdin.read()

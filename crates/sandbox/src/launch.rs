@@ -3,7 +3,7 @@
 use crate::helper::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_API, RUNTIME_DIR};
 use crate::image::Image;
 use anyhow::Context;
-use model::{Runtime, Version};
+use model::{Runtime, TenantId, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,7 @@ pub struct Folders<'a> {
 /// Goes straight to the sandbox's init, never through the spawner: the environment holds secrets.
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
+    pub tenant: TenantId,
     pub code_dir: PathBuf,
     pub layers_dir: Option<PathBuf>,
     pub memory_mb: u32,
@@ -52,6 +53,7 @@ impl Launch {
         };
         let function_arn = model::function_arn(region, version.tenant, &version.function_name, None::<&str>);
         Ok(Self {
+            tenant: version.tenant,
             code_dir: std::path::absolute(folders.code)?,
             layers_dir: folders.layers.map(std::path::absolute).transpose()?,
             memory_mb: version.memory_mb,

@@ -35,6 +35,23 @@ def connect(host, port):
     return "connected"
 
 
+def use_ports(host, port, most):
+    """Returns the source ports of as many connections as it can make."""
+    ports = []
+    try:
+        while len(ports) < most:
+            with socket.create_connection((host, port)) as connection:
+                ports.append(connection.getsockname()[1])
+    except OSError as error:
+        assert error.errno == errno.EADDRNOTAVAIL
+    return ports
+
+
+def pick_ports():
+    ip_local_port_range = 51
+    socket.socket().setsockopt(socket.IPPROTO_IP, ip_local_port_range, 0)
+
+
 def send_datagram(host, port):
     socket.socket(type=socket.SOCK_DGRAM).sendto(b"hello", (host, port))
 

@@ -1,5 +1,6 @@
-//! Where a sandbox may connect to.
+//! Where a sandbox may connect to, and from.
 
+use super::ports::Ports;
 use ipnet::IpNet;
 use model::NodeConfig;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ pub struct EgressPolicy {
     allowed: Vec<IpNet>,
     /// The machine's own, to which init forwards queries.
     pub name_servers: Vec<SocketAddr>,
+    pub source_ports: Option<Ports>,
 }
 
 impl EgressPolicy {
@@ -31,6 +33,10 @@ impl EgressPolicy {
         let servers =
             resolv_conf.lines().filter_map(|line| line.strip_prefix("nameserver")?.trim().parse().ok());
         policy.name_servers = servers.map(|ip| SocketAddr::new(ip, 53)).collect();
+        policy.source_ports = Ports::of_this_machine();
+        if policy.source_ports.is_none() {
+            tracing::warn!("before Linux 6.3 one tenant can take all source ports; see docs/security.md");
+        }
         policy
     }
 
@@ -43,6 +49,7 @@ impl EgressPolicy {
             private: parse(PRIVATE),
             allowed: vec![],
             name_servers: vec![],
+            source_ports: None,
         }
     }
 

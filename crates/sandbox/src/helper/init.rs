@@ -75,12 +75,12 @@ fn build(
     let (built, []) = sys::receive::<Result<(), String>, 0>(&jail)?;
     built.map_err(|reason| anyhow!(reason))?;
     let ((), [calls, name_server, api_listener]) = sys::receive(&jail)?;
-    let network = Network::new(calls, name_server.into(), mould.setup.egress.clone())?;
     let this = process::pidfd_open(Pid::INIT, PidfdFlags::empty())?;
     sys::send_bytes(channel, &[0], &[this.as_fd()])?;
 
     // The sandbox is now blank, and may wait here for a long time.
     let (launch, []) = sys::receive::<Launch, 0>(channel)?;
+    let network = Network::new(calls, name_server.into(), mould.setup.egress.clone(), launch.tenant)?;
     cgroup.limit_memory(u64::from(launch.memory_mb) << 20)?;
     move_in(runtime, &launch)?;
     jail::drop_capabilities()?;

@@ -5,6 +5,7 @@ mod http;
 mod init;
 mod jail;
 mod network;
+mod ports;
 mod root;
 mod runtime_api;
 mod seccomp;

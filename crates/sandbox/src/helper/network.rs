@@ -9,11 +9,12 @@
 
 use super::EgressPolicy;
 use crate::sys::{self, Intercepted};
+use model::TenantId;
 use rustix::fs::{fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,12 +43,18 @@ pub struct Network {
     /// Tells the sandbox's sockets from the machine's.
     inner_namespace: Vec<u8>,
     policy: EgressPolicy,
+    tenant: TenantId,
 }
 
 impl Network {
-    pub fn new(calls: OwnedFd, name_server: UdpSocket, policy: EgressPolicy) -> io::Result<Arc<Self>> {
+    pub fn new(
+        calls: OwnedFd,
+        name_server: UdpSocket,
+        policy: EgressPolicy,
+        tenant: TenantId,
+    ) -> io::Result<Arc<Self>> {
         let inner_namespace = namespace_of(&name_server)?;
-        Ok(Arc::new(Self { calls: Intercepted(calls), name_server, inner_namespace, policy }))
+        Ok(Arc::new(Self { calls: Intercepted(calls), name_server, inner_namespace, policy, tenant }))
     }
 
     pub fn calls(&self) -> BorrowedFd<'_> {
@@ -75,7 +82,7 @@ impl Network {
         let this = self.clone();
         let _ = thread::Builder::new().spawn(move || {
             let answer =
-                this.policy.name_servers.iter().find_map(|server| ask(*server, &query[..length]).ok());
+                this.policy.name_servers.iter().find_map(|server| this.ask(*server, &query[..length]).ok());
             answer.map(|answer| this.name_server.send_to(&answer, asker))
         });
     }
@@ -99,14 +106,32 @@ impl Network {
             (None, true) => sys::call_with_address(name, &socket, &address),
             (None, false) => Err(Errno::ACCESS.into()),
             // A second `connect` is how some programs ask whether the first has finished.
-            (Some(wanted), false) => Ok(net::connect(&socket, &self.check(wanted)?)?),
+            (Some(wanted), false) => self.connect(&socket, self.check(wanted)?),
             (Some(wanted), true) => {
                 let destination = self.check(wanted)?;
                 let outer = outer_twin(&socket, destination)?;
                 self.calls.replace(call.id, fd as RawFd, &outer, caller.closes_on_exec(fd as RawFd)?)?;
-                Ok(net::connect(&outer, &destination)?)
+                self.connect(&outer, destination)
             }
         }
+    }
+
+    fn connect(&self, outer: impl AsFd, destination: SocketAddr) -> io::Result<()> {
+        match self.policy.source_ports {
+            Some(ports) => ports.connect(self.tenant, outer, destination),
+            None => Ok(net::connect(outer, &destination)?),
+        }
+    }
+
+    fn ask(&self, server: SocketAddr, query: &[u8]) -> io::Result<Vec<u8>> {
+        let socket = UdpSocket::from(outer_socket(server, SocketType::DGRAM)?);
+        socket.set_read_timeout(Some(DNS_TIMEOUT))?;
+        self.connect(&socket, server)?;
+        socket.send(query)?;
+        let mut answer = vec![0; DNS_MESSAGE_BYTES];
+        let length = socket.recv(&mut answer)?;
+        answer.truncate(length);
+        Ok(answer)
     }
 
     /// Returns the address to connect to.
@@ -161,8 +186,7 @@ impl Caller {
 
 /// A socket in the machine's network that behaves like the tenant's.
 fn outer_twin(inner: &OwnedFd, destination: SocketAddr) -> io::Result<OwnedFd> {
-    let family = if destination.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-    let outer = net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    let outer = outer_socket(destination, SocketType::STREAM)?;
     fcntl_setfl(&outer, fcntl_getfl(inner)?)?;
     for (level, name) in CARRIED_OPTIONS {
         sys::set_socket_option(&outer, level, name, &sys::socket_option(inner, level, name, 16)?)?;
@@ -170,17 +194,9 @@ fn outer_twin(inner: &OwnedFd, destination: SocketAddr) -> io::Result<OwnedFd> {
     Ok(outer)
 }
 
-fn ask(server: SocketAddr, query: &[u8]) -> io::Result<Vec<u8>> {
-    let any: IpAddr =
-        if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((any, 0))?;
-    socket.set_read_timeout(Some(DNS_TIMEOUT))?;
-    socket.connect(server)?;
-    socket.send(query)?;
-    let mut answer = vec![0; DNS_MESSAGE_BYTES];
-    let length = socket.recv(&mut answer)?;
-    answer.truncate(length);
-    Ok(answer)
+fn outer_socket(destination: SocketAddr, kind: SocketType) -> io::Result<OwnedFd> {
+    let family = if destination.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    Ok(net::socket_with(family, kind, SocketFlags::CLOEXEC, None)?)
 }
 
 fn namespace_of(socket: impl AsFd) -> io::Result<Vec<u8>> {

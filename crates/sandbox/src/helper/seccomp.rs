@@ -3,6 +3,7 @@
 //! They are assembled here because `seccompiler` can't hand a call to a supervisor, and `libseccomp` would be
 //! one more C library for users to install.
 
+use super::ports;
 use super::syscalls::{ALLOWED, LEGACY};
 use crate::sys;
 use libc::*;
@@ -23,9 +24,10 @@ impl Filters {
         // With any of these, a socket that init has handed in could be turned on the machine's own network.
         let supervised = [SYS_connect, SYS_bind, SYS_listen];
         let supervising = [SYS_process_vm_readv, SYS_pidfd_getfd];
+        let picking_ports = if_one_of(2, &[ports::IP_LOCAL_PORT_RANGE], allow(), socket_options());
         Self {
             tenant: program(&supervised.map(|call| (call, give(SECCOMP_RET_USER_NOTIF))), &[]),
-            init: program(&[], &[&supervised[..], &supervising].concat()),
+            init: program(&[(SYS_setsockopt, picking_ports)], &[&supervised[..], &supervising].concat()),
         }
     }
 
@@ -120,7 +122,7 @@ fn supervisor_requests() -> Code {
     if_one_of(1, &requests.map(|request| request as i32), allow(), fail(ENOTTY))
 }
 
-/// None that picks a route or an interface, joins a group, or loads a program or a module.
+/// None that picks a port, a route or an interface, joins a group, or loads a program or a module.
 fn socket_options() -> Code {
     #[rustfmt::skip]
     let levels: [(i32, &[i32]); 4] = [
@@ -142,11 +144,12 @@ fn socket_options() -> Code {
 /// Classic BPF in which every path ends in a verdict.
 type Code = Vec<sock_filter>;
 
+/// A special rule takes the place of the usual one for its call.
 fn program(special: &[(c_long, Code)], also_allowed: &[c_long]) -> Code {
     let mut code = vec![load(4), jump(BPF_JEQ, ARCHITECTURE, 1, 0)];
     code.extend(give(SECCOMP_RET_KILL_PROCESS));
     code.push(load(0));
-    for (call, rule) in checked_calls().iter().chain(special) {
+    for (call, rule) in special.iter().chain(&checked_calls()) {
         code.push(jump(BPF_JEQ, *call as u32, 0, rule.len()));
         code.extend(rule);
     }
