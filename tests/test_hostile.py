@@ -429,9 +429,9 @@ def test_running_proc_self_exe_gives_no_hold_on_our_program(fresh, cluster):
 
 
 def test_descriptors_sent_with_a_reply_do_not_reach_the_worker(fresh, cluster):
-    result = fresh().attack("pass_descriptors").result
-    # Linux 6.16 and later refuse to carry them at all.
-    assert result.get("got") == "passed" or result["error"] == "EPERM"
+    answer = fresh().attack("pass_descriptors").payload
+    # Linux 6.16 and later refuse to carry them at all. test_old_kernel.py has more.
+    assert answer.get("error") == "EPERM" or answer["errorType"] == "Runtime.InvalidResponse"
     held = [os.path.realpath(fd) for fd in Path(f"/proc/{worker(cluster)}/fd").iterdir()]
     assert held.count("/dev/null") < 250
 

@@ -16,6 +16,7 @@ mod cgroup;
 pub mod channel;
 mod helper;
 mod image;
+mod inlet;
 mod launch;
 mod machine;
 mod output;

@@ -7,7 +7,7 @@ use crate::image::Image;
 use crate::launch::{Folders, Launch};
 use crate::output::Log;
 use crate::warden::Warden;
-use crate::{OutputSink, Sandbox, sys};
+use crate::{OutputSink, Sandbox, inlet, sys};
 use anyhow::{Context, anyhow};
 use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -131,7 +131,7 @@ impl Machine {
         channel.set_nonblocking(true)?;
         let channel = UnixStream::from_std(channel)?;
         let pidfd = receipt(&channel).await?.context("the sandbox did not name its init")?;
-        sys::refuse_descriptors(&channel);
+        inlet::refuse_descriptors(&channel);
         let init = Init(sys::watch(pidfd)?);
         Ok(Blank { machine: self.clone(), tenant, init, channel, output, cgroup })
     }

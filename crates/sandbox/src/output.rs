@@ -1,14 +1,14 @@
 //! What a sandbox prints: cut into lines, attributed to requests, and limited in rate.
 
+use crate::inlet::{self, Inlet};
 use model::{RequestId, limits};
 use std::cell::RefCell;
 use std::io;
 use std::mem;
-use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
-use tokio::io::{Interest, unix::AsyncFd};
+use tokio::io::Interest;
 
 /// Longer lines are split.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -33,7 +33,7 @@ pub enum Output<'a> {
 
 /// A sandbox's standard output and error.
 pub(crate) struct Log {
-    socket: AsyncFd<OwnedFd>,
+    inlet: Inlet,
     lines: RefCell<Lines>,
 }
 
@@ -44,15 +44,15 @@ impl Log {
         let (ours, theirs) = UnixStream::pair()?;
         // The kernel doubles this, and lets the last write go over.
         rustix::net::sockopt::set_socket_send_buffer_size(&theirs, CHUNK_BYTES / 2)?;
-        crate::sys::refuse_descriptors(&ours);
+        inlet::refuse_descriptors(&ours);
         Ok((ours, theirs))
     }
 
     /// Reads in the background until the last writer is gone.
     pub fn follow(socket: UnixStream, sink: OutputSink) -> io::Result<Rc<Self>> {
         socket.set_nonblocking(true)?;
-        let socket = crate::sys::watch(socket.into())?;
-        let log = Rc::new(Self { socket, lines: RefCell::new(Lines::new(sink)) });
+        let inlet = Inlet::new(socket.into())?;
+        let log = Rc::new(Self { inlet, lines: RefCell::new(Lines::new(sink)) });
         tokio::task::spawn_local(log.clone().read_to_end());
         Ok(log)
     }
@@ -84,7 +84,7 @@ impl Log {
     }
 
     async fn read_to_end(self: Rc<Self>) {
-        while let Ok(1..) = self.socket.async_io(Interest::READABLE, |_| self.read()).await {
+        while let Ok(1..) = self.inlet.socket().async_io(Interest::READABLE, |_| self.read()).await {
             if self.lines.borrow().dropped_bytes > 0 {
                 tokio::time::sleep(FLOOD_PAUSE).await;
             } else {
@@ -97,7 +97,7 @@ impl Log {
     fn read(&self) -> io::Result<usize> {
         thread_local!(static CHUNK: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]));
         CHUNK.with_borrow_mut(|chunk| {
-            let length = rustix::io::read(&self.socket, &mut chunk[..])?;
+            let length = self.inlet.read(chunk)?;
             self.lines.borrow_mut().take(&chunk[..length], Instant::now());
             Ok(length)
         })

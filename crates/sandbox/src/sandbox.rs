@@ -8,6 +8,7 @@ use crate::socket::Socket;
 use crate::warden::Ward;
 use bytes::Bytes;
 use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limits};
+use std::io::ErrorKind;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::rc::Rc;
@@ -159,8 +160,10 @@ impl Sandbox {
         // The buffer grows with what arrives, not with what the sandbox says it will send.
         let mut bytes = Vec::new();
         let Reply { kind, body, length } = loop {
-            if !matches!(self.channel.read(&mut bytes).await, Ok(1..)) {
-                return Err(Failure::Exited(None));
+            match self.channel.read(&mut bytes).await.map_err(|error| error.kind()) {
+                Ok(1..) => {}
+                Err(ErrorKind::InvalidData) => return Err(Failure::Garbled(Garbled::UnknownKind)),
+                _ => return Err(Failure::Exited(None)),
             }
             if let Some(reply) = Reply::parse(&bytes, token).map_err(Failure::Garbled)? {
                 break reply;

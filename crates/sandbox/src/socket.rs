@@ -1,24 +1,25 @@
 //! The worker's end of a running sandbox's channel.
 
-use crate::sys;
+use crate::inlet::Inlet;
 use bytes::Buf;
-use rustix::buffer::spare_capacity;
 use std::io::{self, ErrorKind, IoSlice};
-use std::os::fd::OwnedFd;
-use tokio::io::{Interest, unix::AsyncFd};
+use tokio::io::Interest;
 use tokio::net::UnixStream;
+
+/// About what the socket holds.
+const LONGEST_READ_BYTES: usize = 256 << 10;
 
 /// Watched for reading alone. A `UnixStream` is also watched for room to write, so the kernel would wake
 /// the worker, for nothing, whenever a sandbox took an event.
-pub(crate) struct Socket(AsyncFd<OwnedFd>);
+pub(crate) struct Socket(Inlet);
 
 impl Socket {
     pub fn new(stream: UnixStream) -> io::Result<Self> {
-        sys::watch(stream.into_std()?.into()).map(Self)
+        Inlet::new(stream.into_std()?.into()).map(Self)
     }
 
     pub async fn write_all(&self, head: &[u8], body: &[u8]) -> io::Result<()> {
-        let written = match rustix::io::writev(&self.0, &[IoSlice::new(head), IoSlice::new(body)]) {
+        let written = match rustix::io::writev(self.0.socket(), &[IoSlice::new(head), IoSlice::new(body)]) {
             Err(rustix::io::Errno::AGAIN) => 0,
             written => written?,
         };
@@ -27,29 +28,32 @@ impl Socket {
         if !rest.has_remaining() {
             return Ok(());
         }
-        let mut watched = UnixStream::from_std(self.0.get_ref().try_clone()?.into())?;
+        let mut watched = UnixStream::from_std(self.0.socket().get_ref().try_clone()?.into())?;
         tokio::io::AsyncWriteExt::write_all_buf(&mut watched, &mut rest).await
     }
 
     /// Appends at least one byte, unless the other end has closed.
     pub async fn read(&self, bytes: &mut Vec<u8>) -> io::Result<usize> {
         bytes.reserve(2048);
+        let (filled, room) = (bytes.len(), LONGEST_READ_BYTES.min(bytes.capacity() - bytes.len()));
         loop {
-            let mut ready = self.0.readable().await?;
-            let Ok(count) = ready.try_io(|fd| Ok(rustix::io::read(fd, spare_capacity(bytes))?)) else {
-                continue;
-            };
-            if bytes.len() < bytes.capacity() {
+            let mut ready = self.0.socket().readable().await?;
+            bytes.resize(filled + room, 0);
+            let count = self.0.read(&mut bytes[filled..]);
+            bytes.truncate(filled + count.as_ref().unwrap_or(&0));
+            if bytes.len() < filled + room {
                 // A short read emptied the socket, which saves asking again.
                 ready.clear_ready();
             }
-            return count;
+            if !count.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+                return count;
+            }
         }
     }
 
     /// False if the other end has said anything, or closed.
     pub fn is_silent(&self) -> bool {
-        let read = self.0.try_io(Interest::READABLE, |fd| Ok(rustix::io::read(fd, &mut [0])?));
+        let read = self.0.socket().try_io(Interest::READABLE, |_| self.0.read(&mut [0]));
         read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 }

@@ -56,17 +56,15 @@ pub fn receive_bytes(socket: impl AsFd, buffer: &mut [u8]) -> io::Result<(usize,
     let buffers = &mut [IoSliceMut::new(buffer)];
     let received =
         rustix::net::recvmsg(socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC | RecvFlags::WAITALL)?;
+    Ok((received.bytes, descriptors_in(&mut control)))
+}
+
+pub fn descriptors_in(control: &mut RecvAncillaryBuffer) -> Vec<OwnedFd> {
     let rights = control.drain().filter_map(|message| match message {
         RecvAncillaryMessage::ScmRights(fds) => Some(fds),
         _ => None,
     });
-    Ok((received.bytes, rights.flatten().collect()))
-}
-
-/// Only Linux 6.16 and later can. Before that, the worker pays for closing any that a tenant sends.
-pub fn refuse_descriptors(socket: impl AsFd) {
-    const SO_PASSRIGHTS: i32 = 83;
-    let _ = set_socket_option(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, &0_i32.to_ne_bytes());
+    rights.flatten().collect()
 }
 
 /// Lets the event loop wait until `fd` is readable.

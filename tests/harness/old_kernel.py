@@ -1,0 +1,32 @@
+"""Runs a command as if on Linux before 6.16, which can't be told to keep descriptors off a socket.
+
+Usage: old_kernel.py COMMAND...
+"""
+
+import ctypes
+import errno
+import os
+import platform
+import struct
+import sys
+
+SETSOCKOPT, GETSOCKOPT = {"x86_64": (54, 55), "aarch64": (208, 209)}[platform.machine()]
+SO_PASSRIGHTS = 83
+LOAD, IF_EQUAL, RETURN, ALLOW, FAIL = 0x20, 0x15, 0x06, 0x7FFF0000, 0x50000
+CALL, THIRD_ARGUMENT = 0, 32
+NO_NEW_PRIVS, SET_SECCOMP, FILTER = 38, 22, 2
+
+rules = [
+    (LOAD, 0, 0, CALL),
+    (IF_EQUAL, 1, 0, SETSOCKOPT),
+    (IF_EQUAL, 0, 3, GETSOCKOPT),
+    (LOAD, 0, 0, THIRD_ARGUMENT),
+    (IF_EQUAL, 0, 1, SO_PASSRIGHTS),
+    (RETURN, 0, 0, FAIL | errno.ENOPROTOOPT),
+    (RETURN, 0, 0, ALLOW),
+]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0))) == 0
+assert prctl(SET_SECCOMP, ctypes.c_ulong(FILTER), struct.pack("HP", len(rules), ctypes.addressof(code))) == 0
+os.execv(sys.argv[1], sys.argv[1:])

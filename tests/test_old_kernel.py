@@ -1,0 +1,69 @@
+"""Before Linux 6.16 a sandbox can send the worker descriptors, and some are slow to close.
+
+A real attack would send gigabytes of a memory file. Here the function is lent something that it can't make, a
+socket that lingers, whose close takes for as long as the test likes.
+"""
+
+import contextlib
+import os
+import socket
+import struct
+import sys
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import ROOT, eventually, zip_of
+
+LINGER = (socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 600))
+
+
+def slow_to_close(listener):
+    """Until the listener is closed."""
+    stuck = socket.create_connection(listener.getsockname())
+    stuck.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            stuck.send(bytes(1 << 16))
+    stuck.setsockopt(*LINGER)
+    return stuck
+
+
+def knock(door, on):
+    """Connects to a socket in some sandbox's /tmp."""
+    paths = (f"/proc/{pid}/root/tmp/{door}" for pid in os.listdir("/proc") if pid.isdigit())
+    return any(on.connect_ex(path) == 0 for path in paths)
+
+
+def is_closing(pid):
+    def waits(thread):
+        with contextlib.suppress(OSError):
+            return (thread / "wchan").read_text() in ("sk_stream_wait_close", "wait_woken")
+
+    return any(map(waits, Path(f"/proc/{pid}/task").iterdir()))
+
+
+@pytest.mark.parametrize("through", ["channel", "output"])
+def test_a_descriptor_that_is_slow_to_close_does_not_hold_up_the_worker(through, own_cluster):
+    cluster = own_cluster("--workers", 1, through=[sys.executable, ROOT / "tests/harness/old_kernel.py"])
+    worker = cluster.nodes("worker")[0]["pid"]
+    courier, neighbour = cluster.new_tenant(), cluster.new_tenant()
+    code = zip_of({"index.py": (ROOT / "tests/functions/courier.py").read_bytes()})
+    neighbour.deploy(code=code, Timeout=30)
+
+    def attack():
+        name = uuid.uuid4().hex
+        courier.deploy(name, code=code, Timeout=30)
+        with ThreadPoolExecutor() as background:
+            background.submit(courier.invoke, name, {"door": name, "through": through})
+            with socket.socket(socket.AF_UNIX) as giver, slow_to_close(listener) as gift:
+                eventually(lambda: knock(name, giver))
+                socket.send_fds(giver, [b"!"], [gift.fileno()])
+        return is_closing(worker)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        eventually(attack, within=120)
+
+        assert neighbour.invoke(event={}).result == "served"
+        assert is_closing(worker)
