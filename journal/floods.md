@@ -63,6 +63,26 @@ over at its second poll. The pause is now a task.
 
 The price: a tenant that is far over its limit gets its 429s late, once they pass 10,000 a second on a thread.
 
+## Handshakes
+
+A TLS hello can be recorded once and sent for ever, and each costs us a key exchange and a signature. A limit for each
+address would refuse a load balancer or a sale, which look just the same. Threads of their own for handshakes would
+protect open connections, but not a neighbour's new ones. So each step of a handshake waits for a turn, addresses take
+turns, and the number of turns in a lap of the thread grows by one, or halves when they took longer than all the rest
+of the lap. A fixed number would have been wrong for either RSA keys or a busy thread. Neither alternative was built.
+
+3,000 connections at a time from one address each sent a hello, read the answer and reset, at one front-end thread,
+while a neighbour called from another address. Three runs of each, alternately, on a very busy 32-core machine (load 75):
+
+| | Before | After | No flood |
+|---|---|---|---|
+| The neighbour's warm invoke, median (ms) | 994, 1,144, 747 | 4.2, 6.1, 4.9 | 1.4–2.0 |
+| Its worst | 1,577 | 34 | 7 |
+| Its own handshake, median (ms) | 231, 343, 154 | 4.3, 8.3, 6.7 | 2.5–3.6 |
+| The flood's hellos answered a second | 15,500, 11,400, 15,200 | 13,500, 9,700, 10,100 | |
+
+So a crowd from one address is let in 13–33% more slowly, some of which is the thread now serving the neighbour.
+
 ## A lock-out
 
 `frontend_requires_tls` first refused all plain HTTP, which locked out `up`'s own readiness check. It now exempts the

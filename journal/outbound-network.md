@@ -39,3 +39,21 @@ would have left bare SYNs and squatting on the machine's ports open.
 
 **A wrong guess.** We expected `SSL_CERT_FILE` to be enough for every runtime. Node ignores it without
 `--use-openssl-ca`; its test failed while Python's, curl's and Go's passed.
+
+## Source ports
+
+Every connection comes from the machine's address, so the security review noted that one tenant could take all the
+ports towards a payment service. It could: four sandboxes that connected and hung up took 4,093 of 4,096. All but the
+last of these were only weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Count each tenant's connections | Init hands the socket in and never learns when it closes, let alone when `TIME_WAIT` ends. Several workers share a machine |
+| A small private range for each tenant | A sale has thousands of sandboxes on a machine, all calling one service |
+| One window of half the range, placed by a hash | Two tenants' windows can all but coincide |
+| `bind` to a chosen port, which any kernel can do | The kernel then keeps that port from every ordinary `connect`, to any destination, the worker's own included |
+| **32 of 64 slices, picked by a hash of the tenant** | Chosen. `IP_LOCAL_PORT_RANGE` holds a socket to one slice, and init tries the next if that is full |
+
+It keeps no state, and the kernel counts. Two tenants share 16 slices on average. The price is that a tenant alone on a
+machine has 14,000 ports towards a destination where it had 28,000, and that it needs Linux 6.3. Forwarded DNS queries
+each hold a UDP port for up to two seconds, which the review had missed. They now come from the same slices.

@@ -34,6 +34,27 @@ been the same mistake again. Reading pipes on other threads would cost a hop for
 for each attacker. The socket's price is that `/dev/stdout` can't be opened by name. A first try, with a page that was
 merely untouched, stalled nothing.
 
+## Left open by the review, and fixed since
+
+| Attack | On the old program | Fix | Test |
+|---|---|---|---|
+| Connect to one service and hang up, from four sandboxes | One tenant took 4,093 of the machine's 4,096 ports | [Each tenant has its own half](outbound-network.md#source-ports) | `test_network.py` |
+| Before Linux 6.16, send the worker a descriptor that is slow to close | The worker stood still, and the neighbour's invoke failed | Other threads close it, and the socket that it came on | `test_old_kernel.py`, `sandbox` |
+| Send one TLS hello over and over | A neighbour's warm invoke took a second | [Addresses take turns](floods.md#handshakes) | `test_floods.py` |
+| Ten tenants each keep their share of the code cache warm | A newcomer's code was refused | Code in use is recalled, by its tenant's holding times its idleness | `worker` |
+| Four tenants each start ten large functions | Another's load waited behind them | Half of the room takes one load of each tenant | `worker` |
+
+**Descriptors.** Four other ways were weighed on paper. Banning what is slow to close is the pipe's mistake again, since
+any file in `/tmp` can be large. A filter can't see inside `sendmsg`, and banning the call breaks glibc's resolver and
+programs that pass descriptors among their own processes. Having init relay the bytes puts a hop in every invoke, on the
+kernels that most people run. Peeking before each read doubles the reads. Receiving with room for descriptors costs no
+extra call. It is only half of the fix, though: what is still unread is let go when the socket closes, so that moved too.
+The test runs a cluster under a filter that hides `SO_PASSRIGHTS`.
+
+**The cache.** A share of "half of what others leave" halves with each hoarder, so a few reach the end, and there it
+also stopped an honest tenant from adding its second function. Something in use has to go. Oldest first would let
+hoarders, who can ping, push out quiet tenants; largest first would pick on a sale. The product of the two spares both.
+
 ## Read, and found sound
 
 - **What was added for speed.** A spare has held no tenant's data, and goes to one tenant. Shared bytecode is keyed by a
@@ -53,16 +74,11 @@ The floods were not attacked afresh, and the console was only read.
   document is corrected. A fix needs more than NATS, since a worker can attract any function by offering hosts.
 - **Invokes honour a revoked key** until the front-end's watch has it, and for as long as it is cut off from etcd. The
   owner could say in each grant which revision the front-end must have.
-- **Before Linux 6.16** a sandbox can send the worker descriptors that are slow to close.
-
-These were seen by reading, and not tried:
-
-- One tenant can use up a worker's source ports towards one destination. A limit must count across all of a tenant's
-  sandboxes, whose inits each connect on their own.
-- Several tenants together can still fill most of a worker's cache, and two can fill its room for loading code. Loads
-  that have room share the network and the unpacking threads without regard to tenant.
+- Before Linux 6.3 one tenant can still take every source port, and on any kernel several together can take most.
+- Tenants that keep runs going in all of a full cache's code can hold it for as long as those runs last. Loads that have
+  room share the network and the unpacking threads without regard to tenant.
 - Function URLs share a parent domain, so a page's script can still set cookies for the others. Only the Public
-  Suffix List stops that.
+  Suffix List stops that, and `docs/security.md` tells the operator how.
 
 ## Changes to fault tests, checked
 

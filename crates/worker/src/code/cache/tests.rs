@@ -138,10 +138,9 @@ async fn the_hoards_of_many_tenants_make_way_for_a_newcomer_and_spare_a_running_
         let sale = cache.get(TENANT, worker.store.upload("checkout")).await.unwrap();
         let mut hoards: Vec<Rc<Unpacked>> = Vec::new();
         let sweep = |hoards: &mut Vec<Rc<Unpacked>>| hoards.retain(|code| !code.is_recalled());
+        let mut versions = (1000..).map(|number| worker.store.upload(&number.to_string()));
         for hoarder in (10..20).map(TenantId) {
-            while let Ok(code) =
-                cache.get(hoarder, worker.store.upload(&rand::random::<u64>().to_string())).await
-            {
+            while let Ok(code) = cache.get(hoarder, versions.next().unwrap()).await {
                 hoards.push(code);
                 sale.note_run();
                 sweep(&mut hoards);
