@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lease::message::{FromWorker, Incarnation, Lease, Refusal, SeatNumber, SeatState, Serial, ToHost};
 use lease::{HostEffect, Seating, Time};
-use model::{HostId, Node, PlacementId, Version};
+use model::{HostId, Node, PlacementId, Version, VersionId};
 use rustc_hash::FxHashMap;
 
 use crate::backend::Sandbox;
@@ -99,7 +99,7 @@ impl<S: Sandbox> Hosts<S> {
     /// Empties the seats whose sandboxes have died, or have failed an init that nobody was waiting for.
     pub fn bury_the_dead(&self, host: HostId) {
         self.on_host(host, |host, out| {
-            for (number, seat) in (0..).zip(&mut host.seats).filter(|(_, seat)| seat.is_some()) {
+            for (number, seat) in (0..).zip(&mut host.seats) {
                 *seat = seat.take().and_then(Occupant::if_usable);
                 if seat.is_none() {
                     host.protocol.vacate(number, out);
@@ -120,6 +120,23 @@ impl<S: Sandbox> Hosts<S> {
         }
         idle.sort_unstable();
         idle
+    }
+
+    /// Takes an idle sandbox of this version from any seat, and leaves `instead` there.
+    pub fn trade_for_idle(
+        &self,
+        wanted: VersionId,
+        instead: impl FnOnce() -> Option<Occupant<S>>,
+    ) -> Option<S> {
+        let (host, number, sandbox) = self.0.borrow_mut().hosts.values_mut().find_map(|host| {
+            let (number, sandbox) = host.take_idle(wanted)?;
+            Some((host.id, number, sandbox))
+        })?;
+        self.on_host(host, |host, out| match instead() {
+            None => host.protocol.vacate(number, out),
+            occupant => host.seats[usize::from(number)] = occupant,
+        });
+        Some(sandbox)
     }
 
     /// Empties a seat, unless a run is using it, and returns what it held.
@@ -151,7 +168,19 @@ impl<S: Sandbox> Hosts<S> {
     }
 }
 
-impl<S> Host<S> {
+impl<S: Sandbox> Host<S> {
+    fn take_idle(&mut self, wanted: VersionId) -> Option<(SeatNumber, S)> {
+        for ((number, report), seat) in (0..).zip(self.protocol.seats()).zip(&mut self.seats) {
+            if matches!(report.state, SeatState::Idle { version, .. } if version == wanted) {
+                match seat.take().and_then(Occupant::if_usable) {
+                    Some(Occupant::Ready(sandbox)) => return Some((number, sandbox)),
+                    other => *seat = other,
+                }
+            }
+        }
+        None
+    }
+
     fn carry_out(
         &mut self,
         effects: &mut Vec<HostEffect>,

@@ -5,6 +5,7 @@
 
 mod backend;
 mod code;
+mod cold;
 mod guard;
 mod hosts;
 mod links;

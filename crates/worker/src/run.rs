@@ -1,21 +1,14 @@
 //! One invoke, from its lease to its reply.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use lease::Time;
 use lease::message::{Refusal, Reply, Run};
 use model::Outcome;
-use tokio::time::timeout;
 
-use crate::backend::{Backend, Failure, Sandbox, Stage};
+use crate::backend::{Backend, Failure, Sandbox};
 use crate::seat::{Occupant, Start};
-use crate::waiting::Waiting;
 use crate::{Worker, now};
-
-/// If a start is still waiting on us this near the deadline, the invoke is refused while the caller is
-/// still listening. It can then say that nothing ran, where otherwise it would not know.
-const LAST_CALL: Duration = Duration::from_millis(200);
 
 impl<B: Backend> Worker<B> {
     /// Judges the lease at once, in the order of arrival. The future does the rest, and must be run to its end.
@@ -62,12 +55,12 @@ impl<B: Backend> Worker<B> {
             (Some(Occupant::Ready(sandbox)), _) => sandbox,
             // Boxed, so that warm invokes don't carry the size of a cold one's state.
             (Some(Occupant::Starting(start)), _) => {
-                Box::pin(wait_for(&self.waiting, start, seat, run, deadline)).await?
+                Box::pin(self.wait_for(start, seat, run, deadline)).await?
             }
             (None, Some(_)) if !self.has_room.get() => return Err(Failure::Refused(Refusal::NoRoom)),
             (None, Some(version)) => {
                 let start = Start::begin(self.clone(), version.clone(), |_| {});
-                Box::pin(wait_for(&self.waiting, start, seat, run, deadline)).await?
+                Box::pin(self.wait_for(start, seat, run, deadline)).await?
             }
             (None, None) => return Err(Failure::Refused(Refusal::Gone)),
         };
@@ -93,30 +86,4 @@ impl<B: Backend> Worker<B> {
         }
         Ok(Outcome { cold_start_us: is_cold.then(|| (began - arrived).as_micros() as u32), ..outcome })
     }
-}
-
-/// An init that is still going at the deadline is left in the seat, for the next invoke.
-async fn wait_for<S: Sandbox>(
-    waiting: &Waiting<S>,
-    start: Start<S>,
-    seat: &mut Option<Occupant<S>>,
-    run: &Run,
-    deadline: Time,
-) -> Result<S, Failure> {
-    let (stage, timeout_s) = (start.stage.clone(), start.timeout_s);
-    let waiter = waiting.join(run.lease.version, start);
-    let left = deadline - now();
-    if let Ok(result) = timeout(left - LAST_CALL.min(left / 4), waiter.served()).await {
-        return result;
-    }
-    match stage.get() {
-        Stage::FetchingCode => return Err(Failure::Refused(Refusal::CodeUnavailable)),
-        Stage::AwaitingTurn => return Err(Failure::Refused(Refusal::NoRoom)),
-        Stage::Init => {}
-    }
-    if let Ok(result) = timeout(deadline - now(), waiter.served()).await {
-        return result;
-    }
-    *seat = waiter.leave();
-    Err(Failure::Init(Outcome::timed_out(run.invocation.request_id, timeout_s)))
 }

@@ -1,5 +1,7 @@
 //! A worker without its sockets, on the real clock, with simulated sandboxes that a test can meddle with.
 
+mod slow_starts;
+
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +24,8 @@ const BRIEF: Duration = Duration::from_millis(100);
 
 struct Meddled {
     code_arrives: Semaphore,
+    turn_comes: Semaphore,
+    building_ends: Semaphore,
     init_ends: Semaphore,
     starts: Cell<u32>,
     kill_all_at: Cell<Option<Time>>,
@@ -35,6 +39,10 @@ impl Backend for Meddled {
     async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Self::Sandbox, Failure> {
         self.starts.set(self.starts.get() + 1);
         drop(self.code_arrives.acquire().await);
+        stage.set(Stage::AwaitingTurn);
+        drop(self.turn_comes.acquire().await);
+        stage.set(Stage::Building);
+        drop(self.building_ends.acquire().await);
         stage.set(Stage::Init);
         drop(self.init_ends.acquire().await);
         Simulated::new().unwrap().start(version, stage).await
@@ -69,6 +77,8 @@ async fn with_admitted_worker(test: impl AsyncFnOnce(Rig)) {
     };
     let backend = Meddled {
         code_arrives: Semaphore::new(1),
+        turn_comes: Semaphore::new(1),
+        building_ends: Semaphore::new(1),
         init_ends: Semaphore::new(1),
         starts: Cell::default(),
         kill_all_at: Cell::default(),

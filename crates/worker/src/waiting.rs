@@ -1,7 +1,7 @@
 //! An invoke that waits for a start takes whichever sandbox of its version is ready first.
 //!
-//! A run that ends trades its sandbox for the start of the invoke that has waited longest. Both seats still
-//! hold the version that the owner thinks they do, so it need not be told.
+//! A run that ends trades its sandbox for the start of the invoke that has waited longest. The owner hears only
+//! whether the run's seat still holds that version, as it does after any run.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -29,6 +29,7 @@ impl<S: Sandbox> Waiting<S> {
     }
 
     pub fn join(&self, version: VersionId, start: Start<S>) -> Waiter<S> {
+        start.progress.is_awaited.set(true);
         let place = Rc::new(RefCell::new((Some(Occupant::Starting(start)), Waker::noop().clone())));
         let mut lines = self.0.borrow_mut();
         lines.retain(|_, line| {
@@ -48,7 +49,7 @@ impl<S: Sandbox> Waiting<S> {
         let Some(place) = first else { return Some(Occupant::Ready(sandbox)) };
         let (occupant, waker) = &mut *place.borrow_mut();
         waker.wake_by_ref();
-        occupant.replace(Occupant::Ready(sandbox))
+        occupant.replace(Occupant::Ready(sandbox))?.if_under_way()
     }
 }
 
@@ -70,8 +71,8 @@ impl<S: Sandbox> Waiter<S> {
         .await
     }
 
-    /// Leaves the line with the start, which must not have ended.
-    pub fn leave(self) -> Option<Occupant<S>> {
-        self.0.borrow_mut().0.take()
+    /// Takes out the start, if it is worth keeping. The waiter must then be dropped at once.
+    pub fn leave(&self) -> Option<Occupant<S>> {
+        self.0.borrow_mut().0.take()?.if_under_way()
     }
 }

@@ -58,11 +58,12 @@ pub trait Sandbox: 'static {
 }
 
 /// How far a start has come, which says who is to blame if time runs out.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub enum Stage {
     #[default]
     FetchingCode,
     AwaitingTurn,
+    Building,
     Init,
 }
 

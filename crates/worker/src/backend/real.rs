@@ -4,12 +4,11 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::TryFutureExt;
 use futures::future::{OptionFuture, try_join};
+use futures::{FutureExt, TryFutureExt};
 use lease::Time;
 use lease::message::Refusal;
 use model::{Invocation, LogLine, NodeConfig, Outcome, TenantId, Version};
@@ -88,22 +87,21 @@ impl Backend for Real {
         let layers = OptionFuture::from(version.layers.as_ref().map(|layers| get(layers.merged)));
         let fetch = try_join(get(version.code), async { layers.await.transpose() });
         let mut fetch = pin!(fetch.map_err(|_logged| Failure::Refused(Refusal::CodeUnavailable)));
-        let ((code, layers), blank) = match futures::poll!(&mut fetch) {
-            Poll::Ready(code) => (code?, None),
+        let ((code, layers), blank) = tokio::select! {
+            biased;
+            code = &mut fetch => (code?, None),
             // A blank needs no code, so it is built while that is on its way.
-            Poll::Pending => {
-                let blank = self.turns.take(version.tenant, self.blank_for(version.tenant));
-                futures::try_join!(fetch, blank.map_ok(Some))?
+            Ok(turn) = self.turns.take(version) => {
+                try_join(fetch, self.blank_for(version.tenant).map_ok(Some).inspect(|_| drop(turn))).await?
             }
         };
         stage.set(Stage::AwaitingTurn);
-        let start = async {
-            let blank = if let Some(blank) = blank { blank } else { self.blank_for(version.tenant).await? };
-            stage.set(Stage::Init);
-            let folders = Folders { code: code.path(), layers: layers.as_deref().map(Unpacked::path) };
-            Ok(blank.start(version, folders, self.log_for(version)).await?)
-        };
-        let sandbox = self.turns.take(version.tenant, start).await?;
+        let turn = self.turns.take(version).await?;
+        stage.set(Stage::Building);
+        let blank = if let Some(blank) = blank { blank } else { self.blank_for(version.tenant).await? };
+        stage.set(Stage::Init);
+        let folders = Folders { code: code.path(), layers: layers.as_deref().map(Unpacked::path) };
+        let sandbox = turn.end_with(blank.start(version, folders, self.log_for(version))).await?;
         let crew = self.crews.borrow_mut().entry(version.id).or_insert_with(|| Crew::new(usize::MAX)).clone();
         Ok(crew.enlist(Process { sandbox, code, layers }))
     }
