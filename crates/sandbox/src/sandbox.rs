@@ -87,7 +87,7 @@ impl Sandbox {
         self.in_step
     }
 
-    /// As measured within the last second or two, `/tmp` and the kernel's share included.
+    /// `/tmp` and the kernel's share included. It reads a file, but waits for no lock.
     pub fn memory_bytes(&self) -> u64 {
         self.ward.memory_bytes()
     }

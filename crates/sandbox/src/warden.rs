@@ -1,10 +1,10 @@
-//! A thread that freezes idle sandboxes, measures memory, and caps those that take too much CPU.
+//! A thread that freezes idle sandboxes, and caps those that take too much CPU.
 //!
 //! These all wait for kernel locks, so they are kept off the worker's loop. A sandbox that is in steady use
 //! costs that loop two atomic writes an invoke.
 
 use crate::cgroup::OwnedCgroup;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -37,7 +37,6 @@ pub struct Ward {
 struct Shared {
     cgroup: Arc<OwnedCgroup>,
     state: AtomicU8,
-    memory_bytes: AtomicU64,
 }
 
 struct Record {
@@ -56,7 +55,7 @@ impl Warden {
     }
 
     pub fn admit(&self, cgroup: Arc<OwnedCgroup>, memory_mb: u32) -> Ward {
-        let shared = Arc::new(Shared { cgroup, state: BUSY.into(), memory_bytes: 0.into() });
+        let shared = Arc::new(Shared { cgroup, state: BUSY.into() });
         let cores = Some((f64::from(memory_mb) / MB_PER_CORE).max(1.0));
         let ward = Ward { shared, warden: self.0.clone() };
         ward.ask(Request::Admit(Record { shared: Arc::downgrade(&ward.shared), cores, measured: None }));
@@ -77,7 +76,7 @@ impl Ward {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.shared.memory_bytes.load(Relaxed)
+        self.shared.cgroup.memory_bytes().unwrap_or(0)
     }
 
     pub async fn ran_out_of_memory(&self) -> bool {
@@ -141,7 +140,6 @@ impl Record {
             _ if self.measured.is_some_and(|(then, _)| round < then + MEASURE_EVERY) => return Ok(()),
             _ => {}
         }
-        shared.memory_bytes.store(shared.cgroup.memory_bytes()?, Relaxed);
 
         // Setting a quota walks every cgroup on the machine, so only a sandbox seen to need one gets it.
         let (now, used) = (Instant::now(), shared.cgroup.cpu_time()?);
