@@ -1,6 +1,8 @@
 //! Compiles the native handler, which the lab carries inside itself.
 
-use std::{env, path::Path, process::Command};
+use std::env;
+use std::path::Path;
+use std::process::Command;
 
 fn main() {
     println!("cargo::rerun-if-changed=handlers/probe.c");

@@ -5,8 +5,10 @@
 #[path = "src/clauses.rs"]
 mod clauses;
 
+use std::path::Path;
+use std::{env, fs, io};
+
 use clauses::CLAUSES;
-use std::{env, fs, io, path::Path};
 
 fn main() -> io::Result<()> {
     let out = env::var("OUT_DIR").expect("cargo sets it");

@@ -5,7 +5,8 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use lease::message::*;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use wire::frame::{Decoder, Encoder, Frame};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

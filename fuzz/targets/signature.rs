@@ -1,7 +1,8 @@
 //! No request passes without the secret, and whatever we sign with it passes.
 #![no_main]
 
-use http::{Request, header::HOST};
+use http::Request;
+use http::header::HOST;
 use model::{KeyPair, Secret};
 use sigv4::{BodyHash, Claim, Signer, SigningKey};
 

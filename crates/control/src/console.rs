@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::request::Parts;
-use axum::{Json, routing::get};
+use axum::routing::get;
 use futures::StreamExt;
 use model::{Figures, Function, Principal};
 use serde::Deserialize;

@@ -20,11 +20,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::{MatchedPath, Request};
 use axum::middleware::{self, Next};
-use axum::{Router, response::Response, routing::post};
+use axum::response::Response;
+use axum::routing::post;
 use model::{Catalog, NodeConfig, Revision, Role, Topology};
-use store::nats::{CodeStore, LogReader, events::Bus};
+use store::nats::events::Bus;
+use store::nats::{CodeStore, LogReader};
 use store::{Change, Etcd, Mirror};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;

@@ -1,6 +1,7 @@
 //! STS's GetCallerIdentity, which Terraform and others call first, to learn the account's number.
 
-use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 
 use crate::caller::Caller;

@@ -1,19 +1,17 @@
 //! One try at running one event, and what follows from it.
 
-use crate::{
-    bodies::body,
-    desk::Desk,
-    policy::{self, Report},
-    schedule::End,
-};
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
 use model::{Answer, Cause, Ending, Event, EventPolicy, Invocation, InvokeError, PartitionId, Pass};
-use std::{
-    pin::pin,
-    time::{Duration, Instant},
-};
 use store::nats::events::{Failure, Progress, Slot};
 use tokio::time::{sleep, timeout};
 use wire::unix_ms;
+
+use crate::bodies::body;
+use crate::desk::Desk;
+use crate::policy::{self, Report};
+use crate::schedule::End;
 
 /// A run that lasts this long is noted in the log, so that no other dispatcher starts the event again
 /// before the run must have ended.

@@ -1,16 +1,16 @@
 //! Events' payloads. Most run moments after they are read, and come from memory; a backlog's are
 //! fetched again from whichever replica has them.
 
-use crate::desk::Desk;
+use std::cell::RefCell;
+use std::collections::{HashMap, VecDeque};
+use std::rc::Rc;
+
 use model::Event;
 use rand::seq::SliceRandom;
-use std::{
-    cell::RefCell,
-    collections::{HashMap, VecDeque},
-    rc::Rc,
-};
 use store::nats::events::{BatchId, Record};
 use tokio::sync::Mutex;
+
+use crate::desk::Desk;
 
 const CACHE_WEIGHT: u64 = 32 << 20;
 const FETCHES_AT_ONCE: usize = 32;

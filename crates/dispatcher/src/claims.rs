@@ -1,12 +1,12 @@
 //! Which dispatcher holds which shard. They agree by heartbeats alone, with no lock and no etcd: a
 //! moment's disagreement costs only a repeated run or a short wait.
 
-use crate::attempt::LONG_RUN;
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
 use store::nats::events::Shard;
+
+use crate::attempt::LONG_RUN;
 
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A dispatcher that has not heard itself for this long stops, a little before the others give up on it.

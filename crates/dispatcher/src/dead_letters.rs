@@ -1,13 +1,18 @@
 //! Listing, showing, redriving and purging. A dead letter is an event whose progress says that it
 //! failed, so it has the same copies, and the same repair, as any other.
 
-use crate::{bodies::body, desk::Desk, ledger::Ledger};
-use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
-use model::{DeadLetter, DeadLetterAction, DeadLetterPage, RequestId};
 use std::ops::Bound;
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use model::{DeadLetter, DeadLetterAction, DeadLetterPage, RequestId};
 use store::nats::events::{Inquiry, Progress, Purpose, Record, Responder, Slot};
 use wire::unix_ms;
+
+use crate::bodies::body;
+use crate::desk::Desk;
+use crate::ledger::Ledger;
 
 const PAGE: usize = 1000;
 const INQUIRIES_AT_ONCE: usize = 8;

@@ -1,23 +1,21 @@
 //! All that a dispatcher has for one shard, and the loop that starts the shard's events.
 
-use crate::{
-    Services, attempt,
-    bodies::Bodies,
-    dead_letters, keeper,
-    ledger::Ledger,
-    policy,
-    schedule::{Schedule, Turn},
-};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
 use futures::future::join_all;
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeSet,
-    rc::Rc,
-    time::{Duration, Instant},
-};
 use store::nats::events::{Depth, Replica, Shard, Slot};
-use tokio::{sync::Notify, task::spawn_local, time::timeout};
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
 use wire::unix_ms;
+
+use crate::bodies::Bodies;
+use crate::ledger::Ledger;
+use crate::schedule::{Schedule, Turn};
+use crate::{Services, attempt, dead_letters, keeper, policy};
 
 /// How much one shard does before it lets the others, and the heartbeats, have the thread.
 const STARTS_AT_ONCE: usize = 64;

@@ -3,19 +3,17 @@
 //!
 //! Repair and compaction are one act: appending a fresh copy of a batch's unfinished events.
 
-use crate::{
-    bodies::body,
-    desk::Desk,
-    ledger::{Part, View},
-};
+use std::cell::RefMut;
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
-use std::{
-    cell::RefMut,
-    time::{Duration, Instant},
-};
 use store::nats::events::{BatchId, Entry, Purpose, Record, Replica};
 use tokio::time::{sleep, timeout};
+
+use crate::bodies::body;
+use crate::desk::Desk;
+use crate::ledger::{Part, View};
 
 /// Notes are gathered for this long, to spare the disk. Losing them only repeats runs.
 const NOTE_EVERY: Duration = Duration::from_millis(40);

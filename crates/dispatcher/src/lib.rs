@@ -16,20 +16,19 @@ mod ledger;
 mod policy;
 mod schedule;
 
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Instant;
+
 use claims::{Claims, Stance};
 use desk::Desk;
 use futures::StreamExt;
 use invoker::Invoker;
 use model::NodeConfig;
-use std::{collections::BTreeMap, rc::Rc, time::Instant};
-use store::{
-    Mirror,
-    nats::events::{Bus, EventQueue, Heartbeat, Replicas, Shard},
-};
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    time::MissedTickBehavior,
-};
+use store::Mirror;
+use store::nats::events::{Bus, EventQueue, Heartbeat, Replicas, Shard};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::MissedTickBehavior;
 
 /// What all of a dispatcher's desks share.
 struct Services {

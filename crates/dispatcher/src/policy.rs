@@ -1,14 +1,16 @@
 //! Lambda's rules for events: retries, ages and destinations.
 
-use crate::schedule::Room;
+use std::time::Duration;
+
 use model::{
     Answer, Catalog, Cause, Ending, Event, EventPolicy, PartitionId, Qualifier, RequestId, Settings, Target,
     TenantId, limits,
 };
 use serde_json::{Value, json};
-use std::time::Duration;
 use store::nats::events::Progress;
 use wire::unix_ms;
+
+use crate::schedule::Room;
 
 const DEFAULT_RETRIES: u8 = 2;
 const DEFAULT_MAX_AGE_S: u32 = 6 * 3600;

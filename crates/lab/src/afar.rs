@@ -7,12 +7,10 @@ use futures::future::join_all;
 use model::Role;
 use tokio::time::timeout;
 
-use crate::{
-    clock::{self, SECOND_US, micros, now_us},
-    cluster::Node,
-    record,
-    session::Lab,
-};
+use crate::clock::{self, SECOND_US, micros, now_us};
+use crate::cluster::Node;
+use crate::record;
+use crate::session::Lab;
 
 const RETURN_PATIENCE_S: f64 = 60.0;
 

@@ -1,6 +1,7 @@
 //! The lab's time: microseconds on this machine's monotonic clock, which no clock step moves.
 
-use std::{io, time::Duration};
+use std::io;
+use std::time::Duration;
 
 use rustix::time::{self, ClockId};
 use wire::Alarm;

@@ -1,6 +1,7 @@
 //! CPU time and memory, from `/proc`.
 
-use std::{collections::HashMap, fs};
+use std::collections::HashMap;
+use std::fs;
 
 /// `/proc` counts in hundredths of a second on every architecture that we run on.
 const TICK_US: f64 = 10_000.0;

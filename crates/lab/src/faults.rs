@@ -1,25 +1,19 @@
 //! What the lab can do to a cluster on its own machine. Every fault is noted in the record.
 
-use std::{
-    fmt,
-    sync::mpsc::{self, RecvTimeoutError, TryRecvError},
-    thread::{self, JoinHandle},
-    time::Duration,
-};
+use std::fmt;
+use std::sync::mpsc::{self, RecvTimeoutError, TryRecvError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use model::Role;
-use rustix::{
-    process::{Pid, Signal, kill_process},
-    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
-};
+use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::{
-    clock::{self, now_us},
-    cluster::Node,
-    record,
-    session::Lab,
-};
+use crate::clock::{self, now_us};
+use crate::cluster::Node;
+use crate::record;
+use crate::session::Lab;
 
 /// A slow node runs for a tenth of the time, in stalls too short to be taken for silence.
 const STALL: Duration = Duration::from_millis(45);

@@ -1,19 +1,19 @@
 //! Deploying and changing functions, with every change noted in the record.
 
 use anyhow::{Context, Result, ensure};
-use base64::{Engine, prelude::BASE64_STANDARD};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt};
-use model::{KeyPair, probe::STAMP_VARIABLE};
+use model::KeyPair;
+use model::probe::STAMP_VARIABLE;
 use rand::Rng;
 use serde_json::{Value, json};
 
-use crate::{
-    clock::{SECOND_US, now_us},
-    handlers::Runtime,
-    load::Target,
-    record::{FunctionHistory, Timeline},
-    session::Lab,
-};
+use crate::clock::{SECOND_US, now_us};
+use crate::handlers::Runtime;
+use crate::load::Target;
+use crate::record::{FunctionHistory, Timeline};
+use crate::session::Lab;
 
 const DEPLOYS_AT_ONCE: usize = 64;
 

@@ -3,9 +3,12 @@
 use std::io::{Cursor, Write};
 
 use anyhow::Result;
-use base64::{Engine, prelude::BASE64_STANDARD};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
-use zip::{ZipWriter, write::SimpleFileOptions};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use zip::ZipWriter;
+use zip::write::SimpleFileOptions;
 
 /// A library compresses to about this much.
 const LIBRARY_BYTES: usize = 10_000;

@@ -2,7 +2,9 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::Parser;
-use lab::{load::remote, scenarios::Scenario, session::Options};
+use lab::load::remote;
+use lab::scenarios::Scenario;
+use lab::session::Options;
 use tokio::signal::unix::{SignalKind, signal};
 
 #[global_allocator]

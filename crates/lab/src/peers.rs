@@ -1,13 +1,16 @@
 //! Other servers, to compare the warm path with. None checks a signature or isolates anything.
 
-use std::{net::TcpListener, path::PathBuf, process::Stdio};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
-use crate::{clock, cpu, load::Load};
+use crate::load::Load;
+use crate::{clock, cpu};
 
 const ANSWER: &str =
     "a fixed answer of about one hundred bytes, which is as much as the echo function is asked to return";

@@ -1,6 +1,7 @@
 //! What the lab is doing, on standard error: a live line on a terminal, and a line for each phase elsewhere.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use indicatif::{HumanCount, MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 

@@ -1,20 +1,18 @@
 //! Evidence that events ran. An event's result goes to nobody, so its handler reports straight to the
 //! lab, over a connection that the platform has no part in.
 
-use std::{
-    collections::HashMap,
-    net::{SocketAddr, UdpSocket},
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::collections::HashMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use model::{Role, probe};
-use tokio::{
-    io::{AsyncReadExt, BufReader},
-    net::{TcpListener, TcpStream},
-};
+use tokio::io::{AsyncReadExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::{clock::now_us, record::Receipt, session::Lab};
+use crate::clock::now_us;
+use crate::record::Receipt;
+use crate::session::Lab;
 
 pub struct Collector {
     pub address: SocketAddr,

@@ -1,10 +1,12 @@
 //! The verdict on a run.
 
-use std::{collections::BTreeMap, fmt};
+use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Serialize, Serializer};
 
-use crate::{check, session::Lab};
+use crate::check;
+use crate::session::Lab;
 
 const EXAMPLES_OF_EACH_VIOLATION: usize = 3;
 

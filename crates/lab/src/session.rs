@@ -1,25 +1,24 @@
 //! One run of the lab: its cluster, its generators, its record and its figures.
 
-use std::{
-    cell::{Cell, RefCell, RefMut},
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
-    path::PathBuf,
-    sync::Arc,
-};
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
-use rand::{SeedableRng, rngs::SmallRng};
-use tokio::{net::TcpListener, sync::Mutex};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
 
-use crate::{
-    clock::{self, micros, now_us},
-    cluster::{Cluster, Shape},
-    load::{self, Load, Plan, Tally, Target, remote::Generator},
-    progress::Progress,
-    record::{Entry, FunctionHistory, Record},
-};
+use crate::clock::{self, micros, now_us};
+use crate::cluster::{Cluster, Shape};
+use crate::load::remote::Generator;
+use crate::load::{self, Load, Plan, Tally, Target};
+use crate::progress::Progress;
+use crate::record::{Entry, FunctionHistory, Record};
 
 #[derive(Clone, clap::Args)]
 pub struct Options {

@@ -2,7 +2,8 @@
 
 use rayon::prelude::*;
 
-use crate::{check, record::Entry};
+use crate::check;
+use crate::record::Entry;
 
 /// Values in rising order.
 pub struct Sample(Vec<f64>);

@@ -3,10 +3,8 @@
 use rand::Rng;
 use rand_distr::weighted::WeightedAliasIndex;
 
-use crate::{
-    functions::Function,
-    load::{Call, Spread},
-};
+use crate::functions::Function;
+use crate::load::{Call, Spread};
 
 const TRACE: &str = include_str!("../traces/azure2019.csv");
 /// The trace has no payloads. Most are small, and one in a hundred is over 2 KB.

@@ -1,7 +1,8 @@
 //! The bodies of our own calls, under `/lanternfish/v1/`.
 
-use crate::{KeyPair, PartitionId};
 use serde::{Deserialize, Serialize};
+
+use crate::{KeyPair, PartitionId};
 
 /// `POST tenants`
 #[derive(Clone, Debug, Serialize, Deserialize)]

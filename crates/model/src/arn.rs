@@ -1,7 +1,8 @@
 //! The ways in which Lambda's API names a function.
 
-use crate::{Qualifier, TenantId};
 use std::fmt;
+
+use crate::{Qualifier, TenantId};
 
 /// `NAME`, `ACCOUNT:function:NAME` or a whole ARN, each perhaps followed by `:QUALIFIER`.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,9 +1,11 @@
 //! All that the control plane holds, as the data plane sees it.
 
-use crate::*;
-use imbl::OrdMap;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+
+use imbl::OrdMap;
+
+use crate::*;
 
 /// A snapshot of etcd at one revision. The maps are persistent, so a snapshot costs nothing to keep,
 /// and two that are close in time cost little to compare.

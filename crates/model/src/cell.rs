@@ -1,9 +1,11 @@
 //! The little that a partition's owner keeps in etcd: just enough for a successor to bound what a
 //! silent host may be running.
 
-use crate::{Epoch, FunctionId, HostId, PartitionId, PlacementId, Revision, TenantId};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, FunctionId, HostId, PartitionId, PlacementId, Revision, TenantId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cell {

@@ -2,11 +2,14 @@
 //!
 //! SDKs retry 429 and 5xx, so an invoke gets one of those only if it provably did not run.
 
-use crate::InvokeError;
-use bytes::Bytes;
-use http::{HeaderValue, Response, StatusCode, header::CONTENT_TYPE};
-use serde_json::json;
 use std::fmt::Display;
+
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, Response, StatusCode};
+use serde_json::json;
+
+use crate::InvokeError;
 
 #[derive(Debug, PartialEq)]
 pub struct ApiError {

@@ -1,8 +1,9 @@
 //! Asynchronous invokes: what is queued, how it is retried, and what is kept when it fails for good.
 
-use crate::{Qualifier, RequestId, Target};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::{Qualifier, RequestId, Target};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {

@@ -1,8 +1,9 @@
 //! One invoke: what goes in, and the ways in which it can end.
 
-use crate::{Qualifier, RequestId, TenantId, VersionNumber};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::{Qualifier, RequestId, TenantId, VersionNumber};
 
 /// What the client asked to run. The partition's owner turns it into a version.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

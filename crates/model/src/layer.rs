@@ -1,8 +1,10 @@
 //! Layers: zips that several functions share, and that a sandbox finds in `/opt`.
 
-use crate::Code;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Code;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Layer {

@@ -1,7 +1,8 @@
 //! What handlers print.
 
-use crate::RequestId;
 use serde::{Deserialize, Serialize};
+
+use crate::RequestId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogLine {

@@ -3,9 +3,10 @@
 //! A front-end's catalog may be old, and for as long as it is cut off from etcd. The owner's has every change
 //! that was acknowledged. So a front-end says what it relied on, and whoever knows more has the last word.
 
-use crate::{Catalog, FunctionUrl, InvokeError, Revision, Target};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
+
+use crate::{Catalog, FunctionUrl, InvokeError, Revision, Target};
 
 /// Empty for a queued event, which was checked when it was accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 //! The lab's Python, Node and native handlers (`crates/lab/handlers`) and the worker's simulated
 //! sandboxes all answer alike, so one checker judges them all. Numbers stay below 2^53 for Node's sake.
 
-use std::{borrow::Cow, net::SocketAddr};
+use std::borrow::Cow;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 

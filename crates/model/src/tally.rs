@@ -1,8 +1,10 @@
 //! How a function's invokes went, for the charts of a tenant who is watching.
 
-use crate::{Answer, Ending, InvokeError};
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Ending, InvokeError};
 
 /// The invokes of one function that ended in one second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

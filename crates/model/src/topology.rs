@@ -1,8 +1,12 @@
 //! Which nodes a cluster has and where they listen. A local cluster is the case of one machine.
 
-use crate::{HostId, PartitionId};
+use std::fmt;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
-use std::{fmt, net::SocketAddr, path::PathBuf};
+
+use crate::{HostId, PartitionId};
 
 /// A node sets this gauge to 1 once it serves.
 pub const READY_GAUGE: &str = "lanternfish_ready";

@@ -1,7 +1,8 @@
 //! Function URLs. Each has a host name of its own, so that browsers keep tenants apart.
 
-use crate::TenantId;
 use serde::{Deserialize, Serialize};
+
+use crate::TenantId;
 
 /// The label that follows a URL's ID in its host name.
 const MARK: &str = ".lambda-url.";

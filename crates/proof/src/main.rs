@@ -1,11 +1,10 @@
 //! Longer runs than the tests make, and the replay of a seed.
 
-use clap::Parser;
-use proof::{
-    checking::{SCOPES, check},
-    simulation::{simulate, sweep},
-};
 use std::process::ExitCode;
+
+use clap::Parser;
+use proof::checking::{SCOPES, check};
+use proof::simulation::{simulate, sweep};
 
 /// Simulates and model-checks the lease protocol.
 #[derive(Parser)]

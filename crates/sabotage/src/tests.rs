@@ -1,5 +1,7 @@
+use std::env;
+use std::process::Command;
+
 use crate::clauses::{CLAUSES, Clause};
-use std::{env, process::Command};
 
 #[test]
 fn every_clause_is_still_in_the_code() {

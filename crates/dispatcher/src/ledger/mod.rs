@@ -7,13 +7,12 @@ mod retired;
 mod tests;
 mod view;
 
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Instant;
+
 use model::{Event, RequestId, Target, TenantId};
 use retired::Retired;
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
-    ops::RangeInclusive,
-    time::Instant,
-};
 use store::nats::events::{BatchId, Depth, Progress, Record, Slot};
 pub use view::View;
 

@@ -1,8 +1,10 @@
 //! The batches whose events have all finished. It may forget: that risks a repeated run, and only if a
 //! server then returns with a disk as old as what was forgotten.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use rangemap::RangeSet;
-use std::{collections::BTreeMap, ops::Range};
 use store::nats::events::{BatchId, Record, Writer};
 
 const MOST_WRITERS: usize = 4096;

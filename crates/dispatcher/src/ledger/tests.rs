@@ -1,6 +1,10 @@
-use super::*;
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
 
 /// Three logs and a dispatcher's ledger, with the keeper's steps done by hand.
 struct World {

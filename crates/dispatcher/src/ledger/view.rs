@@ -1,10 +1,9 @@
 //! What one replica holds of the unfinished batches, and what it has yet to be told.
 
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
 use model::Event;
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
-    time::{Duration, Instant},
-};
 use store::nats::events::{BatchId, Progress, Record, Slot};
 
 /// A batch that one server has shown us is usually on its way to the others.

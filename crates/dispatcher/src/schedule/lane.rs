@@ -4,12 +4,12 @@
 //! closes its window to what is running. After a pause the window grows again, doubling with time and
 //! not with finished runs, which may take minutes.
 
-use super::End;
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
 use store::nats::events::Slot;
+
+use super::End;
 
 const FIRST_WINDOW: u32 = 16;
 const DOUBLING: Duration = Duration::from_millis(20);

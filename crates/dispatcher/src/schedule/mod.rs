@@ -5,13 +5,12 @@ mod lane;
 #[cfg(test)]
 mod tests;
 
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
 use lane::Lane;
 use model::TenantId;
-use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
-    rc::Rc,
-    time::{Duration, Instant},
-};
 use store::nats::events::Slot;
 
 /// The memory that one shard's running events may take. A tenant starts another only while it holds

@@ -1,10 +1,8 @@
 //! What can be told from one invoke alone.
 
 use super::{Broken, Violation, drift_us};
-use crate::{
-    clock::SECOND_US,
-    record::{Entry, Outcome, Record},
-};
+use crate::clock::SECOND_US;
+use crate::record::{Entry, Outcome, Record};
 
 /// The platform's deadline runs from arrival at the front-end. This covers the way there and back.
 const TRANSIT_US: u64 = SECOND_US;

@@ -1,14 +1,14 @@
 //! Concurrency limits, which are about runs on different machines at the same moment.
 
-use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use rayon::prelude::*;
 
 use super::{Broken, Violation, drift_us};
-use crate::{
-    clock::SECOND_US,
-    record::{Entry, Outcome, Record},
-};
+use crate::clock::SECOND_US;
+use crate::record::{Entry, Outcome, Record};
 
 /// How long after its timeout an invoke that did not succeed may still hold a slot.
 const RECLAIM_US: u64 = 15 * SECOND_US;

@@ -9,11 +9,11 @@ mod sandboxes;
 #[cfg(test)]
 mod tests;
 
+pub use answers::staleness_us;
+pub use limits::certain_runs;
 use rayon::prelude::*;
 
 use crate::record::{Entry, Record};
-pub use answers::staleness_us;
-pub use limits::certain_runs;
 
 #[derive(Debug)]
 pub struct Violation {

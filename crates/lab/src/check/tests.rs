@@ -1,8 +1,10 @@
 //! Each check catches a planted violation, and lets its innocent twin pass.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
+use std::sync::Arc;
 
-use super::{Broken, Broken::*, check};
+use super::Broken::*;
+use super::{Broken, check};
 use crate::record::{Entry, Fault, FunctionHistory, Outcome, Receipt, Record, Run, Timeline};
 
 const STAMP: u32 = 7;

@@ -3,23 +3,24 @@
 pub mod network;
 mod own;
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    process::Stdio,
-};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use lease::message::{Condition, PartitionStatus};
 use model::{KeyPair, Role};
-use serde::{Deserialize, de::DeserializeOwned};
+use network::Network;
+pub use own::{OwnCluster, Shape};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::process::Command;
 
-use crate::{api::Api, clock, cpu, histogram::Histogram};
-use network::Network;
-pub use own::{OwnCluster, Shape};
+use crate::api::Api;
+use crate::histogram::Histogram;
+use crate::{clock, cpu};
 
 const SERVING_PATIENCE_S: f64 = 120.0;
 

@@ -3,15 +3,16 @@
 //! A cut makes the router drop packets without a word, so the lab itself always reaches every machine.
 //! Nothing touches the real machine's network, and all of it vanishes with the lab's process.
 
-use std::{
-    collections::BTreeMap, ffi::OsStr, fs, net::Ipv4Addr, os::unix::process::CommandExt, process::Stdio,
-};
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs;
+use std::net::Ipv4Addr;
+use std::os::unix::process::CommandExt;
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
-    process::{Child, Command},
-};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, Command};
 
 const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 99, 0, 1);
 /// Names the namespace that the lab was started in, once it has left it.

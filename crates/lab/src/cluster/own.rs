@@ -1,11 +1,9 @@
 //! Starting a cluster for one run, and leaving nothing of it behind.
 
-use std::{
-    fmt::Write,
-    fs,
-    path::PathBuf,
-    process::{self, Stdio},
-};
+use std::fmt::Write;
+use std::fs;
+use std::path::PathBuf;
+use std::process::{self, Stdio};
 
 use anyhow::Result;
 use futures::future::try_join_all;

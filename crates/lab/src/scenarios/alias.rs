@@ -5,17 +5,15 @@ use anyhow::{Result, ensure};
 use model::Role;
 
 use super::scaled;
-use crate::{
-    api::Refusal,
-    check,
-    clock::{self, micros, now_us},
-    cluster::Shape,
-    faults::Fault,
-    functions::{Limit, Spec},
-    handlers::Runtime,
-    load::{Call, Spread, Stream},
-    session::{Lab, Options},
-};
+use crate::api::Refusal;
+use crate::check;
+use crate::clock::{self, micros, now_us};
+use crate::cluster::Shape;
+use crate::faults::Fault;
+use crate::functions::{Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Spread, Stream};
+use crate::session::{Lab, Options};
 
 const INVOKES_PER_S: usize = 1500;
 const FAULT_AT_S: f64 = 1.5;

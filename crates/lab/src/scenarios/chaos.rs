@@ -3,28 +3,25 @@
 //!
 //! A cluster on other machines gets the same load and checks, and its faults must come from outside.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
+
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use model::Role;
-use rand::{
-    Rng, SeedableRng,
-    rngs::SmallRng,
-    seq::{IndexedRandom, SliceRandom},
-};
-use std::{cell::RefCell, collections::HashSet};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
 
 use super::scaled;
-use crate::{
-    clock::{self, micros, now_us},
-    cluster::Shape,
-    faults::Fault,
-    functions::{Function, Limit, Spec},
-    handlers::Runtime,
-    load::{Call, Load, Pace, Spread, Stream},
-    record,
-    session::{Lab, Options},
-    stats, traces,
-};
+use crate::clock::{self, micros, now_us};
+use crate::cluster::Shape;
+use crate::faults::Fault;
+use crate::functions::{Function, Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Load, Pace, Spread, Stream};
+use crate::session::{Lab, Options};
+use crate::{record, stats, traces};
 
 const SKEWED_FUNCTIONS: usize = 18;
 const SKEWED_PER_S: usize = 400;

@@ -3,14 +3,12 @@
 use anyhow::Result;
 
 use super::scaled;
-use crate::{
-    cluster::Shape,
-    functions::Spec,
-    handlers::Runtime,
-    load::{Call, Pace, Stream},
-    session::{Lab, Options},
-    stats,
-};
+use crate::cluster::Shape;
+use crate::functions::Spec;
+use crate::handlers::Runtime;
+use crate::load::{Call, Pace, Stream};
+use crate::session::{Lab, Options};
+use crate::stats;
 
 const FUNCTIONS_PER_RUNTIME: usize = 120;
 

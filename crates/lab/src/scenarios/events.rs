@@ -7,19 +7,17 @@ use rand::Rng;
 use serde_json::Value;
 
 use super::scaled;
-use crate::{
-    check::{self, Broken},
-    clock::{self, micros, now_us},
-    cluster::Shape,
-    faults::Fault,
-    functions::{Function, Limit, Spec},
-    handlers::Runtime,
-    load::{Call, Load, Pace, Spread, Stream},
-    receipts::Collector,
-    record::{Entry, Outcome},
-    session::{Invokes, Lab, Options, Start},
-    stats::{self, Sample},
-};
+use crate::check::{self, Broken};
+use crate::clock::{self, micros, now_us};
+use crate::cluster::Shape;
+use crate::faults::Fault;
+use crate::functions::{Function, Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Load, Pace, Spread, Stream};
+use crate::receipts::Collector;
+use crate::record::{Entry, Outcome};
+use crate::session::{Invokes, Lab, Options, Start};
+use crate::stats::{self, Sample};
 
 const TENANTS: usize = 400;
 const PEAK_CLIENTS: usize = 1024;

@@ -6,17 +6,14 @@ use anyhow::{Context, Result};
 use model::Role;
 
 use super::{cell, scaled};
-use crate::{
-    clock,
-    cluster::Partition,
-    faults::{Fault, Injected},
-    functions::{Function, Limit, Spec},
-    handlers::Runtime,
-    load::{Call, Load, Pace, Spread, Stream},
-    record::Entry,
-    session::{Invokes, Lab, Options},
-    stats, traces,
-};
+use crate::cluster::Partition;
+use crate::faults::{Fault, Injected};
+use crate::functions::{Function, Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Load, Pace, Spread, Stream};
+use crate::record::Entry;
+use crate::session::{Invokes, Lab, Options};
+use crate::{clock, stats, traces};
 
 // At scale 1. The sale's runs last a second, and the others' about 0.25 s: 30,000 live leases in all.
 const HOSTS: usize = 300;

@@ -15,10 +15,11 @@ mod warm;
 
 use anyhow::Result;
 use clap::ValueEnum;
-
 pub use onsale::Variant;
 
-use crate::{cluster::Shape, report::Report, session::Options};
+use crate::cluster::Shape;
+use crate::report::Report;
+use crate::session::Options;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Scenario {

@@ -4,15 +4,13 @@ use anyhow::{Context, Result};
 use model::Role;
 
 use super::scaled;
-use crate::{
-    clock::now_us,
-    cluster::Shape,
-    functions::{Limit, Spec},
-    handlers::Runtime,
-    load::{Call, Pace, Spread, Stream},
-    session::{Lab, Options},
-    stats,
-};
+use crate::clock::now_us;
+use crate::cluster::Shape;
+use crate::functions::{Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Pace, Spread, Stream};
+use crate::session::{Lab, Options};
+use crate::stats;
 
 // At scale 1.
 const HOSTS_PER_PARTITION: usize = 300;

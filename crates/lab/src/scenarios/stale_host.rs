@@ -4,17 +4,15 @@ use anyhow::{Context, Result};
 use model::Role;
 
 use super::{cell, scaled};
-use crate::{
-    clock::{self, now_us},
-    cluster::Node,
-    faults::Fault,
-    functions::{Limit, Spec},
-    handlers::Runtime,
-    load::Stream,
-    record::Entry,
-    session::{Lab, Options},
-    stats, traces,
-};
+use crate::clock::{self, now_us};
+use crate::cluster::Node;
+use crate::faults::Fault;
+use crate::functions::{Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::Stream;
+use crate::record::Entry;
+use crate::session::{Lab, Options};
+use crate::{stats, traces};
 
 const HOSTS: usize = 300;
 const INVOKES_PER_HOST_PER_S: f64 = 330.0;

@@ -2,10 +2,12 @@
 //!
 //! A correct owner never tries some of the host's checks, so only this shows that they are there.
 
-use lease::{Host, Seating, Time, message::*};
+use std::collections::{BTreeMap, BTreeSet};
+
+use lease::message::*;
+use lease::{Host, Seating, Time};
 use model::{Epoch, FunctionId, HostId, PartitionId, PlacementId, TenantId, VersionId};
 use stateright::{Checker, Model, Property};
-use std::collections::{BTreeMap, BTreeSet};
 
 const NOW: Time = Time(10);
 

@@ -8,19 +8,16 @@
 mod lying_owner;
 mod scopes;
 
-pub use scopes::SCOPES;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
-use crate::{
-    judge::Promise,
-    world::{Change, Event, Fault, Name, Node, World},
-};
+pub use scopes::SCOPES;
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use std::{
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
-    sync::Arc,
-    thread,
-    time::Duration,
-};
+
+use crate::judge::Promise;
+use crate::world::{Change, Event, Fault, Name, Node, World};
 
 pub struct Scope {
     start: World,

@@ -1,12 +1,12 @@
 //! The scopes: each is small enough to search, and aimed at one part of the protocol.
 
-use super::{Move, Scope};
-use crate::{
-    stories::{CHECKOUT, FIRST, SECOND, ms, secs},
-    world::{Change, Event, Fault, Node, Setup, World},
-};
-use model::{HostId, HostOrder, PartitionId};
 use std::time::Duration;
+
+use model::{HostId, HostOrder, PartitionId};
+
+use super::{Move, Scope};
+use crate::stories::{CHECKOUT, FIRST, SECOND, ms, secs};
+use crate::world::{Change, Event, Fault, Node, Setup, World};
 
 type Named = (&'static str, fn() -> Scope);
 

@@ -3,11 +3,10 @@
 //! An invoke may be treated by any of them from its *floor*, the newest to have been acknowledged when it
 //! arrived, to its *ceiling*, the newest to have been committed when it was granted.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
 use model::*;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct History {

@@ -1,10 +1,13 @@
 //! The concurrency limit, from both sides: no more runs than the limit, and no 429 with fewer.
 
+use std::time::Duration;
+
+use lease::Time;
+use lease::message::*;
+use model::{Account, Ending, TenantId};
+
 use super::{CallId, Granted, Judge, Promise, Record};
 use crate::world::{Name, Node};
-use lease::{Time, message::*};
-use model::{Account, Ending, TenantId};
-use std::time::Duration;
 
 /// How long past its timeout a call whose caller lost sight of it may go on holding a slot.
 const AFTERLIFE: Duration = Duration::from_secs(5);

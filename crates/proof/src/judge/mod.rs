@@ -4,17 +4,19 @@
 mod history;
 mod limits;
 
-use crate::world::{Name, Node};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
 use history::History;
-use lease::{Time, message::*, time::DRIFT};
+use lease::Time;
+use lease::message::*;
+use lease::time::DRIFT;
 use model::{
     Answer, Catalog, Ending, Epoch, HostId, InvokeError, PartitionId, Revision, VersionId, VersionNumber,
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    time::Duration,
-};
+
+use crate::world::{Name, Node};
 
 /// A run is given its timeout, less at most this for the way there and back.
 const SHORT_MEASURE: Duration = Duration::from_millis(100);

@@ -1,12 +1,14 @@
 //! A front-end's invoker: it follows the highest epoch, and takes each [`Call`] through its steps.
 
-use crate::{
-    judge::CallId,
-    world::{Event, Name, Node, Packet, Port, World},
-};
-use lease::{Call, CallEvent, Reach, Step, Time, message::*};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lease::message::*;
+use lease::{Call, CallEvent, Reach, Step, Time};
 use model::{Epoch, PartitionId, Pass};
-use std::{collections::BTreeMap, time::Duration};
+
+use crate::judge::CallId;
+use crate::world::{Event, Name, Node, Packet, Port, World};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Caller {

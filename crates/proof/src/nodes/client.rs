@@ -1,10 +1,9 @@
 //! A client in a closed loop: it has one invoke in flight, and sends the next to any caller that is up.
 
-use crate::{
-    judge::CallId,
-    world::{Event, Name, World},
-};
 use std::time::Duration;
+
+use crate::judge::CallId;
+use crate::world::{Event, Name, World};
 
 #[derive(Clone, Debug, Hash)]
 pub struct Client {

@@ -1,14 +1,14 @@
 //! A placement node. Control is taken to be asking it at all times what has been applied, so every change
 //! is acknowledged at the first possible moment.
 
-use crate::world::{Event, Node, Packet, Port, World};
-use lease::{
-    CallerId, Effect, Placement, PlacementConfig, Time,
-    message::{PartitionStatus, Response},
-    time::OWNER_TICK,
-};
-use model::{PartitionId, PlacementId};
 use std::collections::BTreeMap;
+
+use lease::message::{PartitionStatus, Response};
+use lease::time::OWNER_TICK;
+use lease::{CallerId, Effect, Placement, PlacementConfig, Time};
+use model::{PartitionId, PlacementId};
+
+use crate::world::{Event, Node, Packet, Port, World};
 
 #[derive(Clone, Debug, Hash)]
 pub struct PlacementNode {

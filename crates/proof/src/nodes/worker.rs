@@ -1,17 +1,16 @@
 //! A worker that keeps the promises listed on [`Host`], and no more than those: its sandboxes run on while
 //! it is stopped or dead, and its guard is as late as it may be.
 
-use crate::{
-    judge::{CallId, Promise},
-    world::{Event, Node, Packet, Port, World},
-};
-use lease::{
-    Host, HostEffect, Seating, Time,
-    message::*,
-    time::{GUARD_GRACE, HEARTBEAT, KILL_TIME},
-};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lease::message::*;
+use lease::time::{GUARD_GRACE, HEARTBEAT, KILL_TIME};
+use lease::{Host, HostEffect, Seating, Time};
 use model::{HostId, Outcome, PlacementId, VersionId};
-use std::{collections::BTreeMap, time::Duration};
+
+use crate::judge::{CallId, Promise};
+use crate::world::{Event, Node, Packet, Port, World};
 
 pub type Place = (HostId, SeatNumber);
 

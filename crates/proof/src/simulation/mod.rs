@@ -3,20 +3,16 @@
 mod recovery;
 mod storm;
 
-use crate::{
-    judge::Violation,
-    world::{Change, Luck, Name, Setup, Weather, World},
-};
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
 use model::TenantId;
-use std::{
-    ops::Range,
-    sync::{
-        Mutex,
-        atomic::{AtomicU64, Ordering},
-    },
-    thread,
-    time::Duration,
-};
+
+use crate::judge::Violation;
+use crate::world::{Change, Luck, Name, Setup, Weather, World};
 
 const fn name(tenant: u64, function: &'static str) -> Name {
     Name { tenant: TenantId(tenant), function }

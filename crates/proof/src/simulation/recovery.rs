@@ -1,13 +1,15 @@
 //! What must be true some time after the last fault. The only help is to take back operators' orders.
 
-use super::{GREEDY, PATIENT, storm::LONGEST_FAULT};
-use crate::{
-    judge::Promise,
-    world::{Change, Name, Node, Setup, Weather, World},
-};
+use std::sync::Arc;
+use std::time::Duration;
+
 use lease::message::Condition;
 use model::{Account, HostOrder, InvokeError};
-use std::{sync::Arc, time::Duration};
+
+use super::storm::LONGEST_FAULT;
+use super::{GREEDY, PATIENT};
+use crate::judge::Promise;
+use crate::world::{Change, Name, Node, Setup, Weather, World};
 
 /// Long enough for a link to be given up, or for a run's longest timeout and a takeover after it.
 const PATIENCE: Duration = Duration::from_secs(20);

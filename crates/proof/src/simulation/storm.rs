@@ -1,9 +1,11 @@
 //! Random faults and changes, bunched so that they fall inside one another's recovery.
 
+use std::time::Duration;
+
+use model::{HostOrder, PartitionId};
+
 use super::{GREEDY, PATIENT};
 use crate::world::{Change, Fault, Node, World};
-use model::{HostOrder, PartitionId};
-use std::time::Duration;
 
 const LENGTH: Duration = Duration::from_secs(20);
 /// From a hiccup to longer than any lease.

@@ -1,14 +1,13 @@
 //! Turns of plot that several stories share.
 
+pub use std::time::Duration;
+
+pub use model::Ending::{PlatformError, Success};
+pub use model::InvokeError::{FunctionAtLimit, HostsSilent, NotFound, TenantAtLimit, Unavailable};
+pub use model::{HostId, HostOrder, PartitionId};
+
 pub use super::*;
 pub use crate::world::{Change, Fault, Node, Setup, World};
-pub use model::{
-    Ending::{PlatformError, Success},
-    HostId, HostOrder,
-    InvokeError::{FunctionAtLimit, HostsSilent, NotFound, TenantAtLimit, Unavailable},
-    PartitionId,
-};
-pub use std::time::Duration;
 
 /// Longer than any story.
 pub const FOR_GOOD: Duration = secs(10_000);

@@ -1,7 +1,9 @@
 //! The front-end and the owner disagree about which keys exist (rule 9).
 
+use model::InvokeError::KeyRevoked;
+use model::{Pass, Revision, Seen};
+
 use super::cast::*;
-use model::{InvokeError::KeyRevoked, Pass, Revision, Seen};
 
 impl World {
     /// At a front-end whose catalog is of this revision.

@@ -17,12 +17,12 @@ mod moving;
 #[cfg(test)]
 mod succeeding;
 
-use crate::{
-    judge::{CallId, Promise},
-    world::{Change, Fault, Luck, Name, Node, Setup, World},
-};
-use model::{Ending, InvokeError, TenantId};
 use std::time::Duration;
+
+use model::{Ending, InvokeError, TenantId};
+
+use crate::judge::{CallId, Promise};
+use crate::world::{Change, Fault, Luck, Name, Node, Setup, World};
 
 pub const TOLLGATE: TenantId = TenantId(2);
 pub const CHECKOUT: Name = Name { tenant: TOLLGATE, function: "checkout" };

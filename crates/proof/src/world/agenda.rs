@@ -1,8 +1,10 @@
 //! What is to happen, and when. An event is on the agenda once at most.
 
-use super::Event;
-use lease::Time;
 use std::collections::{BTreeMap, BTreeSet};
+
+use lease::Time;
+
+use super::Event;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Agenda {

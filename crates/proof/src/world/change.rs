@@ -1,8 +1,10 @@
 //! What tenants and operators ask of the control plane.
 
-use super::{Name, Node, World};
-use model::*;
 use std::sync::Arc;
+
+use model::*;
+
+use super::{Name, Node, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Change {

@@ -1,13 +1,13 @@
 //! etcd, by its guarantees: one history, conditional writes that may land long after their sender has
 //! given up or died, linearizable reads whose answers may be late, and ordered watches that may lag.
 
-use super::{Event, Node, World};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
 use lease::Time;
 use model::{Catalog, CellWrite, PartitionId, Revision, StoredCell};
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+
+use super::{Event, Node, World};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Etcd {

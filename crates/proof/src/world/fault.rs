@@ -1,9 +1,11 @@
 //! What can be done to a world. Each fault ends by itself.
 
-use super::{Change, Event, Node, World};
+use std::time::Duration;
+
 use lease::Time;
 use model::{Cell, CellWrite, Epoch, HostOrder, PartitionId, PlacementId};
-use std::time::Duration;
+
+use super::{Change, Event, Node, World};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Fault {

@@ -1,10 +1,9 @@
 //! The only source of chance.
 
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
 use fastrand::Rng;
-use std::{
-    hash::{Hash, Hasher},
-    time::Duration,
-};
 
 #[derive(Clone, Debug)]
 pub enum Luck {

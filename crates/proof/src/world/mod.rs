@@ -9,22 +9,24 @@ mod net;
 mod setup;
 mod trace;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use agenda::Agenda;
 pub use change::Change;
+use etcd::Etcd;
 pub use fault::Fault;
+use lease::Time;
+use lease::message::Serial;
 pub use luck::Luck;
+use model::{Epoch, PartitionId, Revision};
+use net::Net;
 pub use net::{Packet, Port};
 pub use setup::{Name, Setup, Weather};
 
-use crate::{
-    judge::{CallId, Judge},
-    nodes::{Caller, Client, Place, PlacementNode, Worker},
-};
-use agenda::Agenda;
-use etcd::Etcd;
-use lease::{Time, message::Serial};
-use model::{Epoch, PartitionId, Revision};
-use net::Net;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use crate::judge::{CallId, Judge};
+use crate::nodes::{Caller, Client, Place, PlacementNode, Worker};
 
 #[derive(Clone, Debug, Hash)]
 pub struct World {

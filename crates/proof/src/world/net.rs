@@ -1,16 +1,14 @@
 //! Links as `wire` gives them: ordered, slow or stalled at times, and broken for good when they break.
 //! The two ends learn of that at different times, and the dialler then makes a new link.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use lease::Time;
+use lease::message::*;
+use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
+
 use super::{Event, Node, World};
-use lease::{
-    Time,
-    message::*,
-    time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE},
-};
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
 

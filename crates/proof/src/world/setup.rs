@@ -1,8 +1,12 @@
 //! The size of a world, and what it holds at the start.
 
-use super::{Change, Node};
+use std::fmt;
+use std::net::SocketAddr;
+use std::time::Duration;
+
 use model::{HostId, HostSpec, PartitionId, TenantId};
-use std::{fmt, net::SocketAddr, time::Duration};
+
+use super::{Change, Node};
 
 #[derive(Clone, Debug, Hash)]
 pub struct Setup {

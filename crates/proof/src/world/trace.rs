@@ -1,10 +1,12 @@
 //! One line for each thing that happens, short enough to read. Heartbeats are left out.
 
-use super::{Node, Packet, Port, World};
-use crate::judge::CallId;
+use std::fmt;
+
 use lease::message::*;
 use model::{CellWrite, PartitionId};
-use std::fmt;
+
+use super::{Node, Packet, Port, World};
+use crate::judge::CallId;
 
 impl World {
     pub fn note(&self, who: impl fmt::Display, what: fmt::Arguments) {

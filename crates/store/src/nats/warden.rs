@@ -4,19 +4,19 @@
 //! would make room. So the warden turns new data away while there is still room to drain the old, and
 //! if a write fails all the same, has the server close and reopen its streams.
 
-use super::config::{Admits, server_config};
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail};
 use model::NodeConfig;
-use rustix::{
-    fs::{FallocateFlags, fallocate, statvfs},
-    process::{Pid, Signal, kill_process},
-};
-use std::{fs, path::PathBuf, time::Duration};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::{Instant, sleep, timeout},
-};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::config::{Admits, server_config};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const REOPEN_EVERY: Duration = Duration::from_secs(3);

@@ -1,23 +1,21 @@
 //! What the cluster has confirmed, and the audit of it. Nothing here looks inside the stores.
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeSet,
-    io::{Cursor, Write},
-};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::io::{Cursor, Write};
 
 use anyhow::{Context, Result, ensure};
-use base64::{Engine, prelude::BASE64_STANDARD};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::KeyPair;
 use serde_json::{Value, json};
-use zip::{ZipWriter, write::SimpleFileOptions};
+use zip::ZipWriter;
+use zip::write::SimpleFileOptions;
 
-use crate::{
-    api::Refusal,
-    clock::{self, micros, now_us},
-    session::Lab,
-};
+use crate::api::Refusal;
+use crate::clock::{self, micros, now_us};
+use crate::session::Lab;
 
 const PATIENCE_S: f64 = 60.0;
 const FUNCTIONS: &str = "/2015-03-31/functions";

@@ -15,15 +15,13 @@ use rand::seq::SliceRandom;
 use self::confirmed::Confirmed;
 use self::damage::{Damage, SmallDisk};
 use super::scaled;
-use crate::{
-    clock::{self, now_us},
-    cluster::{Node, Shape},
-    faults::{Fault, Injected},
-    functions::{Function, Spec},
-    handlers::Runtime,
-    load::{Call, Stream},
-    session::{Lab, Options},
-};
+use crate::clock::{self, now_us};
+use crate::cluster::{Node, Shape};
+use crate::faults::{Fault, Injected};
+use crate::functions::{Function, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Stream};
+use crate::session::{Lab, Options};
 
 const INVOKES_PER_S: f64 = 300.0;
 const WRITES_PER_CASE: usize = 10;

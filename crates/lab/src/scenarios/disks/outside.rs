@@ -7,14 +7,11 @@ use futures::future::join_all;
 
 use super::INVOKES_PER_S;
 use super::confirmed::{Confirmed, new_name};
-use crate::{
-    clock::{self, now_us},
-    functions::Function,
-    load::{Call, Stream},
-    record,
-    session::Lab,
-    stats,
-};
+use crate::clock::{self, now_us};
+use crate::functions::Function;
+use crate::load::{Call, Stream};
+use crate::session::Lab;
+use crate::{record, stats};
 
 const EVENT_SENDERS: usize = 16;
 /// Each costs the audit a cold start.

@@ -4,13 +4,12 @@ use std::collections::HashSet;
 
 use anyhow::Result;
 
-use super::{NEWCOMERS, Sale, Variant, variant::occupancy};
-use crate::{
-    functions::Function,
-    record::{Entry, Outcome},
-    session::{Invokes, Lab},
-    stats::{self, Sample},
-};
+use super::variant::occupancy;
+use super::{NEWCOMERS, Sale, Variant};
+use crate::functions::Function;
+use crate::record::{Entry, Outcome};
+use crate::session::{Invokes, Lab};
+use crate::stats::{self, Sample};
 
 impl Sale {
     pub(super) async fn report(&self, lab: &Lab, invokes: &Invokes) -> Result<()> {

@@ -9,17 +9,15 @@ use std::ops::Range;
 
 use anyhow::Result;
 use model::Role;
+pub use variant::Variant;
 
 use super::scaled;
-use crate::{
-    cluster::Shape,
-    functions::{Function, Limit, Spec},
-    handlers::Runtime,
-    load::{Call, Load, Pace, Spread, Stream},
-    session::{Lab, Options},
-    traces,
-};
-pub use variant::Variant;
+use crate::cluster::Shape;
+use crate::functions::{Function, Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Load, Pace, Spread, Stream};
+use crate::session::{Lab, Options};
+use crate::traces;
 
 // At scale 1.
 const PEAK_CONCURRENCY: usize = 20_000;

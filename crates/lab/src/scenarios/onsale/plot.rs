@@ -1,12 +1,16 @@
 //! A sale over time, as an SVG: its concurrency above, and everyone's added wait below.
 
-use std::{ops::Range, path::Path};
+use std::ops::Range;
+use std::path::Path;
 
 use anyhow::Result;
 use plotters::prelude::*;
 
-use super::{Sale, figures::among};
-use crate::{record::Entry, session::Invokes, stats};
+use super::Sale;
+use super::figures::among;
+use crate::record::Entry;
+use crate::session::Invokes;
+use crate::stats;
 
 const STEP_S: f64 = 0.5;
 const BEFORE_OPENING_S: f64 = 5.0;

@@ -5,14 +5,12 @@ use model::Role;
 use serde_json::{Value, json};
 
 use super::Sale;
-use crate::{
-    clock::{self, now_us},
-    faults::Fault,
-    functions::{Limit, Spec, Version},
-    handlers::Runtime,
-    load::{Call, Pace, Spread, Stream},
-    session::{Lab, Start},
-};
+use crate::clock::{self, now_us};
+use crate::faults::Fault;
+use crate::functions::{Limit, Spec, Version};
+use crate::handlers::Runtime;
+use crate::load::{Call, Pace, Spread, Stream};
+use crate::session::{Lab, Start};
 
 const PROVISIONING_PATIENCE_S: f64 = 300.0;
 

@@ -1,17 +1,17 @@
 //! Passing messages, which are never stored. They go by every server, so that any two nodes that each
 //! reach a majority hear one another.
 
-use super::Shard;
-use crate::nats::{
-    servers::{Server, Servers, within},
-    session::Session,
-};
+use std::time::Duration;
+
 use anyhow::{Result, anyhow};
 use async_nats::Message;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use model::{DeadLetterAction, DeadLetterFilter, DeadLetterPage, NodeConfig, TenantId};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+
+use super::Shard;
+use crate::nats::servers::{Server, Servers, within};
+use crate::nats::session::Session;
 
 const HEARTBEATS: &str = "dispatcher.heartbeat";
 const ASK_AGAIN: Duration = Duration::from_secs(2);

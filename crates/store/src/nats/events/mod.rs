@@ -11,11 +11,10 @@ mod record;
 mod replica;
 
 pub use bus::{Bus, Depth, Heartbeat, Inquiry, Responder};
+use model::TenantId;
 pub use queue::{AcceptError, EventQueue};
 pub use record::{BatchId, Failure, Progress, Record, Slot, Writer};
 pub use replica::{Entry, Replica, Replicas};
-
-use model::TenantId;
 
 /// Fewer shards make larger batches and so fewer syncs. More let more dispatchers share the work.
 const SHARDS: u8 = 8;

@@ -1,22 +1,18 @@
 //! The way into the queue. Events that arrive while one write is under way share the next.
 
-use super::{BatchId, Bus, Progress, Purpose, Record, Shard, Writer, record};
-use crate::nats::{
-    servers::{Servers, spawn},
-    session::Session,
-};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
 use anyhow::Result;
 use futures::StreamExt;
 use model::{Event, NodeConfig, TenantId};
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::{Instant, sleep_until, timeout},
-};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{BatchId, Bus, Progress, Purpose, Record, Shard, Writer, record};
+use crate::nats::servers::{Servers, spawn};
+use crate::nats::session::Session;
 
 const MOST_WAITING: usize = 8192;
 const BATCH_WEIGHT: u64 = 1 << 20;

@@ -4,11 +4,12 @@
 //! servers, any number of times. Losing one that is not a [`Record::Batch`] can only make an event run
 //! once more.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use model::{Cause, Event};
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {

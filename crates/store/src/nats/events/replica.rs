@@ -1,15 +1,15 @@
 //! One server's copy of one shard's log.
 
-use super::{Purpose, Record, Shard, record};
-use crate::nats::{
-    servers::{Servers, within},
-    session::{Extent, Session, Start, Stored},
-};
+use std::time::Duration;
+
 use anyhow::Result;
 use futures::{Stream, StreamExt};
 use model::NodeConfig;
 use serde_json::json;
-use std::time::Duration;
+
+use super::{Purpose, Record, Shard, record};
+use crate::nats::servers::{Servers, within};
+use crate::nats::session::{Extent, Session, Start, Stored};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
