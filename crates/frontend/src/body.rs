@@ -29,8 +29,9 @@ pub struct Upload<'a> {
     pub incoming: Incoming,
     pub connection: &'a Connection,
     pub charge: &'a mut Charge,
-    /// HTTP/1.1 has one request at a time. On HTTP/2 only the first counts as the connection's one.
-    pub is_connections_only: bool,
+    /// It is the one request that its connection may always have: any on HTTP/1.1, which has one at a time,
+    /// and the first on HTTP/2.
+    pub is_sole_request: bool,
 }
 
 impl Upload<'_> {
@@ -61,7 +62,7 @@ impl Upload<'_> {
     }
 
     fn is_welcome(&self, length: usize) -> bool {
-        self.is_connections_only && length <= ALWAYS_WELCOME_BYTES
+        self.is_sole_request && length <= ALWAYS_WELCOME_BYTES
     }
 
     pub async fn discard(&mut self) {

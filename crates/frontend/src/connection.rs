@@ -61,7 +61,7 @@ impl Connection {
     }
 
     /// True for the connection's first request only.
-    pub fn take_first_turn(&self) -> bool {
+    pub fn take_first_request(&self) -> bool {
         self.is_fresh.take()
     }
 

@@ -100,13 +100,13 @@ impl Gateway {
             Route::Invoke { .. } => invoke::result_dropped,
             Route::Manage { .. } | Route::Console { .. } => |_| error::over_budget().response(),
         };
-        let is_connections_only = request.version != Version::HTTP_2 || connection.take_first_turn();
+        let is_sole_request = request.version != Version::HTTP_2 || connection.take_first_request();
         match charge.set(OVERHEAD_BYTES) {
-            Standing::FarOver if !is_connections_only => return Err(io::ErrorKind::QuotaExceeded.into()),
-            Standing::Over if !is_connections_only => return Ok((Err(error::over_budget()), stand_in)),
+            Standing::FarOver if !is_sole_request => return Err(io::ErrorKind::QuotaExceeded.into()),
+            Standing::Over if !is_sole_request => return Ok((Err(error::over_budget()), stand_in)),
             _ => {}
         }
-        let mut upload = Upload { incoming, connection, charge, is_connections_only };
+        let mut upload = Upload { incoming, connection, charge, is_sole_request };
         let received = self.follow(url, route, &request, request_id, &mut upload).await;
         if received.is_err() {
             upload.discard().await;

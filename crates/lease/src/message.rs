@@ -91,6 +91,8 @@ pub struct Acquire {
     pub ticket: Ticket,
     pub target: Target,
     pub pass: Pass,
+    /// The owner's only randomness: it picks a weighted alias's version, and where to look first for a seat.
+    /// The same on every try of one invoke.
     pub dice: u32,
 }
 

@@ -1,4 +1,11 @@
 //! The owner of one partition, for one epoch. All that it knows comes from the catalog and from hosts.
+//!
+//! Each module adds one concern to [`Owner`]. Read them in this order:
+//!
+//! - an invoke: `grant`, by the limits in `accounts`, from `seats`; `recount` before a 429; `sweep` afterwards;
+//! - hosts: `member`, `hearing`, `host_clock`, `suspicion`;
+//! - a takeover: `authority`, `inheritance`, `recording`;
+//! - the rest: starts `ahead` of demand and their `ration`, `moving`, `status`.
 
 mod accounts;
 mod ahead;
