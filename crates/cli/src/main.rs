@@ -113,7 +113,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     let _ = Arc::unwrap_or_clone(wire::crypto_provider()).install_default();
-    let runtime = tokio::runtime::LocalRuntime::new()?;
+    let runtime = wire::event_loop()?;
     let outcome = runtime.block_on(dispatch(command));
     runtime.shutdown_background();
     outcome

@@ -35,7 +35,6 @@ use rustix::process::{Resource, getrlimit};
 use store::Mirror;
 use store::nats::events::EventQueue;
 use tokio::net::TcpListener;
-use tokio::runtime::LocalRuntime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
@@ -61,7 +60,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
             (config.clone(), mirror.clone(), events.clone(), report.clone());
         std::thread::Builder::new().name(format!("serve-{index}")).spawn(move || {
             let serve = || {
-                LocalRuntime::new()?.block_on(async {
+                wire::event_loop()?.block_on(async {
                     let gateway = Rc::new(Gateway::new(&config, mirror, events)?);
                     let _ = report.try_send(Ok(()));
                     server::serve(gateway, arrivals, most_connections).await;

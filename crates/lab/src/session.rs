@@ -43,6 +43,9 @@ pub struct Options {
     /// The generator's threads on each machine.
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
+    /// The generator's threads wake at most once in this long. The delay counts against the platform.
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    pub batch_window_us: u16,
     /// Share the load with this many `lanternfish-lab generate` on other machines.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub generators: usize,
@@ -198,6 +201,7 @@ impl Lab {
             first_lane: self.next_lane.replace(self.next_lane.get() + (self.threads * machines) as u32),
             lanes_per_machine: self.threads,
             machines,
+            batch_window_us: self.options.batch_window_us,
         }
     }
 

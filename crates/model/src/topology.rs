@@ -134,6 +134,8 @@ pub struct Settings {
     pub worker_memory_mb: Option<u64>,
     /// The most disk that one worker uses for tenants' code.
     pub code_cache_mb: u64,
+    /// Front-ends, owners and workers wake at most once in this long, and so send fewer, fuller packets.
+    pub batch_window_us: u16,
     pub frontend_threads: usize,
     /// The requests and answers that one such thread holds at once. A tenant may have half.
     pub frontend_thread_memory_mb: usize,
@@ -167,6 +169,7 @@ impl Default for Settings {
             reachable_networks: Vec::new(),
             worker_memory_mb: None,
             code_cache_mb: 10_240,
+            batch_window_us: 0,
             frontend_threads: 2,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,

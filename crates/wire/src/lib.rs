@@ -6,6 +6,7 @@
 //!
 //! This crate knows nothing of what the messages mean.
 
+mod batching;
 mod clock;
 mod credentials;
 pub mod frame;
@@ -15,6 +16,7 @@ mod listener;
 mod redial;
 mod stream;
 
+pub use batching::{batch_for, event_loop};
 pub use clock::{Alarm, end_of_second, now, unix_ms, unix_s};
 pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, node_hostname, role_hostname};
 pub use identity::{Identity, Peer, crypto_provider};

@@ -55,7 +55,7 @@ impl Client {
             let pool = if plan.load.http1 {
                 Pool::Http1(http1::Pool::new(host))
             } else {
-                Pool::Http2(http2::Pool::new(host))
+                Pool::Http2(http2::Pool::new(host, plan.lanes_per_machine * plan.machines))
             };
             Ok(Endpoint { host: host.parse()?, pool, shunned_until_us: Cell::new(0) })
         };

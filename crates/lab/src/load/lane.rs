@@ -71,11 +71,10 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
         tally,
     });
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let invokes = tokio::task::LocalSet::new();
+    wire::batch_for(Duration::from_micros(lane.plan.batch_window_us.into()));
     let streams = (0..lane.plan.load.streams.len())
         .map(|index| pace::follow(lane.clone(), index, start_us, SmallRng::from_rng(&mut seeds)));
-    invokes.block_on(&runtime, async {
+    wire::event_loop()?.block_on(async {
         tokio::join!(lane.client.connect_ahead(), futures::future::try_join_all(streams)).1?;
         // Every invoke in flight holds the lane.
         while Rc::strong_count(&lane) > 1 {

@@ -157,6 +157,7 @@ pub struct Plan {
     pub first_lane: u32,
     pub lanes_per_machine: usize,
     pub machines: usize,
+    pub batch_window_us: u16,
 }
 
 /// What one lane saw.

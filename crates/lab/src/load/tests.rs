@@ -54,6 +54,7 @@ fn burst(endpoints: Vec<String>, http1: bool, machines: usize) -> Arc<Plan> {
         first_lane: 1,
         lanes_per_machine: 1,
         machines,
+        batch_window_us: 0,
     })
 }
 

@@ -17,24 +17,28 @@ use http::Request;
 use super::client::{Lost, Reply};
 use connection::Connection;
 
-/// A front-end gives each connection to one of its threads, so a lane spreads over a few.
-const FIRST_CONNECTIONS: usize = 4;
+/// A front-end gives each connection to one of its threads, so each lane spreads over a few, unless there are
+/// so many lanes that they do so between them.
+const CONNECTIONS_PER_LANE: usize = 4;
+const CONNECTIONS_IN_ALL: usize = 32;
 /// A connection stays the choice for this many invokes, so that they can share a write.
 const IN_A_ROW: usize = 16;
 
 pub struct Pool {
     host: String,
+    first_connections: usize,
     connections: RefCell<Vec<Rc<Connection>>>,
     turn: Cell<usize>,
 }
 
 impl Pool {
-    pub fn new(host: &str) -> Self {
-        Self { host: host.into(), connections: RefCell::default(), turn: Cell::new(0) }
+    pub fn new(host: &str, lanes: usize) -> Self {
+        let first_connections = CONNECTIONS_IN_ALL.div_ceil(lanes).min(CONNECTIONS_PER_LANE);
+        Self { host: host.into(), first_connections, connections: RefCell::default(), turn: Cell::new(0) }
     }
 
     pub fn connect_ahead(&self) {
-        self.connections.borrow_mut().resize_with(FIRST_CONNECTIONS, || Connection::open(&self.host));
+        self.connections.borrow_mut().resize_with(self.first_connections, || Connection::open(&self.host));
     }
 
     pub async fn send(&self, request: Request<Bytes>) -> Result<Reply, Lost> {
