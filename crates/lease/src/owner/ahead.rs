@@ -27,7 +27,6 @@ const LEAD: Duration = Duration::from_millis(500);
 const MERE_NOISE: u32 = 3;
 /// For each new peak: one to replace the spare that was taken, and two to get ahead.
 const MOST_STARTS_PER_PEAK: u32 = 3;
-const BACKLOG_LASTS: Duration = Duration::from_millis(500);
 const RAMP_OVER_AFTER: Duration = Duration::from_secs(5);
 /// Neither a guess nor a hog displaces a sandbox that was used more recently than this.
 pub const IN_USE: Duration = Duration::from_secs(10);
@@ -49,7 +48,6 @@ pub struct Ahead {
     /// What is kept for those provisioned versions that the cell is too small for.
     rations: Table<VersionId, u32>,
     provisioned_at: Time,
-    backlog_until: Time,
     /// Goes round the hosts, so that a version's sandboxes are spread as evenly as its allowances.
     next_host: u32,
 }
@@ -63,11 +61,6 @@ struct Ramp {
 }
 
 impl Ahead {
-    /// The invokes that waited out a takeover arrive all at once, which would look like a ramp of everything.
-    pub fn expect_backlog(&mut self, now: Time) {
-        self.backlog_until = now + BACKLOG_LASTS;
-    }
-
     pub fn start_failed(&mut self, version: VersionId, now: Time) {
         self.paused_until.insert(version, now + PAUSE_AFTER_FAILURE);
     }
@@ -89,7 +82,8 @@ impl Ahead {
 impl Owner {
     /// Called for every lease. Only real runs raise a peak, so starts that fail can't feed on themselves.
     pub(super) fn follow_ramp(&mut self, acquire: &Acquire, version: VersionId, cold: bool, turn: &mut Turn) {
-        if turn.now < self.ahead.backlog_until || !cold && !self.ahead.ramps.contains_key(&version) {
+        // A backlog would look like a ramp of everything.
+        if self.backlog.is_arriving(turn.now) || !cold && !self.ahead.ramps.contains_key(&version) {
             return;
         }
         let stock = self.seats.stock(version);

@@ -18,7 +18,7 @@ use model::{Function, InvokeError, Qualifier, Version, VersionId};
 use std::sync::Arc;
 
 /// How many idle seats are looked at before a cold start is preferred.
-const WARM_CHOICES: usize = 256;
+pub const WARM_CHOICES: usize = 256;
 /// How many hosts with an empty seat are compared for a cold start.
 const COLD_CHOICES: usize = 4;
 /// A version is a hog beside another if it has twice as many sandboxes, and this many more.
@@ -51,7 +51,9 @@ enum Setback {
 
 impl Owner {
     pub fn acquire(&mut self, caller: CallerId, acquire: Acquire, turn: &mut Turn) {
-        if let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn) {
+        if let Some(acquire) = self.hold_back(caller, acquire, turn.now)
+            && let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn)
+        {
             self.await_recount(pool, caller, acquire, turn);
         }
     }
@@ -172,7 +174,7 @@ impl Owner {
     }
 
     /// A function that has changed pool brings along the runs that it had, and they count in both.
-    fn known_runs(&self, wish: &Wish) -> u32 {
+    pub(super) fn known_runs(&self, wish: &Wish) -> u32 {
         if wish.claim.reserved {
             return self.seats.runs_of(wish.claim);
         }

@@ -31,7 +31,10 @@ impl Owner {
                     let state =
                         holds.map_or(State::Empty, |version| State::Idle { version, since: turn.now });
                     match self.seats.set(id, serial, state) {
-                        State::Leased(run) => self.serve_waiters(run.claim.pool(), turn),
+                        State::Leased(run) => {
+                            self.work_off(run.version, turn);
+                            self.serve_waiters(run.claim.pool(), turn);
+                        }
                         State::Starting { version, .. } if holds != Some(version) => {
                             self.ahead.start_failed(version, turn.now);
                         }

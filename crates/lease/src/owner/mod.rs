@@ -10,6 +10,7 @@
 mod accounts;
 mod ahead;
 mod authority;
+mod backlog;
 mod grant;
 mod hearing;
 mod host_clock;
@@ -28,6 +29,7 @@ use crate::{Effect, PlacementConfig, Time, message::*, placement::Turn, spread, 
 use accounts::Accounts;
 use ahead::Ahead;
 use authority::Authority;
+use backlog::Backlog;
 use inheritance::Inheritance;
 use member::{Member, MemberIndex};
 use model::{Catalog, Epoch, HostId, HostOrder, HostSpec, PartitionId, Revision};
@@ -57,6 +59,7 @@ pub struct Owner {
     ring: Vec<MemberIndex>,
     seats: Seats,
     ahead: Ahead,
+    backlog: Backlog,
     recounts: Recounts,
     /// While the first reports are coming in: when the last one did, on the awake clock.
     gathering: Option<Time>,
@@ -87,6 +90,7 @@ impl Owner {
             ring: Vec::new(),
             seats: Seats::default(),
             ahead: Ahead::default(),
+            backlog: Backlog::default(),
             recounts: Recounts::default(),
             gathering: Some(turn.awake),
             announced: false,
@@ -126,6 +130,7 @@ impl Owner {
         self.suspect(turn);
         self.sweep(turn);
         self.provision(turn);
+        self.work_off_all(turn);
         self.advance_recounts(turn);
         self.record(turn);
 
@@ -139,7 +144,7 @@ impl Owner {
         let serving = self.is_serving(turn.now);
         if serving && !self.announced {
             if self.epoch > Epoch(1) {
-                self.ahead.expect_backlog(turn.now);
+                self.backlog.expect(turn.now);
             }
             turn.out.push(Effect::Announce(self.announcement()));
         }

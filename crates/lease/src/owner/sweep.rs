@@ -39,6 +39,7 @@ impl Owner {
     }
 
     pub fn caller_lost(&mut self, caller: CallerId, turn: &mut Turn) {
+        self.backlog.forget(caller);
         self.recounts.forget(caller);
         for index in 0..self.members.len() {
             self.revoke_where(index, |run| run.holder == Some(caller), turn);

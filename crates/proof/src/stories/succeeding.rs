@@ -19,6 +19,30 @@ fn a_takeover_is_quick_and_loses_no_run_and_no_sandbox() {
 }
 
 #[test]
+fn invokes_that_waited_out_a_takeover_share_the_sandboxes_that_there_are() {
+    let mut world = World::selling(workers(3), 100, 10);
+    world.try_to_buy().unwrap();
+
+    world.inflict(Fault::Pause(FIRST, FOR_GOOD));
+    let backlog: Vec<_> = (0..10).map(|_| world.buy(ms(5))).collect();
+
+    assert!(backlog.into_iter().all(|call| world.outcome(call) == Ok(Success)));
+    assert_eq!(world.judge.cold_starts, 1);
+}
+
+#[test]
+fn nor_do_they_wait_long_for_a_run_that_does_not_end() {
+    let mut world = World::selling(workers(3), 100, 10);
+    world.occupy();
+
+    world.inflict(Fault::Pause(FIRST, FOR_GOOD));
+    let meanwhile = world.buy(ms(1));
+    world.wait(secs(1));
+
+    assert!(world.judge.call(meanwhile).succeeded());
+}
+
+#[test]
 fn one_host_that_hears_no_owner_causes_no_takeover() {
     let mut world = World::selling(workers(3), 1, 1);
     world.inflict(Fault::Cut(vec![FIRST], vec![A], FOR_GOOD));
