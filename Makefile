@@ -6,7 +6,7 @@ ENGINES := $(BIN)/etcd $(BIN)/nats-server
 .DELETE_ON_ERROR:
 
 help: ## List the targets
-	@awk -F':.*## ' 'NF == 2 { printf "  make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+	@awk -F':.*## ' '/^[a-z]/ && NF == 2 { printf "  make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 up: ## Build, and run a local cluster with an example function until Ctrl-C
 	@scripts/need cargo cc go python3.11
