@@ -1,6 +1,7 @@
 //! Who signed a request.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use http::request::Parts;
 use model::{Account, ApiError, Catalog, Principal, Revision, Secret, Seen};
 use rustc_hash::FxHashMap;
 use sigv4::{BodyHash, Claim, SigningKey};
+use smol_str::SmolStr;
 
 use crate::body::Upload;
 use crate::directory::Directory;
@@ -23,6 +25,13 @@ pub enum Caller {
 }
 
 impl Caller {
+    fn of(principal: Principal, catalog: &Catalog) -> Option<Self> {
+        Some(match principal {
+            Principal::Tenant(tenant) => Self::Tenant(catalog.accounts.get(&tenant)?.clone()),
+            Principal::Operator => Self::Operator,
+        })
+    }
+
     pub fn principal(&self) -> Principal {
         match self {
             Self::Tenant(account) => Principal::Tenant(account.tenant.id),
@@ -34,7 +43,10 @@ impl Caller {
 pub struct Keys {
     pub region: String,
     /// By access key ID. Deriving a key costs more than all the rest of checking a signature.
-    remembered: RefCell<FxHashMap<String, Remembered>>,
+    remembered: RefCell<FxHashMap<SmolStr, Remembered>>,
+    latest: RefCell<Rc<Catalog>>,
+    /// Every catalog from this revision to the latest has the same keys. Deploys are far more common.
+    same_since: Cell<Revision>,
 }
 
 struct Remembered {
@@ -47,7 +59,8 @@ struct Remembered {
 
 impl Keys {
     pub fn new(region: &str) -> Self {
-        Self { region: region.to_owned(), remembered: RefCell::default() }
+        let (remembered, latest, same_since) = Default::default();
+        Self { region: region.to_owned(), remembered, latest, same_since }
     }
 
     /// Reads a request's body, of at most `limit` bytes, and checks the signature that covers it.
@@ -82,14 +95,16 @@ impl Keys {
         Ok((caller, Seen { id: claim.access_key_id.into(), at: catalog.revision }, body))
     }
 
-    fn verify(&self, catalog: &Catalog, claim: &Claim, body: BodyHash) -> Result<Caller, ApiError> {
+    fn verify(&self, catalog: &Rc<Catalog>, claim: &Claim, body: BodyHash) -> Result<Caller, ApiError> {
+        if !self.latest.replace(catalog.clone()).keys.ptr_eq(&catalog.keys) {
+            self.same_since.set(catalog.revision);
+        }
         let mut remembered = self.remembered.borrow_mut();
         if let Some(key) = remembered.get_mut(claim.access_key_id)
             && key.signing.scope() == claim.scope
         {
             if key.revision != catalog.revision
-                && let Some((caller, secret)) = look_up(catalog, claim.access_key_id)
-                && *secret == key.secret
+                && let Some(caller) = self.look_up_again(catalog, claim.access_key_id, key)
             {
                 (key.revision, key.caller) = (catalog.revision, caller);
             }
@@ -110,16 +125,19 @@ impl Keys {
             secret: secret.clone(),
             signing,
         };
-        remembered.insert(claim.access_key_id.to_owned(), key);
+        remembered.insert(claim.access_key_id.into(), key);
         Ok(caller)
+    }
+
+    fn look_up_again(&self, catalog: &Catalog, access_key_id: &str, key: &Remembered) -> Option<Caller> {
+        if key.revision >= self.same_since.get() {
+            return Caller::of(key.caller.principal(), catalog);
+        }
+        look_up(catalog, access_key_id).filter(|(_, secret)| **secret == key.secret).map(|(caller, _)| caller)
     }
 }
 
 fn look_up<'a>(catalog: &'a Catalog, access_key_id: &str) -> Option<(Caller, &'a Secret)> {
     let key = catalog.keys.get(access_key_id)?;
-    let caller = match key.holder {
-        Principal::Tenant(tenant) => Caller::Tenant(catalog.accounts.get(&tenant)?.clone()),
-        Principal::Operator => Caller::Operator,
-    };
-    Some((caller, &key.secret))
+    Some((Caller::of(key.holder, catalog)?, &key.secret))
 }

@@ -52,7 +52,7 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
                 biased;
                 () = connection.evicted() => {}
                 ended = greet(socket, &handshakes, &http, &gateway, &connection) => {
-                    tracing::trace!(%peer, ?ended, "a connection ended");
+                    tracing::debug!(%peer, ?ended, "a connection ended");
                 }
             }
             connection.close();

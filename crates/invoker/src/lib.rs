@@ -11,10 +11,13 @@ use lease::{Call, CallEvent, Step, message::Denial};
 use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target};
 use owners::Owners;
 use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
     rc::Rc,
+    task::Poll,
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Sleep, sleep};
 use wire::Identity;
 use workers::Workers;
 
@@ -52,25 +55,27 @@ impl Invoker {
         let (call, mut step) = Call::begin(invocation.request_id, partition, arrived, timeout_hint, now);
         let mut open = OpenCall { call, owners: &self.owners };
         let mut sent = now;
+        // One timer for all steps: putting it off is nearly free, where setting another is not.
+        let mut alarm = pin!(sleep(timeout_hint));
         loop {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
             let event = match step {
                 Step::Acquire { pause, until } => {
-                    let acquire = async {
+                    let acquire = pin!(async {
                         if !pause.is_zero() {
                             sleep(pause).await;
                         }
                         let dice = invocation.request_id.dice();
                         self.owners.acquire(open.call.partition(), target, pass, dice).await
-                    };
-                    timeout(until - now, acquire).await.unwrap_or(CallEvent::TimeUp)
+                    });
+                    within(until - now, alarm.as_mut(), acquire).await.unwrap_or(CallEvent::TimeUp)
                 }
                 Step::Offer { until } => self.workers.at(grant().worker).offer(now, until).await,
                 Step::Send { budget, until } => {
                     sent = now;
                     let worker = self.workers.at(grant().worker);
-                    let run = worker.run(grant(), budget, invocation);
-                    timeout(until - now, run).await.unwrap_or_else(|_| worker.why_no_answer())
+                    let run = pin!(worker.run(grant(), budget, invocation));
+                    within(until - now, alarm.as_mut(), run).await.unwrap_or_else(|| worker.why_no_answer())
                 }
                 Step::Finish(result) => {
                     self.owners.tallies.borrow_mut().count(target, || Tally::of(&result, sent - arrived));
@@ -100,6 +105,19 @@ impl Invoker {
             sleep(VET_AGAIN_AFTER).await;
         }
     }
+}
+
+/// Like [`tokio::time::timeout`], on a timer that is used again.
+fn within<T>(
+    time: Duration,
+    mut alarm: Pin<&mut Sleep>,
+    mut work: Pin<&mut impl Future<Output = T>>,
+) -> impl Future<Output = Option<T>> {
+    alarm.as_mut().reset(tokio::time::Instant::now() + time);
+    poll_fn(move |context| match work.as_mut().poll(context) {
+        Poll::Ready(output) => Poll::Ready(Some(output)),
+        Poll::Pending => alarm.as_mut().poll(context).map(|()| None),
+    })
 }
 
 /// A call that gives its lease back if it is dropped half way.

@@ -152,10 +152,10 @@ impl Lab {
         let mut generators = self.generators.lock().await;
         let plan = Arc::new(self.plan(load.into(), generators.len() + 1));
         try_join_all(generators.iter_mut().map(Generator::compare_clocks)).await?;
-        // Time for every lane to get its plan and connect.
+        // Time for every lane to get its plan, make room for its record and connect.
         let lead_s =
             if generators.is_empty() { 0.2 } else { 1.0 } * (1.0 + plan.targets.len() as f64 / 10_000.0);
-        let start = Start(now_us() + micros(lead_s));
+        let start = Start(now_us() + micros(lead_s) + plan.invokes_per_lane() as u64);
 
         let tally = Arc::new(Tally::default());
         let remote =

@@ -56,8 +56,19 @@ impl Signer {
         let signature = to_hex(hmac::sign(&key.hmac, &signable.string_to_sign(key.scope())).as_ref());
 
         let (id, scope) = (self.key.access_key_id.as_str(), key.scope());
-        let fields = [ALGORITHM, " Credential=", id, "/", scope, ", SignedHeaders=", signed_headers];
-        let header = [fields.concat().as_bytes(), b", Signature=", &signature].concat();
+        let signature = str::from_utf8(&signature).expect("hexadecimal is ASCII");
+        let header = [
+            ALGORITHM,
+            " Credential=",
+            id,
+            "/",
+            scope,
+            ", SignedHeaders=",
+            signed_headers,
+            ", Signature=",
+            signature,
+        ]
+        .concat();
         // A key ID that no header can hold leaves the request unsigned, and the server says so.
         if let Ok(header) = HeaderValue::try_from(header) {
             request.headers_mut().insert(AUTHORIZATION, header);

@@ -56,9 +56,10 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
     let longest_pad = calls.map(|call| call.pad_bytes.most as usize).max().unwrap_or(0);
     let route =
         |target: &Target| Ok((target.path_and_query.parse()?, Signer::new(&target.keys, &plan.region)));
-    // Growing it later would stall the lane, and the wait would count against the platform.
-    let lanes = if plan.load.apart { 1 } else { plan.lanes_per_machine * plan.machines };
-    let entries = Vec::with_capacity(plan.load.streams.iter().map(|it| it.pace.most_invokes() / lanes).sum());
+    // Growing it later, or touching its pages for the first time, would stall the lane for milliseconds, and
+    // the wait would count against the platform.
+    let mut entries = std::hint::black_box(vec![Entry::default(); plan.invokes_per_lane()]);
+    entries.clear();
     let lane = Rc::new(Lane {
         client: Client::new(&plan, share)?,
         text: Alphanumeric.sample_string(&mut seeds, longest_pad + PAD_OFFSETS),

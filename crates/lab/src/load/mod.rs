@@ -160,6 +160,15 @@ pub struct Plan {
     pub batch_window_us: u16,
 }
 
+impl Plan {
+    /// A generous guess, which leaves out closed loops.
+    pub fn invokes_per_lane(&self) -> usize {
+        let Load { streams, apart, .. } = &self.load;
+        let lanes = self.lanes_per_machine * self.machines / if *apart { streams.len() } else { 1 };
+        streams.iter().map(|stream| stream.pace.most_invokes()).sum::<usize>() / lanes.max(1)
+    }
+}
+
 /// What one lane saw.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Harvest {

@@ -76,7 +76,6 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
 }
 
 impl Pace {
-    /// A generous guess, where there can be one.
     pub(super) fn most_invokes(&self) -> usize {
         let Self::Open(curve) = self else { return 0 };
         let spans = curve.array_windows().map(|[(from_s, from), (to_s, to)]| (to_s - from_s) * from.max(*to));

@@ -15,9 +15,13 @@ const MOST_ENTRIES: usize = 128;
 /// Static entries 8 to 14.
 const STATUSES: [u16; 7] = [200, 204, 206, 304, 400, 404, 500];
 
-/// What the entries of the server's table mean to us, newest first.
 #[derive(Default)]
-pub struct Fields(VecDeque<Field>);
+pub struct Fields {
+    /// What the entries of the server's table mean to us, newest first.
+    table: VecDeque<Field>,
+    /// The last name that was spelled out, as it was sent. The request ID's is in every answer.
+    last_name: Option<(Vec<u8>, Field)>,
+}
 
 #[derive(Clone, Copy)]
 enum Field {
@@ -59,8 +63,8 @@ impl Fields {
                 0x80.. => self.at(integer(&mut block, 7)?)?,
                 0x40.. => {
                     let field = self.literal(&mut block, 6, reply.status)?;
-                    self.0.truncate(MOST_ENTRIES);
-                    self.0.push_front(field);
+                    self.table.truncate(MOST_ENTRIES);
+                    self.table.push_front(field);
                     field
                 }
                 0x20.. => integer(&mut block, 5).map(|_table_size| Field::Other)?,
@@ -79,19 +83,14 @@ impl Fields {
     fn at(&self, index: usize) -> Result<Field> {
         Ok(match index {
             8..=14 => Field::Status(STATUSES[index - 8]),
-            FIRST_DYNAMIC_INDEX.. => *self.0.get(index - FIRST_DYNAMIC_INDEX).context("no such field")?,
+            FIRST_DYNAMIC_INDEX.. => *self.table.get(index - FIRST_DYNAMIC_INDEX).context("no such field")?,
             _ => Field::Other,
         })
     }
 
-    fn literal(&self, block: &mut &[u8], prefix_bits: u8, status: u16) -> Result<Field> {
+    fn literal(&mut self, block: &mut &[u8], prefix_bits: u8, status: u16) -> Result<Field> {
         let name = match integer(block, prefix_bits)? {
-            0 => match &text(block)?()?[..] {
-                b":status" => Field::Status(0),
-                b"x-amz-function-error" => Field::FunctionError,
-                b"x-amzn-requestid" => Field::RequestId(None),
-                _ => Field::Other,
-            },
+            0 => self.name(block)?,
             index => self.at(index)?,
         };
         let value = text(block)?;
@@ -103,6 +102,22 @@ impl Fields {
             Field::RequestId(_) => Field::RequestId(None),
             _ => name,
         })
+    }
+
+    fn name(&mut self, block: &mut &[u8]) -> Result<Field> {
+        let (before, name) = (*block, text(block)?);
+        let sent = &before[..before.len() - block.len()];
+        if let Some((_, field)) = self.last_name.as_ref().filter(|(last, _)| last == sent) {
+            return Ok(*field);
+        }
+        let field = match &name()?[..] {
+            b":status" => Field::Status(0),
+            b"x-amz-function-error" => Field::FunctionError,
+            b"x-amzn-requestid" => Field::RequestId(None),
+            _ => Field::Other,
+        };
+        self.last_name = Some((sent.to_vec(), field));
+        Ok(field)
     }
 }
 
