@@ -25,13 +25,13 @@ def with_link(files, path, target):
     return buffer.getvalue()
 
 
-def stored_zips(cluster, account):
-    """The hashes of that account's zips on any store's disk."""
-    hashes = set()
+def stored_zips(cluster):
+    """The names of the zips on any store's disk."""
+    names = set()
     for block in cluster.dir.glob("data/*/jetstream/store/streams/CODE/msgs/*.blk"):
         with contextlib.suppress(FileNotFoundError):
-            hashes.update(re.findall(rb"code\.%s\.([0-9a-f]{64})" % account.encode(), block.read_bytes()))
-    return hashes
+            names.update(re.findall(rb"code\.([0-9a-f]{64})", block.read_bytes()))
+    return names
 
 
 def test_each_runtime_finds_what_a_layer_brings(tenant, client):
@@ -78,19 +78,22 @@ def test_one_layer_cant_write_through_anothers_link(tenant, client):
         tenant.deploy(Layers=layers)
 
 
-def test_a_refused_request_stores_no_merged_layers(cluster, tenant, client):
+def test_a_refused_request_stores_no_merged_layers(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    client = tenant.client
     layers = [publish(client, name, zip_of({name: name})) for name in "ab"]
-    account = tenant.deploy(code=READS_OPT)["FunctionArn"].split(":")[4]
-    before = stored_zips(cluster, account)
+    tenant.deploy(code=READS_OPT)
+    before = stored_zips(cluster)
 
     with refused(409, "ResourceConflictException"):
         tenant.deploy(Layers=layers)
     with refused(404, "ResourceNotFoundException"):
         client.update_function_configuration(FunctionName="missing", Layers=layers)
-    assert stored_zips(cluster, account) == before
+    assert stored_zips(cluster) == before
 
     client.update_function_configuration(FunctionName="sample", Layers=layers)
-    assert len(stored_zips(cluster, account) - before) == 1
+    assert len(stored_zips(cluster) - before) == 1
     assert tenant.invoke("sample", ["a", "b"]).result == ["a", "b"]
 
 

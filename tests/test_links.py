@@ -1,33 +1,15 @@
 """What a stranger, or whoever has broken into a worker, can do with the cluster's internal ports."""
 
-import base64
 import http.client
-import json
-import socket
+import re
 import ssl
 
 import pytest
-from harness import Caller, run
+from harness import Caller, run, zip_of
+from harness.links import Nats, dial, secured
 
 KEYS = "/lanternfish/v1/keys"
 HTTP2_GREETING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
-
-
-def dial(cluster, role, port="address", index=0):
-    nodes = json.loads((cluster.dir / "topology.json").read_text())["nodes"]
-    host, port = [node for node in nodes if node["role"] == role][index][port].rsplit(":", 1)
-    return socket.create_connection((host, int(port)), 30)
-
-
-def secured(connection, credentials, protocol=None):
-    """Shows the certificate in that folder, if any, and believes any server."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    if credentials:
-        context.load_cert_chain(credentials / "node.pem", credentials / "node.key")
-    if protocol:
-        context.set_alpn_protocols([protocol])
-    return context.wrap_socket(connection)
 
 
 def is_answered(connection, credentials, protocol=None, saying=b""):
@@ -94,7 +76,7 @@ def nats_says(cluster, credentials, command, index=0):
 
 def test_a_worker_can_neither_change_nor_overhear_what_nats_holds(cluster, callers):
     assert nats_says(cluster, callers["worker"], b"").startswith("PONG")
-    for subject in [b"code.1.2.3", b"$JS.API.STREAM.DELETE.CODE", b"$JS.API.DIRECT.GET.LOGS"]:
+    for subject in [b"code.1.2", b"$JS.API.STREAM.DELETE.CODE", b"$JS.API.DIRECT.GET.LOGS"]:
         assert "Permissions Violation" in nats_says(cluster, callers["worker"], b"PUB %s 0\r\n\r\n" % subject)
     for subject in [b">", b"log.>", b"inbox.control.>"]:
         assert "Permissions Violation" in nats_says(cluster, callers["worker"], b"SUB %s 1\r\n" % subject)
@@ -103,12 +85,17 @@ def test_a_worker_can_neither_change_nor_overhear_what_nats_holds(cluster, calle
 
 
 def test_a_worker_cannot_have_nats_overwrite_code_with_a_reply(cluster, callers, tenant):
-    function = tenant.deploy()
-    account, digest = function["FunctionArn"].split(":")[4], base64.b64decode(function["CodeSha256"]).hex()
+    tenant.deploy(code=zip_of({"index.py": f"handler = lambda *_: {tenant.name!r}"}))
 
+    def first_chunks(index):
+        control = Nats(cluster, callers["control"], index)
+        listing = control.request("$JS.API.STREAM.INFO.CODE", b'{"subjects_filter": "code.*.0"}')
+        return re.findall(rb"code\.[0-9a-f]{64}\.0", listing)
+
+    subjects = {subject for index in range(3) for subject in first_chunks(index)}
+    attack = b"".join(b"PUB log.0.0.1 %s 1\r\nx\r\n" % subject for subject in subjects)
     for index in range(3):
-        attack = f"PUB log.0.0.1 code.{account}.{digest}.0 1\r\nx\r\n".encode()
-        assert nats_says(cluster, callers["worker"], attack, index).startswith("PONG")
+        assert subjects and nats_says(cluster, callers["worker"], attack, index).startswith("PONG")
 
     assert tenant.invoke().result
 

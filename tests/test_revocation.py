@@ -7,7 +7,7 @@ from contextlib import suppress
 from signal import SIGKILL
 
 import pytest
-from harness import Caller, browse, eventually, events
+from harness import Caller, browse, events, eventually
 
 KEYS = "/lanternfish/v1/keys"
 MAIL = {"FunctionName": "mail"}

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::Context;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use model::{Account, Catalog, PartitionId, Principal, Revision, TenantId};
+use model::{Account, Catalog, PartitionId, Principal, Revision, Tenant, TenantId};
 use store::Change;
 
 use crate::Control;
@@ -78,6 +78,14 @@ impl Caller {
             if confirmed.is_ok() || epoch() == before || extensions.next().is_none() {
                 return confirmed;
             }
+        }
+    }
+
+    /// For what never changes, so it needs etcd only if the tenant is new.
+    pub async fn tenant(&self) -> Result<Tenant> {
+        match self.control.mirror.catalog().accounts.get(&self.id) {
+            Some(account) => Ok(account.tenant.clone()),
+            None => Ok(self.account().await?.tenant.clone()),
         }
     }
 

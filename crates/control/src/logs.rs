@@ -103,7 +103,7 @@ async fn read(caller: &Caller, function: &str, wanted: Wanted) -> Result<LogPage
     plain_name("functionName", function, 64)?;
     let after = wanted.next.as_deref().map(str::parse).transpose();
     let query = LogQuery {
-        tenant: caller.id,
+        log: caller.tenant().await?.log,
         function: function.to_owned(),
         from_ms: wanted.from,
         until_ms: wanted.until,

@@ -1,6 +1,6 @@
 //! Functions, their immutable versions, and the aliases that point at them.
 
-use crate::{CodeHash, EventPolicy, FunctionId, FunctionUrl, Layers, Secret, TenantId, VersionId};
+use crate::{CodeHash, EventPolicy, FunctionId, FunctionUrl, Layers, LogId, Secret, TenantId, VersionId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
@@ -73,6 +73,7 @@ pub struct Provisioned {
 pub struct Version {
     pub id: VersionId,
     pub tenant: TenantId,
+    pub log: LogId,
     pub function_name: String,
     pub number: VersionNumber,
     pub runtime: Runtime,
@@ -100,6 +101,17 @@ impl Version {
 pub struct Code {
     pub hash: CodeHash,
     pub zip_bytes: u64,
+    /// Opens the stored zip.
+    pub key: CodeKey,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CodeKey(#[serde(with = "hex")] pub [u8; 32]);
+
+impl fmt::Debug for CodeKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("(secret)")
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -39,6 +39,11 @@ id! {
     VersionId(u64), "{}"
 }
 id! {
+    /// Where a tenant's log lines are stored. It is random and never shown, so a worker can write only to the
+    /// logs of tenants that it has served.
+    LogId(u64), "{}"
+}
+id! {
     /// A logical host. One worker presents one or many.
     HostId(u32), "{}"
 }

@@ -1,6 +1,6 @@
 //! Tenants, and the keys that prove who is calling.
 
-use crate::{PartitionId, TenantId};
+use crate::{CodeKey, LogId, PartitionId, TenantId};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
@@ -13,6 +13,9 @@ pub struct Tenant {
     pub partition: PartitionId,
     /// The most runs at once, over all its functions.
     pub concurrency: u32,
+    /// The keys of its zips are derived from this, which no worker is given.
+    pub code_secret: CodeKey,
+    pub log: LogId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

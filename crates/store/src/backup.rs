@@ -41,8 +41,8 @@ pub async fn save(config: &NodeConfig, file: impl Write + Seek) -> Result<Catalo
         records.iter().map(|(key, value)| (key, BASE64_STANDARD.encode(value))).collect();
     archive.start_file(RECORDS_FILE, SimpleFileOptions::default().large_file(true))?;
     archive.write_all(&serde_json::to_vec(&text)?)?;
-    for (name, (tenant, code)) in code_in(&catalog) {
-        let zip = store.get(tenant, code).await?;
+    for (name, code) in code_in(&catalog) {
+        let zip = store.get(code).await?;
         archive
             .start_file(name, SimpleFileOptions::default().compression_method(CompressionMethod::Stored))?;
         archive.write_all(&zip)?;
@@ -68,9 +68,10 @@ pub async fn restore(config: &NodeConfig, file: impl Read + Seek, old_seal_key: 
     let (etcd, store) = (Etcd::connect(config).await?, CodeStore::connect(config)?);
     let restore = Restore::begin(&etcd, &records).await?;
     raise_epochs(&etcd, config.topology.partitions, &saved).await?;
-    for (name, (tenant, code)) in code_in(&saved) {
-        let stored = store.put(tenant, read_entry(&mut archive, &name)?.into()).await?;
-        ensure!(stored == code, "{name} in the backup does not match its hash");
+    for (name, code) in code_in(&saved) {
+        let zip = read_entry(&mut archive, &name)?;
+        ensure!(package::hash(&zip) == code.hash, "{name} in the backup does not match its hash");
+        store.put(code, zip.into()).await?;
     }
     // Access keys go last, so that no tenant sees half of its functions.
     let is_a_tenants = |id: &str| saved.keys[id].holder != Principal::Operator;
@@ -196,10 +197,10 @@ fn read_entry(archive: &mut ZipArchive<impl Read + Seek>, name: &str) -> Result<
 }
 
 /// By its name in the backup.
-fn code_in(catalog: &Catalog) -> BTreeMap<String, (TenantId, Code)> {
+fn code_in(catalog: &Catalog) -> BTreeMap<String, Code> {
     let owned = catalog
         .accounts
         .iter()
         .flat_map(|(tenant, account)| account.zips().into_iter().map(|code| (*tenant, code)));
-    owned.map(|(tenant, code)| (format!("code/{tenant}/{}.zip", code.hash), (tenant, code))).collect()
+    owned.map(|(tenant, code)| (format!("code/{tenant}/{}.zip", code.hash), code)).collect()
 }

@@ -2,7 +2,7 @@
 //!
 //! etcd holds the configuration: read it through a [`Mirror`], and write it with [`Etcd`].
 //! Its members start only through the [`gate`].
-//! [`nats`] holds code, events and logs.
+//! [`nats`] holds events, logs and code, each zip as a sealed [`parcel`].
 
 pub mod backup;
 mod change;
@@ -11,6 +11,7 @@ pub mod gate;
 mod layout;
 mod mirror;
 pub mod nats;
+pub mod parcel;
 mod seal;
 
 pub use change::Change;

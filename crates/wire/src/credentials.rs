@@ -55,10 +55,10 @@ impl Authority {
 
     /// Writes [`AUTHORITY_FILE`], [`CERTIFICATE_FILE`] and a new [`KEY_FILE`] into `dir`.
     ///
-    /// The common name is the role. The other names are [`role_hostname`], the node's own, its IP
-    /// addresses and the loopback's.
+    /// The common name is the role. The other names are the node's own, [`role_hostname`], its IP
+    /// addresses and the loopback's. NATS takes the first that it knows.
     pub fn issue(&self, node: &Node, dir: &Path) -> anyhow::Result<()> {
-        let mut names = vec![role_hostname(node.role), node_hostname(&node.name)];
+        let mut names = vec![node_hostname(&node.name), role_hostname(node.role)];
         let addresses = [Some(node.address), node.peer_address].into_iter().flatten();
         for name in addresses.map(|a| a.ip().to_string()).chain(["127.0.0.1".into(), "localhost".into()]) {
             if !names.contains(&name) {

@@ -54,6 +54,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
     let merged = request.settings.prepare(&named.caller).await?;
     let defaults = Version {
         tenant: named.caller.id,
+        log: named.caller.tenant().await?.log,
         function_name: named.name.clone(),
         code: zip.code,
         timeout_s: 3,

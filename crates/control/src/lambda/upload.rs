@@ -4,7 +4,7 @@
 use axum::body::Body;
 use base64::prelude::*;
 use bytes::Bytes;
-use model::{Account, Code, limits};
+use model::{Account, Code, Tenant, limits};
 use package::Package;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -37,10 +37,11 @@ pub async fn receive<T: DeserializeOwned + Send + 'static>(
 ) -> Result<(T, Zip)> {
     let turn = Turn::wait(caller).await;
     let body = request::read(body, REQUEST_BYTES).await?;
+    let tenant = caller.tenant().await?;
     let check = move || {
         let mut request = request::parse(&body)?;
         drop(body);
-        let zip = Zip::check(std::mem::take(source(&mut request)))?;
+        let zip = Zip::check(&tenant, std::mem::take(source(&mut request)))?;
         Ok((request, zip))
     };
     turn.spend(check).await
@@ -71,7 +72,7 @@ impl Turn {
 }
 
 impl Zip {
-    fn check(source: Source) -> Result<Self> {
+    fn check(tenant: &Tenant, source: Source) -> Result<Self> {
         let text = source.zip_file.ok_or_else(|| {
             Error::invalid("Please provide the code as ZipFile; S3 and container images are not supported")
         })?;
@@ -81,7 +82,7 @@ impl Zip {
             return Err(Error::too_large(REQUEST_BYTES));
         }
         Package::open(bytes.clone()).and_then(|package| package.verify()).map_err(Error::invalid)?;
-        Ok(Self::new(bytes))
+        Ok(Self::new(tenant, bytes))
     }
 
     /// Combines zips that are stored already.
@@ -89,25 +90,26 @@ impl Zip {
         let turn = Turn::wait(caller).await;
         let mut zips = Vec::new();
         for code in codes {
-            let zip = caller.control.code.get(caller.id, *code).await;
+            let zip = caller.control.code.get(*code).await;
             zips.push(zip.map_err(|cause| unavailable("A layer could not be read; retry later", &cause))?);
         }
-        let merge = || {
+        let tenant = caller.tenant().await?;
+        let merge = move || {
             let packages: Result<Vec<_>, _> = zips.into_iter().map(Package::open).collect();
             let merged = packages.and_then(|packages| Package::merge(&packages));
             merged
-                .map(Self::new)
+                .map(|bytes| Self::new(&tenant, bytes))
                 .map_err(|error| Error::invalid(format!("The layers can't be combined. {error}")))
         };
         turn.spend(merge).await
     }
 
-    fn new(bytes: Bytes) -> Self {
-        Self { code: Code { hash: package::hash(&bytes), zip_bytes: bytes.len() as u64 }, bytes }
+    fn new(tenant: &Tenant, bytes: Bytes) -> Self {
+        Self { code: store::parcel::describe(tenant, &bytes), bytes }
     }
 
-    async fn store(self, caller: &Caller) -> Result<Code> {
-        caller.control.code.put(caller.id, self.bytes).await.map_err(|cause| {
+    async fn store(self, caller: &Caller) -> Result<()> {
+        caller.control.code.put(self.code, self.bytes).await.map_err(|cause| {
             unavailable("The code could not be stored and nothing was changed; retry later", &cause)
         })
     }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::{get, put};
 use model::api::{CreatedTenant, NewTenant, TenantSummary};
-use model::{Account, Catalog, PartitionId, Principal, Tenant, TenantId};
+use model::{Account, Catalog, CodeKey, LogId, PartitionId, Principal, Tenant, TenantId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use store::Change;
@@ -45,6 +45,8 @@ async fn create(
         name: new.name,
         partition,
         concurrency: in_range("concurrency", new.concurrency, 0..=MOST_CONCURRENCY)?,
+        code_secret: CodeKey(rand::random()),
+        log: LogId(rand::random()),
     };
     while tenant.id == TenantId::default() || control.mirror.catalog().accounts.contains_key(&tenant.id) {
         tenant.id = TenantId(rand::random_range(100_000_000_000..1_000_000_000_000));
@@ -116,7 +118,7 @@ pub fn tenant_named(catalog: &Catalog, name: &str) -> Result<TenantId> {
 }
 
 pub fn summary(account: &Account) -> TenantSummary {
-    let Tenant { id, name, partition, concurrency } = account.tenant.clone();
+    let Tenant { id, name, partition, concurrency, .. } = account.tenant.clone();
     let not_yet_left = Some(account.home()).filter(|&home| home != partition);
     let moving_from = not_yet_left.or(account.left_behind().map(|runs| runs.partition));
     TenantSummary {

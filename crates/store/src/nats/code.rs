@@ -1,17 +1,19 @@
-//! Tenants' zips, by tenant and hash, in chunks.
+//! Tenants' zips, each a [`Parcel`] with a message for each chunk.
 
-use super::{
-    servers::{Servers, spawn, within},
-    session::Session,
-};
-use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, stream::FuturesUnordered};
-use model::{Code, CodeHash, NodeConfig, TenantId};
 use std::time::Duration;
 
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use model::{Code, NodeConfig};
+use tokio::task::spawn_blocking;
+
+use super::servers::{Servers, spawn, within};
+use super::session::Session;
+use crate::parcel::{self, Opener, Parcel};
+
 const FETCHED_BYTES: &str = "lanternfish_code_origin_bytes_total";
-pub const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 4;
 
 #[derive(Clone)]
@@ -26,28 +28,26 @@ impl CodeStore {
         Ok(Self { servers: Servers::connect(config)? })
     }
 
-    /// Returns once a majority of the servers has synced the zip to disk.
-    pub async fn put(&self, tenant: TenantId, zip: Bytes) -> Result<Code> {
-        let code = Code { hash: hash(zip.clone()).await?, zip_bytes: zip.len() as u64 };
-        let blob = Blob { tenant, code };
+    /// Returns once a majority of the servers has synced the zip to disk. It must be the one that `code` describes.
+    pub async fn put(&self, code: Code, zip: Bytes) -> Result<()> {
+        let (blob, sealed) = (Blob(Parcel::of(code)), seal(code, zip).await?);
         let write = move |session| {
-            let zip = zip.clone();
-            async move { blob.write(&session, &zip).await }
+            let sealed = sealed.clone();
+            async move { blob.write(&session, &sealed).await }
         };
-        self.servers.write(blob.patience(), write).await.context("storing code")?;
-        Ok(code)
+        self.servers.write(blob.patience(), write).await.context("storing code")
     }
 
     /// The first copy that matches the hash.
-    pub async fn get(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
+    pub async fn get(&self, code: Code) -> Result<Bytes> {
         metrics::counter!(FETCHED_BYTES).increment(code.zip_bytes);
         let servers = self.servers.clone();
-        spawn(async move { Blob { tenant, code }.read_any(&servers).await }).await?
+        spawn(async move { read_any(code, &servers).await }).await?
     }
 
-    /// [`CHUNK_BYTES`] of a zip, or the rest of it. Only the whole can be checked against the hash.
-    pub async fn get_chunk(&self, tenant: TenantId, code: Code, index: usize) -> Result<Bytes> {
-        let (blob, servers) = (Blob { tenant, code }, self.servers.clone());
+    /// Still sealed.
+    pub async fn get_chunk(&self, parcel: Parcel, index: usize) -> Result<Bytes> {
+        let (blob, servers) = (Blob(parcel), self.servers.clone());
         let read = move |session| async move { blob.read_chunk(&session, index).await };
         let chunk = spawn(async move { blob.ask_any(&servers, read).await }).await??;
         metrics::counter!(FETCHED_BYTES).increment(chunk.len() as u64);
@@ -55,17 +55,32 @@ impl CodeStore {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Blob {
-    pub tenant: TenantId,
-    pub code: Code,
+pub(super) async fn read_any(code: Code, servers: &Servers) -> Result<Bytes> {
+    Blob(Parcel::of(code)).ask_any(servers, move |session| async move { read(code, &session).await }).await
 }
 
-impl Blob {
-    pub async fn read_any(self, servers: &Servers) -> Result<Bytes> {
-        self.ask_any(servers, move |session| async move { self.read(&session).await }).await
-    }
+/// One server's copy, opened and checked.
+pub(super) async fn read(code: Code, session: &Session) -> Result<Bytes> {
+    let blob = Blob(Parcel::of(code));
+    let chunks = stream::iter(0..blob.0.chunks()).map(|index| blob.read_chunk(session, index));
+    let chunks: Vec<Bytes> = chunks.buffered(CHUNKS_IN_FLIGHT).try_collect().await?;
+    let open = move || {
+        let mut opener = Opener::new(code);
+        chunks.into_iter().try_for_each(|chunk| opener.push(&chunk))?;
+        opener.finish()
+    };
+    spawn_blocking(open).await?
+}
 
+pub(super) async fn seal(code: Code, zip: Bytes) -> Result<Bytes> {
+    Ok(spawn_blocking(move || parcel::seal(code, &zip)).await?)
+}
+
+/// A parcel's messages.
+#[derive(Clone, Copy)]
+pub(super) struct Blob(pub Parcel);
+
+impl Blob {
     /// Asks one server, and the next as well whenever one fails or is slow.
     async fn ask_any<F>(self, servers: &Servers, read: impl Fn(Session) -> F + Copy) -> Result<Bytes>
     where
@@ -73,7 +88,7 @@ impl Blob {
     {
         let mut untried: Vec<_> = servers.iter().collect();
         untried.sort_by_cached_key(|server| (server.current().is_some(), rand::random::<u8>()));
-        let slow = Duration::from_millis(50 + 20 * self.chunks() as u64);
+        let slow = Duration::from_millis(50 + 20 * self.0.chunks() as u64);
         let (mut reads, mut failures) = (FuturesUnordered::new(), Vec::new());
         loop {
             reads.extend(untried.pop().map(|server| async move {
@@ -83,42 +98,24 @@ impl Blob {
             match tokio::time::timeout(slow, reads.next()).await {
                 Ok(Some(Ok(zip))) => return Ok(zip),
                 Ok(Some(Err(error))) => failures.push(format!("{error:#}")),
-                Ok(None) => bail!("no store has code {} ({})", self.code.hash, failures.join("; ")),
+                Ok(None) => bail!("no store has {} ({})", self.name(), failures.join("; ")),
                 Err(_slow) => {}
             }
         }
-    }
-
-    pub async fn read(self, session: &Session) -> Result<Bytes> {
-        let read = |index| self.read_chunk(session, index);
-        let mut chunks = stream::iter(0..self.chunks()).map(read).buffered(CHUNKS_IN_FLIGHT);
-        let mut zip = Vec::with_capacity(self.code.zip_bytes as usize);
-        while let Some(chunk) = chunks.try_next().await? {
-            zip.extend_from_slice(&chunk);
-        }
-        let zip = Bytes::from(zip);
-        ensure!(hash(zip.clone()).await? == self.code.hash, "the copy does not match its hash");
-        Ok(zip)
     }
 
     async fn read_chunk(self, session: &Session, index: usize) -> Result<Bytes> {
         session.last("CODE", &self.subject(index)).await?.context("a chunk is missing")
     }
 
-    pub async fn write(self, session: &Session, zip: &Bytes) -> Result<()> {
-        let write = |index: usize| {
-            let chunk = zip.slice(index * CHUNK_BYTES..zip.len().min((index + 1) * CHUNK_BYTES));
-            session.append(self.subject(index), chunk).map_ok(drop)
-        };
-        stream::iter(0..self.chunks()).map(write).buffered(CHUNKS_IN_FLIGHT).try_collect().await
-    }
-
-    fn chunks(self) -> usize {
-        (self.code.zip_bytes as usize).div_ceil(CHUNK_BYTES)
+    pub async fn write(self, session: &Session, sealed: &Bytes) -> Result<()> {
+        let write =
+            |index| session.append(self.subject(index), sealed.slice(self.0.span(index))).map_ok(drop);
+        stream::iter(0..self.0.chunks()).map(write).buffered(CHUNKS_IN_FLIGHT).try_collect().await
     }
 
     pub fn name(self) -> String {
-        format!("code.{}.{}", self.tenant, self.code.hash)
+        format!("code.{}", hex::encode(self.0.name))
     }
 
     fn subject(self, chunk: usize) -> String {
@@ -126,10 +123,6 @@ impl Blob {
     }
 
     pub fn patience(self) -> Duration {
-        Duration::from_millis(5000 + 500 * self.chunks() as u64)
+        Duration::from_millis(5000 + 500 * self.0.chunks() as u64)
     }
-}
-
-async fn hash(zip: Bytes) -> Result<CodeHash> {
-    Ok(tokio::task::spawn_blocking(move || package::hash(&zip)).await?)
 }

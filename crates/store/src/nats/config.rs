@@ -1,13 +1,13 @@
 //! How a server is set up: its file, who may do what on it, and its streams.
 
 use super::events::Shard;
-use model::{NodeConfig, Role};
+use model::{Node, NodeConfig, Role, Topology};
 use serde_json::{Value, json};
 use std::time::Duration;
 
-/// Workers run tenants' code, so they get the least: they fetch code, and add to the logs. NATS lets a
-/// request hold wildcards, so that means any tenant's code.
-const FOR_WORKERS: [&str; 2] = ["$JS.API.DIRECT.GET.CODE.code.*.*.*", "log.>"];
+/// Workers run tenants' code, so they get the least: they fetch sealed code, and add to the logs whose
+/// IDs they have been given.
+const FOR_WORKERS: [&str; 2] = ["$JS.API.DIRECT.GET.CODE.code.*.*", "log.>"];
 
 /// Which writes a server takes.
 #[derive(Clone, Copy, PartialEq)]
@@ -19,9 +19,12 @@ pub(super) enum Admits {
     Nothing,
 }
 
-/// The text of `nats-server`'s configuration file. Clients are known by the role in their certificate.
+/// The text of `nats-server`'s configuration file. Clients are known by a name in their certificate.
 pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
-    let user = |role| json!({ "user": wire::role_hostname(role), "permissions": permissions(role) });
+    let user = |role| {
+        let inboxes = format!("inbox.{role}.>");
+        json!({ "user": wire::role_hostname(role), "permissions": permissions(role, &inboxes) })
+    };
     // Nobody listens under "refused", which the writer is told at once. A reload changes mappings but does
     // not remove them, so they are always there.
     let prefix = if admits == Admits::All { "" } else { "refused." };
@@ -50,7 +53,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
             // Permissions don't cover where a client asks for its reply to be sent. In the same account
             // a worker could have the server write replies over any tenant's code.
             "workers": {
-                "users": [user(Role::Worker)],
+                "users": worker_users(&config.topology),
                 "imports": FOR_WORKERS.map(|subject| json!({ "service": { "account": "store", "subject": subject } })),
                 "mappings": { "log.>": unless_full("log.>") },
             },
@@ -67,8 +70,21 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
     format!("{file:#}\n")
 }
 
+/// Each worker hears only the replies to its own requests. One that joined after this server started is known
+/// by its role alone, and can overhear only others like it.
+fn worker_users(topology: &Topology) -> Vec<Value> {
+    let inboxes = |node| format!("{}.>", inbox_prefix(node));
+    let workers = || topology.with_role(Role::Worker);
+    let known =
+        workers().map(|node| (wire::node_hostname(&node.name), permissions(Role::Worker, &inboxes(node))));
+    let mut newcomers = permissions(Role::Worker, "inbox.worker.>");
+    newcomers["subscribe"]["deny"] = workers().map(inboxes).collect();
+    let users = known.chain([(wire::role_hostname(Role::Worker), newcomers)]);
+    users.map(|(user, permissions)| json!({ "user": user, "permissions": permissions })).collect()
+}
+
 /// The subjects that a role may publish and subscribe to.
-fn permissions(role: Role) -> Value {
+fn permissions(role: Role, inboxes: &str) -> Value {
     let publish: &[&str] = match role {
         Role::Worker => &FOR_WORKERS,
         Role::Control => &["$JS.API.>", "code.>", "log.>", "dispatcher.inquiry.*"],
@@ -80,12 +96,14 @@ fn permissions(role: Role) -> Value {
         Role::Frontend | Role::Control => &["dispatcher.heartbeat"],
         _ => &[],
     };
-    let own_inbox = format!("{}.>", inbox_prefix(role));
-    json!({ "publish": ([publish, &["refused.>"]].concat()), "subscribe": ([subscribe, &[&own_inbox]].concat()) })
+    json!({
+        "publish": { "allow": ([publish, &["refused.>"]].concat()) },
+        "subscribe": { "allow": ([subscribe, &[inboxes]].concat()) },
+    })
 }
 
-pub(super) fn inbox_prefix(role: Role) -> String {
-    format!("inbox.{role}")
+pub(super) fn inbox_prefix(node: &Node) -> String {
+    format!("inbox.{}.{}", node.role, node.name)
 }
 
 /// The streams that a role makes sure of whenever it connects, which is how an empty disk gets them.

@@ -14,7 +14,7 @@ mod session;
 mod upkeep;
 mod warden;
 
-pub use code::{CHUNK_BYTES, CodeStore};
+pub use code::CodeStore;
 pub use logs::{LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, StoredLine};
 pub use session::Extent;
 pub use upkeep::start_upkeep;

@@ -31,7 +31,7 @@ impl Servers {
     /// Returns at once. The connections are made, and made again, in the background.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         let login = Arc::new(Login {
-            role: config.node.role,
+            inbox_prefix: config::inbox_prefix(&config.node),
             credentials_dir: config.credentials_dir.clone(),
             streams: config::streams(config),
         });
@@ -126,7 +126,7 @@ impl Server {
 }
 
 pub(super) struct Login {
-    pub role: Role,
+    pub inbox_prefix: String,
     pub credentials_dir: PathBuf,
     streams: Vec<serde_json::Value>,
 }

@@ -1,6 +1,6 @@
 //! One connection to one server, and the few JetStream calls that we make on it.
 
-use super::{config, servers::Login};
+use super::servers::Login;
 use anyhow::{Context, Result, bail};
 use async_nats::{Auth, AuthError, Client, ConnectOptions, Event, Message, RequestErrorKind, StatusCode};
 use bytes::Bytes;
@@ -81,7 +81,7 @@ impl Session {
             .tls_server_name(wire::role_hostname(Role::Nats))
             .add_root_certificates(credential(wire::AUTHORITY_FILE))
             .add_client_certificate(credential(wire::CERTIFICATE_FILE), credential(wire::KEY_FILE))
-            .custom_inbox_prefix(config::inbox_prefix(login.role))
+            .custom_inbox_prefix(&login.inbox_prefix)
             .connection_timeout(Duration::from_secs(1))
             .ping_interval(Duration::from_secs(1))
             .request_timeout(None)

@@ -6,15 +6,16 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use model::{Account, NodeConfig};
+use model::{Code, NodeConfig};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::code::Blob;
+use super::code::{self, Blob};
 use super::logs;
 use super::servers::{Server, Servers, spawn, within};
 use super::session::Session;
 use crate::Mirror;
+use crate::parcel::Parcel;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
@@ -49,7 +50,7 @@ struct CodeChores<'a> {
 /// What is known of one server's disk, for as long as one session lasts.
 #[derive(Default)]
 struct Disk {
-    sound: HashSet<Blob>,
+    sound: HashSet<Code>,
     unused: Option<Unused>,
 }
 
@@ -84,34 +85,32 @@ impl CodeChores<'_> {
         // Repair can do with an old catalog. Deleting can't.
         let newest = self.mirror.catch_up().await.ok();
         let catalog = newest.clone().unwrap_or_else(|| self.mirror.catalog());
-        let used: HashSet<_> = catalog.accounts.values().flat_map(|account| blobs(account)).collect();
-        disk.sound.retain(|blob| used.contains(blob));
+        let used: HashSet<_> = catalog.accounts.values().flat_map(|account| account.zips()).collect();
+        disk.sound.retain(|code| used.contains(code));
 
         let unchecked: Vec<_> = used.difference(&disk.sound).copied().collect();
-        let repair = |blob| async move { self.make_sound(session, blob).await.map(|()| blob) };
+        let repair = |code| async move { self.make_sound(session, code).await.map(|()| code) };
         let results: Vec<_> =
             stream::iter(unchecked).map(repair).buffer_unordered(REPAIRS_AT_ONCE).collect().await;
         disk.sound.extend(results.iter().flatten());
         if newest.is_some() {
-            delete_unused(session, &used.iter().map(|blob| blob.name()).collect(), disk).await?;
+            let names = used.iter().map(|&code| Blob(Parcel::of(code)).name()).collect();
+            delete_unused(session, &names, disk).await?;
         }
         results.into_iter().try_for_each(|result| result.map(drop))
     }
 
-    async fn make_sound(&self, session: &Session, blob: Blob) -> Result<()> {
-        if within(blob.patience(), blob.read(session)).await.is_ok() {
+    async fn make_sound(&self, session: &Session, code: Code) -> Result<()> {
+        let blob = Blob(Parcel::of(code));
+        if within(blob.patience(), code::read(code, session)).await.is_ok() {
             return Ok(());
         }
         ensure!(session.is_open(), "the connection was lost");
-        let zip = blob.read_any(self.servers).await?;
-        within(blob.patience(), blob.write(session, &zip)).await?;
+        let sealed = code::seal(code, code::read_any(code, self.servers).await?).await?;
+        within(blob.patience(), blob.write(session, &sealed)).await?;
         metrics::counter!("lanternfish_code_repairs_total").increment(1);
         Ok(())
     }
-}
-
-fn blobs(account: &Account) -> impl Iterator<Item = Blob> {
-    account.zips().into_iter().map(|code| Blob { tenant: account.tenant.id, code })
 }
 
 /// Deletes the zips that were unused in every round for [`GRACE`]. An upload of the same zip meanwhile
@@ -128,7 +127,7 @@ async fn delete_unused(session: &Session, used: &HashSet<String>, disk: &mut Dis
         }
     }
     let last = within(PATIENCE, session.extent("CODE")).await?.last;
-    let first_chunks = within(PATIENCE, session.subjects("CODE", "code.*.*.0")).await?;
+    let first_chunks = within(PATIENCE, session.subjects("CODE", "code.*.0")).await?;
     let names = first_chunks.keys().filter_map(|subject| subject.strip_suffix(".0"));
     let names = names.filter(|name| !used.contains(*name)).map(str::to_owned).collect();
     disk.unused = Some(Unused { names, since: Instant::now(), last });

@@ -1,14 +1,21 @@
 use crate::harness::Stores;
 use bytes::Bytes;
-use model::{Role, TenantId};
-use store::nats::CodeStore;
-
-const TOLLGATE: TenantId = TenantId(1);
+use model::{Code, CodeKey, Role, Tenant};
+use store::{nats::CodeStore, parcel};
 
 fn zip(bytes: usize) -> Bytes {
     let mut zip = vec![0; bytes];
     rand::fill(&mut zip[..]);
     zip.into()
+}
+
+fn new_tenant() -> Tenant {
+    Tenant { code_secret: CodeKey(rand::random()), ..Tenant::default() }
+}
+
+pub async fn upload(store: &CodeStore, zip: Bytes) -> anyhow::Result<Code> {
+    let code = parcel::describe(&new_tenant(), &zip);
+    store.put(code, zip).await.map(|()| code)
 }
 
 #[tokio::test]
@@ -18,11 +25,11 @@ async fn code_outlives_the_loss_of_any_one_disk() {
     let worker = CodeStore::connect(&stores.client(Role::Worker)).unwrap();
     for lost in 0..3 {
         let zip = zip(2_500_000);
-        let code = control.put(TOLLGATE, zip.clone()).await.unwrap();
+        let code = upload(&control, zip.clone()).await.unwrap();
 
         stores.wipe(lost);
 
-        assert_eq!(worker.get(TOLLGATE, code).await.unwrap(), zip);
+        assert_eq!(worker.get(code).await.unwrap(), zip);
     }
 }
 
@@ -33,24 +40,24 @@ async fn one_copy_is_not_called_saved() {
     stores.kill(1);
     let control = CodeStore::connect(&stores.client(Role::Control)).unwrap();
 
-    assert!(control.put(TOLLGATE, zip(100)).await.is_err());
+    assert!(upload(&control, zip(100)).await.is_err());
 }
 
 #[tokio::test]
 async fn the_hash_of_another_tenants_code_fetches_nothing() {
     let stores = Stores::start();
     let control = CodeStore::connect(&stores.client(Role::Control)).unwrap();
-    let code = control.put(TOLLGATE, zip(100)).await.unwrap();
+    let code = upload(&control, zip(100)).await.unwrap();
 
-    assert!(control.get(TenantId(2), code).await.is_err());
+    assert!(control.get(Code { key: CodeKey::default(), ..code }).await.is_err());
 }
 
 #[tokio::test]
 async fn a_worker_may_not_write_code() {
     let stores = Stores::start();
     let control = CodeStore::connect(&stores.client(Role::Control)).unwrap();
-    control.put(TOLLGATE, zip(100)).await.unwrap();
+    upload(&control, zip(100)).await.unwrap();
     let worker = CodeStore::connect(&stores.client(Role::Worker)).unwrap();
 
-    assert!(worker.put(TOLLGATE, zip(100)).await.is_err());
+    assert!(upload(&worker, zip(100)).await.is_err());
 }

@@ -1,5 +1,6 @@
 //! A short cut kills a connection only after it has healed, and takes with it the writes that were on their way.
 
+use crate::code::upload;
 use crate::harness::{Stores, eventually};
 use model::{Event, NodeConfig, RequestId, Role, Target, TenantId};
 use store::nats::{CodeStore, events::EventQueue};
@@ -58,7 +59,7 @@ async fn so_is_code() {
     let mut stores = Stores::start();
     stores.kill(1);
     let control = CodeStore::connect(&with_doomed_connection(stores.client(Role::Control)).await).unwrap();
-    eventually("two servers are up", async || control.put(TenantId(1), "zip".into()).await.ok()).await;
+    eventually("two servers are up", async || upload(&control, "zip".into()).await.ok()).await;
 
-    control.put(TenantId(1), vec![0; DOOMED_AFTER_BYTES].into()).await.unwrap();
+    upload(&control, vec![0; DOOMED_AFTER_BYTES].into()).await.unwrap();
 }

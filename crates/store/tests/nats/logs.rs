@@ -1,12 +1,12 @@
 use crate::harness::{Stores, eventually};
-use model::{LogLine, RequestId, Role, TenantId};
+use model::{LogId, LogLine, RequestId, Role};
 use store::nats::{LogQuery, LogReader, LogSink};
 use wire::unix_ms;
 
-const TOLLGATE: TenantId = TenantId(1);
+const TOLLGATE: LogId = LogId(1);
 
 fn checkout() -> LogQuery {
-    LogQuery { tenant: TOLLGATE, function: "checkout".into(), ..LogQuery::default() }
+    LogQuery { log: TOLLGATE, function: "checkout".into(), ..LogQuery::default() }
 }
 
 fn print(sink: &LogSink, message: &str) -> LogLine {
@@ -64,7 +64,7 @@ async fn lines_are_found_by_time_request_and_text_and_only_by_their_tenant() {
         (LogQuery { until_ms: Some(early.unix_ms), ..checkout() }, vec![early.clone()]),
         (LogQuery { request_id: late.request_id, ..checkout() }, vec![late.clone()]),
         (LogQuery { pattern: "doors".parse().unwrap(), ..checkout() }, vec![early.clone()]),
-        (LogQuery { tenant: TenantId(2), ..checkout() }, vec![]),
+        (LogQuery { log: LogId(2), ..checkout() }, vec![]),
     ] {
         assert_eq!(read_all(&reader, query).await.unwrap(), expected);
     }

@@ -74,7 +74,7 @@ impl Real {
                 ),
             };
             let unix_ms = wire::unix_ms();
-            logs.push(version.tenant, &version.function_name, LogLine { unix_ms, request_id, message });
+            logs.push(version.log, &version.function_name, LogLine { unix_ms, request_id, message });
         })
     }
 }

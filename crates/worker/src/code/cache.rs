@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::{FutureExt, LocalBoxFuture, Shared};
 use model::{Code, TenantId};
 use package::Package;
+use store::parcel::{self, Parcel};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
@@ -130,7 +131,7 @@ impl<S: Source> Cache<S> {
         let load = {
             let mut entries = self.entries.borrow_mut();
             let unknown = || Entry { state: State::Zipped, bytes: 0, last_used: Instant::now() };
-            let entry = entries.entry(name(tenant, code)).or_insert_with(unknown);
+            let entry = entries.entry(name(tenant, Parcel::of(code))).or_insert_with(unknown);
             entry.last_used = Instant::now();
             match &entry.state {
                 State::Ready(unpacked) => return Ok(unpacked.clone()),
@@ -147,7 +148,7 @@ impl<S: Source> Cache<S> {
     }
 
     async fn load(self: Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>, Rc<anyhow::Error>> {
-        let name = name(tenant, code);
+        let name = name(tenant, Parcel::of(code));
         // Never the name of a folder that is still being removed.
         let path = self.root.join(format!("{name}.{:08x}", rand::random::<u32>()));
         if let Err(error) = self.fill(&name, tenant, code, path.clone()).await {
@@ -167,10 +168,10 @@ impl<S: Source> Cache<S> {
         let zip_path = zip_path(&self.root, name);
         let kept = PORTERS.spawn_blocking({
             let zip_path = zip_path.clone();
-            move || fs::read(zip_path).ok().filter(|zip| package::hash(zip) == code.hash)
+            move || parcel::open(code, &fs::read(zip_path).ok()?).ok()
         });
         let (zip, is_kept) = match kept.await? {
-            Some(zip) => (zip.into(), true),
+            Some(zip) => (zip, true),
             None => (self.source.fetch(tenant, code).await.context("fetching")?, false),
         };
         let fetched = Instant::now();
@@ -183,8 +184,9 @@ impl<S: Source> Cache<S> {
         self.reserve(name, tenant, code.zip_bytes + package.unpacked_bytes())?;
         let threads = self.unpackers;
         let unpack = PORTERS.spawn_blocking(move || package.unpack(&folder, threads));
-        let keep =
-            PORTERS.spawn_blocking(move || if is_kept { Ok(()) } else { write_private(&zip_path, &zip) });
+        let keep = PORTERS.spawn_blocking(move || {
+            if is_kept { Ok(()) } else { write_private(&zip_path, &parcel::seal(code, &zip)) }
+        });
         let (unpacked, kept) = tokio::join!(unpack, keep);
         unpacked??;
         metrics::histogram!("lanternfish_code_unpack_seconds").record(fetched.elapsed());
@@ -273,17 +275,17 @@ impl<S: Source> Cache<S> {
     }
 }
 
-/// Where a zip lies, if the cache in `root` has it. It may be only partly written.
-pub fn kept_zip(root: &Path, tenant: TenantId, code: Code) -> PathBuf {
-    zip_path(root, &name(tenant, code))
+/// Where a sealed zip lies, if the cache in `root` has it. It may be only partly written.
+pub fn kept_zip(root: &Path, tenant: TenantId, parcel: Parcel) -> PathBuf {
+    zip_path(root, &name(tenant, parcel))
 }
 
 fn zip_path(root: &Path, name: &str) -> PathBuf {
     root.join(format!("{name}.zip"))
 }
 
-fn name(tenant: TenantId, code: Code) -> String {
-    format!("{tenant}-{}", code.hash)
+fn name(tenant: TenantId, parcel: Parcel) -> String {
+    format!("{tenant}-{}", hex::encode(parcel.name))
 }
 
 /// The part of a [`name`] that says whose it is.

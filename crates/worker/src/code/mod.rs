@@ -37,11 +37,11 @@ impl cache::Source for Arc<Relay> {
 }
 
 impl relay::Origin for CodeStore {
-    async fn zip(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
-        self.get(tenant, code).await
+    async fn zip(&self, code: Code) -> Result<Bytes> {
+        self.get(code).await
     }
 
     async fn chunk(&self, chunk: relay::Chunk) -> Result<Bytes> {
-        self.get_chunk(chunk.tenant, chunk.code, chunk.index).await
+        self.get_chunk(chunk.parcel, chunk.index).await
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Each chunk has a tree of its own over all the workers, which everyone can work out from the topology.
 //! A worker asks its parent, and only the root asks the store. So the chunks come from all sides at once,
-//! nobody coordinates, and a dead worker is passed over for its parent. Peers are not trusted: the whole
-//! zip must match its hash, or it is fetched again from the store.
+//! nobody coordinates, and a dead worker is passed over for its parent. Peers are not trusted: they pass
+//! on chunks that they can't open, and the whole zip must match its hash, or it is fetched again from the store.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -16,8 +16,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::{Code, CodeHash, NodeConfig, Role, TenantId, limits};
-use store::nats::CHUNK_BYTES;
+use model::{Code, NodeConfig, Role, TenantId, limits};
+use store::parcel::{CHUNK_BYTES, Opener, Parcel};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -47,14 +47,14 @@ pub struct Relay<O> {
 /// The code store.
 pub trait Origin: Send + Sync + 'static {
     /// Checked against its hash.
-    fn zip(&self, tenant: TenantId, code: Code) -> impl Future<Output = Result<Bytes>> + Send;
+    fn zip(&self, code: Code) -> impl Future<Output = Result<Bytes>> + Send;
     fn chunk(&self, chunk: Chunk) -> impl Future<Output = Result<Bytes>> + Send;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Chunk {
     pub tenant: TenantId,
-    pub code: Code,
+    pub parcel: Parcel,
     pub index: usize,
 }
 
@@ -72,9 +72,9 @@ impl<O: Origin> Relay<O> {
                 Ok(zip) => return Ok(zip),
                 Err(error) => tracing::warn!(hash = %code.hash, "peers failed to supply code: {error:#}"),
             }
-            self.recent.lock().unwrap().retain(|(chunk, _)| chunk.code != code);
+            self.recent.lock().unwrap().retain(|(chunk, _)| chunk.parcel != Parcel::of(code));
         }
-        self.origin.zip(tenant, code).await
+        self.origin.zip(code).await
     }
 
     /// Answers the one request that a peer's stream carries. Hanging up says that we can't.
@@ -88,17 +88,14 @@ impl<O: Origin> Relay<O> {
     }
 
     async fn gather(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
-        let count = (code.zip_bytes as usize).div_ceil(CHUNK_BYTES);
-        let chunks = stream::iter(0..count).map(|index| self.chunk(Chunk { tenant, code, index }));
+        let (parcel, mut opener) = (Parcel::of(code), Opener::new(code));
+        let chunks =
+            stream::iter(0..parcel.chunks()).map(|index| self.chunk(Chunk { tenant, parcel, index }));
         let mut chunks = chunks.buffered(CHUNKS_IN_FLIGHT);
-        let mut zip = Vec::with_capacity(code.zip_bytes as usize);
-        let mut digest = ring::digest::Context::new(&ring::digest::SHA256);
         while let Some(chunk) = chunks.try_next().await? {
-            digest.update(&chunk);
-            zip.extend_from_slice(&chunk);
+            opener.push(&chunk)?;
         }
-        ensure!(digest.finish().as_ref() == code.hash.0, "the bytes do not match the hash");
-        Ok(zip.into())
+        opener.finish()
     }
 
     /// Fetched once, for this worker and for all its children.
@@ -129,9 +126,9 @@ impl<O: Origin> Relay<O> {
     }
 
     fn read_from_disk(&self, chunk: Chunk) -> Result<Bytes> {
-        let zip = File::open(kept_zip(&self.cache_root, chunk.tenant, chunk.code))?;
+        let zip = File::open(kept_zip(&self.cache_root, chunk.tenant, chunk.parcel))?;
         let mut bytes = vec![0; chunk.len()];
-        zip.read_exact_at(&mut bytes, (chunk.index * CHUNK_BYTES) as u64)?;
+        zip.read_exact_at(&mut bytes, chunk.parcel.span(chunk.index).start as u64)?;
         Ok(bytes.into())
     }
 
@@ -151,7 +148,7 @@ impl<O: Origin> Relay<O> {
 /// Our parent in the chunk's tree, then its parent, and so on up to the root.
 fn ancestors(workers: &[SocketAddr], us: SocketAddr, chunk: Chunk) -> Vec<SocketAddr> {
     // The tree is the list of workers read as a heap, from a starting point that moves with each chunk.
-    let [a, b, c, d, ..] = chunk.code.hash.0;
+    let [a, b, c, d, ..] = chunk.parcel.name;
     let root = (u32::from_le_bytes([a, b, c, d]) as usize + chunk.index * STRIDE) % workers.len();
     let position = workers.iter().position(|&worker| worker == us).unwrap_or(root);
     let rank = (position + workers.len() - root) % workers.len();
@@ -161,23 +158,23 @@ fn ancestors(workers: &[SocketAddr], us: SocketAddr, chunk: Chunk) -> Vec<Socket
 
 impl Chunk {
     fn len(self) -> usize {
-        CHUNK_BYTES.min(self.code.zip_bytes as usize - self.index * CHUNK_BYTES)
+        self.parcel.span(self.index).len()
     }
 
     fn encode(self) -> Vec<u8> {
-        let numbers = [self.tenant.0, self.code.zip_bytes, self.index as u64].map(u64::to_be_bytes);
-        [numbers.as_flattened(), &self.code.hash.0].concat()
+        let numbers = [self.tenant.0, self.parcel.zip_bytes, self.index as u64].map(u64::to_be_bytes);
+        [numbers.as_flattened(), &self.parcel.name].concat()
     }
 
     async fn read(peer: &mut Stream) -> Result<Self> {
         let (tenant, zip_bytes) = (TenantId(peer.read_u64().await?), peer.read_u64().await?);
-        let (index, mut hash) = (peer.read_u64().await?, CodeHash::default());
-        peer.read_exact(&mut hash.0).await?;
+        let (index, mut name) = (peer.read_u64().await?, [0; 32]);
+        peer.read_exact(&mut name).await?;
         ensure!(
             zip_bytes <= limits::ZIP_BYTES && index < zip_bytes.div_ceil(CHUNK_BYTES as u64),
             "no such chunk"
         );
-        Ok(Self { tenant, code: Code { hash, zip_bytes }, index: index as usize })
+        Ok(Self { tenant, parcel: Parcel { name, zip_bytes }, index: index as usize })
     }
 }
 

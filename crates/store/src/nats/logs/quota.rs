@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use model::LogLine;
+use model::{LogId, LogLine};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 use wire::unix_ms;
@@ -49,18 +49,20 @@ async fn cut_back(session: &Session, quota: u64) -> Result<()> {
     let subjects = session.subjects("LOGS", "log.>").await?;
     let mut tenants = BTreeMap::<_, Usage>::new();
     for (subject, batches) in &subjects {
-        let ["log", tenant, function, size] = subject.split('.').collect::<Vec<_>>()[..] else { continue };
+        let ["log", log, function, size] = subject.split('.').collect::<Vec<_>>()[..] else { continue };
+        // A worker can write anything here, and a wildcard would have us purge every tenant's lines.
+        let Ok(log) = log.parse::<LogId>() else { continue };
         let (usage, bytes) =
-            (tenants.entry(tenant).or_default(), batches * u64::from(size.parse::<u32>().unwrap_or(0)));
+            (tenants.entry(log).or_default(), batches * u64::from(size.parse::<u32>().unwrap_or(0)));
         usage.batches += batches;
         usage.bytes += bytes;
         usage.loudest_function = usage.loudest_function.max((bytes, function));
     }
-    for (tenant, usage) in tenants.into_iter().filter(|(_, usage)| usage.bytes > quota) {
+    for (log, usage) in tenants.into_iter().filter(|(_, usage)| usage.bytes > quota) {
         // A little under, so that there is room for the notice and the next lines.
         let keep = (quota * 7 / 8 / usage.bytes.div_ceil(usage.batches)).max(1);
-        session.purge("LOGS", json!({ "filter": format!("log.{tenant}.>"), "keep": keep })).await?;
-        let (subject, notice) = notice(quota).message(&format!("log.{tenant}.{}", usage.loudest_function.1));
+        session.purge("LOGS", json!({ "filter": format!("log.{log}.>"), "keep": keep })).await?;
+        let (subject, notice) = notice(quota).message(&format!("log.{log}.{}", usage.loudest_function.1));
         session.append(subject, notice).await?;
     }
     Ok(())

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use model::{LogLine, NodeConfig, RequestId, TenantId};
+use model::{LogId, LogLine, NodeConfig, RequestId};
 
 use super::LogPattern;
 use super::sink::{Batch, WRITE_PATIENCE};
@@ -31,7 +31,7 @@ pub struct LogReader {
 
 #[derive(Clone, Debug, Default)]
 pub struct LogQuery {
-    pub tenant: TenantId,
+    pub log: LogId,
     pub function: String,
     /// Both ends are included.
     pub from_ms: Option<u64>,
@@ -107,7 +107,7 @@ impl LogReader {
 /// `sent_ms`, so the scan starts a little early and ends a little late.
 async fn scan(server: &Server, query: &LogQuery) -> Result<Earliest> {
     let session = within(STEP_PATIENCE, server.session().map(Ok)).await?;
-    let filter = format!("log.{}.{}.*", query.tenant, query.function);
+    let filter = format!("log.{}.{}.*", query.log, query.function);
     let from_ms = query.from_ms.max(query.after.map(|cursor| cursor.sent_ms));
     let mut start = from_ms.map_or(Start::Sequence(1), |ms| Start::UnixMs(ms.saturating_sub(SKEW_MS)));
     let mut page = Earliest::new(query);

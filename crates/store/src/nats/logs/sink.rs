@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use model::{LogLine, NodeConfig, TenantId};
+use model::{LogId, LogLine, NodeConfig};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use wire::unix_ms;
@@ -37,8 +37,8 @@ impl LogSink {
     }
 
     /// Never waits. A line that finds no room is counted, and the function's log says so.
-    pub fn push(&self, tenant: TenantId, function: &str, line: LogLine) {
-        lock(&self.0).push(tenant, function, line);
+    pub fn push(&self, log: LogId, function: &str, line: LogLine) {
+        lock(&self.0).push(log, function, line);
     }
 
     /// Gives the lines that were pushed before this call a moment to be stored.
@@ -68,7 +68,7 @@ impl Batch {
 #[derive(Default)]
 struct Waiting {
     bytes: usize,
-    tenants: HashMap<TenantId, TenantLines>,
+    tenants: HashMap<LogId, TenantLines>,
     /// Dropped once these lines are stored.
     flushes: Vec<oneshot::Sender<()>>,
 }
@@ -86,9 +86,9 @@ struct FunctionLines {
 }
 
 impl Waiting {
-    fn push(&mut self, tenant: TenantId, function: &str, mut line: LogLine) {
+    fn push(&mut self, log: LogId, function: &str, mut line: LogLine) {
         line.message.truncate(line.message.floor_char_boundary(BATCH_BYTES));
-        let tenant = self.tenants.entry(tenant).or_default();
+        let tenant = self.tenants.entry(log).or_default();
         let function = match tenant.functions.get_mut(function) {
             Some(lines) => lines,
             None => tenant.functions.entry(function.to_owned()).or_default(),
@@ -106,9 +106,9 @@ impl Waiting {
 
     /// Each function's batches, in order, with the start of their subject.
     fn into_batches(self) -> Vec<(String, Vec<Vec<LogLine>>)> {
-        let of_tenant = |(tenant, lines): (TenantId, TenantLines)| {
+        let of_tenant = |(log, lines): (LogId, TenantLines)| {
             let functions = lines.functions.into_iter();
-            functions.map(move |(function, lines)| (format!("log.{tenant}.{function}"), lines.into_batches()))
+            functions.map(move |(function, lines)| (format!("log.{log}.{function}"), lines.into_batches()))
         };
         self.tenants.into_iter().flat_map(of_tenant).collect()
     }
@@ -205,14 +205,14 @@ mod tests {
     fn a_flood_loses_only_its_own_lines_and_is_told_how_many() {
         let mut waiting = Waiting::default();
         for _ in 0..100 {
-            waiting.push(TenantId(1), "flood", line(&"x".repeat(200_000)));
+            waiting.push(LogId(1), "flood", line(&"x".repeat(200_000)));
         }
-        waiting.push(TenantId(2), "quiet", line("hello"));
+        waiting.push(LogId(2), "quiet", line("hello"));
 
         let logs: HashMap<_, _> = waiting.into_batches().into_iter().collect();
 
-        assert_eq!(logs["log.000000000002.quiet"], [[line("hello")]]);
-        let flood = logs["log.000000000001.flood"].concat();
+        assert_eq!(logs["log.2.quiet"], [[line("hello")]]);
+        let flood = logs["log.1.flood"].concat();
         let (notice, kept) = flood.split_last().unwrap();
         assert!(notice.message.contains(&format!(" {} lines were dropped", 100 - kept.len())));
     }

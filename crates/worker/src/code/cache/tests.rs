@@ -2,6 +2,7 @@ use std::io::Cursor;
 use std::time::Duration;
 
 use futures::future::join_all;
+use model::Tenant;
 use tempfile::TempDir;
 use tokio::task::{LocalSet, yield_now};
 use tokio::time::timeout;
@@ -26,7 +27,7 @@ impl Store {
         zip.start_file("app.py", zip::write::SimpleFileOptions::default()).unwrap();
         zip.write_all(content.as_bytes()).unwrap();
         let zip = zip.finish().unwrap().into_inner();
-        let code = Code { hash: package::hash(&zip), zip_bytes: zip.len() as u64 };
+        let code = parcel::describe(&Tenant::default(), &zip);
         self.zips.borrow_mut().insert(code, zip.into());
         code
     }
@@ -86,7 +87,8 @@ async fn a_restarted_worker_needs_no_store_and_trusts_only_the_hash() {
         let unpacked = cache.get(TENANT, sound).await.unwrap();
         cache.get(TENANT, damaged).await.unwrap();
         fs::write(unpacked.path().join("app.py"), "lost in a power cut").unwrap();
-        fs::write(kept_zip(&cache.root, TENANT, damaged), &worker.store.zips.take()[&sound]).unwrap();
+        let wrong = parcel::seal(damaged, &worker.store.zips.take()[&sound]);
+        fs::write(kept_zip(&cache.root, TENANT, Parcel::of(damaged)), wrong).unwrap();
 
         let cache = worker.start(ROOMY);
 
@@ -164,7 +166,7 @@ async fn several_tenants_backlogs_of_fetches_do_not_hold_up_anothers() {
     with_worker(async |worker| {
         let cache = worker.start(ROOMY);
         for index in 0..40 {
-            let large = Code { hash: package::hash(&[index]), zip_bytes: 50 << 20 };
+            let large = Code { zip_bytes: 50 << 20, ..parcel::describe(&Tenant::default(), &[index]) };
             assert!(cache.get(TenantId(STALLED.0 + u64::from(index % 4)), large).now_or_never().is_none());
         }
         while worker.store.fetches.get() == 0 {

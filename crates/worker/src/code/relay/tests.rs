@@ -1,8 +1,9 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
-use model::{Node, NodeConfig, Role, Settings, Topology};
+use model::{Node, NodeConfig, Role, Settings, Tenant, Topology};
 use rand::RngCore;
+use store::parcel;
 use tempfile::TempDir;
 use wire::{Authority, Listener};
 
@@ -13,6 +14,7 @@ const TENANT: TenantId = TenantId(1);
 #[derive(Clone)]
 struct Store {
     zip: Bytes,
+    sealed: Bytes,
     served_bytes: Arc<AtomicUsize>,
 }
 
@@ -24,12 +26,12 @@ impl Store {
 }
 
 impl Origin for Store {
-    async fn zip(&self, _: TenantId, _: Code) -> Result<Bytes> {
+    async fn zip(&self, _: Code) -> Result<Bytes> {
         self.serve(self.zip.clone())
     }
 
     async fn chunk(&self, chunk: Chunk) -> Result<Bytes> {
-        self.serve(self.zip.slice(chunk.index * CHUNK_BYTES..).slice(..chunk.len()))
+        self.serve(self.sealed.slice(chunk.parcel.span(chunk.index)))
     }
 }
 
@@ -45,8 +47,8 @@ enum Conduct {
 async fn stampede(workers: &[Conduct]) -> f64 {
     let mut zip = vec![0; 3 * CHUNK_BYTES + 1000];
     rand::rng().fill_bytes(&mut zip);
-    let code = Code { hash: package::hash(&zip), zip_bytes: zip.len() as u64 };
-    let store = Store { zip: zip.into(), served_bytes: Arc::default() };
+    let code = parcel::describe(&Tenant::default(), &zip);
+    let store = Store { sealed: parcel::seal(code, &zip), zip: zip.into(), served_bytes: Arc::default() };
     let dir = TempDir::new().unwrap();
     let ports: Vec<_> = workers.iter().map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap()).collect();
     let node = |(index, port): (usize, &std::net::TcpListener)| Node {
@@ -79,7 +81,8 @@ async fn stampede(workers: &[Conduct]) -> f64 {
         match conduct {
             Conduct::Sound => sound.push(relay.clone()),
             Conduct::Lying => {
-                std::fs::write(kept_zip(&own, TENANT, code), vec![0; store.zip.len()]).unwrap();
+                let forgery = parcel::seal(code, &vec![0; store.zip.len()]);
+                std::fs::write(kept_zip(&own, TENANT, Parcel::of(code)), forgery).unwrap();
             }
             Conduct::Dead => continue,
             Conduct::Paused => {
@@ -98,7 +101,7 @@ async fn stampede(workers: &[Conduct]) -> f64 {
     for zip in join_all(sound.iter().map(|relay| relay.zip(TENANT, code))).await {
         assert!(zip.unwrap() == store.zip);
     }
-    store.served_bytes.load(Relaxed) as f64 / store.zip.len() as f64
+    store.served_bytes.load(Relaxed) as f64 / store.sealed.len() as f64
 }
 
 #[tokio::test]
@@ -126,7 +129,7 @@ fn every_chunk_has_one_root_and_nobody_many_children() {
     let workers: Vec<SocketAddr> = (0..1000).map(|port| ([127, 0, 0, 1], port).into()).collect();
     let mut roots = std::collections::BTreeSet::new();
     for index in 0..20 {
-        let chunk = Chunk { tenant: TENANT, code: Code::default(), index };
+        let chunk = Chunk { tenant: TENANT, parcel: Parcel::of(Code::default()), index };
         let lines: Vec<_> = workers.iter().map(|&worker| ancestors(&workers, worker, chunk)).collect();
         assert_eq!(lines.iter().filter(|line| line.is_empty()).count(), 1);
         assert!(lines.iter().all(|line| line.len() <= 3));

@@ -1,0 +1,145 @@
+//! A zip as NATS holds it and as workers pass it on: sealed, in chunks, under a name that tells nothing.
+//!
+//! Any worker can get any parcel, since NATS lets a request hold wildcards and since workers relay what they
+//! don't run. The key is only in the [`Code`], which a worker is sent when it is to start a sandbox.
+
+use std::ops::Range;
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use model::{Code, CodeKey, Tenant};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::digest::{self, SHA256};
+use ring::hmac;
+
+/// Of the zip, in each chunk but the last.
+pub const CHUNK_BYTES: usize = 1 << 20;
+const TAG_BYTES: usize = 16;
+
+/// All that is needed to ask for a sealed zip, and nothing that helps to open it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Parcel {
+    pub name: [u8; 32],
+    pub zip_bytes: u64,
+}
+
+impl Parcel {
+    pub fn of(code: Code) -> Self {
+        Self { name: derive(code.key, b"name"), zip_bytes: code.zip_bytes }
+    }
+
+    pub fn chunks(self) -> usize {
+        (self.zip_bytes as usize).div_ceil(CHUNK_BYTES)
+    }
+
+    /// Where a chunk lies in the sealed zip.
+    pub fn span(self, index: usize) -> Range<usize> {
+        let start = |index: usize| (index * CHUNK_BYTES).min(self.zip_bytes as usize) + index * TAG_BYTES;
+        start(index)..start(index + 1)
+    }
+}
+
+/// A tenant's equal zips get equal keys, and so are stored once. No key seals two different zips, which is
+/// why a chunk's index will do for a nonce.
+pub fn describe(tenant: &Tenant, zip: &[u8]) -> Code {
+    let hash = package::hash(zip);
+    Code { hash, zip_bytes: zip.len() as u64, key: CodeKey(derive(tenant.code_secret, &hash.0)) }
+}
+
+/// `zip` must be the one that `code` describes.
+pub fn seal(code: Code, zip: &[u8]) -> Bytes {
+    let cipher = cipher(code);
+    let mut sealed = Vec::with_capacity(zip.len() + Parcel::of(code).chunks() * TAG_BYTES);
+    for (index, chunk) in zip.chunks(CHUNK_BYTES).enumerate() {
+        let start = sealed.len();
+        sealed.extend_from_slice(chunk);
+        let tag = cipher.seal_in_place_separate_tag(nonce(index), Aad::empty(), &mut sealed[start..]);
+        sealed.extend_from_slice(tag.expect("a chunk is far smaller than the cipher's limit").as_ref());
+    }
+    sealed.into()
+}
+
+/// The zip, checked against its hash.
+pub fn open(code: Code, sealed: &[u8]) -> Result<Bytes> {
+    let mut opener = Opener::new(code);
+    sealed.chunks(CHUNK_BYTES + TAG_BYTES).try_for_each(|chunk| opener.push(chunk))?;
+    opener.finish()
+}
+
+/// Opens chunks in order, while later ones are still on their way.
+pub struct Opener {
+    code: Code,
+    cipher: LessSafeKey,
+    digest: digest::Context,
+    zip: Vec<u8>,
+}
+
+impl Opener {
+    pub fn new(code: Code) -> Self {
+        let zip = Vec::with_capacity(code.zip_bytes as usize + TAG_BYTES);
+        Self { code, cipher: cipher(code), digest: digest::Context::new(&SHA256), zip }
+    }
+
+    pub fn push(&mut self, chunk: &[u8]) -> Result<()> {
+        let start = self.zip.len();
+        self.zip.extend_from_slice(chunk);
+        let opened =
+            self.cipher.open_in_place(nonce(start / CHUNK_BYTES), Aad::empty(), &mut self.zip[start..]);
+        self.digest.update(opened.map_err(|_| anyhow!("a chunk is damaged"))?);
+        self.zip.truncate(self.zip.len() - TAG_BYTES);
+        Ok(())
+    }
+
+    /// The seals are not enough: any worker that has run this code can forge them.
+    pub fn finish(self) -> Result<Bytes> {
+        ensure!(self.digest.finish().as_ref() == self.code.hash.0, "the zip does not match its hash");
+        Ok(self.zip.into())
+    }
+}
+
+fn derive(key: CodeKey, purpose: &[u8]) -> [u8; 32] {
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key.0), purpose);
+    tag.as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
+fn cipher(code: Code) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &derive(code.key, b"seal")).expect("it has 32 bytes"))
+}
+
+fn nonce(index: usize) -> Nonce {
+    let mut nonce = [0; NONCE_LEN];
+    nonce[..8].copy_from_slice(&(index as u64).to_le_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tenant() -> Tenant {
+        Tenant { code_secret: CodeKey(rand::random()), ..Tenant::default() }
+    }
+
+    #[test]
+    fn a_zip_of_any_length_opens_with_its_own_key_alone() {
+        for length in [1, CHUNK_BYTES - 1, CHUNK_BYTES, 2 * CHUNK_BYTES + 1] {
+            let zip = vec![7; length];
+            let (ours, theirs) = (describe(&tenant(), &zip), describe(&tenant(), &zip));
+            let (parcel, sealed) = (Parcel::of(ours), seal(ours, &zip));
+
+            assert_eq!(parcel.span(parcel.chunks() - 1).end, sealed.len());
+            assert!(open(ours, &sealed).unwrap() == zip);
+            assert!(open(theirs, &sealed).is_err());
+            assert_ne!(parcel, Parcel::of(theirs));
+        }
+    }
+
+    #[test]
+    fn even_the_keys_holder_cannot_pass_off_another_zip() {
+        let code = describe(&tenant(), b"checkout");
+
+        assert!(open(code, &seal(code, b"backdoor")).is_err());
+        assert!(open(code, b"short").is_err());
+        assert!(open(code, b"").is_err());
+    }
+}

@@ -1,0 +1,114 @@
+"""Whoever has broken into a worker gets nothing of the tenants that were not placed there."""
+
+import re
+import shutil
+import struct
+import zipfile
+
+import pytest
+from harness import events, eventually, run, zip_of
+from harness.links import Nats, dial, secured
+
+pytestmark = pytest.mark.xdist_group("stolen_worker")
+
+RECIPE = b"eleven herbs and spices"
+CODE = zip_of({"index.py": "handler = lambda *_: 1", "recipe": RECIPE}, zipfile.ZIP_STORED)
+STORES = range(3)
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster):
+    return module_cluster("--workers", 2, "--partitions", 1, "--set", "log_quota_mb=1")
+
+
+@pytest.fixture
+def stolen(cluster):
+    return cluster.credentials("worker")
+
+
+def deploy(tenant):
+    """Gives the account's number."""
+    return tenant.deploy(code=CODE)["FunctionArn"].split(":")[4]
+
+
+def newest_code(cluster, stolen):
+    """What each store that has any answers to wildcards, however many parts its subjects have."""
+    stores = [Nats(cluster, stolen, index) for index in STORES]
+    answers = [
+        store.request(f"$JS.API.DIRECT.GET.CODE.code{'.*' * parts}.0") for store in stores for parts in (1, 2)
+    ]
+    return [answer for answer in answers if b"Nats-Subject" in answer]
+
+
+def test_code_from_the_store_is_sealed_and_does_not_say_whose_it_is(cluster, stolen, tenant):
+    account = deploy(tenant)
+
+    loot = newest_code(cluster, stolen)
+
+    assert any(len(answer) > len(CODE) for answer in loot), "the wildcard was answered"
+    disks = [block.read_bytes() for block in cluster.dir.glob("data/*/jetstream/**/CODE/msgs/*.blk")]
+    assert disks and not any(RECIPE in stuff or account.encode() in stuff for stuff in loot + disks)
+    assert tenant.invoke().result == 1
+
+
+def test_code_from_a_peer_is_sealed_too(cluster, stolen, tenant):
+    account = deploy(tenant)
+    assert tenant.invoke().result == 1
+    names = {re.search(rb"\.([0-9a-f]{64})\.0", answer)[1] for answer in newest_code(cluster, stolen)}
+
+    def ask_peer(name):
+        with secured(dial(cluster, "worker", index=1), stolen, "lanternfish/1") as peer:
+            assert peer.recv(1) == b"+"
+            peer.sendall(struct.pack(">QQQ", int(account), len(CODE), 0) + bytes.fromhex(name.decode()))
+            return peer.makefile("rb").read()
+
+    loot = [eventually(lambda name=name: ask_peer(name)) for name in names]
+
+    assert loot and all(len(chunk) >= len(CODE) and RECIPE not in chunk for chunk in loot)
+
+
+def test_a_worker_cannot_overhear_another(cluster, stolen):
+    for subject in [b"inbox.>", b"inbox.worker.>", b"inbox.*.*.*.*", b"inbox.worker.worker-1.>"]:
+        assert b"Permissions Violation" in Nats(cluster, stolen).heard(b"SUB %s 1\r\n" % subject)
+
+
+def test_nor_can_one_that_joined_after_the_store_started(cluster, stolen, tmp_path):
+    newcomer, secrets = tmp_path / "worker-9", cluster.dir / "secrets"
+    shutil.copytree(stolen, newcomer)
+    names = "subjectAltName=DNS:worker-9.node.lanternfish.internal,DNS:worker.role.lanternfish.internal"
+    issue = "openssl req -x509 -key node.key -out node.pem -subj /CN=worker -addext".split()
+    run(*issue, names, "-CA", secrets / "ca.pem", "-CAkey", secrets / "ca.key", cwd=newcomer)
+    spy = Nats(cluster, newcomer)
+    assert spy.heard(b"SUB inbox.worker.> 1\r\n") == b""
+
+    assert b'"seq"' in Nats(cluster, stolen).request("log.1.sample.1", b"x")
+
+    assert spy.heard() == b""
+    assert b'"seq"' in spy.request("log.1.sample.1", b"x"), "it can do its own work"
+
+
+def test_a_worker_cannot_forge_the_log_of_a_tenant_that_it_never_served(cluster, stolen, tenant):
+    account = deploy(tenant)
+    one_line = b"\x01\x01\x01\x01\x00\x06forged"
+
+    for index in STORES:
+        for log in [account, "*"]:
+            Nats(cluster, stolen, index).request(f"log.{log}.sample.16", one_line)
+
+    assert events.json_lines(tenant, "logs", "sample") == []
+
+
+def test_a_worker_cannot_have_the_quota_purge_everyones_logs(cluster, stolen, tenant):
+    events.deploy(tenant)
+    tenant.invoke("mail")
+    eventually(lambda: events.runs(tenant))
+
+    for index in STORES:
+        worker, control = Nats(cluster, stolen, index), Nats(cluster, cluster.credentials("control"), index)
+        # The second is only there to show when the quota has been enforced.
+        for log in ["*", "7"]:
+            assert b'"seq"' in worker.request(f"log.{log}.flood.4000000000", bytes(1 << 20))
+        newest = "$JS.API.DIRECT.GET.LOGS.log.7.flood.*"
+        eventually(lambda store=control, newest=newest: b"lines were deleted" in store.request(newest))
+
+    assert events.runs(tenant)
