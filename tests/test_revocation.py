@@ -3,11 +3,13 @@
 import json
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from signal import SIGKILL
+from uuid import uuid4
 
 import pytest
-from harness import Caller, browse, events, eventually
+from harness import Caller, Http2, browse, dial, events, eventually
 
 KEYS = "/lanternfish/v1/keys"
 MAIL = {"FunctionName": "mail"}
@@ -125,3 +127,34 @@ def test_a_url_that_was_closed_runs_nothing_there_either(cluster, cut_off, tenan
     client.delete_function_url_config(**MAIL)
     client.create_function_url_config(**MAIL, AuthType="NONE")
     assert status(public) == 403, "a new URL does not bring the old one back"
+
+
+def test_a_thiefs_flood_of_changes_neither_blocks_the_revocation_nor_outlives_it(own_cluster):
+    cluster = own_cluster("--workers", 1, "--frontends", 1, "--set=frontend_threads=48")
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    thief = Caller(cluster, tenant.http("POST", KEYS).json())
+    [name] = [
+        each["name"] for each in cluster.operator.http("GET", "/lanternfish/v1/tenants").json()["tenants"]
+    ]
+    path, answers, is_over = "/2015-03-31/functions/sample/configuration", [], threading.Event()
+
+    def flood(client):
+        while not is_over.is_set():
+            changes = [
+                thief.sign("PUT", path, json.dumps({"Description": uuid4().hex}).encode()) for _ in range(4)
+            ]
+            answers.extend([client.finish(call).status for call in [client.start(each) for each in changes]])
+
+    with ThreadPoolExecutor(48) as pool:
+        try:
+            pool.map(flood, [Http2(dial(cluster.endpoints[0])) for _ in range(48)])
+            eventually(lambda: 429 in answers or len(answers) > 1000)
+            assert (
+                cluster.operator.http("DELETE", f"{KEYS}/{thief.access_key_id}?tenant={name}").status == 204
+            )
+            as_revoked = eventually(lambda: tenant.http("GET", path).json().get("RevisionId"))
+        finally:
+            is_over.set()
+
+    assert tenant.http("GET", path).json()["RevisionId"] == as_revoked

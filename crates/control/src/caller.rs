@@ -11,6 +11,7 @@ use store::Change;
 
 use crate::Control;
 use crate::error::{Error, Result, unavailable};
+use crate::keys::{check_unrevoked, signing_key};
 
 /// A tenant's calls in progress on one node. More get 429.
 const MOST_CALLS: usize = 64;
@@ -22,6 +23,8 @@ pub struct Caller {
     pub control: Arc<Control>,
     pub id: TenantId,
     pub desk: Arc<Desk>,
+    /// The key that signed the call, if that was the tenant's.
+    signed_with: Option<String>,
 }
 
 impl Caller {
@@ -89,7 +92,9 @@ impl Caller {
         }
     }
 
+    /// Checks the key again, since a call can wait its turn until after that has been revoked.
     pub fn account_in<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Account>> {
+        self.signed_with.iter().try_for_each(|key| check_unrevoked(catalog, key))?;
         catalog.accounts.get(&self.id).ok_or_else(|| Error::forbidden("The account does not exist"))
     }
 
@@ -98,12 +103,18 @@ impl Caller {
     }
 
     pub fn admit(control: &Arc<Control>, id: TenantId) -> Result<Self> {
-        let mut desks = control.desks.0.lock().expect("nothing panics while it holds this");
-        let desk = desks.entry(id).or_default();
-        if Arc::strong_count(desk) > MOST_CALLS {
+        let caller = Self::for_operator(control, id);
+        // Less the reference in `Desks`.
+        if Arc::strong_count(&caller.desk) - 1 > MOST_CALLS {
             return Err(Error::throttled("Rate Exceeded."));
         }
-        Ok(Self { control: control.clone(), id, desk: desk.clone() })
+        Ok(caller)
+    }
+
+    /// Never throttled, or whoever floods with a tenant's key could keep the operator from stopping them.
+    pub fn for_operator(control: &Arc<Control>, id: TenantId) -> Self {
+        let mut desks = control.desks.0.lock().expect("nothing panics while it holds this");
+        Self { control: control.clone(), id, desk: desks.entry(id).or_default().clone(), signed_with: None }
     }
 }
 
@@ -112,7 +123,10 @@ impl FromRequestParts<Arc<Control>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, control: &Arc<Control>) -> Result<Self> {
         match principal(parts)? {
-            Principal::Tenant(id) => Self::admit(control, id),
+            Principal::Tenant(id) => {
+                let signed_with = signing_key(&parts.headers).map(str::to_owned);
+                Ok(Self { signed_with, ..Self::admit(control, id)? })
+            }
             Principal::Operator => Err(Error::forbidden(
                 "An operator's key has no functions. Make a tenant with `lanternfish tenant create`.",
             )),

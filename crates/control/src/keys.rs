@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::Json;
 use axum::extract::{FromRequestParts, Request, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::{delete, get};
@@ -37,14 +37,18 @@ pub async fn refuse_revoked(
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    let key = request.headers().get(model::KEY_HEADER).and_then(|key| key.to_str().ok());
+    let key = signing_key(request.headers());
     if let Some(key) = key.filter(|key| !control.mirror.catalog().keys.contains_key(*key)) {
         check_unrevoked(&*control.catalog().await?, key)?;
     }
     Ok(next.run(request).await)
 }
 
-fn check_unrevoked(catalog: &Catalog, key: &str) -> Result<()> {
+pub fn signing_key(headers: &HeaderMap) -> Option<&str> {
+    headers.get(model::KEY_HEADER)?.to_str().ok()
+}
+
+pub fn check_unrevoked(catalog: &Catalog, key: &str) -> Result<()> {
     if catalog.keys.contains_key(key) { Ok(()) } else { Err(Error::forbidden("The key has been revoked")) }
 }
 
@@ -67,7 +71,7 @@ async fn create(holder: Holder) -> Result<(StatusCode, Json<KeyPair>)> {
     Ok((StatusCode::CREATED, Json(pair)))
 }
 
-/// Answers once no new invoke with the key will run (rule 9).
+/// Answers once no new invoke with the key will run (rule 9), and no change that it signed can be saved.
 async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
     let plan = |catalog: &Catalog| {
         if catalog.keys.get(&id).is_none_or(|key| key.holder != holder.principal) {
@@ -83,11 +87,20 @@ async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
     if let Some(tenant) = &holder.tenant
         && revoked.as_ref().err().is_none_or(|error| error.status == StatusCode::NOT_FOUND)
     {
+        if !holder.is_caller {
+            holder.control.transact(|catalog| Ok((touch(tenant, catalog)?, ()))).await?;
+        }
         let confirmed = tenant.confirm_all().await;
         confirmed
             .map_err(|cause| unavailable("The key is gone, but invokes may not see that yet", &cause))?;
     }
     revoked.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Changes nothing, but makes every other change to the account that is under way start again, and so check its key.
+fn touch(tenant: &Caller, catalog: &Catalog) -> Result<Change> {
+    let account = tenant.account_in(catalog)?;
+    Ok(Change::account(catalog.revision, account, account))
 }
 
 /// Makes the key in `operator.json` an operator's key, once. So a new file is the way back in for
@@ -134,10 +147,9 @@ impl Holder {
         // In the transaction, or a thief could trade a key for a new one in the moment after its revocation.
         check_unrevoked(catalog, &self.signed_with)?;
         let mut change = match &self.tenant {
-            Some(tenant) => {
-                let account = tenant.account_in(catalog)?;
-                Change::account(catalog.revision, account, account)
-            }
+            // A thief could keep the account changing, and so win every race against the operator's revocation.
+            Some(_) if !self.is_caller && key.is_none() => Change::operator(catalog.revision),
+            Some(tenant) => touch(tenant, catalog)?,
             None => {
                 // The key may find its way into a control node's `operator.json`.
                 let mut change = Change::operator(catalog.revision);
@@ -169,11 +181,11 @@ impl FromRequestParts<Arc<Control>> for Holder {
             }
         };
         let tenant = match principal {
+            Principal::Tenant(id) if name.is_some() => Some(Caller::for_operator(control, id)),
             Principal::Tenant(id) => Some(Caller::admit(control, id)?),
             Principal::Operator => None,
         };
-        let key = parts.headers.get(model::KEY_HEADER).and_then(|key| key.to_str().ok());
-        let signed_with = key.unwrap_or_default().to_owned();
+        let signed_with = signing_key(&parts.headers).unwrap_or_default().to_owned();
         Ok(Self { control: control.clone(), principal, is_caller: name.is_none(), signed_with, tenant })
     }
 }

@@ -107,7 +107,7 @@ async fn move_to(
 }
 
 async fn act_as(control: &Arc<Control>, name: &str) -> Result<Caller> {
-    Caller::admit(control, tenant_named(&*control.catalog().await?, name)?)
+    Ok(Caller::for_operator(control, tenant_named(&*control.catalog().await?, name)?))
 }
 
 pub fn tenant_named(catalog: &Catalog, name: &str) -> Result<TenantId> {
