@@ -39,6 +39,10 @@ def test_cold_against_a_running_cluster(cluster):
     assert all(metrics[f"{runtime}_p99_ms"] < NEVER for runtime in ["native", "python", "node"])
 
 
+def test_churn():
+    assert lab("churn", "--scale", 0.005)["evicting_starts_per_s"] > 0
+
+
 def test_a_misspelt_case_is_no_pass(cluster):
     flags = "--scale", 0.01, "--cases", "nonesuch", "--cluster", cluster.dir / "cluster.json"
     done = run(LAB, "run", "cold", *flags, check=False)

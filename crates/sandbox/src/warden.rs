@@ -55,6 +55,8 @@ impl Warden {
     }
 
     pub fn admit(&self, cgroup: Arc<OwnedCgroup>, memory_mb: u32) -> Ward {
+        // It has now been shown to work.
+        cgroup.set_reusable(true);
         let shared = Arc::new(Shared { cgroup, state: BUSY.into() });
         let cores = Some((f64::from(memory_mb) / MB_PER_CORE).max(1.0));
         let ward = Ward { shared, warden: self.0.clone() };
@@ -87,6 +89,8 @@ impl Ward {
     /// Says whether every process has been sent `SIGKILL`.
     pub async fn kill_all(&self) -> bool {
         let cgroup = self.shared.cgroup.clone();
+        // What is this slow to die may leave more behind than we can see.
+        cgroup.set_reusable(false);
         matches!(tokio::task::spawn_blocking(move || cgroup.kill()).await, Ok(Ok(())))
     }
 
@@ -146,6 +150,7 @@ impl Record {
         if let (Some(cores), Some((then, used_then))) = (self.cores, self.measured.replace((now, used)))
             && used.saturating_sub(used_then) > (now - then).mul_f64(cores)
         {
+            shared.cgroup.set_reusable(false);
             shared.cgroup.limit_cpu(cores)?;
             self.cores = None;
         }

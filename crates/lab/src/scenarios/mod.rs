@@ -3,6 +3,7 @@
 
 mod alias;
 mod chaos;
+mod churn;
 mod cold;
 mod disks;
 mod events;
@@ -27,6 +28,8 @@ pub enum Scenario {
     Warm,
     /// The first invoke of code that no worker has seen, for each runtime.
     Cold,
+    /// Starts on one worker that holds 4,000 sandboxes, where each must evict another.
+    Churn,
     /// A checkout goes from idle to 20,000 concurrent runs in ten seconds, among other tenants.
     Onsale,
     /// A partition with 30,000 live leases loses its owner, in many ways.
@@ -52,6 +55,7 @@ impl Scenario {
         let lab = match self {
             Self::Warm => warm::run(options).await?,
             Self::Cold => cold::run(options).await?,
+            Self::Churn => churn::run(options).await?,
             Self::Onsale => onsale::run(options).await?,
             Self::Failover => failover::run(options).await?,
             Self::StaleHost => stale_host::run(options).await?,

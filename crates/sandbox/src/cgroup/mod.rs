@@ -4,16 +4,20 @@
 //! Limits use version 1 or 2, wherever the machine has put each controller. Freezing always uses version 2,
 //! because a process frozen by version 1 can't be killed.
 
+mod janitor;
 mod tree;
 
 pub use tree::{OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+/// What an empty cgroup may still be charged for, and be used again. It is mostly cached files, which can be dropped.
+const MOST_LEFT_BEHIND: u64 = 4 << 20;
 
 /// One cgroup's directory in each hierarchy. Under pure version 2 they are all the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +106,22 @@ impl Cgroup {
 
     pub fn cpu_time(&self) -> anyhow::Result<Duration> {
         read_number(&self.unified, "cpu.stat", "usage_usec ").map(Duration::from_micros)
+    }
+
+    fn ensure_empty(&self) -> anyhow::Result<()> {
+        ensure!(read_number(&self.unified, "cgroup.events", "populated ")? == 0, "it has processes");
+        Ok(())
+    }
+
+    /// Makes a dead sandbox's cgroup ready for the next, unless that one would be blamed for anything of the last.
+    fn refresh(&self) -> anyhow::Result<()> {
+        self.ensure_empty()?;
+        ensure!(self.oom_kills()? == 0 && self.memory_bytes()? <= MOST_LEFT_BEHIND, "it has been used hard");
+        // Version 1 would refuse to raise the limit on memory above this one.
+        if self.memory.join("memory.memsw.limit_in_bytes").exists() {
+            write(&self.memory, "memory.memsw.limit_in_bytes", -1)?;
+        }
+        self.set_frozen(false)
     }
 
     fn child(&self, name: &str) -> Self {

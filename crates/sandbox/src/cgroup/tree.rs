@@ -1,15 +1,14 @@
 //! Making cgroups beneath the one that the worker was started in, and removing them again.
 
+use super::janitor::{Janitor, Refresh};
 use super::{Cgroup, read, read_number, write};
 use anyhow::{Context, bail, ensure};
-use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -19,19 +18,16 @@ const PIDS_PER_SANDBOX: u64 = 256;
 const RECORD_FILE: &str = "cgroup.json";
 /// Version 2 gives controllers only to the children of a cgroup that has no processes, so they move here.
 const PROCESSES_LEAF: &str = "lanternfish-nodes";
-const PAUSE_AFTER_REMOVAL: Duration = Duration::from_millis(25);
-/// Beyond this many they go without a pause, since each holds some of the kernel's memory.
-const MOST_AWAITING_REMOVAL: usize = 1000;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 const DELEGATION_ADVICE: &str = "a worker needs root, or a cgroup of its own with the cpu, memory and pids \
     controllers (systemd's Delegate=yes); see \"Without root\" in docs/security.md";
 
-/// A cgroup that is removed, in the background and before its parent, when this is dropped.
+/// A cgroup that goes to the janitor when this is dropped, and before its parent does.
 pub struct OwnedCgroup {
     cgroup: Cgroup,
-    children: AtomicU64,
-    janitor: Sender<Cgroup>,
+    is_reusable: AtomicBool,
+    janitor: Arc<Janitor>,
     _parent: Option<Arc<OwnedCgroup>>,
 }
 
@@ -58,30 +54,14 @@ pub fn make_root(state_dir: &Path, workers_on_machine: usize) -> anyhow::Result<
     fs::write(state_dir.join(RECORD_FILE), serde_json::to_vec(&base)?)?;
     base.vacate_and_delegate().context(DELEGATION_ADVICE)?;
 
-    let (janitor, dropped) = mpsc::channel::<Cgroup>();
-    let pause = PAUSE_AFTER_REMOVAL * workers_on_machine as u32;
-    thread::Builder::new().name("janitor".into()).spawn(move || remove_slowly(&dropped, pause))?;
+    let janitor = Janitor::start(workers_on_machine)?;
     // The last worker's guard may still be removing its own root, so the name is new each time.
     let name = format!("{}{:08x}", root_prefix(state_dir), rand::random::<u32>());
-    let root = OwnedCgroup::make(base.child(&name), janitor, None).context(DELEGATION_ADVICE)?;
+    let root = OwnedCgroup::new(base.child(&name), janitor, None);
+    root.create().context(DELEGATION_ADVICE)?;
     root.delegate()?;
     write(&root.pids, "pids.max", machine_pids()? * 3 / 4)?;
     Ok(root)
-}
-
-/// Removing a memory cgroup visits every mount on the machine, which takes milliseconds when there are thousands
-/// of sandboxes, and all that time holds the lock that starts and thaws need. An empty one is in nobody's way.
-fn remove_slowly(dropped: &Receiver<Cgroup>, pause: Duration) {
-    let mut waiting = VecDeque::new();
-    while let Some(cgroup) = waiting.pop_front().or_else(|| dropped.recv().ok()) {
-        if let Err(error) = cgroup.remove() {
-            tracing::warn!("{error:#}");
-        }
-        waiting.extend(dropped.try_iter());
-        if waiting.len() < MOST_AWAITING_REMOVAL {
-            thread::sleep(pause);
-        }
-    }
 }
 
 /// Returns when no sandbox of an earlier worker in `state_dir` is alive.
@@ -93,28 +73,35 @@ pub fn remove_recorded(state_dir: &Path) -> anyhow::Result<()> {
 
 impl OwnedCgroup {
     pub fn add_tenant(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
-        let tenant = self.add_child(machine_pids()? / 2)?;
+        let tenant = self.add_child(machine_pids()? / 2, Cgroup::ensure_empty)?;
         tenant.delegate()?;
+        tenant.set_reusable(true);
         Ok(tenant)
     }
 
     pub fn add_sandbox(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
-        self.add_child(PIDS_PER_SANDBOX)
+        self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)
     }
 
-    fn add_child(self: &Arc<Self>, pids: u64) -> anyhow::Result<Arc<Self>> {
-        let name = self.children.fetch_add(1, Ordering::Relaxed).to_string();
-        let child = Self::make(self.child(&name), self.janitor.clone(), Some(self.clone()))?;
+    /// Whether another may have this cgroup afterwards. Until this is called, none may.
+    pub fn set_reusable(&self, is_reusable: bool) {
+        self.is_reusable.store(is_reusable, Ordering::Relaxed);
+    }
+
+    fn add_child(self: &Arc<Self>, pids: u64, refresh: Refresh) -> anyhow::Result<Arc<Self>> {
+        static MADE: AtomicU64 = AtomicU64::new(0);
+        let own = |cgroup| Self::new(cgroup, self.janitor.clone(), Some(self.clone()));
+        if let Some(vacant) = self.janitor.reclaim(self, refresh) {
+            return Ok(own(vacant));
+        }
+        let child = own(self.child(&MADE.fetch_add(1, Ordering::Relaxed).to_string()));
+        child.create()?;
         write(&child.pids, "pids.max", pids)?;
         Ok(child)
     }
 
-    fn make(cgroup: Cgroup, janitor: Sender<Cgroup>, parent: Option<Arc<Self>>) -> anyhow::Result<Arc<Self>> {
-        let owned = Self { cgroup, children: 0.into(), janitor, _parent: parent };
-        for dir in owned.dirs() {
-            fs::create_dir(dir).with_context(|| format!("creating {}", dir.display()))?;
-        }
-        Ok(Arc::new(owned))
+    fn new(cgroup: Cgroup, janitor: Arc<Janitor>, parent: Option<Arc<Self>>) -> Arc<Self> {
+        Arc::new(Self { cgroup, is_reusable: false.into(), janitor, _parent: parent })
     }
 }
 
@@ -128,7 +115,7 @@ impl Deref for OwnedCgroup {
 
 impl Drop for OwnedCgroup {
     fn drop(&mut self) {
-        self.janitor.send(self.cgroup.clone()).expect("the janitor outlives every cgroup");
+        self.janitor.take_over(self.cgroup.clone(), *self.is_reusable.get_mut());
     }
 }
 
@@ -145,6 +132,11 @@ impl Cgroup {
             thread::sleep(Duration::from_millis(2));
         }
         Ok(())
+    }
+
+    fn create(&self) -> anyhow::Result<()> {
+        let create = |dir: &Path| fs::create_dir(dir).with_context(|| format!("creating {}", dir.display()));
+        self.dirs().into_iter().try_for_each(create)
     }
 
     fn remove_roots_of(&self, state_dir: &Path) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 use model::{Ending, Invocation, Node, NodeConfig, Outcome, RequestId, Role, Runtime, Topology, Version};
 use sandbox::{Machine, Output, Sandbox, StartError};
 use serde_json::Value;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,7 @@ pub struct Bench {
     pub machine: Machine,
     pub dir: PathBuf,
     pub printed: Rc<RefCell<Vec<Line>>>,
+    pub memory_mb: Cell<u32>,
 }
 
 impl Bench {
@@ -29,7 +30,7 @@ impl Bench {
 
     pub fn run_in(dir: &Path, test: impl AsyncFnOnce(&Bench)) {
         let machine = Machine::open(&config(dir)).unwrap();
-        let bench = Self { machine, dir: dir.into(), printed: Rc::default() };
+        let bench = Self { machine, dir: dir.into(), printed: Rc::default(), memory_mb: 128.into() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         tokio::task::LocalSet::new().block_on(&runtime, test(&bench));
     }
@@ -66,7 +67,7 @@ impl Bench {
             runtime,
             function_name,
             handler,
-            memory_mb: 128,
+            memory_mb: self.memory_mb.get(),
             tmp_mb: 16,
             ..Version::default()
         };

@@ -1,6 +1,6 @@
 //! Sandboxes end when they must, whatever becomes of their worker, and leave nothing behind.
 
-use crate::bench::{Bench, config, eventually, invoke, result};
+use crate::bench::{Bench, config, error_type, eventually, invoke, result};
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use serde_json::json;
 use std::fs;
@@ -12,6 +12,8 @@ use std::time::Duration;
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![
         destroying_a_sandbox_kills_its_children_and_removes_its_cgroup,
+        a_vacated_cgroup_is_used_again_thawed_and_with_its_new_limit,
+        a_sandbox_is_not_blamed_for_the_memory_of_the_last,
         an_idle_sandbox_is_frozen_measured_and_woken,
         a_sandbox_that_dies_while_idle_is_noticed,
         the_switch_kills_all_and_then_lets_more_start,
@@ -65,6 +67,34 @@ async fn destroying_a_sandbox_kills_its_children_and_removes_its_cgroup(bench: &
     sandbox.destroy().await;
     assert_eq!(process_named(&name), None);
     eventually("the tenant's cgroup is gone", || !cgroup.parent().unwrap().exists()).await;
+}
+
+async fn a_vacated_cgroup_is_used_again_thawed_and_with_its_new_limit(bench: &Bench) {
+    let hungry = format!("HOARD = b'x' * (150 << 20)\n{LEAVES_A_CHILD}");
+    // The janitor may get there first.
+    for _ in 0..100 {
+        bench.memory_mb.set(128);
+        let (small, cgroup) = with_a_child(bench, &unique_name()).await;
+        eventually("it is frozen", || is_frozen(&cgroup)).await;
+        small.destroy().await;
+
+        bench.memory_mb.set(256);
+        let (mut large, name) = (bench.start("app.py", &hungry).await, unique_name());
+        result(&invoke(&mut large, json!(name)).await);
+        if cgroup_of(&name).await == cgroup {
+            return;
+        }
+    }
+    panic!("no cgroup was used again");
+}
+
+async fn a_sandbox_is_not_blamed_for_the_memory_of_the_last(bench: &Bench) {
+    let dies = "import os\ndef handler(mb, context):\n    hoard = b'x' * (mb << 20)\n    os._exit(1)";
+    for (mb, error) in [(200, "Runtime.OutOfMemory"), (0, "Runtime.ExitError")] {
+        let mut sandbox = bench.start("app.py", dies).await;
+        assert_eq!(error_type(&invoke(&mut sandbox, json!(mb)).await), error);
+        sandbox.destroy().await;
+    }
 }
 
 async fn an_idle_sandbox_is_frozen_measured_and_woken(bench: &Bench) {
