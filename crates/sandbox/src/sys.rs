@@ -202,7 +202,7 @@ pub fn shorten_time_slice() -> io::Result<()> {
     let mut attributes: libc::sched_attr = unsafe { zeroed() };
     attributes.size = size_of_val(&attributes) as u32;
     attributes.sched_nice = rustix::process::getpriority_process(None)?;
-    attributes.sched_runtime = std::env::var("X_SLICE").map_or(100_000, |it| it.parse().unwrap());
+    attributes.sched_runtime = 100_000;
     // SAFETY: the kernel only reads the structure, whose size it is told.
     check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }).map(drop)
 }

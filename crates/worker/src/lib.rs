@@ -29,13 +29,6 @@ use seat::{Occupant, Start};
 
 /// Serves until it fails or gets SIGTERM. Must be called where [`tokio::task::spawn_local`] works.
 pub async fn run(config: NodeConfig) -> Result<()> {
-    if std::env::var_os("X_PIN").is_some() {
-        let cores = rustix::thread::sched_getaffinity(None)?;
-        let number: usize = config.node.name.rsplit('-').next().unwrap_or("0").parse()?;
-        let mut one = rustix::thread::CpuSet::new();
-        (0..1024).filter(|core| cores.is_set(*core)).nth(number).inspect(|core| one.set(*core));
-        rustix::thread::sched_setaffinity(None, &one)?;
-    }
     let identity = wire::Identity::load(&config)?;
     // Bound first: a second worker of the same name must fail before it clears away the first's sandboxes.
     let listener = wire::Listener::bind(&identity, config.node.address)?;

@@ -15,7 +15,7 @@ use model::{Invocation, LogLine, NodeConfig, Outcome, TenantId, Version};
 use sandbox::{Blank, Folders, Machine, Output, StartError};
 use store::nats::{CodeStore, LogSink};
 
-use super::crew::{Crew, Member};
+use super::crew::{Crews, Member};
 use super::turns::Turns;
 use super::{Backend, Failure, Sandbox, Stage};
 use crate::code::{self, Cache, Relay, Unpacked};
@@ -28,7 +28,7 @@ pub struct Real {
     code: Rc<Cache<Arc<Relay>>>,
     relay: Arc<Relay>,
     turns: Turns,
-    crews: std::cell::RefCell<rustc_hash::FxHashMap<model::VersionId, Rc<Crew<Process>>>>,
+    crews: Crews<Process>,
     logs: LogSink,
     memory_limit: Option<u64>,
 }
@@ -53,7 +53,7 @@ impl Real {
             code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,
             turns: Turns::new(cores),
-            crews: Default::default(),
+            crews: Crews::new(cores),
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })
@@ -102,8 +102,7 @@ impl Backend for Real {
         stage.set(Stage::Init);
         let folders = Folders { code: code.path(), layers: layers.as_deref().map(Unpacked::path) };
         let sandbox = turn.end_with(blank.start(version, folders, self.log_for(version))).await?;
-        let crew = self.crews.borrow_mut().entry(version.id).or_insert_with(|| Crew::new(usize::MAX)).clone();
-        Ok(crew.enlist(Process { sandbox, code, layers }))
+        Ok(self.crews.enlist(version.id, Process { sandbox, code, layers }))
     }
 
     fn is_backlogged(&self) -> bool {
