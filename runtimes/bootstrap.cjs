@@ -13,14 +13,8 @@ const [READY, RESULT, ERROR, FATAL] = [0, 1, 2, 3];
 const EVENT_HEADER_BYTES = 60;
 const inbox = Buffer.allocUnsafeSlow(16 * 1024);
 
-const FUNCTION_ARN = process.env.LANTERNFISH_FUNCTION_ARN;
-const FIXED_CONTEXT = {
-  functionName: process.env.AWS_LAMBDA_FUNCTION_NAME,
-  functionVersion: process.env.AWS_LAMBDA_FUNCTION_VERSION,
-  memoryLimitInMB: process.env.AWS_LAMBDA_FUNCTION_MEMORY_SIZE,
-  logGroupName: process.env.AWS_LAMBDA_LOG_GROUP_NAME,
-  logStreamName: process.env.AWS_LAMBDA_LOG_STREAM_NAME,
-};
+// Copied, because each look at `process.env` is a call into C++.
+const SETTINGS = { ...process.env };
 
 let current = { token: Buffer.alloc(8), trace: "" };
 let whenLoopEmpties = () => {};
@@ -65,10 +59,15 @@ function invoke(handler, event, done) {
     if (error == null && context.callbackWaitsForEmptyEventLoop) whenLoopEmpties = () => succeed(result);
     else settle(error, result);
   };
+  // Spreading the fixed fields into this would take as long as all the rest of an invoke.
   const context = {
-    ...FIXED_CONTEXT,
+    functionName: SETTINGS.AWS_LAMBDA_FUNCTION_NAME,
+    functionVersion: SETTINGS.AWS_LAMBDA_FUNCTION_VERSION,
+    memoryLimitInMB: SETTINGS.AWS_LAMBDA_FUNCTION_MEMORY_SIZE,
+    logGroupName: SETTINGS.AWS_LAMBDA_LOG_GROUP_NAME,
+    logStreamName: SETTINGS.AWS_LAMBDA_LOG_STREAM_NAME,
     awsRequestId: event.requestId,
-    invokedFunctionArn: FUNCTION_ARN + event.arnSuffix,
+    invokedFunctionArn: SETTINGS.LANTERNFISH_FUNCTION_ARN + event.arnSuffix,
     callbackWaitsForEmptyEventLoop: true,
     getRemainingTimeInMillis: () => Math.max(0, event.deadlineMs - Date.now()),
     done: settle,
