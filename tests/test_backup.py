@@ -2,7 +2,7 @@
 
 import os
 
-from harness import zip_of
+from harness import returning, zip_of
 
 
 def test_a_backup_brings_tenants_functions_and_code_to_a_new_cluster(own_cluster, tmp_path):
@@ -14,10 +14,7 @@ def test_a_backup_brings_tenants_functions_and_code_to_a_new_cluster(own_cluster
     second = zip_of({"index.py": "def handler(event, context): return 'second'", "bulk": bulk})
     tenant.client.update_function_code(FunctionName="sample", ZipFile=second)
     for index in range(120):
-        tenant.client.create_function(
-            FunctionName=f"f{index}", Runtime="python3.11", Role="arn:aws:iam::123456789012:role/r",
-            Handler="index.handler", Code={"ZipFile": zip_of({"index.py": f"# {index}"})},
-        )  # fmt: skip
+        tenant.deploy(f"f{index}", code=returning(index))
 
     def everything():
         return [*tenant.client.get_paginator("list_functions").paginate().search("Functions")]

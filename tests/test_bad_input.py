@@ -10,9 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 import urllib3
 from botocore.exceptions import ClientError
-from harness import Caller, eventually, refused, sample_code, zip_of
-
-INVOKE = "/2015-03-31/functions/sample/invocations"
+from harness import INVOKE, Caller, eventually, refused, sample_code, zip_of
 
 
 @pytest.fixture

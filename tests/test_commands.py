@@ -118,16 +118,10 @@ def test_limit_list_and_delete(tenant, cli):
     tenant.deploy(Publish=True)
     cli("alias", "sample:live", "1")
 
-    assert (
-        cli("limit", "sample", "30")
-        == cli("limit", "sample")
-        == {"reserved": 30, "account": 100, "unreserved": 70}
-    )
-    assert (
-        cli("limit", "sample", "--remove")
-        == cli("limit")
-        == {"reserved": None, "account": 100, "unreserved": 100}
-    )
+    limited = {"reserved": 30, "account": 100, "unreserved": 70}
+    assert cli("limit", "sample", "30") == cli("limit", "sample") == limited
+    unlimited = {"reserved": None, "account": 100, "unreserved": 100}
+    assert cli("limit", "sample", "--remove") == cli("limit") == unlimited
     assert re.search(r"sample +python3.11 +128 MB", tenant.cli("list").stdout)
     assert "--yes" in tenant.cli("delete", "sample", check=False, input="y").stderr
     for target in "sample:live", "sample:1":

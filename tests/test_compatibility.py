@@ -3,9 +3,7 @@
 import re
 
 import botocore.session
-from harness import ROOT, refused, zip_of
-
-SAMPLE = {"FunctionName": "sample"}
+from harness import ROOT, SAMPLE, refused, returning
 
 
 def listed_under(heading):
@@ -35,9 +33,8 @@ def test_a_call_that_we_lack_says_so(client):
 def test_sts_names_the_account_that_arns_have(tenant):
     sts = tenant.connect("sts")
     identity = sts.get_caller_identity()
-    assert (
-        identity["Account"] == tenant.deploy()["FunctionArn"].split(":")[4] == identity["Arn"].split(":")[4]
-    )
+    account = tenant.deploy()["FunctionArn"].split(":")[4]
+    assert identity["Account"] == identity["Arn"].split(":")[4] == account
     with refused(400, "InvalidAction"):
         sts.get_session_token()
 
@@ -53,10 +50,8 @@ def test_the_calls_that_terraform_makes_for_a_function_an_alias_and_a_url(tenant
     client.add_permission(**live, **public, FunctionUrlAuthType="NONE")
 
     read = client.get_function(**SAMPLE)
-    assert (read["Configuration"]["State"], read["Concurrency"]) == (
-        "Active",
-        {"ReservedConcurrentExecutions": 5},
-    )
+    assert read["Configuration"]["State"] == "Active"
+    assert read["Concurrency"] == {"ReservedConcurrentExecutions": 5}
     assert client.get_function_code_signing_config(**SAMPLE)["CodeSigningConfigArn"] == ""
     assert client.get_function_url_config(**live)["AuthType"] == "NONE"
 
@@ -72,13 +67,10 @@ def test_the_calls_that_terraform_makes_for_a_function_an_alias_and_a_url(tenant
         TracingConfig={"Mode": "PassThrough"},
         VpcConfig={"SubnetIds": [], "SecurityGroupIds": [], "Ipv6AllowedForDualStack": False},
     )
-    code = zip_of({"index.py": "handler = lambda *_: 2"})
+    code = returning(2)
     client.update_function_code(**SAMPLE, ZipFile=code, Architectures=read["Configuration"]["Architectures"])
-    published = client.publish_version(**SAMPLE)
-    assert (
-        client.get_function_configuration(FunctionName=published["FunctionArn"])["LastUpdateStatus"]
-        == "Successful"
-    )
+    published = client.publish_version(**SAMPLE)["FunctionArn"]
+    assert client.get_function_configuration(FunctionName=published)["LastUpdateStatus"] == "Successful"
     assert client.list_versions_by_function(**SAMPLE, MaxItems=10_000)["Versions"][-1]["Version"] == "2"
     client.update_alias(**SAMPLE, Name="live", FunctionVersion="2", Description="", RoutingConfig={})
     assert tenant.invoke("sample:live").result == 2

@@ -3,13 +3,7 @@
 import signal
 from contextlib import contextmanager
 
-from harness import at_once, refused, zip_of
-
-SAMPLE = {"FunctionName": "sample"}
-
-
-def returning(value):
-    return zip_of({"index.py": f"handler = lambda *_: {value}"})
+from harness import SAMPLE, at_once, refused, returning
 
 
 @contextmanager

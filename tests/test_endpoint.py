@@ -7,9 +7,7 @@ import ssl
 
 import pytest
 import urllib3
-from harness import BINARY, Http2, dial, refused, run
-
-INVOKE = "/2015-03-31/functions/sample/invocations"
+from harness import BINARY, INVOKE, Http2, dial, refused, run
 
 
 def invoke_from_afar(cluster, caller, scheme):

@@ -2,18 +2,17 @@
 
 import os
 import random
-import re
 import shutil
 import signal
 import subprocess
-import urllib.request
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import eventually, refused, run
+from harness import eventually, refused, run, skip_unless
 from harness.events import dead_letters, deploy, runs, send
+from urllib3.exceptions import HTTPError
 
 STORES = ["nats-0", "nats-1", "nats-2"]
 
@@ -34,15 +33,12 @@ class Scene:
         self.tenant.client.delete_function_concurrency(FunctionName="mail")
         eventually(lambda: self.sent <= {run["id"] for run in runs(self.tenant)})
 
-    def node(self, name):
-        return next(node for node in self.cluster.description["nodes"] if node["name"] == name)
-
     def disk(self, name):
-        return Path(self.node(name)["data_dir"])
+        return Path(self.cluster.node(name)["data_dir"])
 
     def kill(self, *names):
         for name in names:
-            self.cluster.signal(self.node(name), signal.SIGKILL)
+            self.cluster.signal(self.cluster.node(name), signal.SIGKILL)
             self.cluster.cli("node", "stop", name)
 
     def start(self, *names):
@@ -57,10 +53,9 @@ class Scene:
 
     def metric(self, role, name):
         try:
-            pages = [urllib.request.urlopen(it["metrics"]).read().decode() for it in self.cluster.nodes(role)]
-        except OSError:  # A node is still starting. No test may wait for 0.
+            return self.cluster.metric(role, name)
+        except HTTPError:  # A node is still starting. No test may wait for 0.
             return 0
-        return sum(float(value) for page in pages for value in re.findall(rf"^{name}\S* (\S+)$", page, re.M))
 
     def until_copies(self, copies):
         """Waits until so many stores have all events and all code."""
@@ -139,8 +134,7 @@ def test_every_disk_is_damaged_in_turn_and_repaired(scene, damage):
 
 @contextmanager
 def small_disks(scene):
-    if os.geteuid() != 0:
-        (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)("mounting a small disk takes root")
+    skip_unless(os.geteuid() == 0, "mounting a small disk takes root")
     try:
         for store in STORES:
             scene.replace_disk(
@@ -154,7 +148,7 @@ def small_disks(scene):
 
 def signal_wardens(scene, number):
     """Each is its server's only child."""
-    for pid in (scene.node(store)["pid"] for store in STORES):
+    for pid in (scene.cluster.node(store)["pid"] for store in STORES):
         os.kill(int(Path(f"/proc/{pid}/task/{pid}/children").read_text()), number)
 
 

@@ -9,9 +9,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import Http2, dial, eventually
+from harness import INVOKE, Http2, dial, eventually
 
-INVOKE = "/2015-03-31/functions/sample/invocations"
 ELSEWHERE = "127.0.0.77"
 MB = 1 << 20
 CONNECTIONS, MEMORY_MB = 100, 32

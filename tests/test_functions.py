@@ -5,13 +5,7 @@ import hashlib
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import at_once, refused, sample_code, zip_of
-
-SAMPLE = {"FunctionName": "sample"}
-
-
-def returning(value):
-    return zip_of({"index.py": f"def handler(event, context): return {value!r}"})
+from harness import SAMPLE, at_once, refused, returning, sample_code
 
 
 def test_a_function_reads_back_as_it_was_created(tenant, client):
@@ -98,9 +92,8 @@ def test_an_alias_keeps_its_version_from_being_deleted(tenant, client):
 
     assert client.get_alias(**SAMPLE, Name="live")["AliasArn"] == alias["AliasArn"]
     assert client.get_function_configuration(FunctionName=alias["AliasArn"])["Version"] == "1"
-    assert [alias["Name"] for alias in client.list_aliases(**SAMPLE, FunctionVersion="1")["Aliases"]] == [
-        "live"
-    ]
+    [listed] = client.list_aliases(**SAMPLE, FunctionVersion="1")["Aliases"]
+    assert listed["Name"] == "live"
     with refused(409, "ResourceConflictException"):
         client.create_alias(**SAMPLE, Name="live", FunctionVersion="1")
     with refused(404, "ResourceNotFoundException"):
@@ -118,12 +111,8 @@ def test_a_weighted_alias_splits_invokes(tenant, client):
     tenant.deploy(code=returning("1"), Publish=True)
     client.update_function_code(**SAMPLE, ZipFile=returning("2"), Publish=True)
     quarter = {"AdditionalVersionWeights": {"2": 0.25}}
-    assert (
-        client.create_alias(**SAMPLE, Name="live", FunctionVersion="1", RoutingConfig=quarter)[
-            "RoutingConfig"
-        ]
-        == quarter
-    )
+    alias = client.create_alias(**SAMPLE, Name="live", FunctionVersion="1", RoutingConfig=quarter)
+    assert alias["RoutingConfig"] == quarter
 
     answers = [tenant.invoke("sample:live") for _ in range(400)]
 
@@ -158,18 +147,14 @@ def test_pages_hold_every_item_once(tenant, client):
         client.create_alias(FunctionName="a", Name=f"v{version}", FunctionVersion=str(version))
 
     def listed(operation, field, **arguments):
-        return list(
-            client.get_paginator(operation)
-            .paginate(**arguments, PaginationConfig={"PageSize": 2})
-            .search(field)
-        )
+        pages = client.get_paginator(operation).paginate(**arguments, PaginationConfig={"PageSize": 2})
+        return list(pages.search(field))
 
     assert listed("list_functions", "Functions[].FunctionName") == names
     arns = listed("list_functions", "Functions[].FunctionArn", FunctionVersion="ALL")
     assert len(arns) == len(set(arns)) == 20
-    assert listed("list_versions_by_function", "Versions[].Version", FunctionName="a")[1:] == list(
-        map(str, range(1, 12))
-    )
+    versions = listed("list_versions_by_function", "Versions[].Version", FunctionName="a")
+    assert versions == ["$LATEST", *map(str, range(1, 12))]
     assert len(set(listed("list_aliases", "Aliases[].Name", FunctionName="a"))) == 10
 
 
@@ -198,36 +183,25 @@ def test_changes_that_race_through_different_nodes_take_turns(cluster):
             try:
                 return bool(change(clients[index % 2], index))
             except ClientError as error:
-                assert error.response["Error"]["Code"] in (
-                    "PreconditionFailedException",
-                    "InvalidParameterValueException",
-                )
+                code = error.response["Error"]["Code"]
+                assert code in ("PreconditionFailedException", "InvalidParameterValueException")
                 return False
 
         return sum(at_once(20, attempt))
 
-    assert (
-        winners(
-            lambda client, i: client.update_function_configuration(
-                **SAMPLE, Timeout=i + 1, RevisionId=revision
-            )
-        )
-        == 1
-    )
-    assert (
-        winners(lambda client, i: client.create_alias(**SAMPLE, Name=f"a{i}", FunctionVersion="$LATEST"))
-        == 20
-    )
-    assert len(clients[0].list_aliases(**SAMPLE)["Aliases"]) == 20
-    at_once(20, lambda i: tenant.deploy(f"f{i}"))
-    assert (
-        winners(
-            lambda client, i: client.put_function_concurrency(
-                FunctionName=f"f{i}", ReservedConcurrentExecutions=3
-            )
-        )
-        == 3
-    )
+    def update_that_revision(client, index):
+        return client.update_function_configuration(**SAMPLE, Timeout=index + 1, RevisionId=revision)
+
+    def add_an_alias(client, index):
+        return client.create_alias(**SAMPLE, Name=f"a{index}", FunctionVersion="$LATEST")
+
+    def reserve_three(client, index):
+        return client.put_function_concurrency(FunctionName=f"f{index}", ReservedConcurrentExecutions=3)
+
+    assert winners(update_that_revision) == 1
+    assert winners(add_an_alias) == len(clients[0].list_aliases(**SAMPLE)["Aliases"]) == 20
+    at_once(20, lambda index: tenant.deploy(f"f{index}"))
+    assert winners(reserve_three) == 3
 
 
 def test_tags_come_and_go(tenant, client):

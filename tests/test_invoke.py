@@ -8,9 +8,8 @@ from harness import eventually, zip_of
 
 
 def test_a_handler_gets_its_event_its_context_and_its_environment(tenant, runtime):
-    arn = tenant.deploy(runtime=runtime, MemorySize=256, Environment={"Variables": {"GREETING": "¡hola!"}})[
-        "FunctionArn"
-    ]
+    environment = {"Variables": {"GREETING": "¡hola!"}}
+    arn = tenant.deploy(runtime=runtime, MemorySize=256, Environment=environment)["FunctionArn"]
     echo = {"seats": ["A1", "Ä2 🎟"], "price": 99.5, "gift": None}
 
     answer = tenant.invoke(event={"echo": echo})

@@ -2,7 +2,7 @@
 
 import json
 
-from harness import Caller, eventually
+from harness import INVOKE, Caller, eventually
 
 KEYS = "/lanternfish/v1/keys"
 
@@ -22,7 +22,7 @@ def test_a_new_key_works_at_once_and_a_revoked_one_stops(cluster, tenant):
     assert len(listed.json()["keys"]) == 2 and second.secret_access_key.encode() not in listed.data
     assert second.http("DELETE", f"{KEYS}/{tenant.access_key_id}").status == 204
     eventually(lambda: is_refused_everywhere(tenant), within=5)
-    assert tenant.http("POST", "/2015-03-31/functions/sample/invocations").status == 403
+    assert tenant.http("POST", INVOKE).status == 403
 
 
 def test_a_tenant_manages_only_its_own_keys_and_an_operator_anyones(cluster, tenant):

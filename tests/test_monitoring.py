@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 import urllib3
-from harness import ROOT, eventually, refused, require, run, zip_of
+from harness import INVOKE, ROOT, eventually, refused, require, run, zip_of
 
 DEPLOY = ROOT / "deploy"
 
@@ -56,11 +56,8 @@ def test_the_dashboard_and_the_alerts_use_metrics_that_exist(cluster, tenant, qu
     tenant.invoke(InvocationType="Event")
     panels = json.loads((DEPLOY / "dashboard.json").read_text())["panels"]
     expressions = [target["expr"] for panel in panels for target in panel.get("targets", [])]
-    names = set(
-        re.findall(
-            r"\b(?:lanternfish|etcd|process)_\w+", f"{expressions} {(DEPLOY / 'alerts.yml').read_text()}"
-        )
-    )
+    alerts = (DEPLOY / "alerts.yml").read_text()
+    names = set(re.findall(r"\b(?:lanternfish|etcd|process)_\w+", f"{expressions} {alerts}"))
     # A counter of mishaps appears with the first one.
     source = "".join(file.read_text() for file in ROOT.glob("crates/*/src/**/*.rs"))
     expected = {name for name in names if f'counter!("{name}"' not in source}
@@ -87,10 +84,8 @@ def test_an_invoke_that_the_platform_failed_is_logged_with_its_request_id(own_cl
     with refused(503, "ServiceException") as failure:
         tenant.invoke()
 
-    assert (
-        failure.value.response["ResponseMetadata"]["RequestId"]
-        in (cluster.dir / "logs/frontend-0.log").read_text()
-    )
+    request_id = failure.value.response["ResponseMetadata"]["RequestId"]
+    assert request_id in (cluster.dir / "logs/frontend-0.log").read_text()
 
 
 def test_a_handler_is_given_the_callers_traceparent(tenant):
@@ -98,7 +93,7 @@ def test_a_handler_is_given_the_callers_traceparent(tenant):
     tenant.deploy(code=zip_of({"index.py": code}))
     parent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
 
-    answer = tenant.http("POST", "/2015-03-31/functions/sample/invocations", {}, {"traceparent": parent})
+    answer = tenant.http("POST", INVOKE, {}, {"traceparent": parent})
 
     assert answer.json() == parent
     assert tenant.invoke().result is None

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Load, eventually
+from harness import INVOKE, Load, eventually
 
 
 def test_a_tenant_at_its_limit_moves_and_moves_back_with_no_failed_invoke(own_cluster):
@@ -34,7 +34,7 @@ def test_a_run_that_is_left_behind_still_counts_against_the_limit(own_cluster):
         move = pool.submit(cluster.cli, "partition", "take", 1, "--tenant", tenant.name)
         eventually(lambda: partitions(cluster)[1]["tenants"] == 1)
 
-        assert tenant.http("POST", "/2015-03-31/functions/sample/invocations", b"{}").status == 503
+        assert tenant.http("POST", INVOKE, b"{}").status == 503
         assert f"Moving: tenant {tenant.name}, from partition 0 to 1" in cluster.cli("status").stdout
         assert long_run.result().result
         move.result()

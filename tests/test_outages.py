@@ -9,17 +9,10 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
-from harness import Http2, at_once, dial, eventually
+from harness import INVOKE, Http2, at_once, dial, eventually
 
 # Longer than any owner's proof from etcd lasts. OUTAGE_S=600 runs the full ten minutes.
 OUTAGE_S = int(os.environ.get("OUTAGE_S", "5"))
-
-
-def kill_all(cluster, *roles):
-    nodes = [node for role in roles for node in cluster.nodes(role)]
-    for node in nodes:
-        cluster.signal(node, SIGKILL)
-    return nodes
 
 
 def restart(cluster, nodes):
@@ -78,7 +71,7 @@ def test_invokes_go_on_while_the_control_plane_is_down(own_cluster):
         tenant.deploy(f"cold{index}", Environment={"Variables": {"GREETING": str(index)}})
     tenant.deploy("unfetched", "nodejs20.x")
 
-    dead = kill_all(cluster, "control", "etcd")
+    dead = cluster.kill_all("control", "etcd")
 
     for index in range(5):
         until = time.monotonic() + OUTAGE_S / 5
@@ -91,7 +84,7 @@ def test_invokes_go_on_while_the_control_plane_is_down(own_cluster):
         tenant.client.put_function_concurrency(FunctionName="warm", ReservedConcurrentExecutions=1)
     assert refusal.value.response["ResponseMetadata"]["HTTPStatusCode"] in (500, 503)
 
-    dead += kill_all(cluster, "nats")
+    dead += cluster.kill_all("nats")
 
     assert warm in sandboxes_of_runs_at_once(tenant, 4, "warm")
 
@@ -130,7 +123,7 @@ def test_requests_cancelled_while_a_front_end_is_paused_take_no_others_with_them
     tenant = cluster.new_tenant(concurrency=1000)
     tenant.deploy()
     client = Http2(dial(cluster.endpoints[0]))
-    request = tenant.sign("POST", "/2015-03-31/functions/sample/invocations", b'{"echo": 7}')
+    request = tenant.sign("POST", INVOKE, b'{"echo": 7}')
 
     cluster.signal(cluster.nodes("frontend")[0], SIGSTOP)
     for _ in range(100):
@@ -179,7 +172,7 @@ def test_losing_every_placement_node_kills_nothing_that_is_running_or_warm(own_c
     with ThreadPoolExecutor(2) as pool:
         long_run = pool.submit(tenant.invoke, event={"print": "begun", "sleep_ms": 8000})
         eventually(lambda: "begun" in tenant.cli("logs", "sample").stdout)
-        dead = kill_all(cluster, "placement")
+        dead = cluster.kill_all("placement")
         patient = pool.submit(tenant.invoke)
         assert long_run.result().result["sandbox"] in sandboxes
         restart(cluster, dead)

@@ -1,12 +1,10 @@
 """Many cold starts at once, and sandboxes that are started before they are asked for."""
 
 import os
-import re
 import signal
 import time
 
-import urllib3
-from harness import at_once, eventually, refused, zip_of
+from harness import SAMPLE, at_once, eventually, refused, zip_of
 
 # Says when its init ended, by the clock that the test reads too.
 STAMPED = b"""
@@ -24,11 +22,6 @@ def stamped(says="hello", padding=0):
     return zip_of({"index.py": STAMPED, "helper.py": helper, "padding": os.urandom(padding)})
 
 
-def workers_total(cluster, metric):
-    pages = (urllib3.request("GET", node["metrics"]).data.decode() for node in cluster.nodes("worker"))
-    return sum(float(value) for page in pages for value in re.findall(rf"^{metric}\S* (\S+)$", page, re.M))
-
-
 def resident(cluster):
     return sum(host["resident"] for host in cluster.status()["hosts"] if host["condition"] == "serving")
 
@@ -42,10 +35,9 @@ def test_a_burst_shares_one_zip_and_gets_sandboxes_ahead_which_then_age_out(own_
     results = at_once(24, lambda _: tenant.invoke(event={"sleep_s": 3}).result)
 
     assert {result["says"] for result in results} == {"hello"}
-    assert workers_total(cluster, "lanternfish_code_origin_bytes_total") < len(code) * len(
-        cluster.nodes("worker")
-    )
-    assert workers_total(cluster, "lanternfish_sandboxes_started_ahead_total") > 0
+    fetched_from_the_store = cluster.metric("worker", "lanternfish_code_origin_bytes_total")
+    assert fetched_from_the_store < len(code) * len(cluster.nodes("worker"))
+    assert cluster.metric("worker", "lanternfish_sandboxes_started_ahead_total") > 0
     eventually(lambda: resident(cluster) == 0)
 
 
@@ -65,8 +57,7 @@ def test_code_on_a_workers_disk_starts_with_every_store_dead_even_after_a_restar
     tenant.deploy("unseen", code=stamped("unseen"), Timeout=2)
     first = tenant.invoke("seen").result
 
-    for node in cluster.nodes("nats") + cluster.nodes("worker"):
-        cluster.signal(node, signal.SIGKILL)
+    cluster.kill_all("nats", "worker")
     eventually(lambda: resident(cluster) == 0)
     cluster.cli("node", "start", "worker-0")
 
@@ -83,7 +74,7 @@ def test_idle_sandboxes_are_evicted_when_their_measured_memory_passes_the_limit(
         tenant.deploy(name, code=hoarder, MemorySize=256)
     older, newer = (tenant.invoke(name).result["sandbox"] for name in ("older", "newer"))
 
-    eventually(lambda: workers_total(cluster, "lanternfish_sandboxes_evicted_for_memory_total") > 0)
+    eventually(lambda: cluster.metric("worker", "lanternfish_sandboxes_evicted_for_memory_total") > 0)
 
     assert tenant.invoke("newer").result["sandbox"] == newer
     assert tenant.invoke("older").result["sandbox"] != older
@@ -131,6 +122,9 @@ def test_provisioning_is_listed_and_held_to_lambdas_rules(tenant, client):
             FunctionName="sample", Qualifier=qualifier, ProvisionedConcurrentExecutions=count
         )
 
+    def provisioned():
+        return client.list_provisioned_concurrency_configs(**SAMPLE)["ProvisionedConcurrencyConfigs"]
+
     arn = tenant.deploy(Publish=True)["FunctionArn"].removesuffix(":1")
     with refused(400, "InvalidParameterValueException", "unpublished"):
         provision("$LATEST", 1)
@@ -144,12 +138,8 @@ def test_provisioning_is_listed_and_held_to_lambdas_rules(tenant, client):
     assert provision("1", 2)["RequestedProvisionedConcurrentExecutions"] == 2
     with refused(400, "InvalidParameterValueException", "reserved"):
         client.put_function_concurrency(FunctionName="sample", ReservedConcurrentExecutions=1)
-    [listed] = client.list_provisioned_concurrency_configs(FunctionName="sample")[
-        "ProvisionedConcurrencyConfigs"
-    ]
+    [listed] = provisioned()
     assert (listed["FunctionArn"], listed["RequestedProvisionedConcurrentExecutions"]) == (f"{arn}:1", 2)
 
     client.delete_function(FunctionName="sample", Qualifier="1")
-    assert not client.list_provisioned_concurrency_configs(FunctionName="sample")[
-        "ProvisionedConcurrencyConfigs"
-    ]
+    assert not provisioned()

@@ -5,9 +5,8 @@ import http.client
 import json
 
 import pytest
-from harness import browse, eventually, refused, zip_of
+from harness import SAMPLE, browse, eventually, refused, zip_of
 
-SAMPLE = {"FunctionName": "sample"}
 # Answers with the event, unless it is told what to return.
 MIRROR = zip_of(
     {
@@ -50,7 +49,7 @@ def test_a_request_becomes_lambdas_event(url):
     assert binary["isBase64Encoded"] and base64.b64decode(binary["body"]) == bytes(range(256)) * 1000
 
 
-def returning(url, result):
+def response_to(url, result):
     return browse("POST", url + "return", json.dumps(result).encode(), {"Content-Type": "application/json"})
 
 
@@ -64,12 +63,12 @@ def test_a_result_may_describe_the_response(url):
         "isBase64Encoded": True,
     }
 
-    response = returning(url, result)
+    response = response_to(url, result)
 
     assert (response.status, response.data) == (201, b"\0\1\xff")
     assert (response.headers["Content-Type"], response.headers["X-Left"]) == ("image/png", "7")
     assert response.headers.getlist("Set-Cookie") == ["a=1", "b=2"]
-    assert returning(url, [404]).json() == [404]
+    assert response_to(url, [404]).json() == [404]
 
 
 def test_a_cookie_cannot_be_set_for_other_functions_urls(url):
@@ -82,7 +81,7 @@ def test_a_cookie_cannot_be_set_for_other_functions_urls(url):
         ],
     }
 
-    cookies = returning(url, result).headers.getlist("Set-Cookie")
+    cookies = response_to(url, result).headers.getlist("Set-Cookie")
 
     assert cookies == ["a=1", "b=2; Path=/domain; Secure", "domain=3"]
 
@@ -90,8 +89,8 @@ def test_a_cookie_cannot_be_set_for_other_functions_urls(url):
 def test_a_failure_is_a_502_that_tells_strangers_nothing(url):
     for response in [
         browse("GET", url + "crash"),
-        returning(url, {"statusCode": 101}),
-        returning(url, {"statusCode": 200, "headers": {"X": "split\r\nY: 1"}}),
+        response_to(url, {"statusCode": 101}),
+        response_to(url, {"statusCode": 200, "headers": {"X": "split\r\nY: 1"}}),
     ]:
         assert (response.status, response.data) == (502, b"Internal Server Error")
     assert browse("POST", url, bytes(5_000_000)).status == 413, "too large once it is in base64"

@@ -1,9 +1,9 @@
 """What the tests share: a cluster, its tenants, functions to deploy, and ways to wait and to expect."""
 
 from .cluster import BINARY, Cluster
-from .code import RUNTIMES, sample_code, zip_of
+from .code import RUNTIMES, returning, sample_code, zip_of
 from .http2 import Http2, dial
 from .load import Load
 from .machines import Machines
 from .support import ROOT, at_once, browse, eventually, exclusively, refused, require, run, skip_unless
-from .tenant import ROLE, Answer, Caller, Tenant
+from .tenant import INVOKE, ROLE, SAMPLE, Answer, Caller, Tenant

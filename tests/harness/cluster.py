@@ -1,7 +1,9 @@
 import json
 import os
+import re
 import shutil
 import uuid
+from signal import SIGKILL
 
 import urllib3
 
@@ -76,6 +78,18 @@ class Cluster:
 
     def signal(self, node, signal):
         os.kill(node["pid"], signal)
+
+    def kill_all(self, *roles):
+        """Gives the nodes that it killed."""
+        nodes = [node for role in roles for node in self.nodes(role)]
+        for node in nodes:
+            self.signal(node, SIGKILL)
+        return nodes
+
+    def metric(self, role, name):
+        """Its sum over the role's nodes, and over all labels."""
+        pages = (urllib3.request("GET", node["metrics"]).data.decode() for node in self.nodes(role))
+        return sum(float(value) for page in pages for value in re.findall(rf"^{name}\S* (\S+)$", page, re.M))
 
     def status(self):
         return json.loads(self.cli("status", "--json").stdout)

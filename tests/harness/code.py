@@ -19,6 +19,11 @@ def zip_of(files, compression=zipfile.ZIP_DEFLATED):
     return buffer.getvalue()
 
 
+def returning(value):
+    """A zip whose Python handler does nothing but return this."""
+    return zip_of({"index.py": f"def handler(event, context): return {value!r}"})
+
+
 @functools.cache
 def sample_code(runtime="python3.11"):
     """One handler in three languages. tests/functions/python/index.py says what it does."""

@@ -17,6 +17,9 @@ from .service_model import check_response
 from .support import run
 
 ROLE = "arn:aws:iam::123456789012:role/test"
+# The function that `Tenant.deploy` makes unless told otherwise: as boto3 names it, and its path for invokes.
+SAMPLE = {"FunctionName": "sample"}
+INVOKE = "/2015-03-31/functions/sample/invocations"
 
 # One session, because loading the service model is slow. Sessions are not safe for threads; clients are.
 _SESSION, _SESSION_LOCK = boto3.Session(), threading.Lock()
