@@ -52,17 +52,21 @@ def cluster(own_cluster):
 @pytest.fixture
 def cut_off(cluster):
     """Call it to part the first front-end from etcd for good."""
-    file, frontend = cluster.dir / "machine.json", cluster.nodes("frontend")[0]["name"]
+    return wire_to_etcd(cluster, cluster.nodes("frontend")[0]["name"])
+
+
+def wire_to_etcd(cluster, name):
+    file = cluster.dir / "machine.json"
     original = file.read_text()
     machine, wires = json.loads(original), []
     for node in machine["topology"]["nodes"]:
         if node["role"] == "etcd":
             wires.append(Wire(node["address"]))
             node["address"] = wires[-1].address
-    cluster.cli("node", "stop", frontend)
+    cluster.cli("node", "stop", name)
     file.write_text(json.dumps(machine))
-    cluster.cli("node", "start", frontend)
-    cluster.until_ready(frontend)
+    cluster.cli("node", "start", name)
+    cluster.until_ready(name)
     file.write_text(original)
     return lambda: [wire.cut() for wire in wires]
 
@@ -127,6 +131,25 @@ def test_a_url_that_was_closed_runs_nothing_there_either(cluster, cut_off, tenan
     client.delete_function_url_config(**MAIL)
     client.create_function_url_config(**MAIL, AuthType="NONE")
     assert status(public) == 403, "a new URL does not bring the old one back"
+
+
+def test_a_revoked_key_changes_nothing_when_the_control_node_is_cut_off_too(cluster, cut_off, tenant):
+    behind, ahead = (node["name"] for node in cluster.nodes("control"))
+    thief = Caller(cluster, tenant.http("POST", KEYS).json())
+    cut_off_control = wire_to_etcd(cluster, behind)
+
+    def changes():
+        paths = [f"/lanternfish/v1/dead-letters/{action}" for action in ("purge", "redrive")]
+        return {thief.http("POST", path, {}).status for path in paths}
+
+    eventually(lambda: changes() == {200})
+    cut_off()
+    cut_off_control()
+
+    eventually(lambda: tenant.http("DELETE", f"{KEYS}/{thief.access_key_id}").status in (204, 404))
+    cluster.cli("node", "stop", ahead)
+
+    assert changes() == {503}
 
 
 def test_a_thiefs_flood_of_changes_neither_blocks_the_revocation_nor_outlives_it(own_cluster):

@@ -142,7 +142,13 @@ impl FromRequestParts<Arc<Control>> for Operator {
 
     async fn from_request_parts(parts: &mut Parts, control: &Arc<Control>) -> Result<Self> {
         match principal(parts)? {
-            Principal::Operator => Ok(Self(control.clone())),
+            Principal::Operator => {
+                // Our own catalog will do for reading, so that status can be had while etcd is down.
+                if let Some(key) = signing_key(&parts.headers).filter(|_| !parts.method.is_safe()) {
+                    check_unrevoked(&*control.catalog().await?, key)?;
+                }
+                Ok(Self(control.clone()))
+            }
             Principal::Tenant(_) => Err(Error::forbidden("This call needs an operator's key")),
         }
     }

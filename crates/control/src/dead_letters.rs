@@ -34,6 +34,10 @@ async fn ask(
     action: DeadLetterAction,
     filter: DeadLetterFilter,
 ) -> Result<Json<DeadLetterPage>> {
+    if matches!(action, DeadLetterAction::Redrive | DeadLetterAction::Purge) {
+        // Only etcd is sure to know whether the key has been revoked.
+        caller.account().await?;
+    }
     let page = caller.control.dispatchers.inquire(&Inquiry { tenant: caller.id, action, filter }).await;
     page.map(Json).map_err(|cause| unavailable("The event queue could not confirm this call", &cause))
 }

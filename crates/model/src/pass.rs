@@ -8,7 +8,6 @@ use smol_str::SmolStr;
 
 use crate::{Catalog, FunctionUrl, InvokeError, Revision, Target};
 
-
 /// Empty for a queued event, which was checked when it was accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pass {
