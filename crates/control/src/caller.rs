@@ -40,10 +40,8 @@ impl Caller {
             let old = self.account_in(catalog)?;
             let mut new = Account::clone(old);
             let answer = edit(&mut new)?;
-            Ok((
-                Change::account(catalog.revision, old, &new),
-                (new.moved.is_none().then_some(new.tenant.partition), answer),
-            ))
+            let settled_in = new.moved.is_none().then_some(new.tenant.partition);
+            Ok((Change::account(catalog.revision, old, &new), (settled_in, answer)))
         };
         let (revision, (settled_in, answer)) = {
             let _turn = self.desk.writing.lock().await;

@@ -26,6 +26,7 @@ use backend::{Backend, Real, Simulated};
 use guard::Guard;
 use hosts::Hosts;
 use seat::{Occupant, Start};
+use waiting::Waiting;
 
 /// Serves until it fails or gets SIGTERM. Must be called where [`tokio::task::spawn_local`] works.
 pub async fn run(config: NodeConfig) -> Result<()> {
@@ -37,20 +38,15 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     if settings.simulated_sandboxes {
         links::serve(Worker::new(node, settings, Simulated::new()?), &config, &identity, listener).await
     } else {
-        links::serve(
-            Worker::new(node, settings, Real::open(&config, &identity)?),
-            &config,
-            &identity,
-            listener,
-        )
-        .await
+        let backend = Real::open(&config, &identity)?;
+        links::serve(Worker::new(node, settings, backend), &config, &identity, listener).await
     }
 }
 
 struct Worker<B: Backend> {
     backend: B,
     hosts: Hosts<B::Sandbox>,
-    waiting: waiting::Waiting<B::Sandbox>,
+    waiting: Waiting<B::Sandbox>,
     guard: Guard,
     /// False while memory is short and no idle sandbox is left to evict.
     has_room: Cell<bool>,
@@ -71,15 +67,7 @@ impl<B: Backend> Worker<B> {
             let hosts = Hosts::new(node, settings.sandboxes_per_host, Box::new(starter));
             let runs = metrics::counter!("lanternfish_worker_runs_total");
             let (guard, owed) = Default::default();
-            Self {
-                backend,
-                hosts,
-                waiting: waiting::Waiting::new(),
-                guard,
-                has_room: Cell::new(true),
-                owed,
-                runs,
-            }
+            Self { backend, hosts, waiting: Waiting::new(), guard, has_room: Cell::new(true), owed, runs }
         })
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! - an invoke: `grant`, by the limits in `accounts`, from `seats`; `recount` before a 429; `sweep` afterwards;
 //! - hosts: `member`, `hearing`, `host_clock`, `suspicion`;
-//! - a takeover: `authority`, `inheritance`, `recording`;
+//! - a takeover: `authority`, `inheritance`, `recording`, `backlog`;
 //! - the rest: starts `ahead` of demand and their `ration`, `moving`, `status`.
 
 mod accounts;

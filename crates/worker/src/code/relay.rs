@@ -23,7 +23,7 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use wire::{Identity, Stream};
 
-use super::cache::kept_zip;
+use super::cache::Name;
 
 const CHILDREN: usize = 16;
 /// A prime, so that the roots of successive chunks go round all the workers, whatever their number.
@@ -126,7 +126,7 @@ impl<O: Origin> Relay<O> {
     }
 
     fn read_from_disk(&self, chunk: Chunk) -> Result<Bytes> {
-        let zip = File::open(kept_zip(&self.cache_root, chunk.tenant, chunk.parcel))?;
+        let zip = File::open(Name::new(chunk.tenant, chunk.parcel).zip_in(&self.cache_root))?;
         let mut bytes = vec![0; chunk.len()];
         zip.read_exact_at(&mut bytes, chunk.parcel.span(chunk.index).start as u64)?;
         Ok(bytes.into())

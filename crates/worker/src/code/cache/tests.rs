@@ -88,7 +88,7 @@ async fn a_restarted_worker_needs_no_store_and_trusts_only_the_hash() {
         cache.get(TENANT, damaged).await.unwrap();
         fs::write(unpacked.path().join("app.py"), "lost in a power cut").unwrap();
         let wrong = parcel::seal(damaged, &worker.store.zips.take()[&sound]);
-        fs::write(kept_zip(&cache.root, TENANT, Parcel::of(damaged)), wrong).unwrap();
+        fs::write(Name::new(TENANT, Parcel::of(damaged)).zip_in(&cache.root), wrong).unwrap();
 
         let cache = worker.start(ROOMY);
 

@@ -82,7 +82,7 @@ async fn stampede(workers: &[Conduct]) -> f64 {
             Conduct::Sound => sound.push(relay.clone()),
             Conduct::Lying => {
                 let forgery = parcel::seal(code, &vec![0; store.zip.len()]);
-                std::fs::write(kept_zip(&own, TENANT, Parcel::of(code)), forgery).unwrap();
+                std::fs::write(Name::new(TENANT, Parcel::of(code)).zip_in(&own), forgery).unwrap();
             }
             Conduct::Dead => continue,
             Conduct::Paused => {
