@@ -15,7 +15,8 @@ use crate::keys::{check_unrevoked, signing_key};
 
 /// A tenant's calls in progress on one node. More get 429.
 const MOST_CALLS: usize = 64;
-/// Of the wait for a confirmation. In all it must stay within the 45 s that a front-end waits.
+/// How often the wait for an owner's confirmation may start again. In all it must stay
+/// within the 45 s that a front-end waits.
 const MOST_EXTENSIONS: u32 = 3;
 
 /// A tenant, for the length of one call.
