@@ -8,6 +8,7 @@ from .promises import PROMISES
 
 def report(record):
     """Returns the exit code."""
+    assert record.calls, "there is no record here"
     print(f"{len(record.calls)} calls:", tally(f"{c.status} {c.error or 'ok'}" for c in record.calls))
     print(f"{len(record.changes)} changes:", tally(f"{c.what} {c.status}" for c in record.changes))
     print(f"{len(record.faults)} faults:", tally(fault.kind for fault in record.faults))
