@@ -18,7 +18,6 @@ from .clients import Clients
 from .cluster import KEEP_ALIVE_S, NODES, Cluster, LocalCluster, describe
 from .faults import LocalFaults
 from .leaks import Watch
-from .machine import Machine
 from .record import Journal, Record
 from .report import report
 
@@ -36,12 +35,12 @@ def main():
         case "describe":
             print(describe(options.addresses, options.witness))
         case "timetable":
-            for entry in timetable.timetable(options.seed, options.seconds):
+            for entry in timetable.timetable(options.seed, options.seconds, options.machines):
                 print(json.dumps(vars(entry)))
         case "victim":
             options.record.mkdir(exist_ok=True)
-            cluster, machine = Cluster(options.cluster, options.witness), Machine(options.node, options.dir)
-            timetable.Victim(cluster, machine, Journal(options.record), options).play()
+            cluster = Cluster(options.cluster, options.witness)
+            timetable.Victim(cluster, Journal(options.record), options).play()
         case "remote":
             record_remotely(begin(options), options)
         case "check":
@@ -52,9 +51,9 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
     add = parser.add_subparsers(dest="command", required=True).add_parser
     local = add("local", help="make twenty machines on this one, and fail them; needs root")
-    plan = add("describe", help="print a cluster file for twenty real machines")
+    plan = add("describe", help="print a cluster file for real machines: twenty, or as few as three")
     times = add("timetable", help="print the faults that a seed gives those")
-    victim = add("victim", help="on each of those, as root: carry out its own faults, and measure its node")
+    victim = add("victim", help="on each of those, as root: carry out its own faults, and measure its nodes")
     remote = add("remote", help="on one more machine: send the load, and record it")
     check = add("check", help="judge a record")
     for command in (local, times, victim, remote):
@@ -67,9 +66,9 @@ def parse_options():
     for command in (victim, remote):
         command.add_argument("--cluster", type=Path, required=True, help="of `lanternfish configure`")
         command.add_argument("--start", type=float, required=True, help="a Unix time, 20 s or more from now")
-    plan.add_argument("addresses", nargs=len(NODES), metavar="ADDRESS")
-    victim.add_argument("--node", choices=NODES, required=True)
-    victim.add_argument("--dir", type=Path, required=True, help="the folder that the node runs from")
+    plan.add_argument("addresses", nargs="+", metavar="ADDRESS")
+    times.add_argument("--machines", type=int, default=len(NODES))
+    victim.add_argument("--dir", type=Path, required=True, help="the folder that its nodes run from")
     victim.add_argument(
         "--outside-cuts", action="store_true", help="leave cuts to the network, and time them"
     )
@@ -87,22 +86,22 @@ def begin(options):
 def record_locally(journal, options):
     assert socket.if_nameindex() == [(1, "lo")], "this needs a network namespace of its own"
     cluster = LocalCluster(journal.folder / "cluster")
-    machines = cluster.machines.values()
+    nodes = cluster.running.values()
     try:
         cluster.start()
-        faults, watch = LocalFaults(cluster, journal), Watch(machines, journal)
+        faults, watch = LocalFaults(cluster, journal), Watch(nodes, journal)
         clients = prepare(cluster, journal)
-        for machine in machines:
-            machine.keep_old_disk()
+        for node in nodes:
+            node.keep_old_disk()
         watch.sample("before")
         load(clients, options, lambda end: faults.inflict(options.seed, end), watch.keep_sampling)
         watch.sample("after")
     finally:
         cluster.on_all("down")
     watch.note_endings()
-    for machine in machines:
-        shutil.rmtree(machine.home / "data")
-        shutil.rmtree(machine.old_disk, ignore_errors=True)
+    for node in nodes:
+        shutil.rmtree(node.home / "data")
+        shutil.rmtree(node.old_disk, ignore_errors=True)
 
 
 def record_remotely(journal, options):

@@ -9,7 +9,7 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
-from .machine import PROGRAM, Machine, run
+from .node import PROGRAM, Node, listed, run
 from .workload import together
 
 ROLES = {"etcd": 3, "nats": 3, "control": 2, "placement": 3, "frontend": 3, "dispatcher": 2, "worker": 4}
@@ -18,15 +18,21 @@ KEEP_ALIVE_S = 15
 
 
 def describe(addresses, witness):
-    """The cluster file, with a machine for each node. Timers are short so that a run sees them expire."""
+    """The cluster file. Timers are short so that a run sees them expire."""
     settings = (
         f'reachable_networks = ["{witness}/32"]\nkeep_alive_s = {KEEP_ALIVE_S}\nevent_retry_ms = 1000\n'
     )
     machines = "".join(
-        f'[[machine]]\nname = "{node}"\naddress = "{address}"\nnodes = ["{node}"]\n'
-        for node, address in zip(NODES, addresses, strict=True)
+        f'[[machine]]\nname = "machine-{number}"\naddress = "{address}"\nnodes = {json.dumps(nodes)}\n'
+        for number, (address, nodes) in enumerate(zip(addresses, layout(len(addresses))))
     )
     return f'region = "audit-1"\npartitions = 2\n[settings]\n{settings}{machines}'
+
+
+def layout(machines):
+    """The nodes of each machine. Twenty have one each; fewer share them, with a role's nodes apart."""
+    assert 3 <= machines <= len(NODES)
+    return [NODES[number::machines] for number in range(machines)]
 
 
 def named(role):
@@ -47,8 +53,10 @@ class Cluster:
         self.folder, self.witness = folder, witness
         described = json.loads((folder / "cluster.json").read_text())
         self.region = described["region"]
-        self.nodes = {node["name"]: node for node in described["nodes"]}
-        self.frontends = dict(zip(named("frontend"), described["endpoints"], strict=True))
+        self.nodes = listed(folder)
+        self.size = len({node["machine"] for node in self.nodes.values()})
+        endpoints = {urllib.parse.urlsplit(url).hostname: url for url in described["endpoints"]}
+        self.frontends = {node: endpoints[self.address(node)] for node in named("frontend")}
 
     def address(self, node):
         return urllib.parse.urlsplit(self.nodes[node]["ready"]).hostname
@@ -97,19 +105,19 @@ class LocalCluster(Cluster):
         (folder / "cluster.toml").write_text(describe(self.ADDRESSES.values(), self.ROUTER))
         run(PROGRAM, "configure", folder / "cluster.toml", "--dir", folder)
         super().__init__(folder, self.ROUTER)
-        self.namespaces, self.machines = [], {}
+        self.namespaces, self.running = [], {}
 
     def start(self):
         run("ip", "-batch", "-", input=f"link set lo up\naddress add {self.ROUTER}/32 dev lo\n")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         for node in NODES:
             self.plug_in(node)
-            self.machines[node].run("machine", "bootstrap")
+            self.running[node].run("machine", "bootstrap")
         self.on_all("machine", "start")
         self.on_all("machine", "wait")
 
     def on_all(self, *arguments):
-        together(*[functools.partial(machine.run, *arguments) for machine in self.machines.values()])
+        together(*[functools.partial(node.run, *arguments) for node in self.running.values()])
 
     def plug_in(self, node):
         # It holds the namespace until this process ends, and with it the pipe.
@@ -119,7 +127,7 @@ class LocalCluster(Cluster):
         holder.stdout.readline()
         self.namespaces.append(holder)
         address, enter = self.ADDRESSES[node], ["nsenter", "--net", "--target", holder.pid]
-        self.machines[node] = Machine(node, self.folder / "machines" / node, enter)
+        self.running[node] = Node(node, self.folder / "machines" / self.nodes[node]["machine"], enter)
         outside = f"""link add {node} type veth peer name eth0 netns {holder.pid}
             link set {node} up
             route add {address} dev {node}\n"""

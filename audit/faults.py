@@ -7,7 +7,7 @@ import time
 from random import Random
 
 from .cluster import NODES, named, wait_until
-from .machine import DISKS, dropping
+from .node import DISKS, dropping
 from .workload import TENANTS, together
 
 STORES = ["etcd", "nats"]
@@ -85,7 +85,7 @@ class LocalFaults(Faults):
         time.sleep(3)
         with self.recorded("pause", named("etcd")), contextlib.ExitStack() as paused:
             for node in named("etcd"):
-                paused.enter_context(self.cluster.machines[node].paused())
+                paused.enter_context(self.cluster.running[node].paused())
             time.sleep(5)
         time.sleep(3)
         together(
@@ -125,7 +125,7 @@ class LocalFaults(Faults):
                 with dropping(self.links(kind, node, peers)):
                     time.sleep(seconds)
             else:
-                self.cluster.machines[node].suffer(kind, seconds, random)
+                self.cluster.running[node].suffer(kind, seconds, random)
 
     def owner(self, partition):
         with contextlib.suppress(RuntimeError):

@@ -16,10 +16,10 @@ PANIC = re.compile(r"panicked at|^panic: |^fatal error: ")
 
 
 class Watch:
-    def __init__(self, machines, journal):
-        self.machines, self.journal = machines, journal
+    def __init__(self, nodes, journal):
+        self.nodes, self.journal = nodes, journal
         # Over all of a node's lives, so that what a killed worker left behind is counted.
-        self.cgroups = {machine: set() for machine in machines}
+        self.cgroups = {node: set() for node in nodes}
 
     def keep_sampling(self, end):
         while time.time() < end:
@@ -27,30 +27,30 @@ class Watch:
             time.sleep(5)
 
     def sample(self, phase):
-        for machine in self.machines:
+        for node in self.nodes:
             with contextlib.suppress(OSError, TypeError, ValueError):  # It is dead just now.
-                held = self.measure(machine)
-                self.journal.write("samples", node=machine.node, phase=phase, at=time.time(), **held)
+                held = self.measure(node)
+                self.journal.write("samples", node=node.name, phase=phase, at=time.time(), **held)
 
-    def measure(self, machine):
-        pid = machine.pid()
+    def measure(self, node):
+        pid = node.pid()
         for process in descendants(pid):
             with contextlib.suppress(OSError):
-                self.cgroups[machine] |= sandbox_cgroups(process)
-        disk = subprocess.run(["du", "-sm", machine.disk], capture_output=True, text=True).stdout
+                self.cgroups[node] |= sandbox_cgroups(process)
+        disk = subprocess.run(["du", "-sm", node.disk], capture_output=True, text=True).stdout
         memory_kb = re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]
         return {
             "pid": pid,
             "memory_mb": int(memory_kb) >> 10,
             "descriptors": len(os.listdir(f"/proc/{pid}/fd")),
-            "cgroups": sum(1 for top in self.cgroups[machine] for _ in os.walk(top)),
+            "cgroups": sum(1 for top in self.cgroups[node] for _ in os.walk(top)),
             "disk_mb": int(re.match(r"\d+", disk)[0]),
         }
 
     def note_endings(self):
         """Once the nodes are down."""
         left = [str(top) for tops in self.cgroups.values() for top in tops if top.exists()]
-        homes = [str(machine.home) for machine in self.machines]
+        homes = [str(node.home) for node in self.nodes]
         for command in Path("/proc").glob("[0-9]*/cmdline"):
             with contextlib.suppress(OSError):
                 words = command.read_text(errors="replace")
@@ -59,10 +59,10 @@ class Watch:
         mounts = Path("/proc/mounts").read_text().splitlines()
         left += [mount for mount in mounts if any(home in mount for home in homes)]
         self.journal.write("endings", what="leftovers", found=left)
-        for machine in self.machines:
-            with (machine.home / "logs" / f"{machine.node}.log").open(errors="replace") as log:
+        for node in self.nodes:
+            with (node.home / "logs" / f"{node.name}.log").open(errors="replace") as log:
                 panics = [line for line in log if PANIC.search(line)]
-            self.journal.write("endings", what="panics", node=machine.node, found=panics)
+            self.journal.write("endings", what="panics", node=node.name, found=panics)
 
 
 def long_lives(samples):

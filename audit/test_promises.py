@@ -151,6 +151,6 @@ def test_a_run_lasts_only_as_long_as_the_witness_can_prove():
 
 
 def test_ten_minutes_of_timetable_fail_every_role_in_every_way():
-    struck = {(entry.kind, entry.nodes[0].split("-")[0]) for entry in timetable(1, 600)}
+    struck = {(entry.kind, entry.nodes[0].split("-")[0]) for entry in timetable(1, 600, 20)}
     ways = ["kill", "pause", "cut", "cut inward", "cut outward", "restart", "power loss"]
     assert {(way, role) for way in ways for role in ROLES} <= struck

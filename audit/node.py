@@ -1,4 +1,4 @@
-"""One machine of the cluster, which has one node, and what can be done to it from its own shell."""
+"""One node, and what can be done to it from its own machine."""
 
 import contextlib
 import json
@@ -13,26 +13,25 @@ PROGRAM = Path(os.environ.get("LANTERNFISH", Path(__file__).parent.parent / "tar
 DISKS = ["old disk", "empty disk", "damaged disk"]
 
 
-class Machine:
-    def __init__(self, node, home, enter=()):
-        self.node, self.home, self.enter = node, home, enter
-        self.disk, self.old_disk = home / "data" / node, home / "old"
+class Node:
+    def __init__(self, name, home, enter=()):
+        self.name, self.home, self.enter = name, home, enter
+        self.disk, self.old_disk = home / "data" / name, home / f"old-{name}"
 
     def run(self, *arguments):
         return run(*self.enter, PROGRAM, *arguments, "--dir", self.home)
 
     def pid(self):
-        [node] = json.loads((self.home / "cluster.json").read_text())["nodes"]
-        return node.get("pid")
+        return listed(self.home)[self.name].get("pid")
 
     def keep_old_disk(self):
-        if self.node.startswith(("etcd", "nats", "worker")):
+        if self.name.startswith(("etcd", "nats", "worker")):
             with self.paused():
                 copy(self.disk, self.old_disk)
 
     def suffer(self, kind, seconds, random):
         if kind == "restart":
-            self.run("node", "restart", self.node)
+            self.run("node", "restart", self.name)
         elif kind == "pause":
             with self.paused():
                 time.sleep(seconds)
@@ -45,7 +44,7 @@ class Machine:
                 copy(self.old_disk, self.disk)
             if kind == "damaged disk":
                 damage(self.disk, random)
-            self.run("node", "start", self.node)
+            self.run("node", "start", self.name)
 
     @contextlib.contextmanager
     def paused(self):
@@ -55,6 +54,10 @@ class Machine:
             yield
         finally:
             os.kill(pid, signal.SIGCONT)
+
+
+def listed(folder):
+    return {node["name"]: node for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
 
 
 def copy(source, target):
