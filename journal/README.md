@@ -32,6 +32,8 @@ gone from the tree; where it was built, its file names the commit.
 
 - [sandbox-processes](sandbox-processes.md): why every sandbox has an init of its own.
 - [outbound-network](outbound-network.md): three ways to let a function connect out.
+- [sealed-code](sealed-code.md): keeping a worker that is broken into from other tenants' code and logs.
+- [revocation](revocation.md): refusing a revoked key at a front-end that can't hear of it.
 - [floods](floods.md): bounding what one client can cost a front-end.
 
 **Running it**

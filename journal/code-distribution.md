@@ -25,8 +25,8 @@ sent 500 MB just as quickly. On one machine with 10 workers the slowest buyer wa
 500 ms with them. Peers buy a store whose load does not grow with the fleet, and nothing else that we could measure.
 
 A zip of one chunk skips the peers, because a handshake costs more than the store is spared, and so the cold start of
-a small function never depends on another worker. Only the whole zip has a hash, so a peer that serves bad bytes can't
-be singled out: everyone who got them falls back on the store. A dead or paused one is passed over for its parent.
+a small function never depends on another worker. Peers pass chunks on [sealed](sealed-code.md). One that serves bad bytes is not
+singled out: everyone who got them falls back on the store. A dead or paused one is passed over for its parent.
 
 ## Unzipping, against an image made at upload
 

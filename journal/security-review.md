@@ -38,6 +38,11 @@ merely untouched, stalled nothing.
 
 | Attack | On the old program | Fix | Test |
 |---|---|---|---|
+| Ask NATS for `code.*.*.0` with a worker's certificate, or ask a peer | Any tenant's zip | [Code is sealed](sealed-code.md), and its key comes only with a cold lease | `test_stolen_worker.py` |
+| Subscribe to the workers' inbox | Every other worker's replies | A NATS user and an inbox for each | `test_stolen_worker.py` |
+| Write to the log of a tenant, by its number | The line was shown to the tenant | Logs are kept under a random ID | `test_stolen_worker.py` |
+| Write a huge log batch for the tenant `*` (found while fixing the others) | The quota purged **every tenant's** logs | It passes over what is not an ID | `test_stolen_worker.py` |
+| Use a revoked key, or a closed URL, at a front-end that is cut off from etcd | 200 and 202, for as long as the cut lasted | [The owner checks again](revocation.md) | `test_revocation.py` |
 | Connect to one service and hang up, from four sandboxes | One tenant took 4,093 of the machine's 4,096 ports | [Each tenant has its own half](outbound-network.md#source-ports) | `test_network.py` |
 | Before Linux 6.16, send the worker a descriptor that is slow to close | The worker stood still, and the neighbour's invoke failed | Other threads close it, and the socket that it came on | `test_old_kernel.py`, `sandbox` |
 | Send one TLS hello over and over | A neighbour's warm invoke took a second | [Addresses take turns](floods.md#handshakes) | `test_floods.py` |
@@ -69,11 +74,7 @@ The floods were not attacked afresh, and the console was only read.
 
 ## Still open
 
-- **A worker's certificate reads all code.** `docs/security.md` said that it needed the hash. NATS answers a request for
-  `code.TENANT.*.0` with "Invalid Publish Subject", and then with the code. Workers also share one inbox prefix. The
-  document is corrected. A fix needs more than NATS, since a worker can attract any function by offering hosts.
-- **Invokes honour a revoked key** until the front-end's watch has it, and for as long as it is cut off from etcd. The
-  owner could say in each grant which revision the front-end must have.
+- A worker that is broken into can attract functions by offering hosts, and can flood the log store.
 - Before Linux 6.3 one tenant can still take every source port, and on any kernel several together can take most.
 - Tenants that keep runs going in all of a full cache's code can hold it for as long as those runs last. Loads that have
   room share the network and the unpacking threads without regard to tenant.

@@ -1,0 +1,41 @@
+# Refusing a revoked key at a front-end that can't hear of it
+
+A front-end checks signatures against its own copy of etcd, so that invokes outlive the control plane. The
+[security review](security-review.md) named the price: one that is cut off from etcd honours a revoked key for as long as
+the cut lasts. `tests/test_revocation.py` showed it, with 200, 202 and 204 after the revocation had been answered.
+
+## Who can know
+
+A front-end that hears nothing can't tell "etcd is dead, carry on" from "I am cut off, and a key is gone". The owner can:
+every invoke passes it, and a change is already not acknowledged until it has it (rule 9). Revocations were simply not
+among those changes. Only the last of these was built.
+
+| Design | Why not |
+|---|---|
+| A front-end stops serving when it has not heard etcd for a while | An etcd outage then stops everybody |
+| Control waits for every front-end | One that is cut off blocks all revocations, and front-ends join without telling anyone |
+| The grant says which revision the front-end must have (the review's idea) | One that is cut off can never get it, so it must refuse all of the tenant's keys. Rotating a key would cause an outage, and a seat is taken for nothing |
+| The owner checks every key | A search among 40,000 keys in each lease. And an owner that lags would refuse a new key |
+| **The acquire names the key, and the revision at which the front-end saw it** | |
+
+The owner looks the key up only if its own catalog is newer (`model/src/pass.rs`). Both follow one watch, so the usual
+cost is some 25 bytes and one comparison. The same goes for a function URL, with a revision of its own: it is looked up
+before the body is read and the key after, and one revision for both could have refused a key that was just made.
+
+## Events
+
+An event takes no lease until a dispatcher runs it. Checking then would be free, but wrong: an event that got its 202
+*before* the revocation must run, and without trusting clocks the dispatcher can't tell which came first. So the
+front-end asks the owner before it accepts one. That costs a round trip, and it would have made events depend on
+placement, which they never did. So after 50 ms it asks etcd too, and takes the first answer.
+
+What is lost: with the owner **and** etcd out of reach, events used to be accepted and now get 503.
+
+## What went wrong
+
+- The first version gave up as soon as etcd failed. With etcd dead that can be at once, so an owner that took 50 ms would
+  have meant a 503. It now waits 3 s for the owner whatever etcd says.
+- The first test passed on the old program. It pointed the front-end at a proxy in a file that nodes don't read, so
+  nothing was cut.
+- A revocation that is saved but not confirmed gets 503, and its retry gets 404, which looks final. So a 404 waits for
+  the owner too.
