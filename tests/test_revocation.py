@@ -5,7 +5,6 @@ import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from signal import SIGKILL
 from uuid import uuid4
 
 import pytest
@@ -77,11 +76,6 @@ def statuses(caller, kinds=ACCEPTED):
     return {kind: caller.http("POST", path, {}, {"X-Amz-Invocation-Type": kind}).status for kind in kinds}
 
 
-def kill(cluster, role):
-    for node in cluster.nodes(role):
-        cluster.signal(node, SIGKILL)
-
-
 def test_a_revoked_key_runs_nothing_at_a_front_end_that_is_cut_off(cluster, cut_off, tenant):
     neighbour = cluster.new_tenant()
     events.deploy(tenant)
@@ -93,7 +87,7 @@ def test_a_revoked_key_runs_nothing_at_a_front_end_that_is_cut_off(cluster, cut_
     assert tenant.http("DELETE", f"{KEYS}/{thief.access_key_id}").status == 204
 
     assert (statuses(thief), statuses(tenant), statuses(neighbour)) == (REFUSED, ACCEPTED, ACCEPTED)
-    kill(cluster, "etcd")
+    cluster.kill_all("etcd")
     assert (statuses(thief), statuses(tenant), statuses(neighbour)) == (REFUSED, ACCEPTED, ACCEPTED)
 
 
@@ -102,7 +96,7 @@ def test_with_no_owner_only_a_front_end_that_hears_etcd_takes_events(cluster, cu
     thief = Caller(cluster, tenant.http("POST", KEYS).json())
     eventually(lambda: statuses(thief) == ACCEPTED)
     cut_off()
-    kill(cluster, "placement")
+    cluster.kill_all("placement")
 
     for _attempt in range(2):
         assert tenant.http("DELETE", f"{KEYS}/{thief.access_key_id}").status == 503
