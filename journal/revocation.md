@@ -39,3 +39,5 @@ What is lost: with the owner **and** etcd out of reach, events used to be accept
   nothing was cut.
 - A revocation that is saved but not confirmed gets 503, and its retry gets 404, which looks final. So a 404 waits for
   the owner too.
+- We looked only at invokes. [A second reader](security-review.md#the-second-reading-of-revocation-and-sealed-code) found
+  three ways in which a thief's management calls outlived the revocation or held it off.

@@ -59,6 +59,33 @@ The test runs a cluster under a filter that hides `SO_PASSRIGHTS`.
 **The cache.** A share of "half of what others leave" halves with each hoarder, so a few reach the end, and there it
 also stopped an honest tenant from adding its second function. Something in use has to go. Oldest first would let
 hoarders, who can ping, push out quiet tenants; largest first would pick on a sale. The product of the two spares both.
+On a running worker with a 16 MB cache, hoarders filled it and a newcomer was served after 0.8 s. Recalled code leaves
+with the sweep of idle sandboxes, every two seconds, and while a tenth of the cache is leaving no more is recalled.
+
+**On old kernels** none of this was run for real. The hostile, invoke and network tests were run once under filters that
+hide both new socket options. All passed but the one on source ports, as expected.
+
+## The second reading of revocation and sealed code
+
+By someone who wrote neither, on running clusters. The check of invokes held. What gave way was the other calls.
+
+| Attack | What happened | Fix |
+|---|---|---|
+| Flood a function with changes under a stolen key, while it is revoked | Those that were queued in a control node were **saved after the 204**, in both runs that got that far | The key is checked against the catalog that each change is planned on, and a revocation makes those under way start again |
+| The same flood, through 48 front-end threads | The operator's revocation got 429, in one run of three. With 24 threads it got through, and the tenant's own took up to 8 s | An operator's calls don't count among the tenant's, and its revocation does not race with changes to the account |
+| Cut off a control node as well as the front-end, as when one machine is | The revoked key purged and redrove dead letters | Those now ask etcd. So do an operator's changes, which was seen by reading and has no test |
+
+The tests are in `test_revocation.py`, and failed before the fixes. Through those two nodes the key also read logs and
+dead letters. That is left, so that they can be read while etcd is down, and `docs/security.md` says so.
+
+With a worker's certificate, these gained nothing: NATS's headers for roll-ups, expiry, schedules and tracing; replies
+aimed at its API; batch reads; queue groups and wildcards around the denied inboxes, as a known worker and as a newcomer;
+and a search of every metrics and monitoring page for a log's ID. By reading, every path that seals a zip has checked
+its hash, so no nonce is used twice. Two things did work, and are documented rather than fixed:
+
+- 20 MB under made-up IDs pushed a tenant's lines out of a 16 MB log store.
+- The header `Nats-Expected-Last-Subject-Sequence-Subject` takes wildcards, and its error gives a sequence number. So a
+  worker can learn whether any tenant's function of some name has logged.
 
 ## Read, and found sound
 
