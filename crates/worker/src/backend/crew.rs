@@ -94,12 +94,15 @@ impl<S: Sandbox> Crew<S> {
 
     fn swap_for_latest(&self, own: &Rc<RefCell<S>>) {
         let mut recent = self.recent.borrow_mut();
-        if let Some(index) = recent.iter().rposition(|other| other.as_ptr() == Rc::as_ptr(own)) {
-            recent.remove(index);
-        } else if let Some(latest) = recent.pop_back().and_then(|latest| latest.upgrade())
-            && latest.try_borrow_mut().is_ok_and(|mut sandbox| sandbox.is_usable())
-        {
-            latest.swap(own);
+        let Some(latest) = recent.pop_back() else { return };
+        let place = recent.iter().rposition(|other| other.as_ptr() == Rc::as_ptr(own));
+        let is_usable = |other: &Rc<RefCell<S>>| other.try_borrow_mut().is_ok_and(|mut it| it.is_usable());
+        if let Some(other) = latest.upgrade().filter(|other| !Rc::ptr_eq(other, own) && is_usable(other)) {
+            other.swap(own);
+        }
+        // Our sandbox keeps its rank, now in the other's seat.
+        if let Some(place) = place {
+            recent[place] = latest;
         }
     }
 
@@ -183,7 +186,7 @@ mod tests {
         join_all(members.iter_mut().map(|member| run(member, length))).await
     }
 
-    /// Each has run once. The first [`MOST_RECENT`] did so too long ago to be remembered.
+    /// Each has run once, in order. Half did so too long ago to be remembered.
     async fn seasoned(crews: &Crews<Numbered>, length: Duration) -> Vec<Member<Numbered>> {
         let mut members = Vec::new();
         for number in 0..2 * MOST_RECENT as u8 {
@@ -197,7 +200,7 @@ mod tests {
     async fn a_burst_of_brief_runs_uses_as_many_sandboxes_as_there_are_cores() {
         let mut members = seasoned(&Crews::new(2), Duration::ZERO).await;
 
-        let mut used = run_all(&mut members[..MOST_RECENT], Duration::ZERO).await;
+        let mut used = run_all(&mut members, Duration::ZERO).await;
 
         used.sort_unstable();
         used.dedup();
