@@ -157,6 +157,12 @@ impl Machine {
         self.0.cgroup.memory_around()
     }
 
+    /// How much of the sandboxes' memory is files that they read, which stay charged after they have gone.
+    /// The kernel must visit every busy cgroup to answer.
+    pub fn cached_file_bytes(&self) -> u64 {
+        self.0.cgroup.cached_file_bytes()
+    }
+
     /// The dead man's switch: at this [time](crate::now), unless this is called again first, every sandbox is
     /// killed, even if this process is stopped. New ones can be started afterwards. It costs one system call.
     pub fn kill_all_at(&self, time: Option<Duration>) {

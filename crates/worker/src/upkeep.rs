@@ -49,6 +49,9 @@ impl<B: Backend> Worker<B> {
             let evicted = if shortfall > 0 { self.evict(shortfall).await } else { 0 };
             if evicted == 0 {
                 self.has_room.set(shortfall == 0);
+            }
+            // The kernel may take a moment to free what the dead held, and we would evict for it twice.
+            if evicted < MOST_EVICTED_AT_ONCE {
                 sleep(WEIGH_EVERY).await;
             }
         }

@@ -80,6 +80,12 @@ impl Cgroup {
         read_number(&self.memory, file, "")
     }
 
+    pub fn cached_file_bytes(&self) -> u64 {
+        let prefix = if self.memory == self.unified { "" } else { "total_" };
+        let list = |name| read_number(&self.memory, "memory.stat", &format!("{prefix}{name} ")).unwrap_or(0);
+        list("active_file") + list("inactive_file")
+    }
+
     pub fn memory_around(&self) -> Memory {
         let machine =
             |label| read_number(Path::new("/proc"), "meminfo", label).map_or(u64::MAX, |kb| kb << 10);

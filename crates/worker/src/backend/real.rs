@@ -126,7 +126,11 @@ impl Backend for Real {
         metrics::gauge!("lanternfish_sandbox_memory_bytes").set(memory.sandboxes as f64);
         // The reserve is for what running sandboxes may take before the next look.
         let too_little_left = (memory.total / 10).saturating_sub(memory.available);
-        let over_the_limit = self.memory_limit.map_or(0, |limit| memory.sandboxes.saturating_sub(limit));
+        let over_the_limit = match self.memory_limit.and_then(|limit| memory.sandboxes.checked_sub(limit)) {
+            // Evicting frees no cached file, and the kernel drops those at need.
+            Some(excess) => excess.saturating_sub(self.machine.cached_file_bytes()),
+            None => 0,
+        };
         too_little_left.max(over_the_limit)
     }
 }
