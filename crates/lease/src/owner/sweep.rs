@@ -14,8 +14,10 @@ use std::time::Duration;
 
 /// Each host is visited once in this many ticks, so no tick takes long.
 const TICKS_PER_ROUND: usize = 50;
-/// On one host. A sale leaves thousands behind, and killing them all at once would stall everyone else.
+/// A sale leaves thousands behind, and killing them all at once would stall everyone else. So an obsolete
+/// version loses this many on each host in a round, and keep-alives end over a tenth of their length.
 const MOST_CLEARED_A_ROUND: usize = 2;
+const LEAST_SPREAD_OF_EXPIRY: Duration = Duration::from_secs(3);
 /// A lease that has not reached its host by now probably never will. Revoking a running one does nothing.
 const UNUSED_AFTER: Duration = Duration::from_secs(2);
 
@@ -76,9 +78,9 @@ impl Owner {
                 }
                 State::Idle { version, since } | State::Starting { version, since } if member.is_heard() => {
                     let is_draining = member.order.is_some();
-                    let is_unwanted = self.accounts.is_obsolete(version)
-                        || (turn.now - since >= self.keep_alive && !self.must_keep(version));
-                    if is_draining || (is_unwanted && cleared < MOST_CLEARED_A_ROUND) {
+                    let is_obsolete = cleared < MOST_CLEARED_A_ROUND && self.accounts.is_obsolete(version);
+                    let has_expired = turn.now - since >= self.keep_alive_of(id) && !self.must_keep(version);
+                    if is_draining || is_obsolete || has_expired {
                         cleared += 1;
                         self.seats.set(id, serial, State::Empty);
                         self.order(index, Order::Clear { seat: id.number, serial }, turn);
@@ -87,6 +89,12 @@ impl Owner {
                 _ => {}
             }
         }
+    }
+
+    fn keep_alive_of(&self, id: SeatId) -> Duration {
+        // Reversed, consecutive numbers fall evenly over their whole range, however few they are.
+        let spread = (self.keep_alive / 10).max(LEAST_SPREAD_OF_EXPIRY);
+        self.keep_alive + spread * id.number.reverse_bits().into() / u16::MAX.into()
     }
 
     /// The slot stays taken until the host answers. If the order is lost, the next report repeats it.
