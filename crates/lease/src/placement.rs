@@ -184,6 +184,15 @@ impl Placement {
         }
     }
 
+    /// One caller's requests have come faster than they could be read, ever since then.
+    pub fn behind_since(&mut self, since: Time, now: Time) {
+        for standing in &mut self.partitions {
+            if let Standing::Owner(owner) = standing {
+                owner.expect_backlog(now - since, now);
+            }
+        }
+    }
+
     pub fn host_lost(&mut self, host: HostId) {
         for standing in &mut self.partitions {
             if let Standing::Owner(owner) = standing {

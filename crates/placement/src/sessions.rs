@@ -1,6 +1,7 @@
 //! One task for each link, which feeds what it hears to the node.
 
 use crate::node::Node;
+use futures::FutureExt;
 use lease::{CallerId, message::*, time::PLACEMENT_LINK_SILENCE};
 use model::{HostId, PartitionId, Topology};
 use rustc_hash::FxHashMap;
@@ -17,8 +18,13 @@ pub async fn caller(node: Rc<Node>, stream: Stream) {
     let caller = CallerId(node.links.borrow_mut().next_id());
     node.links.borrow_mut().callers.insert(caller, sender);
     node.step(|placement, now, out| placement.caller_joined(caller, now, out));
+    let mut caught_up_at = wire::now();
     for in_a_row in (1..=REQUESTS_IN_A_ROW).cycle() {
-        match receiver.recv().await {
+        let request = match receiver.recv().now_or_never() {
+            Some(request) => request,
+            None => receiver.recv().inspect(|_| caught_up_at = wire::now()).await,
+        };
+        match request {
             Ok(Request::Tallies { tenant, second, tallies }) => {
                 node.watches.borrow_mut().hear(tenant, second, tallies)
             }
@@ -26,6 +32,7 @@ pub async fn caller(node: Rc<Node>, stream: Stream) {
             Err(_closed) => break,
         }
         if in_a_row == REQUESTS_IN_A_ROW {
+            node.step(|placement, now, _| placement.behind_since(caught_up_at, now));
             tokio::task::yield_now().await;
         }
     }

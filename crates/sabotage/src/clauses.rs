@@ -44,7 +44,7 @@ pub const CLAUSES: &[Clause] = &[
     clause("report-after-a-broken-link", SEEDS, "lease/src/owner/hearing.rs",
         "«self.members[index].lose_track()»;", "()"),
     clause("recount", "a_run_granted_far_from_the_limit", "lease/src/owner/grant.rs",
-        "Place::First => «return Err(Setback::Full(pool))»", "known"),
+        "Place::First => «return Err(Setback::Full(pool))»", "self.known_runs(wish)"),
     clause("recount-after-asking", "a_recount_does_not_speak_for", "lease/src/owner/recount.rs",
         "«recount.covered > 0»", "recount.round > 0"),
     clause("no-429-for-silence", "two_live_owners", "lease/src/owner/grant.rs",

@@ -82,8 +82,7 @@ impl Ahead {
 impl Owner {
     /// Called for every lease. Only real runs raise a peak, so starts that fail can't feed on themselves.
     pub(super) fn follow_ramp(&mut self, acquire: &Acquire, version: VersionId, cold: bool, turn: &mut Turn) {
-        // A backlog would look like a ramp of everything.
-        if self.backlog.is_arriving(turn.now) || !cold && !self.ahead.ramps.contains_key(&version) {
+        if self.has_backlog(turn.now) || !cold && !self.ahead.ramps.contains_key(&version) {
             return;
         }
         let stock = self.seats.stock(version);

@@ -1,8 +1,9 @@
-//! Working off the invokes that waited out a takeover, without starting a sandbox for each.
+//! Working off a backlog of invokes in a full cell, without evicting others' sandboxes for it.
 //!
-//! They arrive all at once, so a version of short runs seems to need many times the sandboxes that it has.
-//! Starting those would evict others' warm ones for the sake of a moment. So for that moment an invoke waits
-//! for one of its version's runs to end. It holds no slot meanwhile, so nothing here matters to safety.
+//! Invokes that waited out a takeover, or a slow owner, arrive all at once. A version of short runs then seems
+//! to need many times the sandboxes that it has. While seats are plentiful it gets them. When they are scarce,
+//! an invoke waits for one of its version's runs to end, with a patience that fades, so that only a few more
+//! sandboxes are needed to catch up. It is admitted only then, so nothing here matters to safety.
 
 use super::{
     Owner,
@@ -12,16 +13,21 @@ use crate::{CallerId, Effect, Time, message::*, placement::Turn, table::Table};
 use model::VersionId;
 use std::{collections::VecDeque, time::Duration};
 
-/// For how long invokes are held back, and the longest that one of them waits.
-const LASTS: Duration = Duration::from_millis(500);
+/// A backlog costs no sandboxes if its invokes can wait as long again as they have. This covers a takeover.
+pub const MOST_PATIENCE: Duration = Duration::from_millis(750);
+/// Patience fades over this many times itself, so a version grows by at most one part in this many.
+const FADES_OVER: u32 = 8;
 /// The wait comes out of the invoke's time to run, so it is at most one part in this many of that.
 const SHARE_OF_TIMEOUT: u32 = 10;
+const MERE_HICCUP: Duration = Duration::from_millis(50);
+const ARRIVES_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Backlog {
-    until: Time,
-    /// With its version's runs, a queue never reaches the limit. So it is bounded, and delays no 429.
-    queues: Table<VersionId, VecDeque<Waiter>>,
+    arrived_by: Time,
+    worked_off_by: Time,
+    /// No more wait than their pool has room for, so they are bounded, and no 429 is delayed.
+    queues: Table<Pool, Table<VersionId, VecDeque<Waiter>>>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -32,55 +38,93 @@ struct Waiter {
 }
 
 impl Backlog {
-    pub fn expect(&mut self, now: Time) {
-        self.until = now + LASTS;
-    }
-
-    pub fn is_arriving(&self, now: Time) -> bool {
-        now < self.until
-    }
-
     pub fn forget(&mut self, caller: CallerId) {
-        self.queues.values_mut().for_each(|queue| queue.retain(|waiter| waiter.caller != caller));
+        for queue in self.queues.values_mut().flat_map(|queues| queues.values_mut()) {
+            queue.retain(|waiter| waiter.caller != caller);
+        }
     }
 }
 
 impl Owner {
+    /// Invokes have been held up for about this long.
+    pub fn expect_backlog(&mut self, delay: Duration, now: Time) {
+        if delay < MERE_HICCUP {
+            return;
+        }
+        let (backlog, patience) = (&mut self.backlog, delay.min(MOST_PATIENCE));
+        backlog.arrived_by = backlog.arrived_by.max(now + patience.min(ARRIVES_WITHIN));
+        backlog.worked_off_by = backlog.worked_off_by.max(now + patience * FADES_OVER);
+    }
+
+    /// True while a rise in runs is more likely a backlog than a ramp.
+    pub(super) fn has_backlog(&self, now: Time) -> bool {
+        now < self.backlog.arrived_by || self.patience(now).is_some()
+    }
+
+    fn patience(&self, now: Time) -> Option<Duration> {
+        let end = self.backlog.worked_off_by;
+        (now < end && self.seats.are_scarce()).then(|| (end - now) / FADES_OVER)
+    }
+
     /// Keeps the acquire if it should wait for a sandbox, and otherwise gives it back.
-    pub(super) fn hold_back(&mut self, caller: CallerId, acquire: Acquire, now: Time) -> Option<Acquire> {
-        let wish = self.backlog.is_arriving(now).then(|| self.resolve(&acquire).ok()).flatten();
-        let Some(wish) = wish.filter(|wish| self.is_worth_waiting(wish.version.id)) else {
-            return Some(acquire);
-        };
-        let version = wish.version.id;
-        let waiting = self.backlog.queues.get(&version).map_or(0, VecDeque::len) as u32;
-        if self.known_runs(&wish) + waiting >= wish.limit {
+    pub(super) fn hold_back(
+        &mut self,
+        caller: CallerId,
+        acquire: Acquire,
+        turn: &mut Turn,
+    ) -> Option<Acquire> {
+        let patience = self.patience(turn.now);
+        if patience.is_none() && self.backlog.queues.is_empty() {
             return Some(acquire);
         }
-        let until = now + LASTS.min(wish.version.timeout() / SHARE_OF_TIMEOUT);
-        self.backlog.queues.entry(version).or_default().push_back(Waiter { caller, acquire, until });
-        None
+        let Ok(wish) = self.resolve(&acquire) else { return Some(acquire) };
+        let (pool, version, timeout) = (wish.claim.pool(), wish.version.id, wish.version.timeout());
+        let waiting: usize =
+            self.backlog.queues.get(&pool).map_or(0, |queues| queues.values().map(VecDeque::len).sum());
+        if waiting as u32 >= self.room(&wish, turn) {
+            // The slots that are left belong to those who asked first.
+            for (_, queue) in self.backlog.queues.remove(&pool).unwrap_or_default().drain() {
+                queue.into_iter().for_each(|waiter| self.serve(waiter, turn));
+            }
+        } else if let Some(patience) = patience.filter(|_| self.is_worth_waiting(version)) {
+            let waiter =
+                Waiter { caller, acquire, until: turn.now + patience.min(timeout / SHARE_OF_TIMEOUT) };
+            self.backlog.queues.entry(pool).or_default().entry(version).or_default().push_back(waiter);
+            return None;
+        }
+        Some(acquire)
     }
 
     /// Serves those of a version's waiters who have no more reason, or no more time, to wait.
-    pub(super) fn work_off(&mut self, version: VersionId, turn: &mut Turn) {
-        let Some(mut queue) = self.backlog.queues.remove(&version) else { return };
-        while let Some(Waiter { caller, acquire, .. }) =
-            queue.pop_front_if(|waiter| turn.now >= waiter.until || !self.is_worth_waiting(version))
-        {
-            // Later invokes may have filled its pool. A 429 speaks of the moment of asking, so it must ask again.
-            if self.answer(caller, &acquire, Place::Newcomer, turn).is_err() {
-                turn.out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow)));
+    pub(super) fn work_off(&mut self, pool: Pool, version: VersionId, turn: &mut Turn) {
+        let Some(mut queues) = self.backlog.queues.remove(&pool) else { return };
+        if let Some(queue) = queues.get_mut(&version) {
+            while let Some(waiter) =
+                queue.pop_front_if(|waiter| turn.now >= waiter.until || !self.is_worth_waiting(version))
+            {
+                self.serve(waiter, turn);
+            }
+            if queue.is_empty() {
+                queues.remove(&version);
             }
         }
-        if !queue.is_empty() {
-            self.backlog.queues.insert(version, queue);
+        if !queues.is_empty() {
+            self.backlog.queues.insert(pool, queues);
         }
     }
 
     pub(super) fn work_off_all(&mut self, turn: &mut Turn) {
-        for version in self.backlog.queues.keys().copied().collect::<Vec<_>>() {
-            self.work_off(version, turn);
+        let pools = self.backlog.queues.iter();
+        let all = pools.flat_map(|(&pool, queues)| queues.keys().map(move |&version| (pool, version)));
+        for (pool, version) in all.collect::<Vec<_>>() {
+            self.work_off(pool, version, turn);
+        }
+    }
+
+    fn serve(&mut self, Waiter { caller, acquire, .. }: Waiter, turn: &mut Turn) {
+        // Its limit may have changed meanwhile. A 429 speaks of the moment of asking, so it must ask again.
+        if self.answer(caller, &acquire, Place::Newcomer, turn).is_err() {
+            turn.out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow)));
         }
     }
 

@@ -51,7 +51,7 @@ enum Setback {
 
 impl Owner {
     pub fn acquire(&mut self, caller: CallerId, acquire: Acquire, turn: &mut Turn) {
-        if let Some(acquire) = self.hold_back(caller, acquire, turn.now)
+        if let Some(acquire) = self.hold_back(caller, acquire, turn)
             && let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn)
         {
             self.await_recount(pool, caller, acquire, turn);
@@ -147,13 +147,9 @@ impl Owner {
 
     fn admit(&self, wish: &Wish, place: Place, turn: &Turn) -> Result<(), Setback> {
         let pool = wish.claim.pool();
-        let known = self.known_runs(wish);
-        let inherited =
-            self.inheritance.charge(wish.terms, wish.function, self.authority.alone_for(turn.now));
-        let unknown = inherited.saturating_add(wish.terms.left_behind(wish.function));
         let others_wait =
             matches!(place, Place::Newcomer | Place::TurnedAway(_)) && self.recounts.has_waiters(pool);
-        if !others_wait && known.saturating_add(unknown) < wish.limit {
+        if !others_wait && self.room(wish, turn) > 0 {
             return Ok(());
         }
         // A 429 tells the client that it asked for too much, so it rests only on invokes we know to be alive.
@@ -163,7 +159,7 @@ impl Owner {
             Place::Recounted(round) => {
                 let unheard =
                     self.hosts_of(wish).filter(|&(index, _)| !self.members[index].is_heard_in(round));
-                known.saturating_sub(unheard.map(|(_, runs)| runs).sum())
+                self.known_runs(wish).saturating_sub(unheard.map(|(_, runs)| runs).sum())
             }
         };
         Err(Setback::Denied(Denial::Because(match pool {
@@ -173,8 +169,16 @@ impl Owner {
         })))
     }
 
+    /// How many more runs the limit allows, counting those that we can't rule out.
+    pub(super) fn room(&self, wish: &Wish, turn: &Turn) -> u32 {
+        let inherited =
+            self.inheritance.charge(wish.terms, wish.function, self.authority.alone_for(turn.now));
+        let unknown = inherited.saturating_add(wish.terms.left_behind(wish.function));
+        wish.limit.saturating_sub(self.known_runs(wish).saturating_add(unknown))
+    }
+
     /// A function that has changed pool brings along the runs that it had, and they count in both.
-    pub(super) fn known_runs(&self, wish: &Wish) -> u32 {
+    fn known_runs(&self, wish: &Wish) -> u32 {
         if wish.claim.reserved {
             return self.seats.runs_of(wish.claim);
         }

@@ -32,7 +32,7 @@ impl Owner {
                         holds.map_or(State::Empty, |version| State::Idle { version, since: turn.now });
                     match self.seats.set(id, serial, state) {
                         State::Leased(run) => {
-                            self.work_off(run.version, turn);
+                            self.work_off(run.claim.pool(), run.version, turn);
                             self.serve_waiters(run.claim.pool(), turn);
                         }
                         State::Starting { version, .. } if holds != Some(version) => {

@@ -144,7 +144,7 @@ impl Owner {
         let serving = self.is_serving(turn.now);
         if serving && !self.announced {
             if self.epoch > Epoch(1) {
-                self.backlog.expect(turn.now);
+                self.expect_backlog(backlog::MOST_PATIENCE, turn.now);
             }
             turn.out.push(Effect::Announce(self.announcement()));
         }

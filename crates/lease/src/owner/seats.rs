@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Seats {
     hosts: Vec<HostSeats>,
+    total: usize,
     empty: usize,
     versions: Table<VersionId, Stock>,
     pools: Table<Pool, Usage>,
@@ -170,6 +171,11 @@ impl Seats {
         self.versions.get(&version).copied().unwrap_or_default()
     }
 
+    /// Less than a tenth of the cell is empty.
+    pub fn are_scarce(&self) -> bool {
+        self.empty * 10 < self.total
+    }
+
     pub fn is_full(&self, member: MemberIndex) -> bool {
         self.load(member).resident as usize == self.of(member).len()
     }
@@ -223,6 +229,7 @@ impl Seats {
         for id in self.ids(member) {
             self.set(id, Serial(0), State::Empty);
         }
+        self.total = self.total - self.of(member).len() + seats;
         self.empty = self.empty - self.of(member).len() + seats;
         self.hosts[member].seats = vec![Seat::default(); seats];
     }

@@ -7,7 +7,7 @@ pub use model::InvokeError::{FunctionAtLimit, HostsSilent, NotFound, TenantAtLim
 pub use model::{HostId, HostOrder, PartitionId};
 
 pub use super::*;
-pub use crate::world::{Change, Fault, Node, Setup, World};
+pub use crate::world::{Change, Fault, Name, Node, Setup, World};
 
 /// Longer than any story.
 pub const FOR_GOOD: Duration = secs(10_000);

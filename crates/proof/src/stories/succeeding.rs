@@ -18,26 +18,43 @@ fn a_takeover_is_quick_and_loses_no_run_and_no_sandbox() {
     }
 }
 
-#[test]
-fn invokes_that_waited_out_a_takeover_share_the_sandboxes_that_there_are() {
+/// Every seat but one holds a sandbox of a function that is idle, and that one the checkout's.
+fn full_cell() -> World {
+    const SLEEPER: Name = Name { function: "sleeper", ..CHECKOUT };
     let mut world = World::selling(workers(3), 100, 10);
+    world.change(Change::Tenant { id: TOLLGATE, concurrency: 200 });
+    world.change(Change::Deploy { name: SLEEPER, timeout_s: 10 });
+    world.wait(secs(1));
+    for _ in 0..12 {
+        world.invoke_at(CALLER, SLEEPER, ms(500));
+    }
+    world.wait(secs(1));
     world.try_to_buy().unwrap();
+    world.wait(secs(60));
+    assert_eq!(world.sandboxes(), 12);
+    world.judge.cold_starts = 0;
+    world
+}
+
+#[test]
+fn in_a_full_cell_invokes_that_waited_out_a_takeover_evict_nothing() {
+    let mut world = full_cell();
 
     world.inflict(Fault::Pause(FIRST, FOR_GOOD));
     let backlog: Vec<_> = (0..10).map(|_| world.buy(ms(5))).collect();
 
     assert!(backlog.into_iter().all(|call| world.outcome(call) == Ok(Success)));
-    assert_eq!(world.judge.cold_starts, 1);
+    assert_eq!(world.judge.cold_starts, 0);
 }
 
 #[test]
 fn nor_do_they_wait_long_for_a_run_that_does_not_end() {
-    let mut world = World::selling(workers(3), 100, 10);
+    let mut world = full_cell();
     world.occupy();
 
     world.inflict(Fault::Pause(FIRST, FOR_GOOD));
     let meanwhile = world.buy(ms(1));
-    world.wait(secs(1));
+    world.wait(ms(1300));
 
     assert!(world.judge.call(meanwhile).succeeded());
 }
