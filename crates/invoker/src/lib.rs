@@ -7,16 +7,16 @@ mod owners;
 mod tallies;
 mod workers;
 
-use lease::{Call, CallEvent, Step, message::Denial};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use lease::message::Denial;
+use lease::{Call, CallEvent, Step};
 use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target};
 use owners::Owners;
-use std::{
-    future::poll_fn,
-    pin::{Pin, pin},
-    rc::Rc,
-    task::Poll,
-    time::{Duration, Instant},
-};
 use tokio::time::{Sleep, sleep};
 use wire::Identity;
 use workers::Workers;

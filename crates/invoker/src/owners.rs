@@ -1,13 +1,21 @@
 //! Links to the placement nodes, and the acquires that wait on them.
 
-use crate::tallies::Tallies;
-use lease::{CallEvent, Reach, Warnings, message::*, time::PLACEMENT_LINK_SILENCE};
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Instant;
+
+use lease::message::*;
+use lease::time::PLACEMENT_LINK_SILENCE;
+use lease::{CallEvent, Reach, Warnings};
 use metrics::Histogram;
 use model::{Epoch, PartitionId, Pass, Role, Target, Topology};
 use rustc_hash::FxHashMap;
-use std::{cell::RefCell, net::SocketAddr, rc::Rc, time::Instant};
-use tokio::{sync::oneshot, task::spawn_local};
+use tokio::sync::oneshot;
+use tokio::task::spawn_local;
 use wire::{Identity, Limits, Receiver, Sender};
+
+use crate::tallies::Tallies;
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
 /// All threads share the histogram, so timing every lease would slow them.

@@ -1,9 +1,10 @@
 //! Counts the invokes of those tenants that somebody is watching. The others pay for one look-up.
 
+use std::collections::BTreeMap;
+
 use lease::message::Request;
 use model::{Tally, Target, TenantId};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
 
 /// Placement repeats its list every second, for as long as it wants to hear.
 const WATCH_S: u8 = 5;

@@ -1,16 +1,21 @@
 //! Links to the workers, and the offers and runs that wait on them.
 
-use crate::owners::Owners;
-use lease::{CallEvent, Reach, Time, message::*, time::WORKER_LINK_SILENCE};
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lease::message::*;
+use lease::time::WORKER_LINK_SILENCE;
+use lease::{CallEvent, Reach, Time};
 use model::{Invocation, Outcome};
 use rustc_hash::FxHashMap;
-use std::{cell::RefCell, net::SocketAddr, rc::Rc, time::Duration};
-use tokio::{
-    sync::{Notify, oneshot},
-    task::{spawn_local, yield_now},
-    time::{sleep, timeout},
-};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, now};
+
+use crate::owners::Owners;
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 256 << 20, silence: WORKER_LINK_SILENCE };
 /// A payload must leave this much room on its link, so that it can't make small ones overflow it.

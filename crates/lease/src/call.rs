@@ -1,9 +1,12 @@
 //! One invoke, from the caller's side: ask for a lease, make sure the worker is there, send, and go round
 //! again only on proof that nothing ran (rules 8 and 10).
 
-use crate::{Time, message::*};
-use model::{Answer, Ending, InvokeError, Outcome, PartitionId, RequestId};
 use std::time::Duration;
+
+use model::{Answer, Ending, InvokeError, Outcome, PartitionId, RequestId};
+
+use crate::Time;
+use crate::message::*;
 
 /// The worker times a run out this long before the deadline, so that its word arrives first.
 const RETURN_TRIP: Duration = Duration::from_millis(50);

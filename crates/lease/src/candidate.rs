@@ -1,12 +1,13 @@
 //! When a node that does not own a partition bids for it (rule 3). A needless bid costs only time.
 
-use crate::{
-    Effect, PlacementConfig, Time,
-    message::{FromHost, News},
-    placement::Turn,
-};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use model::{Catalog, Cell, CellWrite, Epoch, HostId, HostOrder, PartitionId, PlacementId};
-use std::{collections::BTreeMap, time::Duration};
+
+use crate::message::{FromHost, News};
+use crate::placement::Turn;
+use crate::{Effect, PlacementConfig, Time};
 
 /// Hosts complain with every heartbeat, so a complaint this old has been withdrawn.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(100);

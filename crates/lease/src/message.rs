@@ -9,10 +9,15 @@
 //!
 //! The payload of a run, and that of its outcome, travel beside the message as the link's cargo.
 
-use crate::Time;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
 use model::*;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use crate::Time;
 
 /// The right to one run, in one seat of one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,15 +1,19 @@
 //! One placement node: for each partition, either its owner or a candidate to become it.
 
-use crate::{Time, candidate::Candidate, message::*, owner::Owner, time::AwakeClock};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
 use model::{
     Catalog, CellWrite, Epoch, HostId, HostSpec, PartitionId, PlacementId, Revision, TenantId, VersionId,
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
-    sync::Arc,
-    time::Duration,
-};
+
+use crate::Time;
+use crate::candidate::Candidate;
+use crate::message::*;
+use crate::owner::Owner;
+use crate::time::AwakeClock;
 
 /// The node promises to call [`tick`](Self::tick) every [`OWNER_TICK`](crate::time::OWNER_TICK), to show
 /// catalogs in the order of their revisions, and to tell of every link that breaks.

@@ -1,7 +1,11 @@
 //! A caller's opinion of one worker: whether to send without asking, and whether to warn owners off it.
 
-use crate::{Time, message::Request};
-use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::Time;
+use crate::message::Request;
 
 /// A worker heard from this recently is sent leases without an offer. What is sent to it between its death
 /// and the end of this window can't be sent elsewhere, because it may have started (rule 8).

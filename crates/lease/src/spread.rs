@@ -3,9 +3,11 @@
 //! Any owner works out the same allowances from a limit and a roster, so only those need to be recorded.
 //! A larger limit never gives a host less, so the largest recorded limit bounds all the others.
 
-use crate::message::Pool;
-use model::HostId;
 use std::collections::BTreeSet;
+
+use model::HostId;
+
+use crate::message::Pool;
 
 /// Allowances add up to this many times the limit, so a pool can use all of it with half its hosts gone.
 const SLACK: u64 = 2;
@@ -58,8 +60,9 @@ fn scatter(id: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use model::FunctionId;
+
+    use super::*;
 
     fn allowances(function: u64, limit: u32, hosts: usize) -> Vec<u32> {
         let spread = Spread::new(Pool::Reserved(FunctionId(function)), limit, hosts);

@@ -1,11 +1,10 @@
 //! A hash map that iterates the same way on every run and can itself be hashed, as replaying a
 //! simulation and checking a model require. Its keys must be our own ids, never a tenant's text.
 
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::ops::{Deref, DerefMut};
+
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use std::{
-    hash::{BuildHasher, Hash, Hasher},
-    ops::{Deref, DerefMut},
-};
 
 #[derive(Clone, Debug)]
 pub struct Table<K, V>(FxHashMap<K, V>);

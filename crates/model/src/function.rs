@@ -1,8 +1,13 @@
 //! Functions, their immutable versions, and the aliases that point at them.
 
-use crate::{CodeHash, EventPolicy, FunctionId, FunctionUrl, Layers, LogId, Secret, TenantId, VersionId};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+use crate::{CodeHash, EventPolicy, FunctionId, FunctionUrl, Layers, LogId, Secret, TenantId, VersionId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Function {

@@ -1,8 +1,11 @@
 //! Tenants, and the keys that prove who is calling.
 
-use crate::{CodeKey, LogId, PartitionId, TenantId};
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr};
+
+use crate::{CodeKey, LogId, PartitionId, TenantId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tenant {

@@ -1,10 +1,13 @@
 //! Metrics, read off the owners once a second so that granting pays nothing for them.
 
-use crate::node::Node;
+use std::rc::Rc;
+use std::time::Duration;
+
 use lease::message::{Condition, HostStatus};
 use metrics::{counter, gauge};
 use model::PartitionId;
-use std::{rc::Rc, time::Duration};
+
+use crate::node::Node;
 
 pub async fn publish(node: Rc<Node>, partitions: u16) {
     let mut counted = vec![Default::default(); partitions.into()];

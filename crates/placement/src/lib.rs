@@ -8,16 +8,15 @@ mod node;
 mod sessions;
 mod watches;
 
+use std::rc::Rc;
+
 use anyhow::Context;
 use lease::time::OWNER_TICK;
 use model::{NodeConfig, READY_GAUGE, Role};
 use node::Node;
-use std::rc::Rc;
 use store::{Etcd, Mirror};
-use tokio::{
-    task::spawn_local,
-    time::{MissedTickBehavior, interval},
-};
+use tokio::task::spawn_local;
+use tokio::time::{MissedTickBehavior, interval};
 use wire::{Identity, Listener};
 
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {

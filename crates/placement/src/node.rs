@@ -1,14 +1,22 @@
 //! Steps the state machine, and carries out its effects.
 
-use crate::watches::Watches;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
 use anyhow::Context;
-use lease::{CallerId, Effect, Placement, PlacementConfig, Time, message::*};
+use lease::message::*;
+use lease::{CallerId, Effect, Placement, PlacementConfig, Time};
 use model::{Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role};
 use rustc_hash::FxHashMap;
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc, time::Duration};
 use store::Etcd;
-use tokio::{task::spawn_local, time::timeout};
+use tokio::task::spawn_local;
+use tokio::time::timeout;
 use wire::{Sender, now};
+
+use crate::watches::Watches;
 
 /// Bounds the calls that pile up while etcd is down. The state machine asks again for what it needs.
 const ETCD_PATIENCE: Duration = Duration::from_secs(2);

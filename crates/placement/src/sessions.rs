@@ -1,12 +1,16 @@
 //! One task for each link, which feeds what it hears to the node.
 
-use crate::node::Node;
+use std::rc::Rc;
+
 use futures::FutureExt;
-use lease::{CallerId, message::*, time::PLACEMENT_LINK_SILENCE};
+use lease::CallerId;
+use lease::message::*;
+use lease::time::PLACEMENT_LINK_SILENCE;
 use model::{HostId, PartitionId, Topology};
 use rustc_hash::FxHashMap;
-use std::rc::Rc;
 use wire::{Limits, Stream};
+
+use crate::node::Node;
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
 /// A backlog of requests must not keep workers from being heard. They would call for another owner, and we

@@ -2,10 +2,12 @@
 //!
 //! Callers report to every placement node, so that the figures go on through a failover.
 
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
 use lease::message::Response;
 use model::{Figures, Tally, TenantId};
 use rustc_hash::FxHashMap;
-use std::{collections::BTreeMap, rc::Rc};
 use wire::unix_s;
 
 use crate::node::Node;

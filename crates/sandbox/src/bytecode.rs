@@ -4,10 +4,11 @@
 //! again. A sandbox offers its bytecode as its init ends, before it has seen any invoke. So only the version's
 //! own code can have had a hand in it, and only that version gets it. The worker never looks inside.
 
-use bytes::Bytes;
-use model::VersionId;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+use bytes::Bytes;
+use model::VersionId;
 
 /// One version's. It is kept for as long as one of its sandboxes is.
 pub type Bytecode = Arc<OnceLock<Bytes>>;

@@ -1,9 +1,10 @@
 //! What passes on the socket between the worker and a runtime. `runtimes/README.md` has the layout.
 
-use model::{Invocation, Outcome, limits};
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::time::SystemTime;
+
+use model::{Invocation, Outcome, limits};
 
 const EVENT_HEADER_BYTES: usize = 60;
 const REPLY_HEADER_BYTES: usize = 8;

@@ -1,10 +1,11 @@
 //! Which of this machine's files a sandbox sees: the language runtimes, shared libraries and a few tools.
 
-use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 
 /// What custom runtimes' shell scripts count on.
 const TOOLS: &str =

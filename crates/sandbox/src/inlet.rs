@@ -5,12 +5,14 @@
 //! that, a plain `read` lets go of those it passes and `close` of those still unread, so the worker's loop
 //! does neither.
 
-use crate::sys;
-use rustix::net::{self, RecvAncillaryBuffer, RecvFlags, Shutdown};
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
+
+use rustix::net::{self, RecvAncillaryBuffer, RecvFlags, Shutdown};
 use tokio::io::unix::AsyncFd;
+
+use crate::sys;
 
 /// The kernel's limit for one message, and a read ends with the first message that has any.
 const MOST_DESCRIPTORS: usize = 253;
@@ -76,11 +78,12 @@ fn close_elsewhere(descriptors: impl Send + 'static) {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use std::io::Write;
     use std::net::{TcpListener, TcpStream};
     use std::os::unix::net::UnixStream;
     use std::time::{Duration, Instant};
+
+    use super::*;
 
     const LINGER: Duration = Duration::from_secs(60);
 

@@ -1,12 +1,14 @@
 //! What turns a blank sandbox into one function's: its code, limits, command and environment.
 
-use crate::helper::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_API, RUNTIME_DIR};
-use crate::image::Image;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
 use anyhow::Context;
 use model::{Runtime, TenantId, Version};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+
+use crate::helper::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_API, RUNTIME_DIR};
+use crate::image::Image;
 
 /// A version's unpacked zips. Their files must be readable by everyone.
 #[derive(Clone, Copy)]

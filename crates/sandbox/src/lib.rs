@@ -25,16 +25,16 @@ mod socket;
 mod sys;
 mod warden;
 
+use std::time::Duration;
+
 pub use cgroup::{Memory, in_own_cgroup};
 pub use helper::{RuntimeApi, enter_if_helper};
 pub use launch::Folders;
 pub use machine::{Blank, Machine, StartError, clean_up};
 pub use output::{Output, OutputSink};
+use rustix::time::{ClockId, clock_gettime};
 pub use sandbox::Sandbox;
 pub use sys::shorten_time_slice;
-
-use rustix::time::{ClockId, clock_gettime};
-use std::time::Duration;
 
 /// The clock of every deadline here: `CLOCK_BOOTTIME`, which goes on while the machine is suspended.
 pub fn now() -> Duration {

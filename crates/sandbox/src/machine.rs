@@ -1,18 +1,5 @@
 //! A worker's means of making sandboxes, and of killing them all.
 
-use crate::bytecode::Shelf;
-use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
-use crate::helper::{self, EgressPolicy, Setup};
-use crate::image::Image;
-use crate::launch::{Folders, Launch};
-use crate::output::Log;
-use crate::warden::Warden;
-use crate::{OutputSink, Sandbox, inlet, sys};
-use anyhow::{Context, anyhow};
-use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
@@ -21,9 +8,25 @@ use std::os::unix::net::UnixStream as BlockingStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
-use tokio::io::{AsyncWriteExt, Interest, unix::AsyncFd};
+
+use anyhow::{Context, anyhow};
+use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
+
+use crate::bytecode::Shelf;
+use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
+use crate::helper::{self, EgressPolicy, Setup};
+use crate::image::Image;
+use crate::launch::{Folders, Launch};
+use crate::output::Log;
+use crate::warden::Warden;
+use crate::{OutputSink, Sandbox, inlet, sys};
 
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;

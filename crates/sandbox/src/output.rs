@@ -1,14 +1,15 @@
 //! What a sandbox prints: cut into lines, attributed to requests, and limited in rate.
 
-use crate::inlet::{self, Inlet};
-use model::{RequestId, limits};
 use std::cell::RefCell;
-use std::io;
-use std::mem;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use model::{RequestId, limits};
 use tokio::io::Interest;
+
+use crate::inlet::{self, Inlet};
 
 /// Longer lines are split.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -179,8 +180,9 @@ impl Lines {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use std::cell::Cell;
+
+    use super::*;
 
     #[test]
     fn every_byte_of_a_flood_is_either_kept_or_counted() {

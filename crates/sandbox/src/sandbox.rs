@@ -1,20 +1,22 @@
 //! One initialized sandbox, as the worker sees it. Nothing that comes out of it is trusted.
 
+use std::io::ErrorKind;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+use std::rc::Rc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limits};
+use tokio::net::UnixStream;
+use tokio::time::timeout;
+
 use crate::bytecode::Bytecode;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
 use crate::machine::Init;
 use crate::output::{Log, OutputSink};
 use crate::socket::Socket;
 use crate::warden::Ward;
-use bytes::Bytes;
-use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limits};
-use std::io::ErrorKind;
-use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
-use std::rc::Rc;
-use std::time::{Duration, SystemTime};
-use tokio::net::UnixStream;
-use tokio::time::timeout;
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.

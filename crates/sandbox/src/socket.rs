@@ -1,10 +1,12 @@
 //! The worker's end of a running sandbox's channel.
 
-use crate::inlet::Inlet;
-use bytes::Buf;
 use std::io::{self, ErrorKind, IoSlice};
+
+use bytes::Buf;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
+
+use crate::inlet::Inlet;
 
 /// About what the socket holds.
 const LONGEST_READ_BYTES: usize = 256 << 10;

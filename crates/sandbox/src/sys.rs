@@ -1,16 +1,21 @@
 //! Safe forms of the system calls that `rustix` lacks, and messages that carry descriptors.
 #![allow(unsafe_code)]
 
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
-use rustix::process::Pid;
-use rustix::thread::UnshareFlags;
-use serde::{Serialize, de::DeserializeOwned};
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::{MaybeUninit, zeroed};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
-use tokio::io::{Interest, unix::AsyncFd};
+
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags,
+};
+use rustix::process::Pid;
+use rustix::thread::UnshareFlags;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 const MOST_DESCRIPTORS: usize = 4;
 

@@ -3,11 +3,13 @@
 //! These all wait for kernel locks, so they are kept off the worker's loop. A sandbox that is in steady use
 //! costs that loop two atomic writes an invoke.
 
-use crate::cgroup::OwnedCgroup;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
+
+use crate::cgroup::OwnedCgroup;
 
 /// A sandbox is frozen on the second round that finds it idle.
 const ROUND: Duration = Duration::from_millis(400);

@@ -1,11 +1,11 @@
 //! The server's side: reading a signature, then checking it.
 
+use http::StatusCode;
+use http::header::{AUTHORIZATION, HOST};
 use http::request::Parts;
-use http::{
-    StatusCode,
-    header::{AUTHORIZATION, HOST},
-};
-use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::tz::Offset;
 use model::ApiError;
 use ring::hmac;
 

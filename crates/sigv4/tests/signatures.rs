@@ -1,4 +1,5 @@
-use http::{Request, request::Parts};
+use http::Request;
+use http::request::Parts;
 use jiff::{Timestamp, ToSpan};
 use model::{KeyPair, Secret};
 use sigv4::{BodyHash, Claim, Rejection, Signer, SigningKey};

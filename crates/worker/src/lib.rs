@@ -19,14 +19,13 @@ use std::cell::Cell;
 use std::rc::{Rc, Weak};
 
 use anyhow::Result;
-use model::{Node, NodeConfig, Settings};
-use wire::now;
-
 use backend::{Backend, Real, Simulated};
 use guard::Guard;
 use hosts::Hosts;
+use model::{Node, NodeConfig, Settings};
 use seat::{Occupant, Start};
 use waiting::Waiting;
+use wire::now;
 
 /// Serves until it fails or gets SIGTERM. Must be called where [`tokio::task::spawn_local`] works.
 pub async fn run(config: NodeConfig) -> Result<()> {

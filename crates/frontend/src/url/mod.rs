@@ -7,11 +7,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use http::header::{AUTHORIZATION, HOST};
 use http::request::Parts;
-use http::{
-    Response, StatusCode,
-    header::{AUTHORIZATION, HOST},
-};
+use http::{Response, StatusCode};
 use model::{
     Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, InvokeError, Pass, Qualifier,
     RequestId, Seen, Target, TenantId, limits,

@@ -1,13 +1,12 @@
 //! One lane's connections to the front-ends.
 
-use std::{cell::Cell, time::Duration};
+use std::cell::Cell;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::{Bytes, BytesMut};
-use http::{
-    Request, Uri,
-    uri::{Authority, PathAndQuery, Scheme},
-};
+use http::uri::{Authority, PathAndQuery, Scheme};
+use http::{Request, Uri};
 use model::RequestId;
 use tokio::net::TcpStream;
 

@@ -5,10 +5,8 @@ use std::cell::RefCell;
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
 use http::Request;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::client::{Lost, Reply, connect};
 

@@ -1,32 +1,25 @@
 //! One thread of the generator: it makes invokes, verifies their answers, and notes both.
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use http::{HeaderValue, Request, uri::PathAndQuery};
+use http::uri::PathAndQuery;
+use http::{HeaderValue, Request};
 use model::probe;
-use rand::{
-    Rng, SeedableRng,
-    distr::{Alphanumeric, Distribution, SampleString},
-    rngs::SmallRng,
-};
+use rand::distr::{Alphanumeric, Distribution, SampleString};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use sigv4::Signer;
 
-use super::{
-    Harvest, Plan, Tally, Target,
-    client::{Client, Lost, Reply},
-    pace,
-};
-use crate::{
-    clock::{self, micros, now_us},
-    record::{Entry, Outcome, Run},
-};
+use super::client::{Client, Lost, Reply};
+use super::{Harvest, Plan, Tally, Target, pace};
+use crate::clock::{self, micros, now_us};
+use crate::record::{Entry, Outcome, Run};
 
 /// How long past a function's timeout a client waits before it calls the invoke unanswered.
 const GRACE: Duration = Duration::from_secs(3);

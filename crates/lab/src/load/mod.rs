@@ -10,18 +10,18 @@ pub mod remote;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::BTreeMap,
-    net::SocketAddr,
-    sync::{Arc, atomic::AtomicU64},
-};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
 use model::KeyPair;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::{functions::Function, record::Entry};
+use crate::functions::Function;
+use crate::record::Entry;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Load {

@@ -3,12 +3,15 @@
 use std::rc::Rc;
 
 use anyhow::Result;
-use rand::{Rng, rngs::SmallRng};
-use rand_distr::{Exp1, weighted::WeightedAliasIndex};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand_distr::Exp1;
+use rand_distr::weighted::WeightedAliasIndex;
 use tokio::task::spawn_local;
 use wire::Alarm;
 
-use super::{Pace, lane::Lane};
+use super::Pace;
+use super::lane::Lane;
 use crate::clock::{self, micros, now_us};
 
 /// Waking more often than this costs more than the invokes do. The delay counts against the platform.

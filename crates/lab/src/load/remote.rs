@@ -3,14 +3,14 @@
 //! Their clocks are compared with the lab's before and after every load, and their times translated.
 //! The link is plain TCP and carries the keys of the lab's throwaway tenants: use it on a test network.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use super::{Harvest, Plan, generate};
 use crate::clock::{self, now_us};

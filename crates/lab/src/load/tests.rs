@@ -1,18 +1,19 @@
 //! The generator against a stand-in server.
 
-use std::{convert::Infallible, sync::Arc};
+use std::convert::Infallible;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto,
-};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
 use model::{KeyPair, Secret, probe};
 use tokio::net::TcpListener;
 
-use super::{remote::Generator, *};
-use crate::{clock::now_us, record::Outcome};
+use super::remote::Generator;
+use super::*;
+use crate::clock::now_us;
+use crate::record::Outcome;
 
 /// Answers like a handler, and then lets `tamper` at the evidence.
 async fn server(tamper: fn(&mut probe::Evidence)) -> String {

@@ -9,17 +9,13 @@ use model::{Role, limits};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::scaled;
-use crate::{
-    clock,
-    cluster::Shape,
-    cpu,
-    functions::{Function, Spec},
-    handlers::Runtime,
-    load::{Call, Load, Pace, Spread, Stream},
-    peers::Peer,
-    session::{Lab, Options},
-    stats,
-};
+use crate::cluster::Shape;
+use crate::functions::{Function, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Load, Pace, Spread, Stream};
+use crate::peers::Peer;
+use crate::session::{Lab, Options};
+use crate::{clock, cpu, stats};
 
 const SERVER_CORES: usize = 8;
 const CLIENTS: usize = 256;

@@ -1,7 +1,8 @@
 //! When a host gives up on its owner (rule 3).
 
-use crate::time::{AwakeClock, COMPLAIN_AFTER, Time};
 use std::time::Duration;
+
+use crate::time::{AwakeClock, COMPLAIN_AFTER, Time};
 
 /// Takeovers closer together than this look like flapping, and each one doubles the host's patience.
 const FLAPPING: Duration = Duration::from_secs(5);

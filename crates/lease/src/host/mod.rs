@@ -2,10 +2,15 @@
 
 mod contact;
 
-use crate::{Time, message::*, table::Table};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
 use contact::Contact;
 use model::{Epoch, HostId, PartitionId, PlacementId, Version};
-use std::{net::SocketAddr, sync::Arc};
+
+use crate::Time;
+use crate::message::*;
+use crate::table::Table;
 
 /// One logical host of a worker.
 ///

@@ -3,17 +3,15 @@
 //! A change takes effect only once the tenant's [`Allowances`] in etcd cover it (rule 4). Until then the
 //! previous configuration stays in force, so an etcd outage at the wrong moment stops nobody.
 
-use crate::{
-    Time,
-    message::{Claim, Pool},
-    table::Table,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
 use imbl::ordmap::DiffItem;
 use model::*;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+
+use crate::Time;
+use crate::message::{Claim, Pool};
+use crate::table::Table;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Accounts {

@@ -3,22 +3,21 @@
 //! No run comes of it, so no limit is touched and nothing here matters to safety. None of it is durable: a
 //! successor counts what the hosts report, and makes up the difference.
 
-use super::{
-    Owner,
-    accounts::Provision,
-    member::MemberIndex,
-    ration::ration,
-    seats::{SeatId, State},
-};
-use crate::{
-    Time,
-    message::{Acquire, Order, Serial},
-    placement::Turn,
-    spread::Spread,
-    table::Table,
-};
+use std::sync::Arc;
+use std::time::Duration;
+
 use model::{Version, VersionId};
-use std::{sync::Arc, time::Duration};
+
+use super::Owner;
+use super::accounts::Provision;
+use super::member::MemberIndex;
+use super::ration::ration;
+use super::seats::{SeatId, State};
+use crate::Time;
+use crate::message::{Acquire, Order, Serial};
+use crate::placement::Turn;
+use crate::spread::Spread;
+use crate::table::Table;
 
 /// A rising version is kept as many spare sandboxes as its concurrency rose in about this long. That is also
 /// about how many are wasted when the rise ends.

@@ -1,13 +1,14 @@
 //! Whether an owner may grant, and when its predecessors must have stopped (rule 5).
 
-use super::Owner;
-use crate::{
-    Effect, Time,
-    placement::Turn,
-    time::{PROOF, at_most},
-};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use model::{Epoch, HostId, HostOrder};
-use std::{collections::BTreeSet, time::Duration};
+
+use super::Owner;
+use crate::placement::Turn;
+use crate::time::{PROOF, at_most};
+use crate::{Effect, Time};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 

@@ -5,13 +5,17 @@
 //! an invoke waits for one of its version's runs to end, with a patience that fades, so that only a few more
 //! sandboxes are needed to catch up. It is admitted only then, so nothing here matters to safety.
 
-use super::{
-    Owner,
-    grant::{Place, WARM_CHOICES},
-};
-use crate::{CallerId, Effect, Time, message::*, placement::Turn, table::Table};
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use model::VersionId;
-use std::{collections::VecDeque, time::Duration};
+
+use super::Owner;
+use super::grant::{Place, WARM_CHOICES};
+use crate::message::*;
+use crate::placement::Turn;
+use crate::table::Table;
+use crate::{CallerId, Effect, Time};
 
 /// A backlog costs no sandboxes if its invokes can wait as long again as they have. This covers a takeover.
 pub const MOST_PATIENCE: Duration = Duration::from_millis(750);

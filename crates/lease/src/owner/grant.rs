@@ -1,21 +1,19 @@
 //! Resolving a name, admitting against the limit and choosing a seat, in one step.
 
-use super::{
-    Owner,
-    accounts::Terms,
-    ahead::IN_USE,
-    member::MemberIndex,
-    seats::{Run, SeatId, State},
-};
-use crate::{
-    CallerId, Effect, Time,
-    message::*,
-    placement::Turn,
-    spread::Spread,
-    time::{LEASE_SLACK, surely_over},
-};
-use model::{Function, InvokeError, Qualifier, Version, VersionId};
 use std::sync::Arc;
+
+use model::{Function, InvokeError, Qualifier, Version, VersionId};
+
+use super::Owner;
+use super::accounts::Terms;
+use super::ahead::IN_USE;
+use super::member::MemberIndex;
+use super::seats::{Run, SeatId, State};
+use crate::message::*;
+use crate::placement::Turn;
+use crate::spread::Spread;
+use crate::time::{LEASE_SLACK, surely_over};
+use crate::{CallerId, Effect, Time};
 
 /// How many idle seats are looked at before a cold start is preferred.
 pub const WARM_CHOICES: usize = 256;

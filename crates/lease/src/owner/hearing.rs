@@ -1,14 +1,17 @@
 //! What an owner makes of hosts' heartbeats and reports.
 
-use super::{
-    Owner,
-    host_clock::HostClock,
-    member::MemberIndex,
-    seats::{Run, SeatId, State},
-};
-use crate::{Time, message::*, placement::Turn, time::surely_over};
-use model::{HostId, HostOrder};
 use std::time::Duration;
+
+use model::{HostId, HostOrder};
+
+use super::Owner;
+use super::host_clock::HostClock;
+use super::member::MemberIndex;
+use super::seats::{Run, SeatId, State};
+use crate::Time;
+use crate::message::*;
+use crate::placement::Turn;
+use crate::time::surely_over;
 
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(250);
 

@@ -2,12 +2,11 @@
 //!
 //! Too high a reading would let a lease outlive its slot. Too low a one would cut a run short.
 
-use crate::{
-    Time,
-    message::Heartbeat,
-    time::{LEASE_SLACK, at_least, at_most},
-};
 use std::time::Duration;
+
+use crate::Time;
+use crate::message::Heartbeat;
+use crate::time::{LEASE_SLACK, at_least, at_most};
 
 /// A round trip no longer than this pins the clock down well enough.
 const QUICK: Duration = LEASE_SLACK.saturating_sub(Duration::from_millis(100));

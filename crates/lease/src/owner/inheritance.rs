@@ -1,13 +1,15 @@
 //! What earlier owners may have left running on hosts that have not reported to this one (rule 4).
 
-use super::accounts::Terms;
-use crate::{
-    message::Pool,
-    spread::{self, Spread},
-    time::{LEASE_SLACK, surely_over},
-};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
 use model::{Account, Allowances, Bound, Catalog, Function, HostId, PartitionId, TenantId};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use super::accounts::Terms;
+use crate::message::Pool;
+use crate::spread::{self, Spread};
+use crate::time::{LEASE_SLACK, surely_over};
 
 #[derive(Clone, Debug, Hash)]
 pub struct Inheritance {

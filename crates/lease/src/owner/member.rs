@@ -1,13 +1,13 @@
 //! What an owner knows of one host, apart from its seats.
 
-use super::host_clock::HostClock;
-use crate::{
-    Time,
-    message::{Heartbeat, Incarnation},
-    placement::Turn,
-};
-use model::{HostId, HostOrder};
 use std::net::SocketAddr;
+
+use model::{HostId, HostOrder};
+
+use super::host_clock::HostClock;
+use crate::Time;
+use crate::message::{Heartbeat, Incarnation};
+use crate::placement::Turn;
 
 pub type MemberIndex = usize;
 

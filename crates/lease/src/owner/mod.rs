@@ -25,7 +25,9 @@ mod status;
 mod suspicion;
 mod sweep;
 
-use crate::{Effect, PlacementConfig, Time, message::*, placement::Turn, spread, table::Table};
+use std::sync::Arc;
+use std::time::Duration;
+
 use accounts::Accounts;
 use ahead::Ahead;
 use authority::Authority;
@@ -36,7 +38,11 @@ use model::{Catalog, Epoch, HostId, HostOrder, HostSpec, PartitionId, Revision};
 use recording::Recorder;
 use recount::Recounts;
 use seats::Seats;
-use std::{sync::Arc, time::Duration};
+
+use crate::message::*;
+use crate::placement::Turn;
+use crate::table::Table;
+use crate::{Effect, PlacementConfig, Time, spread};
 
 /// Granting before the reports are in would start sandboxes where warm ones exist, so a new owner waits
 /// until they are, or until they have stopped coming for this long.

@@ -6,10 +6,14 @@
 //! A host is drained, taken off the roster and released. It then starts afresh, exactly as if its worker had
 //! been restarted, so it needs no rule of its own.
 
-use super::{Owner, member::MemberIndex};
-use crate::{message::Order, placement::Turn};
-use model::{CellWrite, Home, LeftBehind, TenantId};
 use std::time::Duration;
+
+use model::{CellWrite, Home, LeftBehind, TenantId};
+
+use super::Owner;
+use super::member::MemberIndex;
+use crate::message::Order;
+use crate::placement::Turn;
 
 /// Nobody serves a tenant between our last lease and the write, so etcd must have answered this recently.
 const ETCD_SEEN_WITHIN: Duration = Duration::from_millis(200);

@@ -3,9 +3,10 @@
 //! Provisioned sandboxes are never evicted, and a tenant's limit may be larger than its cell. Unchecked, one
 //! tenant could take every seat and leave the others no room for a cold start.
 
+use model::{TenantId, VersionId};
+
 use super::accounts::Provision;
 use crate::table::Table;
-use model::{TenantId, VersionId};
 
 /// Of a cell's seats, all tenants together.
 const MOST_PROVISIONED_PERCENT: u64 = 75;

@@ -3,13 +3,14 @@
 //! There is one write at a time, conditional on the cell's revision. It is repeated unchanged until the
 //! catalog shows that revision replaced: by the write if the epoch is still ours, or else by a successor.
 
-use super::{
-    Owner,
-    accounts::{needed, widened},
-};
-use crate::{Effect, Time, placement::Turn};
-use model::{Allowances, Cell, CellWrite, StoredCell, TenantId};
 use std::time::Duration;
+
+use model::{Allowances, Cell, CellWrite, StoredCell, TenantId};
+
+use super::Owner;
+use super::accounts::{needed, widened};
+use crate::placement::Turn;
+use crate::{Effect, Time};
 
 const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Finding what can shrink means looking at every run, so it is not done often.

@@ -5,12 +5,16 @@
 //! are ordered, so after that round trip we have heard of every run that ended before the acquire arrived.
 //! Waiters are served in order: a later one could otherwise take the slot that an earlier one had freed.
 
-use super::{Owner, grant::Place, member::MemberIndex};
-use crate::{CallerId, Effect, Time, message::*, placement::Turn, table::Table};
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::Owner;
+use super::grant::Place;
+use super::member::MemberIndex;
+use crate::message::*;
+use crate::placement::Turn;
+use crate::table::Table;
+use crate::{CallerId, Effect, Time};
 
 /// Beyond this many for one pool, the answer is given at once: 429 if the waiters alone would fill it.
 const MOST_WAITERS: usize = 4096;

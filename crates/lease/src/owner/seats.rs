@@ -2,14 +2,14 @@
 //!
 //! [`Seats::set`] is the only way to change a seat, so lists and counts can't drift from the seats.
 
-use super::member::MemberIndex;
-use crate::{
-    CallerId, Time,
-    message::{Claim, Pool, SeatNumber, Serial},
-    table::Table,
-};
-use model::{FunctionId, Runs, TenantId, VersionId};
 use std::collections::BTreeMap;
+
+use model::{FunctionId, Runs, TenantId, VersionId};
+
+use super::member::MemberIndex;
+use crate::message::{Claim, Pool, SeatNumber, Serial};
+use crate::table::Table;
+use crate::{CallerId, Time};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Seats {

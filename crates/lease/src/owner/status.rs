@@ -1,12 +1,13 @@
 //! An owner's view of its cell, for operators.
 
-use super::{Owner, member::Member};
-use crate::{
-    Time,
-    message::{Claim, Condition, HostStatus, PartitionStatus},
-};
-use model::TenantId;
 use std::cmp::Reverse;
+
+use model::TenantId;
+
+use super::Owner;
+use super::member::Member;
+use crate::Time;
+use crate::message::{Claim, Condition, HostStatus, PartitionStatus};
 
 const BUSIEST_TENANTS: usize = 8;
 

@@ -1,11 +1,12 @@
 //! Suspecting hosts quickly, without turning an overload into a wave of cold starts (rule 7).
 
-use super::{Owner, member::Member};
-use crate::{
-    placement::Turn,
-    time::{SUSPECT_AFTER, SUSPECT_MANY_AFTER},
-};
-use std::{collections::BTreeSet, net::SocketAddr};
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use super::Owner;
+use super::member::Member;
+use crate::placement::Turn;
+use crate::time::{SUSPECT_AFTER, SUSPECT_MANY_AFTER};
 
 impl Owner {
     pub(super) fn suspect(&mut self, turn: &Turn) {

@@ -1,16 +1,13 @@
 //! Taking back what is no longer used: unused leases, overdue runs and idle sandboxes.
 
-use super::{
-    Owner,
-    member::MemberIndex,
-    seats::{Run, Seat, SeatId, State},
-};
-use crate::{
-    CallerId,
-    message::{Lease, Order},
-    placement::Turn,
-};
 use std::time::Duration;
+
+use super::Owner;
+use super::member::MemberIndex;
+use super::seats::{Run, Seat, SeatId, State};
+use crate::CallerId;
+use crate::message::{Lease, Order};
+use crate::placement::Turn;
 
 /// Each host is visited once in this many ticks, so no tick takes long.
 const TICKS_PER_ROUND: usize = 50;

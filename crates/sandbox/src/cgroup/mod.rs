@@ -7,14 +7,14 @@
 mod janitor;
 mod tree;
 
-pub use tree::{OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
-
-use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+pub use tree::{OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
 
 /// What an empty cgroup may still be charged for, and be used again. It is mostly cached files, which can be dropped.
 const MOST_LEFT_BEHIND: u64 = 4 << 20;

@@ -1,8 +1,5 @@
 //! Making cgroups beneath the one that the worker was started in, and removing them again.
 
-use super::janitor::{Janitor, Refresh};
-use super::{Cgroup, read, read_number, write};
-use anyhow::{Context, bail, ensure};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
@@ -11,6 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
+
+use anyhow::{Context, bail, ensure};
+
+use super::janitor::{Janitor, Refresh};
+use super::{Cgroup, read, read_number, write};
 
 /// Processes and threads together.
 const PIDS_PER_SANDBOX: u64 = 256;

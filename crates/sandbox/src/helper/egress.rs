@@ -1,10 +1,12 @@
 //! Where a sandbox may connect to, and from.
 
-use super::ports::Ports;
+use std::net::{IpAddr, SocketAddr};
+
 use ipnet::IpNet;
 use model::NodeConfig;
 use serde::{Deserialize, Serialize};
-use std::net::{IpAddr, SocketAddr};
+
+use super::ports::Ports;
 
 /// Closed whatever the operator allows: this machine, link-local addresses, clouds' metadata services,
 /// multicast, and IPv6 addresses that stand for IPv4 ones.

@@ -1,8 +1,9 @@
 //! Just enough blocking HTTP/1.1 for the Runtime API. Init runs once per sandbox and is paid for in memory, so
 //! it has no async runtime.
 
-use model::limits;
 use std::io::{self, BufRead, Read, Write};
+
+use model::limits;
 
 const HEAD_BYTES: u64 = 64 << 10;
 const MOST_HEADERS: usize = 64;

@@ -3,20 +3,6 @@
 //! It is in the sandbox's cgroups, so the tenant pays for whatever it is made to do. It shares the sandbox's
 //! files but keeps the machine's network, where it makes the tenant's outbound connections.
 
-use super::network::Network;
-use super::root::{CODE_DIR, LAYERS_DIR};
-use super::runtime_api::RuntimeApi;
-use super::{Mould, jail};
-use crate::cgroup::Cgroup;
-use crate::channel::{self, Kind, Token};
-use crate::launch::Launch;
-use crate::sys;
-use anyhow::{Context, anyhow};
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{CWD, Gid, Uid};
-use rustix::mount::{self, MountFlags, MoveMountFlags, OpenTreeFlags};
-use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, WaitOptions};
-use rustix::thread::{self, CapabilitiesSecureBits, ThreadNameSpaceType, UnshareFlags};
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -25,6 +11,22 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{CWD, Gid, Uid};
+use rustix::mount::{self, MountFlags, MoveMountFlags, OpenTreeFlags};
+use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, WaitOptions};
+use rustix::thread::{self, CapabilitiesSecureBits, ThreadNameSpaceType, UnshareFlags};
+
+use super::network::Network;
+use super::root::{CODE_DIR, LAYERS_DIR};
+use super::runtime_api::RuntimeApi;
+use super::{Mould, jail};
+use crate::cgroup::Cgroup;
+use crate::channel::{self, Kind, Token};
+use crate::launch::Launch;
+use crate::sys;
 
 /// A sandbox's user ID is this plus its init's pid. No two live sandboxes share one, whichever workers made
 /// them, and it is far above those of accounts and containers.

@@ -1,22 +1,26 @@
 //! The process that becomes the tenant's runtime, and the steps by which it shuts itself in first.
 
-use super::root::{CODE_DIR, HOST_NAME, USER};
-use super::{Mould, RUNTIME_API, network::NAME_SERVER};
-use crate::channel::{self, Kind, Token};
-use crate::launch::Launch;
-use crate::sys;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::net::{TcpListener, UdpSocket};
+use std::os::fd::{AsFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
 use anyhow::Context;
 use model::Outcome;
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::MountFlags;
 use rustix::process::{self, DumpableBehavior, Resource, Rlimit};
 use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, UnshareFlags};
-use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::net::{TcpListener, UdpSocket};
-use std::os::fd::{AsFd, OwnedFd, RawFd};
-use std::os::unix::{net::UnixStream, process::CommandExt};
-use std::process::Command;
+
+use super::network::NAME_SERVER;
+use super::root::{CODE_DIR, HOST_NAME, USER};
+use super::{Mould, RUNTIME_API};
+use crate::channel::{self, Kind, Token};
+use crate::launch::Launch;
+use crate::sys;
 
 /// Where our own runtimes find the channel.
 const CHANNEL_FD: RawFd = 3;

@@ -11,28 +11,30 @@ mod runtime_api;
 mod seccomp;
 mod syscalls;
 
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
 pub use egress::EgressPolicy;
 pub use init::can_give_out_user_ids;
 pub use root::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_DIR};
 pub use runtime_api::{RUNTIME_API, RuntimeApi};
-
-use crate::cgroup::Cgroup;
-use crate::image::Image;
-use crate::sys;
-use anyhow::{Context, anyhow};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, PidfdFlags, Signal, WaitOptions};
 use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::{net::UnixStream, process::CommandExt};
-use std::path::PathBuf;
-use std::process::{Command, Stdio};
-use std::time::Duration;
+
+use crate::cgroup::Cgroup;
+use crate::image::Image;
+use crate::sys;
 
 const PROGRAM_NAME: &str = "lanternfish-sandbox";
 /// For the guard, if it is sent `SIGSTOP` all the same. The lease protocol allows it 500 ms to kill.

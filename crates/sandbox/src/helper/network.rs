@@ -7,18 +7,20 @@
 //! Init makes every supervised call itself, on its own copy of the address and its own reference to the socket.
 //! If it let the kernel go on after a check, another of the tenant's threads could change either in between.
 
-use super::EgressPolicy;
-use crate::sys::{self, Intercepted};
-use model::TenantId;
-use rustix::fs::{fcntl_getfl, fcntl_setfl};
-use rustix::io::Errno;
-use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
-use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
+
+use model::TenantId;
+use rustix::fs::{fcntl_getfl, fcntl_setfl};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
+use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
+
+use super::EgressPolicy;
+use crate::sys::{self, Intercepted};
 
 pub const NAME_SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 53)), 53);
 const DNS_MESSAGE_BYTES: usize = 4096;

@@ -6,15 +6,17 @@
 //! machine's workers, `TIME_WAIT` included. When a tenant has filled its half, any other still has about half
 //! of its own.
 
-use crate::sys;
-use model::TenantId;
-use rustix::io::Errno;
-use rustix::net::{self, AddressFamily, SocketType};
-use serde::{Deserialize, Serialize};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::{fs, io};
+
+use model::TenantId;
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketType};
+use serde::{Deserialize, Serialize};
+
+use crate::sys;
 
 /// A socket option, since Linux 6.3.
 pub const IP_LOCAL_PORT_RANGE: i32 = 51;

@@ -1,15 +1,19 @@
 //! The read-only root that all sandboxes start from. It is built once, in memory.
 
-use super::{Setup, network};
-use crate::{image::Image, sys};
+use std::fs::{self, File};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+
 use anyhow::{Context, anyhow};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{WaitOptions, chdir, pivot_root, waitpid};
 use rustix::thread::UnshareFlags;
-use std::fs::{self, File};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::{fs::symlink, net::UnixStream};
-use std::path::{Path, PathBuf};
+
+use super::{Setup, network};
+use crate::image::Image;
+use crate::sys;
 
 pub const CODE_DIR: &str = "/var/task";
 pub const LAYERS_DIR: &str = "/opt";

@@ -1,15 +1,17 @@
 //! Lambda's Runtime API, for `provided.al2023`. Init translates it to and from the channel, so the worker has
 //! one protocol for all runtimes and never parses a tenant's HTTP.
 
-use super::http::{self, Request};
-use crate::channel::{self, Event, Kind, Token};
-use bytes::Bytes;
-use model::Outcome;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{mem, thread};
+
+use bytes::Bytes;
+use model::Outcome;
+
+use super::http::{self, Request};
+use crate::channel::{self, Event, Kind, Token};
 
 /// In the sandbox's own network. The port is a privileged one, so it is never in the tenant's way.
 pub const RUNTIME_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 901);

@@ -3,11 +3,14 @@
 //! They are assembled here because `seccompiler` can't hand a call to a supervisor, and `libseccomp` would be
 //! one more C library for users to install.
 
+use std::io;
+use std::os::fd::OwnedFd;
+
+use libc::*;
+
 use super::ports;
 use super::syscalls::{ALLOWED, LEGACY};
 use crate::sys;
-use libc::*;
-use std::{io, os::fd::OwnedFd};
 
 #[cfg(target_arch = "x86_64")]
 const ARCHITECTURE: u32 = 0xc000_003e;

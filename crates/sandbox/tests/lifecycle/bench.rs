@@ -1,14 +1,15 @@
 //! A machine of the test's own, and short ways to run code on it.
 
-use model::{Ending, Invocation, Node, NodeConfig, Outcome, RequestId, Role, Runtime, Topology, Version};
-use sandbox::{Machine, Output, Sandbox, StartError};
-use serde_json::Value;
 use std::cell::{Cell, RefCell};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
+
+use model::{Ending, Invocation, Node, NodeConfig, Outcome, RequestId, Role, Runtime, Topology, Version};
+use sandbox::{Machine, Output, Sandbox, StartError};
+use serde_json::Value;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 

@@ -1,13 +1,15 @@
 //! Sandboxes end when they must, whatever becomes of their worker, and leave nothing behind.
 
-use crate::bench::{Bench, config, error_type, eventually, invoke, result};
-use rustix::process::{Pid, Signal, getpid, kill_process};
-use serde_json::json;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
+
+use rustix::process::{Pid, Signal, getpid, kill_process};
+use serde_json::json;
+
+use crate::bench::{Bench, config, error_type, eventually, invoke, result};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![

@@ -1,9 +1,11 @@
 //! Handlers get what Lambda gives them, and fail as they would there.
 
-use crate::bench::{Bench, PATIENCE, error_type, invocation, invoke, result};
+use std::time::Duration;
+
 use model::Invocation;
 use serde_json::json;
-use std::time::Duration;
+
+use crate::bench::{Bench, PATIENCE, error_type, invocation, invoke, result};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![

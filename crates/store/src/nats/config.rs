@@ -1,9 +1,11 @@
 //! How a server is set up: its file, who may do what on it, and its streams.
 
-use super::events::Shard;
+use std::time::Duration;
+
 use model::{Node, NodeConfig, Role, Topology};
 use serde_json::{Value, json};
-use std::time::Duration;
+
+use super::events::Shard;
 
 /// Workers run tenants' code, so they get the least: they fetch sealed code, and add to the logs whose
 /// IDs they have been given.

@@ -1,24 +1,24 @@
 //! The set of servers: staying connected to each, and waiting for most of them.
 
-use super::{config, session::Session};
+use std::net::SocketAddr;
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::{StreamExt, stream, stream::FuturesUnordered};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use model::{NodeConfig, Role};
-use std::{
-    net::SocketAddr,
-    ops::Deref,
-    path::PathBuf,
-    pin::pin,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
-use tokio::{
-    net::TcpStream,
-    runtime::Runtime,
-    sync::watch,
-    task::JoinHandle,
-    time::{sleep, timeout},
-};
+use tokio::net::TcpStream;
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::config;
+use super::session::Session;
 
 const REDIAL: Duration = Duration::from_millis(100);
 const KNOCKS_AT_ONCE: u32 = 10;

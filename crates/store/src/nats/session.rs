@@ -1,20 +1,21 @@
 //! One connection to one server, and the few JetStream calls that we make on it.
 
-use super::servers::Login;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail};
 use async_nats::{Auth, AuthError, Client, ConnectOptions, Event, Message, RequestErrorKind, StatusCode};
 use bytes::Bytes;
 use futures::StreamExt;
 use model::Role;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use std::{
-    collections::BTreeMap,
-    net::SocketAddr,
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
-};
 use tokio::sync::watch;
+
+use super::servers::Login;
 
 /// A connection that is never made again behind our back. A server may come back with another disk,
 /// on which sequence numbers mean other messages, so what one session learned is void in the next.

@@ -1,7 +1,9 @@
-use crate::harness::Stores;
 use bytes::Bytes;
 use model::{Code, CodeKey, Role, Tenant};
-use store::{nats::CodeStore, parcel};
+use store::nats::CodeStore;
+use store::parcel;
+
+use crate::harness::Stores;
 
 fn zip(bytes: usize) -> Bytes {
     let mut zip = vec![0; bytes];

@@ -1,13 +1,13 @@
 //! A short cut kills a connection only after it has healed, and takes with it the writes that were on their way.
 
+use model::{Event, NodeConfig, RequestId, Role, Target, TenantId};
+use store::nats::CodeStore;
+use store::nats::events::EventQueue;
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+
 use crate::code::upload;
 use crate::harness::{Stores, eventually};
-use model::{Event, NodeConfig, RequestId, Role, Target, TenantId};
-use store::nats::{CodeStore, events::EventQueue};
-use tokio::{
-    io::{AsyncReadExt, copy},
-    net::{TcpListener, TcpStream},
-};
 
 const DOOMED_AFTER_BYTES: usize = 200_000;
 

@@ -1,7 +1,8 @@
-use crate::harness::{Stores, eventually};
 use model::{LogId, LogLine, RequestId, Role};
 use store::nats::{LogQuery, LogReader, LogSink};
 use wire::unix_ms;
+
+use crate::harness::{Stores, eventually};
 
 const TOLLGATE: LogId = LogId(1);
 

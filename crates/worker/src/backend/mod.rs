@@ -12,7 +12,6 @@ use std::sync::Arc;
 use lease::Time;
 use lease::message::Refusal;
 use model::{Invocation, Outcome, Version};
-
 pub use real::Real;
 pub use simulated::Simulated;
 

@@ -10,7 +10,10 @@ use std::time::Duration;
 use lease::Time;
 use model::probe::{self, Receipt, Witness};
 use model::{Invocation, Outcome, Runtime, Version};
-use tokio::{io::AsyncWriteExt, net::TcpStream, sync::Mutex, time::sleep};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::Mutex;
+use tokio::time::sleep;
 
 use super::alarms::Alarms;
 use super::{Backend, Failure, Sandbox, Stage};

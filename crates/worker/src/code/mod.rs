@@ -8,11 +8,10 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use bytes::Bytes;
+pub use cache::{Cache, Unpacked};
 use model::{Code, TenantId};
 use store::nats::CodeStore;
 use tokio::runtime::{Builder, Runtime};
-
-pub use cache::{Cache, Unpacked};
 
 pub type Relay = relay::Relay<CodeStore>;
 

@@ -6,16 +6,14 @@
 mod connection;
 mod fields;
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-};
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 use bytes::Bytes;
+use connection::Connection;
 use http::Request;
 
 use super::client::{Lost, Reply};
-use connection::Connection;
 
 /// A front-end gives each connection to one of its threads, so each lane spreads over a few, unless there are
 /// so many lanes that they do so between them.

@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 
-use super::{RISE_S, Region, cost::Cost, rising, successes_per_s};
-use crate::{functions::Function, session::Start};
+use super::cost::Cost;
+use super::{RISE_S, Region, rising, successes_per_s};
+use crate::functions::Function;
+use crate::session::Start;
 
 const CONSOLES: usize = 500;
 

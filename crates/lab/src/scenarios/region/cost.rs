@@ -5,11 +5,9 @@ use std::ops::Range;
 use anyhow::Result;
 use model::Role;
 
-use crate::{
-    cpu,
-    histogram::Histogram,
-    session::{Lab, Start},
-};
+use crate::cpu;
+use crate::histogram::Histogram;
+use crate::session::{Lab, Start};
 
 const LEASES: &str = "lanternfish_warm_lease_seconds";
 

@@ -2,11 +2,10 @@
 
 use anyhow::{Result, ensure};
 
-use super::{RISE_S, Region, cost::Cost, rising, successes_per_s, total};
-use crate::{
-    clock::now_us,
-    session::{Options, Start},
-};
+use super::cost::Cost;
+use super::{RISE_S, Region, rising, successes_per_s, total};
+use crate::clock::now_us;
+use crate::session::{Options, Start};
 
 const SMALL_SHARE: f64 = 0.01;
 /// As in the whole region at a million invokes a second.

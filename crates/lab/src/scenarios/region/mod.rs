@@ -8,23 +8,21 @@ mod turmoil;
 use std::ops::Range;
 
 use anyhow::Result;
+use cost::Cost;
 use lease::message::HostStatus;
 use model::Role;
 use rand::Rng;
 
 use super::scaled;
-use crate::{
-    clock::now_us,
-    cluster::Shape,
-    functions::{Function, Limit, Spec},
-    handlers::Runtime,
-    load::{Call, Load, Pace, Spread, Stream},
-    record::Entry,
-    session::{Invokes, Lab, Options, Start},
-    stats::{self, Sample},
-    traces,
-};
-use cost::Cost;
+use crate::clock::now_us;
+use crate::cluster::Shape;
+use crate::functions::{Function, Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Load, Pace, Spread, Stream};
+use crate::record::Entry;
+use crate::session::{Invokes, Lab, Options, Start};
+use crate::stats::{self, Sample};
+use crate::traces;
 
 // At scale 1.
 const TENANTS: usize = 40_000;

@@ -4,15 +4,13 @@ use anyhow::{Context, Result};
 use model::Role;
 
 use super::{RISE_S, Region, rising, successes_per_s};
-use crate::{
-    clock::{self, now_us},
-    faults::Fault,
-    functions::{Limit, Spec},
-    handlers::Runtime,
-    load::{Call, Load, Pace, Spread, Stream},
-    scenarios::scaled,
-    stats,
-};
+use crate::clock::{self, now_us};
+use crate::faults::Fault;
+use crate::functions::{Limit, Spec};
+use crate::handlers::Runtime;
+use crate::load::{Call, Load, Pace, Spread, Stream};
+use crate::scenarios::scaled;
+use crate::stats;
 
 /// Concurrent runs, at scale 1.
 const SALE: usize = 20_000;
