@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use model::Event;
 use rand::seq::SliceRandom;
@@ -13,6 +14,7 @@ use tokio::sync::Mutex;
 use crate::desk::Desk;
 
 const CACHE_WEIGHT: u64 = 32 << 20;
+const CACHE_AGE: Duration = Duration::from_secs(30);
 const FETCHES_AT_ONCE: usize = 32;
 
 /// A batch's events, by index.
@@ -28,7 +30,7 @@ pub struct Bodies {
 #[derive(Default)]
 struct Cache {
     batches: HashMap<BatchId, Body>,
-    oldest_first: VecDeque<(BatchId, u64)>,
+    oldest_first: VecDeque<(BatchId, u64, Instant)>,
     weight: u64,
 }
 
@@ -40,14 +42,16 @@ impl Bodies {
             return;
         }
         let weight = events.iter().map(|(.., event)| event.weight()).sum();
-        while cache.weight + weight > CACHE_WEIGHT
-            && let Some((oldest, weight)) = cache.oldest_first.pop_front()
+        let now = Instant::now();
+        while let Some((oldest, weight, _)) = cache
+            .oldest_first
+            .pop_front_if(|(.., read_at)| cache.weight + weight > CACHE_WEIGHT || now - *read_at > CACHE_AGE)
         {
             cache.batches.remove(&oldest);
             cache.weight -= weight;
         }
         cache.batches.insert(batch, events.into_iter().map(|(index, _, event)| (index, event)).collect());
-        cache.oldest_first.push_back((batch, weight));
+        cache.oldest_first.push_back((batch, weight, now));
         cache.weight += weight;
     }
 

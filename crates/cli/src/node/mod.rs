@@ -37,8 +37,8 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
     match node.role {
         Role::Control => control::run(config).await,
         Role::Dispatcher => dispatcher::run(config).await,
-        Role::Etcd => become_engine("etcd", store::gate::wait(&config, &engine_path("etcd")?)).await,
-        Role::Nats => become_engine("nats-server", nats::prepare(machine, &config)).await,
+        Role::Etcd => become_engine("etcd", None, store::gate::wait(&config, &engine_path("etcd")?)).await,
+        Role::Nats => become_engine("nats-server", Some(nats::THRIFT), nats::prepare(machine, &config)).await,
         Role::Frontend => frontend::run(config).await,
         Role::Placement => placement::run(config).await,
         Role::Worker => worker::run(config).await,
@@ -46,11 +46,15 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
 }
 
 /// Waits for the start gate, and then replaces this process, so that the node's pid is the engine's own.
-async fn become_engine(name: &str, gate: impl Future<Output = Result<Vec<OsString>>>) -> Result<()> {
+async fn become_engine(
+    name: &str,
+    environment: Option<(&str, &str)>,
+    gate: impl Future<Output = Result<Vec<OsString>>>,
+) -> Result<()> {
     let program = engine_path(name)?;
     let arguments = gate.await?;
     // etcd refuses to start if a variable and a flag both give the same setting.
-    let failure = Command::new(&program).args(arguments).env_clear().exec();
+    let failure = Command::new(&program).args(arguments).env_clear().envs(environment).exec();
     Err(failure).with_context(|| format!("running {}", program.display()))
 }
 

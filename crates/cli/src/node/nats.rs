@@ -17,6 +17,10 @@ use store::nats::Warden;
 use super::telemetry;
 use crate::machine::Machine;
 
+/// The server's heap is mostly 8 MB buffers, which are cheap to collect. By default Go would keep as many dead
+/// ones as there are live.
+pub const THRIFT: (&str, &str) = ("GOGC", "15");
+
 /// Each of our gauges, and where the monitor has its value.
 const FIGURES: [(&str, &str); 6] = [
     ("lanternfish_nats_stored_bytes", "/jetstream/stats/storage"),
