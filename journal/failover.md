@@ -72,16 +72,47 @@ twelve runs was 105 ms ([offers](offers.md)).
 With every control and etcd node dead for ten minutes (`OUTAGE_S=600 pytest tests/test_outages.py`), warm invokes and
 cold starts went on throughout.
 
-## Still wrong: a takeover can cost warm sandboxes
+## A takeover cost warm sandboxes
 
 With the second roll call restored, three runs of `failover` at `8d58250` on a quiet 32-core machine gave gaps of 389, 358
-and 343 ms, and 562, 745 and 642 with etcd's leader, with no invoke failed. But the second of them **evicted 16,028 warm
-sandboxes**, and the roll call, itself evicting as it went, then found 89,118 replaced. Of seven runs on a shared machine,
-two lost some: 48, and 2,230 (23,666 by the roll call).
+and 343 ms, with no invoke failed. But the second of them **evicted 16,028 warm sandboxes**, and the roll call, itself
+evicting as it went, then found 89,118 replaced. Of seven runs on a shared machine, two lost some.
 
 The successor forgets nothing. The invokes that waited arrive together, functions of short runs need more sandboxes for
-that moment than ever before, and one takeover starts up to 12,600. In the bad run, seven faults started 25,000 and filled
-the cell's 150,000 seats; from then on each start evicted. A cell that is full already would pay that at once.
+that moment than ever before, and one takeover starts up to 12,600. Seven faults filled the cell's 150,000 seats, and
+from then on each start evicted. A cell that is full already would pay that at once.
 
-Not yet tried: for a moment after a takeover, let an invoke wait for one of its version's running sandboxes instead of
-starting another. That trades wait for sandboxes, so it must be measured.
+**First try (`3b50507`): for 500 ms after a takeover, an invoke waits for one of its version's runs to end.** Three runs
+each, in turns, on a quiet machine:
+
+| | Before | Waiting for 500 ms |
+|---|---|---|
+| Sandboxes added by a paused owner | 7,781, 6,320, 6,420 | 6,444, 7,119, 7,964 |
+| By losing etcd's leader too | 2,882, 8,853, 8,777 | 7,975, 5,370, 9,881 |
+| By starving the owner, with no takeover | 10,988, 4,265, 262 | 8,640, 2,879, 545 |
+| The longest wait for a paused owner, ms | 496, 424, 401 | 741, 827, 853 |
+| Warm sandboxes lost | 4,496, 0, 0 | 4,506, 0, 0 |
+
+It doubled the wait and saved nothing. We had pictured a heap that the existing sandboxes would soon clear. But they
+are needed for the traffic that keeps coming, so the queue only shrinks by their slack. When the 500 ms ended it was
+still there, and the starts were made after all. The table also shows a cause that we had not thought of: an owner that
+is merely slow builds the same backlog.
+
+**What we kept** ([`backlog.rs`](../crates/lease/src/owner/backlog.rs)):
+
+- Patience fades, from 750 ms to nothing over six seconds. A queue that must shrink by an eighth of a second each second
+  needs an eighth more sandboxes, not twice as many.
+- Nobody waits while a tenth of the cell is empty. There a start harms no one, and is quicker.
+- An owner that has been behind with a caller's requests for 50 ms does the same, in proportion.
+
+In the first two runs, on a shared machine, losing the owner with etcd's leader added 76 and 84 sandboxes, and starving it
+128 and 55. The price is the longest wait, which in a full cell is now the gap and up to 750 ms more.
+[docs/performance.md](../docs/performance.md#failures) has the quiet runs.
+
+**The simulation refused two versions of this,** each within seconds. In the first (seed 6), a waiter was passed by a
+later invoke of the same pool, and then got a 429 that had been false when it asked. We made it ask again, and seed 170
+showed that this only hid the unfairness: the latecomer ran and the waiter was refused. Now a newcomer that finds the pool's
+remaining slots spoken for first sends the waiters on their way.
+
+**Not covered:** scarcity is judged by seats. A cell that runs out of memory first still evicts for a backlog. So does
+one whose invokes have waited as long as they may, since failing them would be worse.
