@@ -68,8 +68,8 @@ impl<'a> Claim<'a> {
         let fields = header.to_str().ok().and_then(|header| header.strip_prefix(ALGORITHM));
         let fields = fields.ok_or(Malformed("The Authorization header must use AWS4-HMAC-SHA256."))?;
         let (mut credential, mut signed_headers, mut signature_hex) = ("", "", "");
-        for field in fields.split(',') {
-            match field.trim_ascii().split_once('=') {
+        for field in split(fields, b',') {
+            match split_once(field.trim_ascii(), b'=') {
                 Some(("Credential", value)) => credential = value,
                 Some(("SignedHeaders", value)) => signed_headers = value,
                 Some(("Signature", value)) => signature_hex = value,
@@ -77,8 +77,8 @@ impl<'a> Claim<'a> {
             }
         }
 
-        let (access_key_id, scope) = credential.split_once('/').unwrap_or_default();
-        let mut parts = scope.split('/');
+        let (access_key_id, scope) = split_once(credential, b'/').unwrap_or_default();
+        let mut parts = split(scope, b'/');
         let [Some(day), Some(region), Some(service), Some(TERMINATOR), None] =
             std::array::from_fn(|_| parts.next())
         else {
@@ -116,9 +116,24 @@ impl<'a> Claim<'a> {
     }
 }
 
+/// `str`'s own, which allow for any character, took two thirds as long as a signature's hashes.
+fn split_once(text: &str, ascii: u8) -> Option<(&str, &str)> {
+    memchr::memchr(ascii, text.as_bytes()).map(|at| (&text[..at], &text[at + 1..]))
+}
+
+fn split(text: &str, ascii: u8) -> impl Iterator<Item = &str> {
+    let mut rest = Some(text);
+    std::iter::from_fn(move || {
+        let text = rest.take()?;
+        let Some((first, others)) = split_once(text, ascii) else { return Some(text) };
+        rest = Some(others);
+        Some(first)
+    })
+}
+
 fn check_signed_headers(names: &str) -> Result<(), Rejection> {
     let (mut previous, mut has_host) = ("", false);
-    for (index, name) in names.split(';').enumerate() {
+    for (index, name) in split(names, b';').enumerate() {
         if name <= previous || index >= MAX_SIGNED_HEADERS {
             return Err(Rejection::Malformed("SignedHeaders must be at most 64 names, in order."));
         }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
 use lease::message::{Errand, FromWorker, Reply, ToHost};
 use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
 use model::{NodeConfig, PlacementId, Role};
@@ -85,13 +86,14 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
                 run.invocation.payload = payload;
                 let (reply, sender, worker) = (worker.begin(run), sender.clone(), worker.clone());
                 worker.owed.begin();
-                spawn_local(async move {
-                    send_reply(&sender, reply.await).await;
+                // Awaited within the block, the run's future would be stored twice over.
+                spawn_local(reply.then(async move |reply| {
+                    send_reply(&sender, reply).await;
                     if worker.owed.is_stopping.get() {
                         until_room(&sender, CALLER_LINK.max_buffered_bytes).await;
                     }
                     worker.owed.answer();
-                });
+                }));
             }
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::{Bytes, BytesMut};
+use futures::FutureExt;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{Request, Uri};
 use model::RequestId;
@@ -89,16 +90,22 @@ impl Client {
         self.turn.get()
     }
 
-    pub async fn send(&self, endpoint: usize, request: Request<Bytes>) -> Result<Reply, Lost> {
+    /// The future is small and holds no request, since a lane has tens of thousands of them at once.
+    pub fn send(
+        &self,
+        endpoint: usize,
+        request: Request<Bytes>,
+    ) -> impl Future<Output = Result<Reply, Lost>> {
         let endpoint = &self.endpoints[endpoint];
-        let result = match &endpoint.pool {
-            Pool::Http1(pool) => pool.send(request).await,
-            Pool::Http2(pool) => pool.send(request).await,
+        let reply = match &endpoint.pool {
+            Pool::Http1(pool) => Box::pin(pool.send(request)).left_future(),
+            Pool::Http2(pool) => pool.send(request).right_future(),
         };
-        if let Err(Lost::NotSent(_)) = result {
-            endpoint.shunned_until_us.set(now_us() + SHUNNED_US);
-        }
-        result
+        reply.inspect(|result| {
+            if let Err(Lost::NotSent(_)) = result {
+                endpoint.shunned_until_us.set(now_us() + SHUNNED_US);
+            }
+        })
     }
 }
 

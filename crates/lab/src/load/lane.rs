@@ -38,8 +38,14 @@ pub struct Lane {
     in_flight: Cell<usize>,
     rng: RefCell<SmallRng>,
     /// By function.
-    routes: Vec<(PathAndQuery, Signer)>,
+    routes: Vec<Route>,
     harvest: RefCell<Harvest>,
+}
+
+struct Route {
+    path: PathAndQuery,
+    signer: Signer,
+    patience: Duration,
 }
 
 pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> Result<Harvest> {
@@ -47,8 +53,13 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
     let mut seeds = SmallRng::seed_from_u64(plan.seed ^ u64::from(number) << 40);
     let calls = plan.load.streams.iter().flat_map(|stream| &stream.calls);
     let longest_pad = calls.map(|call| call.pad_bytes.most as usize).max().unwrap_or(0);
-    let route =
-        |target: &Target| Ok((target.path_and_query.parse()?, Signer::new(&target.keys, &plan.region)));
+    let route = |target: &Target| {
+        Ok(Route {
+            path: target.path_and_query.parse()?,
+            signer: Signer::new(&target.keys, &plan.region),
+            patience: Duration::from_secs(target.timeout_s.into()) + GRACE,
+        })
+    };
     // Growing it later, or touching its pages for the first time, would stall the lane for milliseconds, and
     // the wait would count against the platform.
     let mut entries = std::hint::black_box(vec![Entry::default(); plan.invokes_per_lane()]);
@@ -88,8 +99,7 @@ impl Lane {
     pub async fn invoke(&self, stream: usize, call: usize, due_us: u64) -> bool {
         let (mut entry, request) = self.draw(stream, call, due_us);
         let since_due_us = || now_us().saturating_sub(due_us) as u32;
-        let patience =
-            Duration::from_secs(self.plan.targets[entry.function as usize].timeout_s.into()) + GRACE;
+        let patience = self.routes[entry.function as usize].patience;
         entry.sent_after_us = since_due_us();
         self.tally.sent.fetch_add(1, Relaxed);
         self.in_flight.update(|count| count + 1);
@@ -131,32 +141,30 @@ impl Lane {
         if self.in_flight.get() > MOST_IN_FLIGHT {
             return Err(Lost::NotSent("the generator has too many invokes in flight".into()));
         }
-        let mut body = Vec::with_capacity(request.pad.len() + 80);
-        serde_json::to_writer(&mut body, request).expect("a request is plain data");
-        let body = Bytes::from(body);
         let mut tries_left = self.plan.endpoints.len();
         loop {
             let endpoint = self.client.choose();
             entry.endpoint = endpoint as u16;
             tries_left -= 1;
-            let mut signed = self.sign(entry.function as usize, endpoint, body.clone());
-            if request.report_to.is_some() {
-                signed.headers_mut().insert("x-amz-invocation-type", HeaderValue::from_static("Event"));
-            }
-            match self.client.send(endpoint, signed).await {
+            match self.client.send(endpoint, self.sign(entry.function, endpoint, request)).await {
                 Err(Lost::NotSent(_)) if tries_left > 0 => {}
                 result => return result,
             }
         }
     }
 
-    fn sign(&self, function: usize, endpoint: usize, body: Bytes) -> Request<Bytes> {
-        let (path, signer) = &self.routes[function];
-        let mut request = Request::new(body.clone());
+    fn sign(&self, function: u32, endpoint: usize, probe: &probe::Request) -> Request<Bytes> {
+        let Route { path, signer, .. } = &self.routes[function as usize];
+        let mut body = Vec::with_capacity(probe.pad.len() + 80);
+        serde_json::to_writer(&mut body, probe).expect("a request is plain data");
+        let mut request = Request::new(());
         *request.method_mut() = http::Method::POST;
         *request.uri_mut() = self.client.uri(endpoint, path);
         signer.sign(&mut request, &body);
-        request
+        if probe.report_to.is_some() {
+            request.headers_mut().insert("x-amz-invocation-type", HeaderValue::from_static("Event"));
+        }
+        request.map(|()| body.into())
     }
 
     fn verify(&self, request: &probe::Request, reply: &Reply) -> Result<Run, Outcome> {

@@ -76,7 +76,7 @@ impl Owner {
                 State::Idle { version, since } | State::Starting { version, since } if member.is_heard() => {
                     let is_draining = member.order.is_some();
                     let is_obsolete = cleared < MOST_CLEARED_A_ROUND && self.accounts.is_obsolete(version);
-                    let has_expired = turn.now - since >= self.keep_alive_of(id) && !self.must_keep(version);
+                    let has_expired = self.has_expired(id, turn.now - since) && !self.must_keep(version);
                     if is_draining || is_obsolete || has_expired {
                         cleared += 1;
                         self.seats.set(id, serial, State::Empty);
@@ -88,10 +88,11 @@ impl Owner {
         }
     }
 
-    fn keep_alive_of(&self, id: SeatId) -> Duration {
+    fn has_expired(&self, id: SeatId, idle_for: Duration) -> bool {
+        let Some(overdue) = idle_for.checked_sub(self.keep_alive) else { return false };
         // Reversed, consecutive numbers fall evenly over their whole range, however few they are.
         let spread = (self.keep_alive / 10).max(LEAST_SPREAD_OF_EXPIRY);
-        self.keep_alive + spread * id.number.reverse_bits().into() / u16::MAX.into()
+        overdue >= spread * id.number.reverse_bits().into() / u16::MAX.into()
     }
 
     /// The slot stays taken until the host answers. If the order is lost, the next report repeats it.

@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use connection::Connection;
+use futures::FutureExt;
 use http::Request;
 
 use super::client::{Lost, Reply};
@@ -39,9 +40,8 @@ impl Pool {
         self.connections.borrow_mut().resize_with(self.first_connections, || Connection::open(&self.host));
     }
 
-    pub async fn send(&self, request: Request<Bytes>) -> Result<Reply, Lost> {
-        let reply = self.choose().send(request);
-        reply.await.expect("a connection answers for all its streams")
+    pub fn send(&self, request: Request<Bytes>) -> impl Future<Output = Result<Reply, Lost>> + use<> {
+        self.choose().send(request).map(|reply| reply.expect("a connection answers for all its streams"))
     }
 
     /// The next connection with a stream to spare.

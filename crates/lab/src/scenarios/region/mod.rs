@@ -30,6 +30,7 @@ const PARTITIONS: usize = 10;
 const HOSTS: usize = 3_000;
 const DEPLOYS_PER_S: f64 = 10.0;
 
+const WORKERS: usize = 8;
 const CELL_PER_S: f64 = 100_000.0;
 const MEAN_RUN_S: f64 = 0.3;
 const LONGEST_RUN_S: f64 = 5.0;
@@ -90,11 +91,11 @@ impl Region {
         let shape = Shape {
             simulated: true,
             partitions,
-            placements: 4,
-            frontend_threads: 7,
+            placements: 3,
+            frontend_threads: 8,
             dispatchers: 1,
-            workers: 6,
-            hosts_per_worker: hosts.div_ceil(6),
+            workers: WORKERS,
+            hosts_per_worker: hosts.div_ceil(WORKERS),
             ..Shape::default()
         };
         Self::settle(Lab::open(options, shape, 8).await?, scale).await
