@@ -300,9 +300,11 @@ def nothing_leaks(record):
 
 @promise
 def nothing_creeps(record):
-    """Nor does a process that lives for ten minutes under load hold much more late in its life than early."""
-    for node, seconds, figures in long_lives(record.samples):
-        for what, (early, late) in figures.items():
+    """A process that lives for ten minutes under load holds about as much memory and disk late as early."""
+    for node, seconds, floors in long_lives(record.samples):
+        # Descriptors and cgroups follow the node's share of the load, so they are judged only when it is idle.
+        for what in ("memory_mb", "disk_mb"):
+            early, late = floors[what]
             yield (node, seconds, what, early, late), late - early <= GROWTH[what]
 
 

@@ -118,7 +118,7 @@ PLANTED = [
         ("nothing_leaks", lambda s, what=what: setattr(s.samples[1], what, 300))
         for what in ("memory_mb", "descriptors", "cgroups", "disk_mb")
     ],
-    ("nothing_creeps", lambda s: [setattr(sample, "descriptors", 120) for sample in s.samples[-2:]]),
+    ("nothing_creeps", lambda s: [setattr(sample, "memory_mb", 150) for sample in s.samples[-2:]]),
     ("nothing_crashes", lambda s: s.endings[4].found.append("thread 'main' panicked at")),
     ("attempts_are_not_wasted", lambda s: s.alter_run("poison", step="begin")),
     ("code_changes_at_once", lambda s: s.alter_run("reborn", code=f"{REBORN}/1")),
