@@ -6,6 +6,7 @@ import subprocess
 import time
 from random import Random
 
+from . import witness
 from .cluster import NODES, named, wait_until
 from .node import DISKS, dropping
 from .workload import TENANTS, together
@@ -73,7 +74,10 @@ class Faults:
             time.sleep(3)  # For the gauges to notice.
             if not wait_until(self.cluster.copies_are_whole, RECOVERY_S):
                 trouble = "not refilled"
-        self.journal.write("faults", kind=kind, nodes=nodes, began=began, ended=time.time(), trouble=trouble)
+        ended = time.time()
+        least, most = witness.offset(self.cluster.witness)  # Calls are timed by its clock.
+        times = dict(began=began + least, ended=ended + most, offset=most)
+        self.journal.write("faults", kind=kind, nodes=nodes, trouble=trouble, **times)
 
 
 class LocalFaults(Faults):

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import operator
 
 from .clients import TIMEOUT_S
 from .cluster import NODES, named
@@ -154,7 +155,10 @@ def answered_in_time(record):
         if call.key in ("forged", "revoked") and call.error == "ConnectionClosedError":
             continue
         stopped = {"kill", "pause", "restart", "power loss"}
-        yield call, answered or disturbed(record, call, call.frontend, SLACK_S, stopped)
+        yield (
+            call,
+            answered or disturbed(record, call, call.frontend, SLACK_S, stopped) or stale(record, call),
+        )
 
 
 @promise
@@ -342,6 +346,20 @@ def disturbed(record, call, names, after_s, kinds=None, before_s=0):
         (kinds is None or fault.kind in kinds) and any(node.startswith(names) for node in fault.nodes)
         for fault in record.faults_during(call.sent - after_s, call.done + before_s)
     )
+
+
+def stale(record, call):
+    """Whether it went, unread, down a connection that its front-end had when it lost power, and never closed.
+
+    Only a client's first call since can, because on an error the clients close all their connections.
+    """
+    losses = [fault for fault in record.faults if fault.kind == "power loss" and call.frontend in fault.nodes]
+    if not losses or call.error != "ConnectionClosedError" or record.runs_by_token[call.token]:
+        return False
+    route = operator.attrgetter("function", "key", "mode", "frontend")
+    earlier = (other.sent for other in record.calls if other.done < call.sent and route(other) == route(call))
+    last = max(earlier, default=math.inf)
+    return any(last < loss.began < call.sent for loss in losses)
 
 
 def two_stores_down(record, call):

@@ -9,6 +9,7 @@ from .timetable import timetable
 from .workload import ALIASED, CAPPED, DIARY, DOOR, PARCELS, POLITE, REBORN
 
 PAGE = "shop/page-0"
+CLOSED = dict(status=None, error="ConnectionClosedError")
 
 
 class Story(Record):
@@ -48,6 +49,8 @@ class Story(Record):
         self.alter_run("parcel", parcel="digest")
         self.serve("diary", DIARY, at=10)
         self.faults.append(Fact(kind="pause", nodes=["frontend-1"], began=50, ended=55, trouble=None))
+        self.faults.append(Fact(kind="power loss", nodes=["frontend-0"], began=60, ended=62, trouble=None))
+        self.ask("stale", DIARY, at=70, **CLOSED)
         held = dict(node="worker-0", memory_mb=20, descriptors=50, cgroups=10, disk_mb=1)
         self.samples += [Fact(phase="before", **held), Fact(phase="after", **held)]
         self.samples += [Fact(phase="load", pid=7, at=at, **held) for at in range(0, 1000, 100)]
@@ -99,7 +102,9 @@ PLANTED = [
     ("alias_in_five_seconds", lambda s: s.alter_run("long after", code=f"{ALIASED}/1")),
     ("alias_at_once", lambda s: s.alter_run("just after the alias moved", code=f"{ALIASED}/1")),
     ("answered_in_time", lambda s: s.alter_call("page", done=15.1)),
-    ("answered_in_time", lambda s: s.ask("dropped", PAGE, at=51, status=None, error="ConnectionClosedError")),
+    ("answered_in_time", lambda s: s.ask("dropped", PAGE, at=51, **CLOSED)),
+    ("answered_in_time", lambda s: s.ask("again", DIARY, at=71, **CLOSED)),
+    ("answered_in_time", lambda s: s.run("stale", f"{DIARY}/1", at=70)),
     ("success_is_true", lambda s: s.alter_run("page", step="alive")),
     ("success_is_true", lambda s: s.alter_call("page", result={"run": "polite", "token": "polite"})),
     ("refusal_is_true", lambda s: s.alter_call("page", status=503, error="ServiceException")),

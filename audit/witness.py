@@ -8,9 +8,11 @@ import asyncio
 import collections
 import contextlib
 import json
+import socket
 import time
 
 PORT = 7000
+WHAT_TIME = b"what time is it?\n"
 
 
 def serve(journal, address):
@@ -19,6 +21,9 @@ def serve(journal, address):
     async def listen(reader, writer):
         with contextlib.suppress(ConnectionError):
             while (line := await reader.readline()).endswith(b"\n"):
+                if line == WHAT_TIME:
+                    writer.write(b"%f\n" % time.time())
+                    continue
                 said = json.loads(line)
                 if said["step"] == "begin":
                     attempts[said["token"]] += 1
@@ -31,3 +36,15 @@ def serve(journal, address):
         await server.serve_forever()
 
     asyncio.run(main())
+
+
+def offset(address):
+    """The least and the most that the witness's clock can be ahead of this machine's."""
+    with socket.create_connection((address, PORT), 60) as link, link.makefile("rb") as replies:
+        bounds = []
+        for _ in range(10):
+            asked = time.time()
+            link.sendall(WHAT_TIME)
+            told = float(replies.readline())
+            bounds.append((told - time.time(), told - asked))
+    return max(least for least, _ in bounds), min(most for _, most in bounds)
