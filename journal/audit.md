@@ -1,0 +1,46 @@
+# The audit: real machines, and an hour
+
+[docs/promises.md](../docs/promises.md) has the results. This is how `audit/` came to run on real machines and for long
+enough to see a leak, and where it was wrong.
+
+## Failing machines that take no orders
+
+On one machine the audit strikes, waits for the node to recover, and strikes again. Across twenty, that needs a way to
+run commands on all of them that survives their loss of power. Instead every machine works out the same timetable from
+the seed, and carries out its own part. The price is a gap after each fault in place of a wait: 110 faults in eight
+minutes, where one machine manages about 210. And nobody knows ahead which placement node is an owner, so they are
+struck in turn.
+
+What comes from outside is recorded as the machine felt it, not as it was planned. A loss of power begins at the last
+touch of a file that is synced ten times a second. A cut lasts while a peer's closed port doesn't even refuse.
+
+Twenty machines could not be had at first, so the timetable also works for as few as three. That turned out to be a
+test of its own, since every cut and loss of power then takes a store, a front-end and more at once.
+
+## Leaks hide in nodes that are killed
+
+Every node used to die every two minutes or so, and "nothing leaks" held. With one node of each role left alive, twelve
+minutes showed NATS growing by 17 MB a minute and a dispatcher by 7. Those nodes are spared only after 15 minutes, so
+that the seeds of earlier findings still deal the same faults; the runs that found this set `SPARED_AFTER_S` lower.
+
+A run that ended just after a sale also left hundreds of descriptors in the workers. The first guess was sandboxes that
+a new owner had forgotten. Sampling for another 40 s showed a straight line instead: two stopped a second on each host.
+The earlier runs had all lasted 200 s, and so ended 20 s after a sale, with time for that.
+
+## Where the check was wrong
+
+| It said | Because | Now |
+|---|---|---|
+| A worker's descriptors crept from 128 to 271 | It compared the floor under load early and late, and the worker's share of the load had grown. Idle, it had no sandbox left | Under load only memory and disk are judged. The same process's descriptors and cgroups are judged when it is idle, with the same limits |
+| A live front-end dropped six connections | They closed 0.2 to 3.3 ms before its own clock said that it was killed | Each machine measures its offset from the witness's clock. No slack was added |
+| And two more, 1 and 18 s after it had come back | A loss of power closes nothing, so the client found out only when it next used that connection | Excused if the handler never ran, and it was that client's first call there since the loss |
+
+## Rehearsals
+
+Three runs are not in the table of results, all on a busy machine. Twenty namespaces on a timetable (`a432081`, 170 s)
+found only the revoked key. Seed 3 for 300 s, soon after that was fixed, found only the lingering sandboxes. Three
+namespaces (190 s) found nothing.
+
+Judging compared every call with every fault and every change, which an hour would have made a matter of billions.
+Faults are now indexed by minute and changes bisected. A record repeated to 1.45 million calls took 138 s and 3.4 GB,
+at a load average of 120.
