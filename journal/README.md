@@ -18,6 +18,7 @@ gone from the tree; where it was built, its file names the commit.
 - [links](links.md): what carries messages between nodes, and why it is not gRPC.
 - [cold-starts](cold-starts.md): what a start costs, and what made it cheaper.
 - [code-distribution](code-distribution.md): getting a 20 MB zip to every machine within a second.
+- [slow-starts](slow-starts.md): a long queue of starts, and a kernel full of sandboxes.
 - [stampede](stampede.md): who waits when a sale opens, and why.
 - [region](region.md): the whole workload on many machines, and what gave way.
 

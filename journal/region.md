@@ -57,4 +57,4 @@ the client's buffers; we have not built that.
   difference is wake-ups and system calls that a batch shares. The same wake-ups are our best guess for the lease's p99.
 - **Real sandboxes on a crowded kernel.** With 4,000 on 4 cores, starts fell to about 50 a second. With 2,000, the top of
   our share of the profile was `xas_load` and a contended mutex, which fits each mount costing more as memory cgroups
-  multiply, but we have not confirmed it. The machines' own memory scanner took up to another core.
+  multiply, but [it was the other way round](slow-starts.md). The machines' own memory scanner took up to another core.

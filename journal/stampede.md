@@ -52,7 +52,7 @@ sandbox waited 165 ms at the median instead of 1,385, and the median buyer paid 
 
 The queue is bounded by its length, not by time. On a machine so overloaded that it made only a few starts a second, a
 function whose alias moved every second got no new sandbox for 20 s. Probably each start reached the head of the queue
-as its invoke gave up. That is not fixed.
+as its invoke gave up. [slow-starts.md](slow-starts.md) has the fix, which also lets a step wait.
 
 ## Tearing down costs more than building
 
@@ -61,7 +61,8 @@ The stacks of blocked threads showed starts waiting for the kernel's cgroup lock
 `memcg_reparent_list_lrus`, which visits every mounted file system on the machine for each memory cgroup that is removed.
 Each worker removed its own one at a time, but there were ten workers. Now a machine removes 40 a second, unless a
 thousand are waiting on one worker, and the owner clears four idle sandboxes a second on a host (d68bf8b). After
-that nothing was refused on full hosts (p99 9.5 ms), and the teardown left bystanders at 6.0 ms.
+that nothing was refused on full hosts (p99 9.5 ms), and the teardown left bystanders at 6.0 ms. (The pace now follows the
+number of sandboxes, and [cgroups can be used again](slow-starts.md#a-full-kernel-made-50-starts-a-second).)
 
 ## Bystanders
 
