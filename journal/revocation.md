@@ -31,6 +31,22 @@ placement, which they never did. So after 50 ms it asks etcd too, and takes the 
 
 What is lost: with the owner **and** etcd out of reach, events used to be accepted and now get 503.
 
+## What it costs
+
+f0f2b49 against e1d83b4, alternately, on a quiet 32-core AMD EPYC virtual machine: `lanternfish-lab run warm --brief
+--stretch 0.25`, and `run async --cases steady,peak --stretch 0.5`.
+
+| | Before | After |
+|---|---|---|
+| A warm invoke, p50, µs | 504, 521, 513 | 481, 486, 498 |
+| Its CPU in the front-end, µs | 55, 61, 57 | 47, 50, 57 |
+| Its CPU in placement, µs | 9.0, 9.5, 8.4 | 7.5, 7.7, 8.5 |
+| Events accepted a second, thousands | 66, 85, 82 | 74, 80, 72 |
+| Accepting one at 10,000 a second, p50, ms | 7.0, 5.6, 6.4 | 7.2, 6.2, 6.7 |
+
+Nothing here can make a warm invoke faster, so the first three rows show only that the cost is lost in the noise. The peak
+of events is a tenth lower by the medians, which is within the old range but probably real.
+
 ## What went wrong
 
 - The first version gave up as soon as etcd failed. With etcd dead that can be at once, so an owner that took 50 ms would

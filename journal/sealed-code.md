@@ -26,6 +26,20 @@ and is not the cluster's `seal.key`, so that this still holds after a restore in
 sealed by itself and opened while the next arrive. The hash is still checked, since a worker that has run the code has
 the key and could forge chunks.
 
+## What it costs
+
+70d11fb against 8748be3, alternately, on a quiet 32-core AMD EPYC virtual machine with `lanternfish up --workers 4`. Each
+figure is the median of ten first invokes, each of a new zip with one 20 MB file of random bytes.
+
+| | Plain | Sealed |
+|---|---|---|
+| The fetch (`lanternfish_code_fetch_seconds`), ms | 121, 50, 55 | 54, 53, 54 |
+| The whole invoke, ms | 201, 76, 79 | 97, 88, 88 |
+
+The fetch is no slower, but the invoke is, by about 10 ms. We think that this is sealing the zip again for the worker's
+disk. It is done beside unpacking, which for one file takes less time than that; for the sale's 2,000 files it takes
+100 ms. We did not profile it.
+
 ## What else that certificate could do
 
 - **Overhear.** All workers shared one inbox prefix. A random prefix is no cure, since a permission for
