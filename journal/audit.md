@@ -25,7 +25,6 @@ that the seeds of earlier findings still deal the same faults; the runs that fou
 
 A run that ended just after a sale also left hundreds of descriptors in the workers. The first guess was sandboxes that
 a new owner had forgotten. Sampling for another 40 s showed a straight line instead: two stopped a second on each host.
-The earlier runs had all lasted 200 s, and so ended 20 s after a sale, with time for that.
 
 ## Where the check was wrong
 
