@@ -75,7 +75,7 @@ a third are Node, whose timers overshoot, and a Node checkout's median wait is 3
 - A process that wakes on a busy core waits for the running one's time slice to end. On 8-core machines at `--scale 0.02`,
   each running both ways, a slice of 100 µs gave a median `bystander_p99_ms` of 8.2 (six machines; 6.1 to 34) against 12
   (eight; 5.5 to 18). That counts only second runs: a new virtual machine's first was far slower either way, and gave 11.8
-  against 13.9. Nodes now ask for that slice. We did not measure what it costs the warm path at peak.
+  against 13.9. Nodes now ask for that slice. It costs the [warm path](warm-path.md) nothing that we can measure.
 
 CPU is shared among tenants first and sandboxes second, by nested cgroups of equal weight; we tried no other weights.
 A version with over twice another's sandboxes may not evict one that was used in the last ten seconds, so a sale that

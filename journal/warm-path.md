@@ -1,7 +1,8 @@
 # The warm path
 
 **The problem.** The target is CPU within 1.5 times that of an nginx proxy hop, and serial latency within twice. The
-baseline stood at 5 and 2.6 times. We ended at 3.6 and 2.6 ([figures](../docs/performance.md#the-warm-path)).
+baseline stood at 5 and 2.6 times. We got to 3.6 and 2.6, and then took a further sixth off the CPU
+([figures](../docs/performance.md#the-warm-path)).
 
 *Quiet* below means a 32-core AMD EPYC virtual machine running `lanternfish-lab run warm --brief --stretch 0.5` on 8 of
 its cores. Even there one build gave 218 to 258 µs from run to run, so a single run shows only large effects. For small
@@ -47,6 +48,66 @@ The first three switches are in `21956e0`, and the bare servers in `c254771`.
 HTTP/2 then admitted megabytes of new work in each lap while the links finished 64 KiB of old, and the front-end collapsed.
 The region scenario found it, and `067cc9e` limited yielding to cargo.
 
+## Keeping a few sandboxes in the cache
+
+**The problem.** At the peak a sandbox took 94 µs, half of the whole. We drove the Python runtime from a loop on one
+core, with no isolation, and varied only how many processes took turns (busy Intel machine, µs an invoke):
+
+| Processes | 1 | 2 | 4 | 16 | 100 | 180, at a busier moment |
+|---|---|---|---|---|---|---|
+| CPU | 10 | 16 | 18 | 30 | 36 | 90 |
+
+So the code is cheap, and its cache misses are not. That also explains why trimming it did next to nothing: among the
+180, no flushing of output saved 1%, no context object 0%, `os.read` for the buffered reader 2%, and no `poll` 6%. We kept
+none of those. The owner already leases the seat that was freed last, but with 256 invokes in flight, 256 seats take turns.
+
+**What we built** is in `worker/src/backend/crew.rs`. A run swaps its seat's sandbox for the one of its version that ran
+last. And while brief runs fill the worker's cores, the next waits up to a millisecond for one to end, as threads do at a
+Windows completion port. A version with no brief run in the last 20 ms never waits.
+
+The switches are in `017cdd1`. Quiet, `--stretch 0.3`, three rounds. The machine's own speed drifted by a third between
+runs, so the last column divides the total by the front-end's part, which no variant touches.
+
+| Variant | CPU, µs | Of which the sandbox | In front-ends, mean |
+|---|---|---|---|
+| As it was | 218, 169, 186 | 102, 74, 85 | 3.9 |
+| The usual time slice, not 100 µs | 214, 215, 201 | 104, 101, 98 | 4.0 |
+| Swap | 190, 231, 151 | 83, 106, 62 | 3.7 |
+| Swap, and wait up to 1 ms | 150, 245, 183 | 59, 104, 71 | 3.6 |
+| Wait up to 10 ms | 178, 226, 191 | 64, 89, 69 | 3.4 |
+| and hold answers back, to write 16 at once | 142, 205, 174 | 53, 83, 65 | 3.4 |
+| and one run at a time | 164, 187, 166 | 60, 68, 63 | 3.3 |
+| and each worker on one core with its sandboxes | 112, 151, 179 | 33, 44, 61 | 2.7 |
+
+**A wrong guess.** That gained far less than the first table promised. Counters showed one reason: a run kept its own
+sandbox if that was among the last 16 to run, which it was half of the time, so 16 took turns where two would do. `f2078fd`
+always takes the last. Then, at `ed78c60`, quiet, in three rounds:
+
+| Variant | CPU, µs | Of which the sandbox | Peak, thousands a second |
+|---|---|---|---|
+| Neither | 207, 237, 226 | 102, 116, 107 | 30, 26, 27 |
+| Swap | 211, 180, 224 | 98, 80, 106 | 29, 35, 27 |
+| **Swap, and wait up to 1 ms** | **176, 194, 190** | 67, 80, 75 | 36, 30, 32 |
+| Wait up to 5 ms | 170, 177, 188 | 56, 65, 68 | 36, 34, 32 |
+
+We kept 1 ms, since the wait is pure loss when a brief function turns slow, and left out holding answers back, which
+gained nothing that we could measure. The gain is not certain: in the same rounds the whole scenario gave 174, 182 and
+**254**, the last while the machine was slower for nginx too. Serial latency did not move.
+
+**The rest of the gap** is probably that the kernel wakes a sandbox on whichever core is idle, away from its cache.
+Pinning narrows it, and we rejected pinning: a host would have one core. Pinning only for a brief run would show through to the handler, whose
+threads and children would inherit it, and the worker's loop could no longer move away from a stampede. Having the runtime
+poll for 60 µs before it slept, to keep its core, raised the sandbox's part from 68 and 52 µs to 101 and 94 (busy machine).
+
+**The short time slice** costs nothing that we can measure, as the second row shows.
+
+**Node** was dear for two reasons. Spreading five fixed fields into each context took 10 to 27 µs; without it a hot invoke
+went from 28 to 17 µs (`d77b19f`). The other is warming up, as we had suspected: a process took 213 µs for each of its first
+200 invokes, 109 after 600, and 17 when it had run thousands and had a core to itself. Of V8's flags only
+`--no-lazy-feedback-allocation` helped, by 5 to 15%. We left it, since it changes how all of a tenant's code is loaded.
+In the scenario, where a short peak gives each of 256 new sandboxes about a hundred invokes, none of this shows: 472, 606
+and 613 µs against the baseline's 486, 481 and 498, which is no better even beside each run's nginx.
+
 ## Not built
 
 **One heartbeat for a machine's hosts.** A worker's heartbeats already leave in one write. With 25 hosts to a worker an
@@ -57,5 +118,6 @@ a network round trip. They save no CPU, and do nothing for the rarely called fun
 spare lease needs a use-by time; every change's acknowledgement must wait that long; and a pool's spares must be recalled
 before anyone gets a 429. That is a change to the protocol and to its proof. It is the next thing to try for latency.
 
-**Node** costs 2.8 times what Python does at the peak, though little more in series. We suspect that 256 new sandboxes, with a
-few hundred invokes each, never warm their compiler; we have not checked. It also still sleeps in `read`.
+**Several events to a sandbox at once.** Eight at a time halved the cost among 100 processes, from 34 to 18 µs, and would
+save the worker wake-ups too. But an event must be taken back if the one before it turns out to be slow, and what a handler
+prints could no longer be assigned to its invoke by when it arrives. It is the next thing to try for CPU.
