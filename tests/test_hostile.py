@@ -396,7 +396,8 @@ def test_no_pipe_can_be_locked_against_its_reader(intruder):
 
 
 def test_a_write_that_is_stuck_in_the_kernel_does_not_hold_up_the_worker(fresh, neighbour):
-    function = fresh(MemorySize=1024, Timeout=100)
+    # Enough for two cores. A cap at one would pause the spinners, and so let the starved process finish.
+    function = fresh(MemorySize=3538, Timeout=100)
     function.got("nothing")
 
     def stuck_writer():
