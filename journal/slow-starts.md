@@ -1,8 +1,8 @@
 # When starts can't keep up
 
 Three troubles had one root, a queue of starts that behaved badly once it was long. [stampede.md](stampede.md) has the
-design that they were found in. Unless it says quiet, a figure is from a 32-core AMD EPYC virtual machine that was busy
-with other work (load average 40 to 250), old and new taking turns or running side by side.
+design that they were found in. Every figure is from a 32-core AMD EPYC virtual machine that was busy
+with other work (load average up to 400), old and new taking turns or running side by side.
 
 ## A slow machine shut a function out
 
@@ -42,13 +42,22 @@ crowd of different ones: each sandbox that is started comes back to serve the sa
 Now only the number of *versions* that may wait is bounded by length. A version's own line is bounded by its seats, by
 the function's limit, in which waiting invokes count, and by each invoke's patience.
 
-| `onsale --variant step --scale 0.05 --stretch 0.2`, two runs | Refused | p99 of the rest, s | Bystanders' p99, ms |
-|---|---|---|---|
-| Before | 15%, 20% | 3.1, 3.5 | 27, 34 |
-| After | none | 1.0, 1.6 | 7.5, 18 |
+| `onsale`, a432081 against e39cad2 | Failed before (503) | after (429) | p99 of the rest before, s | after |
+|---|---|---|---|---|
+| `--variant step --stretch 0.2` | 9.7%, 6.1%, 22% | 0, 4.1%, 1.5% | 1.4, 1.1, 2.4 | 1.7, 3.1, 2.6 |
+| The same at `--scale 0.05` | 15%, 20% | 0, 0 | 3.1, 3.5 | 1.0, 1.6 |
+| `--variant alias-move --scale 0.05 --stretch 0.3` | 0, 0, 0 | 0, 4.3%, 0 | 1.1, 0.8, 0.8 | 1.2, 2.3, 0.7 |
 
-The price is paid where a machine really can't keep up. With the full step at a load average of 90, the waiting invokes
-filled the function's limit, 39% got 429, and the rest waited 8 s, where before the excess would have had a quick 503.
+The machine's load swung between 9 and 400 during these, so they are rough, and we have no quiet figures. No invoke is
+refused for want of a turn any more. But starts are no quicker, so the wait is still seconds, and waiting invokes can
+fill the function's limit, here twice its peak. In the worst run we saw, a full step at a load average of 90, 39% got 429
+and the rest waited 8 s, where before the excess would have had a quick 503. At half scale the old queue was long enough
+for `alias-move`, so that row shows no gain; we don't know whether its one bad run was noise.
+
+**Two sales** were profiled at `--scale 0.06`, where buyers' p99 was 35, 5.1 and 4.0 ms and the slowest waited 0.7 s. In
+the opening second and a half, the twenty unpackings (two zips, ten workers) took 8 s of CPU, nearly half of it in first
+touches of fresh memory. The first second holds 1% of a ramp, so code that takes much longer than that becomes the p99.
+That may be the 422 ms seen at `--scale 0.1`, but we have not reproduced it.
 
 ## A full kernel made 50 starts a second
 
