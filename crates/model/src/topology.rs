@@ -153,8 +153,6 @@ pub struct Settings {
     pub events_per_tenant_per_s: u32,
     /// The wait before an event's first retry. The second waits twice as long.
     pub event_retry_ms: u64,
-    /// What a NATS server tries to stay within. If it needs more it takes it, and spends CPU on trying.
-    pub store_memory_mb: u32,
     pub log_retention_hours: u32,
     /// The disk that logs may take on each store. Beyond it the oldest go.
     pub log_store_mb: u64,
@@ -180,7 +178,6 @@ impl Default for Settings {
             event_backlog_mb: 4096,
             events_per_tenant_per_s: 5000,
             event_retry_ms: 60_000,
-            store_memory_mb: 120,
             log_retention_hours: 7 * 24,
             log_store_mb: 4096,
             log_quota_mb: 256,

@@ -38,10 +38,7 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
         Role::Control => control::run(config).await,
         Role::Dispatcher => dispatcher::run(config).await,
         Role::Etcd => become_engine("etcd", None, store::gate::wait(&config, &engine_path("etcd")?)).await,
-        Role::Nats => {
-            become_engine("nats-server", Some(nats::memory_limit(&config)), nats::prepare(machine, &config))
-                .await
-        }
+        Role::Nats => become_engine("nats-server", Some(nats::THRIFT), nats::prepare(machine, &config)).await,
         Role::Frontend => frontend::run(config).await,
         Role::Placement => placement::run(config).await,
         Role::Worker => worker::run(config).await,
@@ -51,7 +48,7 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
 /// Waits for the start gate, and then replaces this process, so that the node's pid is the engine's own.
 async fn become_engine(
     name: &str,
-    environment: Option<(&str, String)>,
+    environment: Option<(&str, &str)>,
     gate: impl Future<Output = Result<Vec<OsString>>>,
 ) -> Result<()> {
     let program = engine_path(name)?;

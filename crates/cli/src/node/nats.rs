@@ -17,6 +17,10 @@ use store::nats::Warden;
 use super::telemetry;
 use crate::machine::Machine;
 
+/// The server caches 8 MB blocks, and lets go of them only when Go collects garbage, so it should do that
+/// sooner than usual. A fixed limit would have it collect without end once its indexes outgrew that.
+pub const THRIFT: (&str, &str) = ("GOGC", "30");
+
 /// Each of our gauges, and where the monitor has its value.
 const FIGURES: [(&str, &str); 6] = [
     ("lanternfish_nats_stored_bytes", "/jetstream/stats/storage"),
@@ -34,11 +38,6 @@ pub async fn prepare(machine: &Machine, config: &NodeConfig) -> Result<Vec<OsStr
     let mut companion = Command::new(std::env::current_exe()?);
     companion.args(["node", "monitor", &config.node.name, "--dir"]).arg(&machine.dir).spawn()?;
     Ok(vec!["--config".into(), path.into()])
-}
-
-/// The server caches 8 MB blocks, and lets go of them only when Go collects garbage.
-pub fn memory_limit(config: &NodeConfig) -> (&'static str, String) {
-    ("GOMEMLIMIT", format!("{}MiB", config.settings.store_memory_mb))
 }
 
 /// Be the companion. It dies with the server.
