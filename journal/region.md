@@ -2,7 +2,7 @@
 
 **The problem.** Half a million invokes a second on 32 cores leaves 64 µs for each, load generator included. The first
 run, at a twentieth of the size on a busy machine, spent 61 µs in the front-end, 45 in the generator, 28 in the worker and
-4 in placement. We reached 286,000 a second. Figures are single runs unless a range is given.
+4 in placement. We reached 286,000 a second, and later 410,000. Figures are single runs unless a range is given.
 
 ## The generator cost as much as the front-end
 
@@ -48,13 +48,83 @@ of it in HTTP/2, and at 90,000 a second little was left for anything else. **A f
 still answers some invokes late.** Reading its sockets more slowly might keep its throughput, and would hide the wait in
 the client's buffers; we have not built that.
 
+## From 286,000 a second upwards
+
+We had blamed the front-end's 16 µs in the kernel on links with tiny batches, and concluded that only an HTTP/2 server of
+our own would help. That was wrong. Batches grow by themselves as a thread fills, so a cost that stays at the peak had to be
+something else. **`h2` writes and flushes every body of more than 256 bytes by itself:** one system call for nearly every
+answer, however many are ready. `frontend/src/cork.rs` holds small writes until the connection's task pauses.
+
+The rest of the profile is flat, and mostly misses of the cache: a thread has ten thousand invokes in flight, and what one
+left behind is cold when its answer comes. So we trimmed what an invoke touches. None of these was measured alone.
+
+- One timer serves all the steps of a call.
+- Every deploy made each front-end thread look each key up again, in a tree of 40,000 strings. Now only a change of keys does.
+- The worker's task held its run's future twice, and the generator's held its request at three depths.
+- Signatures are split with `memchr` and decoded with SIMD, and `h2`'s tracing is compiled out.
+- The generator's record grew by doubling, and on a virtual machine the first touch of a page is slow: in one profile the
+  kernel's zeroing of pages was 18% of everything. That was charged to the platform as wait. A lane now touches its record
+  before the load begins.
+
+**jemalloc did not help.** It hands back the block that was freed last, which should still be in the cache. Counted in units
+of the same thread's SHA-256, since the machine was busy, the front-end took 31 with it and 29 with mimalloc.
+
+On 32 cores, with each rate held for seven seconds at 85% of the closed loops' peak. The host kept our processors waiting
+by very different amounts, so only the direction can be trusted, and we don't know what linking alone gave.
+
+| | Peak | Held | Added p99, ms | CPU, µs: front-end, worker, placement, generator | Kept waiting, core-seconds |
+|---|---|---|---|---|---|
+| Before (held for a minute) | 337,000 | 286,000 | 177 | 47, 17, 9, 25 | |
+| Most of the above, and 16 threads | 295,000 | 244,000 | 1,448 | 41, 15, 8, 18 | 381 |
+| With fat link-time optimization | 466,000 | 392,000 | 834 | 35, 13, 6, 17 | 100 |
+| With a batch window of 1 ms, and five workers | 483,000 | 410,000 | 57 | 32, 11, 5, 14 | 4 |
+
+Fat linking took 330 s to build, so we kept thin, which takes 125 s in all. In the last row two workers were full, so the
+scenario now has eight. Then we offered 500,000 a second, to 20 front-end threads with a window of 2 ms. **It did not hold:**
+415,000 were served, 4% failed, the median wait was 1.6 s, and the checker found 169 violations, whose kind we did not keep
+(overload has given late answers before). The front-end's cost *rose*, to 41 µs. Leave slack.
+
+**A limit on NATS's memory nearly shipped as a collapse.** The first run of `--cases growth` found the region using 15 cores
+while idle, and 500,000 a second offered gave 155,000 and then 125,000 served, with violations by the hundred thousand. With
+40,000 zips a server was far over the 120 MiB that Go had just been told to keep to. With the limit lifted it held 470 MB, and
+the idle region used 0.7 cores. The limit is gone.
+
+## The lease's p99, and leases fetched ahead
+
+At 100,000 a second on one partition the median lease takes 450 µs, so a p99 of 500 is out of reach of any trimming of the
+tail. The owner is one thread, and answers each caller with a write that must wake a sleeping processor. With the machine 60%
+busy at this rate, over half of that was the kernel's, and waking was its largest part. Fewer
+front-end threads mean fewer writes in each of the owner's laps:
+
+| Front-end threads | Lease p50 / p90 / p99, µs | Added p50 / p99, ms |
+|---|---|---|
+| 14, while being profiled | 600 / 1,500 / 10,000 | 1.7 / 12 |
+| 8 | 450 / 900 / 1,500 | 1.6 / 2.8 |
+| 6, with a tenth of the region, and that limit on NATS | 450 / 800 / 3,000 | 1.8 / 10 |
+
+An owner's tick, mostly its sweep of seats, also stops it for about 100 µs for each partition, a hundred times a second. We did
+not shorten it. The added wait includes the generator's own lateness (0.2 ms at p99) and up to 0.2 ms of a simulated run's.
+
+We worked leases fetched ahead through on paper, and did not build them. They *can* be exact, at a price. A full pool would
+have to revoke its unused ones before any 429, as a recount does. And an alias or a revoked key could be acknowledged only
+once they are all dead, which a silent host can't confirm: so each needs a short shelf life on its host's clock, and every
+acknowledgement waits that long. But a lease is good for one function, in the hands of one thread, and a p99 moves to zero
+only if 99 invokes in 100 find one. With the trace's popularities, 100,000 invokes a second and 14 threads, this is the share
+that come within a shelf life of that thread's last invoke of the same function:
+
+| Shelf life | 10 ms | 50 ms | 250 ms | 2 s |
+|---|---|---|---|---|
+| Invokes that find a lease | 74% | 88% | 95% | 98.5% |
+
+So the median would fall to nothing, and at 50 ms the p99 would become about today's p92, while the owner granted more leases
+than it does now. That is not worth a second kind of lease in the protocol, for runs that last 300 ms.
+
 ## What limits us now
 
-- **The front-end, at 47 µs.** In a profile of 46, the kernel took 16, `h2` 6.5, tokio 5, and allocation and copying 4.
-  Nothing of ours was over 2. Reaching the target would take an HTTP/2 server of our own with no task for each stream, which
-  we would not put before strangers lightly.
+- **The whole machine, at 62 µs an invoke,** of which the front-end has 32. Half a million would need every core full, with no
+  slack. No function is over 5% of the profile; copying and allocating lead it.
 - **Waking threads.** At 10,000 invokes a second an invoke costs 406 µs, and at 286,000 it costs 75: nearly all of the
-  difference is wake-ups and system calls that a batch shares. The same wake-ups are our best guess for the lease's p99.
+  difference is wake-ups and system calls that a batch shares. The same wake-ups set the lease's time.
 - **Real sandboxes on a crowded kernel.** With 4,000 on 4 cores, starts fell to about 50 a second. With 2,000, the top of
   our share of the profile was `xas_load` and a contended mutex, which fits each mount costing more as memory cgroups
   multiply, but [it was the other way round](slow-starts.md). The machines' own memory scanner took up to another core.
