@@ -26,6 +26,15 @@ that the seeds of earlier findings still deal the same faults; the runs that fou
 A run that ended just after a sale also left hundreds of descriptors in the workers. The first guess was sandboxes that
 a new owner had forgotten. Sampling for another 40 s showed a straight line instead: two stopped a second on each host.
 
+**The dispatcher's growth** was its cache of payloads, 32 MB for each shard, which kept finished events until it was full. They
+now leave after 30 s. **NATS's** was its cache of 8 MB blocks, which goes only when Go collects garbage. It took three tries:
+
+| | In the audit | What was wrong with it |
+|---|---|---|
+| `GOGC=15` (`de1fad1`) | 21 MB at most, in three minutes | We read 160% CPU in `ps` and dropped it. That was most likely the average of a server just restarted, so the next commit's "ten times the CPU" is unfounded |
+| `GOMEMLIMIT=120MiB` (`80d0dcd`) | 98 MB at most, in twelve | With 40,000 zips a server needs more, and [collected without end](region.md) |
+| `GOGC=30` (`0433764`) | See [the results](../docs/promises.md) | Under `async`, side by side with Go's default: 53 MB against 98, for about a tenth more CPU |
+
 ## Where the check was wrong
 
 | It said | Because | Now |

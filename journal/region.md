@@ -119,6 +119,28 @@ that come within a shelf life of that thread's last invoke of the same function:
 So the median would fall to nothing, and at 50 ms the p99 would become about today's p92, while the owner granted more leases
 than it does now. That is not worth a second kind of lease in the protocol, for runs that last 300 ms.
 
+## A million a second on 73 machines
+
+**The first try collapsed** (`a432081`; 20 front-ends of five threads, 30 workers, 11 owners and spares, nine generators).
+Offered 1,020,000 a second, it served 614,000. The rest queued for so long that a third of all invokes were late or never
+answered, and the checker failed the run with 33 million such violations. No answer was wrong.
+
+We had extrapolated from four front-ends, where an invoke cost one of them 40 µs and a worker 17. Here it cost 81 and 37,
+and no thread of ours was even full. The tunnel that carries each front-end machine's packets was, at 95% of a core.
+Each of 100 threads has a link to each of 30 workers, so a link carried an invoke every 3 ms, and every message was a packet
+and a wake-up of its own. "Batches grow by themselves as a thread fills" is true only when the thread is what fills first.
+One machine could not show this: its 3,000 hosts are in eight processes.
+
+Options:
+
+- *Fewer links,* by sharing one among a machine's threads, or by keeping a partition's tenants to a few front-ends. The first
+  makes every invoke cross threads, and the second needs a load balancer that knows tenants. Neither was built.
+- *A timer on each link,* like Nagle's. It would miss the clients' connections, which are as many.
+- *Wake less often.* A thread that sleeps out the rest of a window before it looks at its sockets finds several messages on
+  each, and writes to each at most once. It is thirty lines ([`batching.rs`](../crates/wire/src/batching.rs)), and covers every
+  socket. An invoke crosses six event loops, so it waits about three windows more. It is a setting, off by default, since a
+  node can't see that the network is what is full.
+
 ## What limits us now
 
 - **The whole machine, at 62 µs an invoke,** of which the front-end has 32. Half a million would need every core full, with no
