@@ -43,6 +43,29 @@ now leave after 30 s. **NATS's** was its cache of 8 MB blocks, which goes only w
 | A live front-end dropped six connections | They closed 0.2 to 3.3 ms before its own clock said that it was killed | Each machine measures its offset from the witness's clock. No slack was added |
 | And two more, 1 and 18 s after it had come back | A loss of power closes nothing, so the client found out only when it next used that connection | Excused if the handler never ran, and it was that client's first call there since the loss |
 
+### A second reading
+
+Someone who had written neither the system nor the audit read those three changes. Each old check was indeed wrong, but
+only one of the new ones is fully as strict.
+
+- **Clocks: as strict.** A fault's window grows by no more than the best of ten round trips to the witness.
+- **Open connections: a little looser than it says.** It takes each function for a client, though a tenant's functions
+  share connections, and has no time limit: a planted drop seven minutes after the loss was excused. It still needs a
+  loss of power on that front-end, a closed connection and a handler that never ran. So what it excuses was read by hand.
+- **Creep: not as strict.** The idle check was there already, so nothing took the place of what was dropped. A leak of
+  descriptors that ends when the load does, or in a process that is killed before the end, would pass. So the hour was
+  judged by the old rule too, from the figures that the report still prints.
+
+## Who held three late answers
+
+Three answers came 5.1 s after they were asked for, though their front-end had logged them at 4.0 s. Its cut had just
+healed, and it was answering all that it had held. The suspects were the client, and a hold on one tenant in the front-end.
+
+The record points to the client. The sale's process stamps a call before it touches the network, and had threads to
+spare, yet it began 8 calls in 0.4 s where 52 were due, and then caught up. No front-end can cause that. Meanwhile the
+same tenant's events, from another process, were answered by that front-end in 10 to 190 ms. It is not proof: against a
+stub that released 130 answers at once, on a quieter machine, boto3 fell behind by only 0.2 s.
+
 ## Rehearsals
 
 Three runs are not in the table of results, all on a busy machine. Twenty namespaces on a timetable (`a432081`, 170 s)
