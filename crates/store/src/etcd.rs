@@ -1,7 +1,7 @@
 //! A client for an etcd cluster that never waits for one slow member.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -20,11 +20,14 @@ use crate::seal::Seal;
 const HEDGE: Duration = Duration::from_millis(150);
 /// How long all members together have. It outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// While no member answers, each is dialled afresh this often. After a cut has healed, TCP may keep an old
+/// connection silent for as long again.
+const REDIAL_EVERY: Duration = Duration::from_secs(1);
 
 /// The configuration store. Cheap to clone; its connections live on the runtime that made it.
 #[derive(Clone)]
 pub struct Etcd {
-    members: Arc<[Client]>,
+    members: Arc<[Member]>,
     /// The member that last answered first.
     pub(crate) preferred: watch::Sender<usize>,
     pub(crate) seal: Arc<Seal>,
@@ -36,7 +39,7 @@ impl Etcd {
         let seal = Arc::new(Seal::load(&config.credentials_dir)?);
         let mut members = Vec::new();
         for address in config.topology.addresses(Role::Etcd) {
-            members.push(connect_to(address, config).await?);
+            members.push(Member::connect(address, config).await?);
         }
         anyhow::ensure!(!members.is_empty(), "the topology has no etcd node");
         let preferred = watch::Sender::new(rand::random_range(0..members.len()));
@@ -86,6 +89,9 @@ impl Etcd {
                 }
                 () = sleep_until(next_try) => {
                     let member = (first + asked) % size;
+                    if asked >= size {
+                        self.members[member].redial().await?;
+                    }
                     let answer = request(self.kv(member));
                     pending.push(async move { (member, answer.await) });
                     asked += 1;
@@ -97,11 +103,11 @@ impl Etcd {
     }
 
     pub(crate) fn kv(&self, member: usize) -> KvClient {
-        self.members[member].kv_client().max_decoding_message_size(usize::MAX)
+        self.members[member].line().client.kv_client().max_decoding_message_size(usize::MAX)
     }
 
     pub(crate) fn watcher(&self, member: usize) -> WatchClient {
-        self.members[member].watch_client().max_decoding_message_size(usize::MAX)
+        self.members[member].line().client.watch_client().max_decoding_message_size(usize::MAX)
     }
 
     /// Stops preferring a member that answers reads but failed at something else.
@@ -114,8 +120,49 @@ impl Etcd {
     }
 }
 
-/// A lazy connection to one member, on which each side proves its role.
+struct Member {
+    address: SocketAddr,
+    options: ConnectOptions,
+    line: Mutex<Line>,
+}
+
+struct Line {
+    client: Client,
+    dialled_at: Instant,
+}
+
+impl Member {
+    async fn connect(address: SocketAddr, config: &NodeConfig) -> Result<Self> {
+        let options = options(config)?;
+        let line = Line { client: dial(address, options.clone()).await?, dialled_at: Instant::now() };
+        Ok(Self { address, options, line: line.into() })
+    }
+
+    /// Requests that are on the old connection stay there, and may yet be answered.
+    async fn redial(&self) -> Result<()> {
+        if self.line().dialled_at.elapsed() >= REDIAL_EVERY {
+            let client = dial(self.address, self.options.clone()).await?;
+            *self.line() = Line { client, dialled_at: Instant::now() };
+        }
+        Ok(())
+    }
+
+    fn line(&self) -> MutexGuard<'_, Line> {
+        self.line.lock().expect("nothing panics while it is held")
+    }
+}
+
 pub(crate) async fn connect_to(address: SocketAddr, config: &NodeConfig) -> Result<Client> {
+    dial(address, options(config)?).await
+}
+
+/// Returns at once: the connection is made when it is first used.
+async fn dial(address: SocketAddr, options: ConnectOptions) -> Result<Client> {
+    Ok(Client::connect([format!("https://{address}")], Some(options)).await?)
+}
+
+/// Each side proves its role.
+fn options(config: &NodeConfig) -> Result<ConnectOptions> {
     let read = |name| {
         let path = config.credentials_dir.join(name);
         std::fs::read(&path).with_context(|| format!("reading {}", path.display()))
@@ -124,9 +171,7 @@ pub(crate) async fn connect_to(address: SocketAddr, config: &NodeConfig) -> Resu
         .ca_certificate(Certificate::from_pem(read(wire::AUTHORITY_FILE)?))
         .identity(Identity::from_pem(read(wire::CERTIFICATE_FILE)?, read(wire::KEY_FILE)?))
         .domain_name(wire::role_hostname(Role::Etcd));
-    let options =
-        ConnectOptions::new().with_tls(tls).with_connect_timeout(PATIENCE).with_require_leader(true);
-    Ok(Client::connect([format!("https://{address}")], Some(options)).await?)
+    Ok(ConnectOptions::new().with_tls(tls).with_connect_timeout(PATIENCE).with_require_leader(true))
 }
 
 /// A linearizable read of nothing, which only a member in touch with a majority answers.
