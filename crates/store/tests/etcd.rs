@@ -134,6 +134,40 @@ async fn time_to_load_a_region_and_to_leave_a_paused_member() {
     }
 }
 
+/// As after a cut that has healed, while TCP is still backing off.
+#[tokio::test]
+async fn a_client_whose_connections_have_all_gone_silent_makes_new_ones() {
+    let (cluster, ..) = Cluster::start().await;
+    let (silence, silenced) = tokio::sync::watch::channel(());
+    let mut config = cluster.config.clone();
+    for node in &mut config.topology.nodes {
+        let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let member = std::mem::replace(&mut node.address, relay.local_addr().unwrap());
+        let silenced = silenced.clone();
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = relay.accept().await {
+                let mut silenced = silenced.clone();
+                silenced.mark_unchanged();
+                tokio::spawn(async move {
+                    let mut far = tokio::net::TcpStream::connect(member).await.unwrap();
+                    tokio::select! {
+                        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                        _ = silenced.changed() => std::future::pending().await,
+                    }
+                });
+            }
+        });
+    }
+    let etcd = Etcd::connect(&config).await.unwrap();
+
+    // Connections are made as they are needed, so it takes a round for each member to use them all up.
+    for _ in 0..=cluster.members.len() {
+        let answered = async { while etcd.revision().await.is_err() {} };
+        tokio::time::timeout(Duration::from_secs(30), answered).await.expect("it never dialled again");
+        silence.send(()).unwrap();
+    }
+}
+
 async fn new_tenant(etcd: &Etcd, id: u64) -> Account {
     let tenant = Tenant { id: TenantId(id), name: format!("tenant-{id}"), ..Tenant::default() };
     etcd.commit(Change::new_tenant(&tenant)).await.unwrap().unwrap();
