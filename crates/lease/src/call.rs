@@ -20,6 +20,8 @@ const OFFER_PATIENCE: Duration = Duration::from_millis(80);
 const SILENCE_PATIENCE: Duration = Duration::from_secs(1);
 /// How many workers may lack the room or the code before the client is told.
 const MOST_SHORTFALLS: u32 = 3;
+/// How often an invoke that has lost its slot asks for another from a full pool. That is under a second.
+const MOST_PLEAS: u32 = 12;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Call {
@@ -29,6 +31,8 @@ pub struct Call {
     timeout: Duration,
     grant: Option<Grant>,
     sent: bool,
+    was_admitted: bool,
+    pleas: u32,
     unused: Option<Lease>,
     setbacks: u32,
     lapsed_offers: u32,
@@ -83,6 +87,8 @@ impl Call {
             timeout,
             grant: None,
             sent: false,
+            was_admitted: false,
+            pleas: 0,
             unused: None,
             setbacks: 0,
             lapsed_offers: 0,
@@ -97,7 +103,7 @@ impl Call {
         match event {
             CallEvent::Granted(grant) => {
                 self.timeout = Duration::from_secs(grant.timeout_s.into());
-                self.grant = Some(grant);
+                (self.grant, self.was_admitted) = (Some(grant), true);
                 let patience = OFFER_PATIENCE * (1 << self.lapsed_offers.min(4));
                 Step::Offer { until: self.last_start().min(now + patience) }
             }
@@ -131,6 +137,18 @@ impl Call {
                 if now < self.before_deadline(2 * SHORTEST_BUDGET).min(self.arrived + SILENCE_PATIENCE) =>
             {
                 self.retry(now)
+            }
+            // It was within the limit, and others may have had a 429 on its account. That it did not run is
+            // our failure, and must not be blamed on the client.
+            CallEvent::Denied(Denial::Because(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit))
+                if self.was_admitted =>
+            {
+                self.pleas += 1;
+                if self.pleas < MOST_PLEAS {
+                    self.retry(now)
+                } else {
+                    Step::Finish(Err(InvokeError::Unavailable))
+                }
             }
             CallEvent::Denied(Denial::Because(error)) => Step::Finish(Err(error)),
             CallEvent::Refused(refusal) => self.refused(refusal, now),

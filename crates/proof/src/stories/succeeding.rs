@@ -131,6 +131,25 @@ fn an_unused_lease_goes_back_to_the_owner_that_granted_it() {
 }
 
 #[test]
+fn an_invoke_that_loses_its_slot_to_a_later_one_gets_no_429() {
+    let mut world = World::selling(workers(2), 1, 10);
+    let warming = world.buy(Duration::ZERO);
+    world.wait(ms(100));
+    world.inflict(Fault::Cut(vec![OTHER_CALLER], vec![world.worker_of(warming)], FOR_GOOD));
+    let stalled = world.buy_at(OTHER_CALLER, ms(1));
+    world.wait(ms(10));
+    // It gives the lease back, and is slow to ask again.
+    world.lag(FIRST, OTHER_CALLER, ms(50));
+    world.inflict(Fault::Cut(vec![OTHER_CALLER], vec![A, B], FOR_GOOD));
+    for _ in 0..300 {
+        world.buy(secs(5));
+        world.wait(ms(1));
+    }
+
+    assert_eq!(world.outcome(stalled), Err(Unavailable));
+}
+
+#[test]
 fn half_a_roster_is_not_enough_to_keep_an_owner() {
     let mut world = World::selling(workers(4), 1, 1);
     world.schism(&[A, B]);
