@@ -58,6 +58,15 @@ After the fixes, at `8f0b191`, twenty fresh seeds of `chaos --scale 0.5` showed 
 run's invokes succeeded. Runs that shared a minute fared alike. On quiet machines it had been 54% to 81%; the
 workload asks for more than its limits on purpose.
 
+**A 429 on account of an invoke that never ran.** At `0433764`, seven clusters side by side, 2 of 21 seeds had false 429s, all
+in the first quarter second. The simulation had never complained, since to its judge any invoke in flight may hold a slot.
+The lab's checker is stricter: one that was itself throttled can't. Our first guess was a lapsed offer, and stopping workers
+for 95 ms at a time reproduced nothing in five runs. Confining their sandboxes to one busy core did, in three of five. An
+invoke was admitted, waited a second for a start, was [sent to try elsewhere](slow-starts.md), found that another had taken its
+slot, and got 429, as others had on its account. The checker was right: the client had been within its limit, and the
+failure was ours. An invoke that has held a lease now asks again for a while, and then gets 503 (`0fc2a4d`). Under the same
+starvation, none of seven runs had a violation.
+
 **On real machines** it has run once, before those fixes: ten 4-core machines for the cluster and two for the load,
 for 158 s. They suffered 8 cuts, 7 one-way cuts, 10 pauses of a whole machine's programs, a power loss, one spell of
 20% loss, and 6 clock steps of up to half an hour. There were 86,596 invokes, 392 changes and 7 takeovers, and no

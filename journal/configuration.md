@@ -80,3 +80,12 @@ that the merged zip has the limit of any zip, 50 MiB. The overlay was not built 
 
 "The version numbered one lower" was the first idea. But deploy 2, roll back, deploy 3 and roll back, and it lands on
 2, the bad one. So an alias remembers its last 20 versions, whichever client moved it.
+
+## After a cut has healed
+
+The [audit](../docs/promises.md) cut a control node off for 7 s, and for 5 s after that it still refused every change. Asking
+the next member does not help when all three connections are waiting out TCP's back-off, which doubles for as long as the cut
+lasts. HTTP/2's own pings would need etcd to allow them more often than every 5 s, so we did not try them. Now, when a whole
+round of members has not answered, each is dialled afresh, at most once a second. Requests stay on the old connection and
+may still win, so a member that is only slow loses nothing. We had fixed the same thing for NATS just before, and not
+asked where else it was true.
