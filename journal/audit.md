@@ -48,10 +48,12 @@ now leave after 30 s. **NATS's** was its cache of 8 MB blocks, which goes only w
 Someone who had written neither the system nor the audit read those three changes. Each old check was indeed wrong, but
 only one of the new ones is fully as strict.
 
-- **Clocks: as strict.** A fault's window grows by no more than the best of ten round trips to the witness.
+- **Clocks: as strict.** A fault's window grows by no more than the best of ten round trips to the witness. On twenty
+  machines the corrections ran from -17 to +23 ms.
 - **Open connections: a little looser than it says.** It takes each function for a client, though a tenant's functions
   share connections, and has no time limit: a planted drop seven minutes after the loss was excused. It still needs a
-  loss of power on that front-end, a closed connection and a handler that never ran. So what it excuses was read by hand.
+  loss of power on that front-end, a closed connection and a handler that never ran. So what it excuses was read by hand:
+  two calls in each run on real machines, all dropped within 5 ms and at most 21 s after the loss.
 - **Creep: not as strict.** The idle check was there already, so nothing took the place of what was dropped. A leak of
   descriptors that ends when the load does, or in a process that is killed before the end, would pass. So the hour was
   judged by the old rule too, from the figures that the report still prints.
