@@ -83,6 +83,8 @@ Fat linking took 330 s to build, so we kept thin, which takes 125 s in all. In t
 scenario now has eight. Then we offered 500,000 a second, to 20 front-end threads with a window of 2 ms. **It did not hold:**
 415,000 were served, 4% failed, the median wait was 1.6 s, and the checker found 169 violations, whose kind we did not keep
 (overload has given late answers before). The front-end's cost *rose*, to 41 µs. Leave slack.
+At `0433764`, with 8 threads to a front-end and a window of 1 ms, the same rate held for nine seconds with no failure and no
+violation, at a median wait of 148 ms. So we never learned what the 169 were.
 
 **A limit on NATS's memory nearly shipped as a collapse.** The first run of `--cases growth` found the region using 15 cores
 while idle, and 500,000 a second offered gave 155,000 and then 125,000 served, with violations by the hundred thousand. With
