@@ -53,10 +53,12 @@ only one of the new ones is fully as strict.
 - **Open connections: a little looser than it says.** It takes each function for a client, though a tenant's functions
   share connections, and has no time limit: a planted drop seven minutes after the loss was excused. It still needs a
   loss of power on that front-end, a closed connection and a handler that never ran. So what it excuses was read by hand:
-  two calls in each run on real machines, all dropped within 5 ms and at most 21 s after the loss.
+  two calls in each run on real machines, all dropped within 5 ms and at most 22 s after the loss.
 - **Creep: not as strict.** The idle check was there already, so nothing took the place of what was dropped. A leak of
   descriptors that ends when the load does, or in a process that is killed before the end, would pass. So the hour was
-  judged by the old rule too, from the figures that the report still prints.
+  judged by the old rule too, from the figures that the report still prints. Three of 16 processes failed it: two
+  front-ends that lived for ten to twelve minutes (+121 and +262 descriptors), and a worker (+65). None looks like a leak.
+  That worker's floor wandered between 60 and 182, and it had 59 when idle. The front-end that lived longest fell from 575 to 356.
 
 ## Who held three late answers
 
@@ -67,6 +69,10 @@ The record points to the client. The sale's process stamps a call before it touc
 spare, yet it began 8 calls in 0.4 s where 52 were due, and then caught up. No front-end can cause that. Meanwhile the
 same tenant's events, from another process, were answered by that front-end in 10 to 190 ms. It is not proof: against a
 stub that released 130 answers at once, on a quieter machine, boto3 fell behind by only 0.2 s.
+
+So during the hour `ss` counted, twice a second, the clients' sockets that held unread bytes. It happened twice more, to
+12 calls, each time just after a front-end's cut had healed. A second before those answers were stamped, 53 and 94 sockets
+to that front-end held unread bytes, and the stream had again fallen behind in sending. The check was left as it is.
 
 ## Rehearsals
 
