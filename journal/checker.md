@@ -67,10 +67,11 @@ slot, and got 429, as others had on its account. The checker was right: the clie
 failure was ours. An invoke that has held a lease now asks again for a while, and then gets 503 (`0fc2a4d`). Under the same
 starvation, none of seven runs had a violation.
 
-**On real machines** it has run once, before those fixes: ten 4-core machines for the cluster and two for the load,
+**On real machines** it first ran before those fixes: ten 4-core machines for the cluster and two for the load,
 for 158 s. They suffered 8 cuts, 7 one-way cuts, 10 pauses of a whole machine's programs, a power loss, one spell of
 20% loss, and 6 clock steps of up to half an hour. There were 86,596 invokes, 392 changes and 7 takeovers, and no
-violation. A second run, on later code and with more loss, could not get its machines.
+violation. It ran again at `0fc2a4d`, on eleven machines and one for the load, for three minutes: 8 cuts (three of them one way),
+10 pauses, 12 spells of 20% loss and 6 clock steps. There were 99,140 invokes, 463 changes, 7 takeovers and no violation.
 
 ## Changes to fault tests, checked
 

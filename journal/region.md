@@ -143,6 +143,10 @@ Options:
   socket. An invoke crosses six event loops, so it waits about three windows more. It is a setting, off by default, since a
   node can't see that the network is what is full.
 
+**The second try held** (`0fc2a4d`): 1,019,400 a second for a minute, with no failure, at 41 µs in the front-end and 16 in the
+worker. It had a window of 5 ms, but also 27 front-ends of three threads, fewer connections from each generator, and the gains
+above, so we can't say how much the window alone gave. The tunnels were still at 70 to 88%, and the added p99 was 600 ms.
+
 ## What limits us now
 
 - **The whole machine, at 62 µs an invoke,** of which the front-end has 32. Half a million would need every core full, with no

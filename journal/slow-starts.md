@@ -85,3 +85,10 @@ sandboxes, and without a pause once a thousand are waiting. We have not run 4,00
 Of about 17 ms of CPU for a checkout's start, Python and its imports take 11, building the sandbox 5, and making its
 cgroups 1, half of it spinning for the kernel's lock. The largest parts of the 5 are two seccomp filters (0.9 ms, mostly
 the kernel running them for every call number) and two forks (0.5 ms). None seemed worth more code.
+
+## Open: the full sale's tail
+
+On 23 workers that were short of cores, the full sale's p99 was 2,367 and 1,055 ms with these changes, and none failed. Between
+those runs the code from before them gave 346 ms, and failed 0.19%. Machines differ, and we suspect that waiting a second in the
+slowest one's queue costs what a refusal and another host used to save. The thing to try is to give up at once when a worker
+expects its queue to be long and others are not backlogged. On one machine all workers lag alike, so nothing showed there.
