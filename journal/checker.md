@@ -71,7 +71,7 @@ starvation, none of seven runs had a violation.
 for 158 s. They suffered 8 cuts, 7 one-way cuts, 10 pauses of a whole machine's programs, a power loss, one spell of
 20% loss, and 6 clock steps of up to half an hour. There were 86,596 invokes, 392 changes and 7 takeovers, and no
 violation. It ran again at `0fc2a4d`, on eleven machines and one for the load, for three minutes: 8 cuts (three of them one way),
-10 pauses, 12 spells of 20% loss and 6 clock steps. There were 99,140 invokes, 463 changes, 7 takeovers and no violation.
+11 pauses, 13 spells of 20% loss and 6 clock steps. There were 99,140 invokes, 463 changes, 7 takeovers and no violation.
 
 ## Changes to fault tests, checked
 
