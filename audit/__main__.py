@@ -85,7 +85,7 @@ def begin(options):
 
 def record_locally(journal, options):
     assert socket.if_nameindex() == [(1, "lo")], "this needs a network namespace of its own"
-    cluster = LocalCluster(journal.folder / "cluster")
+    cluster = LocalCluster(journal.folder / "cluster", share_out_cores())
     nodes = cluster.running.values()
     try:
         cluster.start()
@@ -102,6 +102,17 @@ def record_locally(journal, options):
     for node in nodes:
         shutil.rmtree(node.home / "data")
         shutil.rmtree(node.old_disk, ignore_errors=True)
+
+
+def share_out_cores():
+    """Keeps a quarter of the cores for the recorder, as if it were another machine, and returns the rest.
+
+    Otherwise a burst of cold starts starves the witness, whose slowness times runs out, which starts more.
+    """
+    cores = sorted(os.sched_getaffinity(0))
+    own = len(cores) // 4
+    os.sched_setaffinity(0, cores[:own] or cores)
+    return cores[own:]
 
 
 def record_remotely(journal, options):
@@ -129,6 +140,7 @@ def load(clients, options, *meanwhile):
 
 
 def fork(task, *arguments):
+    gc.freeze()  # Or each collection stops all of its threads, to look through boto3's models.
     process = multiprocessing.get_context("fork").Process(None, task, task.__name__, arguments, daemon=True)
     process.start()
     return process

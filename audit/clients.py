@@ -13,7 +13,7 @@ import boto3
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
-from . import witness
+from . import sockets, witness
 
 TIMEOUT_S = 4  # Of every function.
 CONFIG = Config(
@@ -28,6 +28,7 @@ class Clients:
         self.cluster, self.journal = cluster, journal
         self.keys, self.sdks = {}, {}
         self.session = boto3.Session()
+        sockets.watch_botocore()
 
     def sdk(self, key, frontend, service="lambda"):
         if (key, frontend, service) not in self.sdks:
@@ -115,10 +116,14 @@ class Clients:
         return packed.getvalue()
 
     def send(self, key, operation, frontend=None, **arguments):
-        """One request, by default to any front-end. `status` is None if no whole answer came."""
+        """One request, by default to any front-end. `status` is None if no whole answer came.
+
+        Its answer had reached this machine by `arrived`, and had been read by `done`.
+        """
         frontend = frontend or random.choice(list(self.cluster.frontends))
         sdk = self.sdk(key, frontend)
         answer = dict(frontend=frontend, status=None, error=None, result=None, version=None, request_id=None)
+        sockets.request.connected = sockets.request.arrived = None
         reply, sent = {}, time.time()
         try:
             reply = getattr(sdk, operation)(**arguments)
@@ -135,7 +140,8 @@ class Clients:
                 self.sdk(other, frontend).close()
         if metadata := reply.get("ResponseMetadata"):
             answer.update(status=metadata["HTTPStatusCode"], request_id=metadata.get("RequestId"))
-        return dict(answer, sent=sent, done=time.time())
+        done, seen = time.time(), sockets.request
+        return dict(answer, connected=seen.connected, sent=sent, arrived=seen.arrived or done, done=done)
 
     def read_log(self, function, since, frontend):
         tenant, name = function.split("/")

@@ -100,12 +100,13 @@ class LocalCluster(Cluster):
     ROUTER = "10.9.1.1"
     ADDRESSES = {node: f"10.9.0.{number}" for number, node in enumerate(NODES, 1)}
 
-    def __init__(self, folder):
+    def __init__(self, folder, cores):
         folder.mkdir()
         (folder / "cluster.toml").write_text(describe(self.ADDRESSES.values(), self.ROUTER))
         run(PROGRAM, "configure", folder / "cluster.toml", "--dir", folder)
         super().__init__(folder, self.ROUTER)
         self.namespaces, self.running = [], {}
+        self.on_its_cores = ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
     def start(self):
         run("ip", "-batch", "-", input=f"link set lo up\naddress add {self.ROUTER}/32 dev lo\n")
@@ -126,7 +127,10 @@ class LocalCluster(Cluster):
         )
         holder.stdout.readline()
         self.namespaces.append(holder)
-        address, enter = self.ADDRESSES[node], ["nsenter", "--net", "--target", holder.pid]
+        address, enter = (
+            self.ADDRESSES[node],
+            [*self.on_its_cores, "nsenter", "--net", "--target", holder.pid],
+        )
         self.running[node] = Node(node, self.folder / "machines" / self.nodes[node]["machine"], enter)
         outside = f"""link add {node} type veth peer name eth0 netns {holder.pid}
             link set {node} up

@@ -12,6 +12,7 @@ from .record import grouped
 CGROUPS = Path("/sys/fs/cgroup")
 GROWTH = {"memory_mb": 128, "descriptors": 64, "cgroups": 32, "disk_mb": 256}
 LONG_LIFE_S = 600
+PORT, ESTABLISHED = 9001, "01"
 PANIC = re.compile(r"panicked at|^panic: |^fatal error: ")
 
 
@@ -29,8 +30,8 @@ class Watch:
     def sample(self, phase):
         for node in self.nodes:
             with contextlib.suppress(OSError, TypeError, ValueError):  # It is dead just now.
-                held = self.measure(node)
-                self.journal.write("samples", node=node.name, phase=phase, at=time.time(), **held)
+                at, held = time.time(), self.measure(node)
+                self.journal.write("samples", node=node.name, phase=phase, at=at, **held)
 
     def measure(self, node):
         pid = node.pid()
@@ -39,12 +40,17 @@ class Watch:
                 self.cgroups[node] |= sandbox_cgroups(process)
         disk = subprocess.run(["du", "-sm", node.disk], capture_output=True, text=True).stdout
         memory_kb = re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]
+        files = open_files(pid)
+        cgroups = [Path(cgroup) for top in self.cgroups[node] for cgroup, _, _ in os.walk(top)]
         return {
             "pid": pid,
             "memory_mb": int(memory_kb) >> 10,
-            "descriptors": len(os.listdir(f"/proc/{pid}/fd")),
-            "cgroups": sum(1 for top in self.cgroups[node] for _ in os.walk(top)),
+            "descriptors": len(files),
+            "cgroups": len(cgroups),
             "disk_mb": int(re.match(r"\d+", disk)[0]),
+            # Looked for last, so that whatever is found was among those counted.
+            "clients": len(client_sockets(pid).intersection(files)),
+            "sandboxes": sorted({name for cgroup in cgroups for name in sandboxes_in(cgroup)}),
         }
 
     def note_endings(self):
@@ -77,6 +83,28 @@ def long_lives(samples):
             parts = life[fifth : 2 * fifth], life[-fifth:]
             floors = {what: [min(getattr(s, what) for s in part) for part in parts] for what in GROWTH}
             yield node, seconds, floors
+
+
+def open_files(pid):
+    files = []
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            files.append(os.readlink(descriptor))
+    return files
+
+
+def client_sockets(pid):
+    """Connections to the tenants' port that neither end has closed."""
+    rows = map(str.split, Path(f"/proc/{pid}/net/tcp").read_text().splitlines())
+    return {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{PORT:04X}") and row[3] == ESTABLISHED}
+
+
+def sandboxes_in(cgroup):
+    """By the name that the handler wrote in its own /tmp, and tells the witness."""
+    with contextlib.suppress(OSError):
+        for process in (cgroup / "cgroup.procs").read_text().split():
+            with contextlib.suppress(OSError):
+                yield Path(f"/proc/{process}/root/tmp/sandbox").read_text()
 
 
 def descendants(pid):

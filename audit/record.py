@@ -57,13 +57,13 @@ class Journal:
     folder: Path
 
     def write(self, kind, /, **fact):
+        self.append(kind, [fact])
+
+    def append(self, kind, facts):
         with open(self.folder / f"{kind}.jsonl", "ab", buffering=0) as file:
-            file.write(json.dumps(fact).encode() + b"\n")
-            if kind not in (
-                "calls",
-                "steps",
-                "changes",
-            ):  # The rest may come from a machine that loses power.
+            file.write("".join(f"{json.dumps(fact)}\n" for fact in facts).encode())
+            # The rest may come from a machine that loses power.
+            if kind not in ("calls", "steps", "changes"):
                 os.fsync(file.fileno())
 
     def read(self, kind, containing=""):
@@ -76,11 +76,15 @@ class Journal:
 
 
 def runs_of(steps):
-    """Each run was certainly under way from `began` to `until`, and perhaps for longer."""
+    """Each run was certainly under way from `began` to `until`, and perhaps for longer.
+
+    It `waited` so long for the witness.
+    """
     runs = {}
     for step in steps:
         if run := runs.get(step.run):
             run.until, run.at, run.step = run.at, step.at, step.step
+            run.waited += step.waited
         else:
             step.began = step.until = step.at
             runs[step.run] = step

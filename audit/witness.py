@@ -1,40 +1,54 @@
 """Hears from every handler, so that runs on all machines are timed by one clock.
 
 A handler waits for each reply before it goes on. So when it speaks again, that proves that it was running
-at the time that its previous line was stamped, however slow the network or the witness.
+at the time that its previous line was stamped, however slow the network or the witness. But every
+handler is as slow as the witness, so it does little for a line, and never waits for the disk.
 """
 
 import asyncio
 import collections
-import contextlib
 import json
+import queue
 import socket
+import threading
 import time
 
+from .sockets import unread_for
+
 PORT = 7000
-WHAT_TIME = b"what time is it?\n"
+WHAT_TIME = b"what time is it?"
 
 
 def serve(journal, address):
-    attempts = collections.Counter()
+    attempts, unwritten = collections.Counter(), queue.Queue(100_000)
 
-    async def listen(reader, writer):
-        with contextlib.suppress(ConnectionError):
-            while (line := await reader.readline()).endswith(b"\n"):
-                if line == WHAT_TIME:
-                    writer.write(b"%f\n" % time.time())
-                    continue
-                said = json.loads(line)
-                if said["step"] == "begin":
-                    attempts[said["token"]] += 1
-                journal.write("steps", at=time.time(), **said)
-                writer.write(b"%d\n" % attempts[said.get("token")])
-        writer.close()
+    class Listener(asyncio.Protocol):
+        def connection_made(self, transport):
+            self.transport, self.partial = transport, b""
+
+        def data_received(self, data):
+            *lines, self.partial = (self.partial + data).split(b"\n")
+            for line in lines:
+                self.transport.write(b"%f\n" % time.time() if line == WHAT_TIME else self.hear(line))
+
+        def hear(self, line):
+            said = json.loads(line)
+            if said["step"] == "begin":
+                attempts[said["token"]] += 1
+            waited = round(unread_for(self.transport.get_extra_info("socket")), 3)
+            unwritten.put(dict(at=time.time(), waited=waited, **said))
+            return b"%d\n" % attempts[said.get("token")]
+
+    def keep_writing():
+        while True:
+            time.sleep(0.05)
+            journal.append("steps", [unwritten.get() for _ in range(unwritten.qsize())])
 
     async def main():
-        server = await asyncio.start_server(listen, address, PORT, backlog=4096)
+        server = await asyncio.get_running_loop().create_server(Listener, address, PORT, backlog=4096)
         await server.serve_forever()
 
+    threading.Thread(target=keep_writing, daemon=True).start()
     asyncio.run(main())
 
 
@@ -44,7 +58,7 @@ def offset(address):
         bounds = []
         for _ in range(10):
             asked = time.time()
-            link.sendall(WHAT_TIME)
+            link.sendall(WHAT_TIME + b"\n")
             told = float(replies.readline())
             bounds.append((told - time.time(), told - asked))
     return max(least for least, _ in bounds), min(most for _, most in bounds)

@@ -1,0 +1,56 @@
+"""What the kernel knows of a socket, which stays true however late this process gets to look.
+
+Hundreds of Python threads take turns, so an answer can lie unread for a second.
+"""
+
+import contextlib
+import socket
+import struct
+import threading
+import time
+
+from botocore import awsrequest
+
+TICK_S = 0.01  # The kernel counts in ticks of at most this long.
+LAST_DATA_RECEIVED = struct.Struct("52xI")  # In `struct tcp_info`: how many milliseconds ago.
+
+# Of the request that this thread is making.
+request = threading.local()
+
+
+def unread_for(link):
+    """At least how many seconds ago the last byte came."""
+    info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, LAST_DATA_RECEIVED.size)
+    [milliseconds] = LAST_DATA_RECEIVED.unpack(info)
+    return max(0, milliseconds / 1000 - TICK_S)
+
+
+class Connection(awsrequest.AWSHTTPConnection):
+    opened = None
+
+    def connect(self):
+        super().connect()
+        request.connected = self.opened = time.time()
+
+
+class Pool(awsrequest.AWSHTTPConnectionPool):
+    """Botocore's own, which also notes when a request's connection was opened and when its answer came."""
+
+    ConnectionCls = Connection
+
+    def _get_conn(self, timeout=None):
+        connection = super()._get_conn(timeout)
+        request.connected = connection.opened if connection.sock else None
+        return connection
+
+    def _put_conn(self, connection):
+        """The whole answer has been read, and no other thread can have used the connection yet."""
+        if connection and connection.sock:
+            with contextlib.suppress(OSError):
+                waited = unread_for(connection.sock)
+                request.arrived = time.time() - waited
+        super()._put_conn(connection)
+
+
+def watch_botocore():
+    awsrequest.AWSHTTPConnectionPool = Pool
