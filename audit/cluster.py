@@ -15,13 +15,13 @@ from .workload import together
 ROLES = {"etcd": 3, "nats": 3, "control": 2, "placement": 3, "frontend": 3, "dispatcher": 2, "worker": 4}
 NODES = [f"{role}-{number}" for role, count in ROLES.items() for number in range(count)]
 KEEP_ALIVE_S = 15
+RETRY_S = 1
 
 
 def describe(addresses, witness):
     """The cluster file. Timers are short so that a run sees them expire."""
-    settings = (
-        f'reachable_networks = ["{witness}/32"]\nkeep_alive_s = {KEEP_ALIVE_S}\nevent_retry_ms = 1000\n'
-    )
+    timers = f"keep_alive_s = {KEEP_ALIVE_S}\nevent_retry_ms = {RETRY_S * 1000}\n"
+    settings = f'reachable_networks = ["{witness}/32"]\n{timers}'
     machines = "".join(
         f'[[machine]]\nname = "machine-{number}"\naddress = "{address}"\nnodes = {json.dumps(nodes)}\n'
         for number, (address, nodes) in enumerate(zip(addresses, layout(len(addresses))))

@@ -1,17 +1,21 @@
 """Measures what each node holds: memory, descriptors, cgroups and disk."""
 
+import bisect
 import contextlib
+import math
 import os
 import re
 import subprocess
 import time
 from pathlib import Path
 
+from .cluster import KEEP_ALIVE_S
 from .record import grouped
 
 CGROUPS = Path("/sys/fs/cgroup")
 GROWTH = {"memory_mb": 128, "descriptors": 64, "cgroups": 32, "disk_mb": 256}
 LONG_LIFE_S = 600
+LONGEST_IDLE_S, FILES_PER_SANDBOX = KEEP_ALIVE_S + 3, 3  # Both from docs/operations.md.
 PORT, ESTABLISHED = 9001, "01"
 PANIC = re.compile(r"panicked at|^panic: |^fatal error: ")
 
@@ -71,18 +75,35 @@ class Watch:
             self.journal.write("endings", what="panics", node=node.name, found=panics)
 
 
-def long_lives(samples):
+def long_lives(record):
     """The least of each thing that a process held in the second fifth of its life, and in the last.
 
     Load comes and goes, but a leak raises the floor.
     """
-    loaded = (sample for sample in samples if sample.phase == "load")
+    loaded = (sample for sample in record.samples if sample.phase == "load")
     for (node, _), life in sorted(grouped(loaded, lambda sample: (sample.node, sample.pid)).items()):
         if (seconds := round(life[-1].at - life[0].at)) >= LONG_LIFE_S:
-            fifth = len(life) // 5
-            parts = life[fifth : 2 * fifth], life[-fifth:]
-            floors = {what: [min(getattr(s, what) for s in part) for part in parts] for what in GROWTH}
-            yield node, seconds, floors
+            fifth, held = len(life) // 5, [beside_its_work(record, sample) for sample in life]
+            parts = held[fifth : 2 * fifth], held[-fifth:]
+            yield node, seconds, {what: [min(h[what] for h in part) for part in parts] for what in GROWTH}
+
+
+def beside_its_work(record, sample):
+    """What a node held, less its clients' connections and the sandboxes that had run within their keep-alive.
+
+    Those follow its share of the load, which moves with every fault. Any other sandbox counts against it.
+    """
+    held = {what: getattr(sample, what) for what in GROWTH}
+    in_use = sum(idle_for(record, name, sample.at) <= LONGEST_IDLE_S for name in sample.sandboxes)
+    held["descriptors"] -= sample.clients + FILES_PER_SANDBOX * in_use
+    held["cgroups"] -= in_use
+    return held
+
+
+def idle_for(record, sandbox, moment):
+    runs = record.runs_by_sandbox[sandbox]
+    begun = bisect.bisect(runs, moment, key=lambda run: run.began)
+    return moment - runs[begun - 1].at if begun else math.inf
 
 
 def open_files(pid):

@@ -2,18 +2,18 @@
 
 import itertools
 import math
-import operator
 
 from .clients import TIMEOUT_S
-from .cluster import NODES, named
+from .cluster import RETRY_S, named
+from .excuses import SLACK_S, blackout, disturbed, stale, two_stores_down
 from .history import History
 from .leaks import GROWTH, long_lives
-from .record import grouped
+from .record import Fact, grouped
 from .workload import ALIASED, BYSTANDERS, DIARY, PARCELS, POLITE, REBORN, RESERVED, TENANTS
 
-SLACK_S = 1  # For the clients' own delays: they are Python threads, often on the cluster's machine.
 LEASE_S = TIMEOUT_S + 0.5 + 1.5  # The longest that a run can hold a slot (docs/protocol.md, rule 6).
 OUTAGE_S = 10
+RETURN_S = 0.1  # A run may be stopped this early, for its answer to be back in time.
 ROUTINE = {"restart", "hand-over", "move tenant", "drain"}
 
 PROMISES = []
@@ -44,6 +44,16 @@ def attempts_are_not_wasted(record):
 
 
 @promise
+def retries_wait(record):
+    """An event whose handler failed waits for its next attempt, unless the platform may have lost track."""
+    for call in (call for call in record.calls if call.status == 202):
+        for run, retry in itertools.pairwise(record.runs_by_token[call.token]):
+            both, carriers = Fact(sent=run.began, done=retry.began), ("dispatcher", "placement", "worker")
+            if run.step == "failed" and not disturbed(record, both, carriers, OUTAGE_S):
+                yield (run, retry), retry.began - run.at >= RETRY_S * 0.99  # Clocks drift.
+
+
+@promise
 def events_keep_their_id(record):
     """Every attempt at an event carries the ID of its 202."""
     runs = record.runs_by_token
@@ -56,8 +66,8 @@ def events_keep_their_id(record):
 @promise
 def one_run_at_a_time(record):
     """A sandbox never runs two invokes at once."""
-    for runs in grouped(record.runs, lambda run: run.sandbox).values():
-        for earlier, later in itertools.pairwise(sorted(runs, key=lambda run: run.began)):
+    for runs in record.runs_by_sandbox.values():
+        for earlier, later in itertools.pairwise(runs):
             yield (earlier, later), earlier.until <= later.began
 
 
@@ -171,6 +181,30 @@ def success_is_true(record):
 
 
 @promise
+def errors_are_true(record):
+    """A handler is said to have thrown or exited only if it did, and to have timed out only at its timeout."""
+    for call in (call for call in synchronous(record) if call.status == 200 and call.error):
+        runs = record.runs_by_token[call.token]
+        truths = {
+            "RuntimeError": any(run.step == "failed" for run in runs),
+            "Runtime.ExitError": call.act == "exit" and bool(runs),
+            "Sandbox.Timedout": call.done - call.sent >= TIMEOUT_S - RETURN_S,
+            "Lanternfish.OutcomeUnknown": True,
+        }
+        yield (call, runs), truths.get(call.error, False)
+
+
+@promise
+def requests_can_be_traced(record):
+    """No two invokes are given the same request ID, and a handler sees the one that its caller is given."""
+    given = set()
+    for call in (call for call in record.calls if call.status in (200, 202)):
+        seen = {run.request_id for run in record.runs_by_token[call.token]}
+        yield (call, seen), call.request_id not in given and seen <= {call.request_id}
+        given.add(call.request_id)
+
+
+@promise
 def payloads_arrive_whole(record):
     """Payloads and results of up to 5 MB, and events of up to 1 MB, arrive as they were sent."""
     for call in (call for call in record.calls if call.function == PARCELS and call.phase == "load"):
@@ -262,7 +296,8 @@ def stores_and_routine_fail_nothing(record):
     for call in synchronous(record):
         if call.function in BYSTANDERS and call.act == "finish" and call.status is not None:
             if not disturbed(record, call, ("frontend", "placement", "worker"), LEASE_S, failures):
-                yield call, succeeded(call) or two_stores_down(record, call)
+                runs = record.runs_by_token[call.token]
+                yield (call, runs), succeeded(call) or two_stores_down(record, call)
 
 
 @promise
@@ -272,6 +307,16 @@ def events_are_accepted(record):
         # After a cut, TCP takes up to as long again to notice that it is over.
         if not disturbed(record, call, call.frontend, OUTAGE_S):
             yield call, call.status == 202 or two_stores_down(record, call)
+
+
+@promise
+def changes_are_served(record):
+    """A tenant's change is carried out if its front-end, control, placement and etcd are well."""
+    for change in record.changes:
+        if not disturbed(record, change, (change.frontend, "control", "placement", "etcd"), OUTAGE_S):
+            # A delete or a create that follows one that failed is rightly refused.
+            served = change.acknowledged or (change.of == REBORN and change.status in (404, 409))
+            yield change, served or two_stores_down(record, change)
 
 
 @promise
@@ -304,11 +349,9 @@ def nothing_leaks(record):
 
 @promise
 def nothing_creeps(record):
-    """A process that lives for ten minutes under load holds about as much memory and disk late as early."""
-    for node, seconds, floors in long_lives(record.samples):
-        # Descriptors and cgroups follow the node's share of the load, so they are judged only when it is idle.
-        for what in ("memory_mb", "disk_mb"):
-            early, late = floors[what]
+    """A process that lives for ten minutes under load holds about as much late as early, beside its work."""
+    for node, seconds, floors in long_lives(record):
+        for what, (early, late) in floors.items():
             yield (node, seconds, what, early, late), late - early <= GROWTH[what]
 
 
@@ -338,36 +381,3 @@ def succeeded(call):
 
 def found(record, what):
     return [item for ending in record.endings if ending.what == what for item in ending.found]
-
-
-def disturbed(record, call, names, after_s, kinds=None, before_s=0):
-    """Whether a fault was on a node whose name starts so, during the call or close to it."""
-    return any(
-        (kinds is None or fault.kind in kinds) and any(node.startswith(names) for node in fault.nodes)
-        for fault in record.faults_during(call.sent - after_s, call.done + before_s)
-    )
-
-
-def stale(record, call):
-    """Whether it went, unread, down a connection that its front-end had when it lost power, and never closed.
-
-    Only a client's first call since can, because on an error the clients close all their connections.
-    """
-    losses = [fault for fault in record.faults if fault.kind == "power loss" and call.frontend in fault.nodes]
-    if not losses or call.error != "ConnectionClosedError" or record.runs_by_token[call.token]:
-        return False
-    route = operator.attrgetter("function", "key", "mode", "frontend")
-    earlier = (other.sent for other in record.calls if other.done < call.sent and route(other) == route(call))
-    last = max(earlier, default=math.inf)
-    return any(last < loss.began < call.sent for loss in losses)
-
-
-def two_stores_down(record, call):
-    """Only a loss of power on every store at once does this."""
-    return sum(disturbed(record, call, node, 0, {"power loss"}) for node in named("nats")) >= 2
-
-
-def blackout(record, since, until):
-    """Whether every machine lost power, which nothing is promised to ride out."""
-    losses = [fault for fault in record.faults_during(since, until) if fault.kind == "power loss"]
-    return {node for fault in losses for node in fault.nodes} == set(NODES)

@@ -32,6 +32,10 @@ class Record:
         return grouped(self.runs, lambda run: run.token)
 
     @functools.cached_property
+    def runs_by_sandbox(self):
+        return grouped(sorted(self.runs, key=lambda run: run.began), lambda run: run.sandbox)
+
+    @functools.cached_property
     def faults_by_minute(self):
         """Each fault under every minute that it touches, since an hour has thousands."""
         minutes = collections.defaultdict(list)

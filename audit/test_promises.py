@@ -1,9 +1,11 @@
 """Every check passes an innocent record, and catches a violation planted in it."""
 
+import itertools
+
 import pytest
 
 from .cluster import ROLES
-from .promises import PROMISES
+from .promises import PROMISES, answered_in_time, nothing_creeps
 from .record import Fact, Record, runs_of
 from .timetable import timetable
 from .workload import ALIASED, CAPPED, DIARY, DOOR, PARCELS, POLITE, REBORN
@@ -36,7 +38,7 @@ class Story(Record):
         self.ask("forged", POLITE, at=10, key="forged", status=403, error="InvalidSignatureException")
         self.ask("poison", "mail/send", at=10, mode="Event", status=202, act="fail")
         for attempt in range(3):
-            self.run("poison", "mail/send/1", at=11 + attempt, step="failed")
+            self.run("poison", "mail/send/1", at=11 + 2 * attempt, step="failed")
         for at, build in [(0, 1), (10, None), (20, 2)]:
             self.change("life", REBORN, build, at=at)
         self.ask("deleted", REBORN, at=11, status=404, error="ResourceNotFoundException")
@@ -50,8 +52,12 @@ class Story(Record):
         self.serve("diary", DIARY, at=10)
         self.faults.append(Fact(kind="pause", nodes=["frontend-1"], began=50, ended=55, trouble=None))
         self.faults.append(Fact(kind="power loss", nodes=["frontend-0"], began=60, ended=62, trouble=None))
-        self.ask("stale", DIARY, at=70, **CLOSED)
-        held = dict(node="worker-0", memory_mb=20, descriptors=50, cgroups=10, disk_mb=1)
+        self.ask("stale", DIARY, at=70, connected=59, **CLOSED)
+        self.ask("threw", DIARY, at=14, act="fail", error="RuntimeError")
+        self.run("threw", f"{DIARY}/1", at=14, step="failed")
+        self.ask("overran", DIARY, at=16, done=20, act="overrun", error="Sandbox.Timedout")
+        held = dict(memory_mb=20, descriptors=50, cgroups=10, disk_mb=1, clients=0, sandboxes=[])
+        held.update(node="worker-0")
         self.samples += [Fact(phase="before", **held), Fact(phase="after", **held)]
         self.samples += [Fact(phase="load", pid=7, at=at, **held) for at in range(0, 1000, 100)]
         found = {"dead letters": ["poison"], "logs": ["roll call"], "leftovers": []}
@@ -59,23 +65,34 @@ class Story(Record):
         self.endings.append(Fact(what="diary", token="diary", found=["diary"], at=13))
         self.endings.append(Fact(what="panics", node="worker-0", found=[]))
 
-    def change(self, what, of, value, at, acknowledged=True):
-        self.changes.append(
-            Fact(what=what, of=of, value=value, sent=at, done=at + 0.1, acknowledged=acknowledged)
-        )
+    def change(self, what, of, value, at, status=200, result=None):
+        answer = dict(status=status, acknowledged=status == 200, result=result, sent=at, done=at + 0.1)
+        self.changes.append(Fact(what=what, of=of, value=value, frontend="frontend-0", **answer))
 
     def ask(self, token, function, at, **facts):
         usual = dict(act="finish", mode="RequestResponse", key=None, phase="load", frontend="frontend-0")
         answer = dict(status=200, error=None, version=None, request_id=token, sent=at, done=at + 0.1)
-        self.calls.append(Fact(token=token, function=function, **{**usual, **answer, **facts}))
+        times = dict(connected=at, arrived=facts.get("done", at + 0.1))
+        self.calls.append(Fact(token=token, function=function, **{**usual, **answer, **times, **facts}))
 
     def run(self, token, code, at, step="finished", sandbox=None):
         names = dict(run=token, token=token, request_id=token, sandbox=sandbox or token)
-        self.runs.append(Fact(code=code, began=at, until=at + 0.8, step=step, **names))
+        self.runs.append(Fact(code=code, began=at, until=at + 0.8, at=at + 0.8, step=step, **names))
 
     def serve(self, token, function, at, version=1, sandbox=None, **facts):
         self.ask(token, function, at, done=at + 1, result={"run": token, "token": token}, **facts)
         self.run(token, f"{function.split(':')[0]}/{version}", at + 0.1, sandbox=sandbox)
+
+    def hold_late(self, **figures):
+        for sample in self.samples[-2:]:
+            vars(sample).update(figures)
+
+    def grow_busier(self, idle_s=1, descriptors=0, cgroups=0):
+        """By 100 clients, 40 sandboxes, and what else is given."""
+        names = [f"busy {number}" for number in range(40)]
+        for name, sample in itertools.product(names, self.samples[-2:]):
+            self.run(name, f"{PAGE}/1", at=sample.at - idle_s - 0.8)
+        self.hold_late(clients=100, sandboxes=names, descriptors=270 + descriptors, cgroups=50 + cgroups)
 
     def alter_call(self, token, **facts):
         vars(next(call for call in self.calls if call.token == token)).update(facts)
@@ -101,9 +118,13 @@ PLANTED = [
     ("no_false_429", lambda s: s.ask("refused", POLITE, at=12, status=429, error="TooManyRequestsException")),
     ("alias_in_five_seconds", lambda s: s.alter_run("long after", code=f"{ALIASED}/1")),
     ("alias_at_once", lambda s: s.alter_run("just after the alias moved", code=f"{ALIASED}/1")),
-    ("answered_in_time", lambda s: s.alter_call("page", done=15.1)),
+    ("answered_in_time", lambda s: s.alter_call("page", arrived=15.1, done=15.1)),
     ("answered_in_time", lambda s: s.ask("dropped", PAGE, at=51, **CLOSED)),
-    ("answered_in_time", lambda s: s.ask("again", DIARY, at=71, **CLOSED)),
+    ("answered_in_time", lambda s: s.ask("on a later connection", POLITE, at=71, connected=63, **CLOSED)),
+    ("answered_in_time", lambda s: s.ask("minutes after", POLITE, at=480, connected=59, **CLOSED)),
+    ("answered_in_time", lambda s: s.alter_call("stale", frontend="frontend-2")),
+    ("answered_in_time", lambda s: s.alter_call("stale", done=76)),
+    ("answered_in_time", lambda s: s.alter_call("stale", error="ReadTimeoutError")),
     ("answered_in_time", lambda s: s.run("stale", f"{DIARY}/1", at=70)),
     ("success_is_true", lambda s: s.alter_run("page", step="alive")),
     ("success_is_true", lambda s: s.alter_call("page", result={"run": "polite", "token": "polite"})),
@@ -123,7 +144,32 @@ PLANTED = [
         ("nothing_leaks", lambda s, what=what: setattr(s.samples[1], what, 300))
         for what in ("memory_mb", "descriptors", "cgroups", "disk_mb")
     ],
-    ("nothing_creeps", lambda s: [setattr(sample, "memory_mb", 150) for sample in s.samples[-2:]]),
+    ("nothing_creeps", lambda s: s.hold_late(memory_mb=149)),
+    ("nothing_creeps", lambda s: s.hold_late(disk_mb=258)),
+    ("nothing_creeps", lambda s: s.hold_late(descriptors=115)),
+    ("nothing_creeps", lambda s: s.hold_late(cgroups=43)),
+    ("nothing_creeps", lambda s: s.grow_busier(descriptors=65)),
+    ("nothing_creeps", lambda s: s.grow_busier(cgroups=33)),
+    ("nothing_creeps", lambda s: s.grow_busier(idle_s=19)),
+    # A leak that a fall in the load hides.
+    (
+        "nothing_creeps",
+        lambda s: [vars(x).update(descriptors=150, clients=100 * (x.at < 500)) for x in s.samples[2:]],
+    ),
+    ("retries_wait", lambda s: s.run("poison", "mail/send/1", at=16)),
+    ("errors_are_true", lambda s: s.alter_run("threw", step="finished")),
+    ("errors_are_true", lambda s: s.alter_call("overran", done=19.8)),
+    ("errors_are_true", lambda s: s.alter_call("page", error="Runtime.ExitError")),
+    ("requests_can_be_traced", lambda s: s.alter_run("page", request_id="another")),
+    ("requests_can_be_traced", lambda s: s.alter_call("overran", request_id="page")),
+    ("changes_are_served", lambda s: s.change("limit", CAPPED, 3, at=40, status=503)),
+    (
+        "alias_at_once",
+        lambda s: [
+            s.change("alias", ALIASED, 3, at=27, status=503, result="nothing was changed"),
+            s.serve("after a refusal", f"{ALIASED}:live", at=28, version=3),
+        ],
+    ),
     ("nothing_crashes", lambda s: s.endings[4].found.append("thread 'main' panicked at")),
     ("attempts_are_not_wasted", lambda s: s.alter_run("poison", step="begin")),
     ("code_changes_at_once", lambda s: s.alter_run("reborn", code=f"{REBORN}/1")),
@@ -149,8 +195,21 @@ def test_a_check_passes_the_innocent_and_catches_what_is_planted(check):
         assert not all(held for _, held in check(story))
 
 
+def test_more_work_is_no_leak():
+    story = Story()
+    story.grow_busier(descriptors=64, cgroups=32)
+    assert all(held for _, held in nothing_creeps(story))
+
+
+def test_an_answer_that_was_only_read_late_is_in_time():
+    story = Story()
+    story.alter_call("page", done=16)
+    assert all(held for _, held in answered_in_time(story))
+
+
 def test_a_run_lasts_only_as_long_as_the_witness_can_prove():
-    steps = [Fact(run="a", step=step, at=at) for step, at in [("begin", 1), ("alive", 2), ("finished", 9)]]
+    said = [("begin", 1), ("alive", 2), ("finished", 9)]
+    steps = [Fact(run="a", step=step, at=at, waited=0) for step, at in said]
     [run] = runs_of(steps)
     assert (run.began, run.until, run.step) == (1, 2, "finished")
 
