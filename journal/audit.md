@@ -60,6 +60,17 @@ only one of the new ones is fully as strict.
   front-ends that lived for ten to twelve minutes (+121 and +262 descriptors), and a worker (+65). None looks like a leak.
   That worker's floor wandered between 60 and 182, and it had 59 when idle. The front-end that lived longest fell from 575 to 356.
 
+### Making those two strict again
+
+**Creep** judges descriptors and cgroups under load again, by the old limits. Each sample now also says what the node's
+work is: the connections that clients hold open, and the name in each sandbox's `/tmp`. A connection is allowed one
+descriptor. A sandbox is allowed three and a cgroup, but only if the witness saw it run within its keep-alive, so leaked
+sandboxes still count. What is left hardly moves with the load: 51 to 58 descriptors in a front-end. And since the work is
+taken from the early figure too, a leak can no longer hide behind a fall in the load, as it could under the first rule.
+
+**Open connections** are no longer guessed at. Each call records when its connection was opened. It is excused only if
+that was before the loss of power, the handler never ran, and the reset came within the timeout and a minute of the loss.
+
 ## Who held three late answers
 
 Three answers came 5.1 s after they were asked for, though their front-end had logged them at 4.0 s. Its cut had just
@@ -73,6 +84,31 @@ stub that released 130 answers at once, on a quieter machine, boto3 fell behind 
 So during the hour `ss` counted, twice a second, the clients' sockets that held unread bytes. It happened twice more, to
 12 calls, each time just after a front-end's cut had healed. A second before those answers were stamped, 53 and 94 sockets
 to that front-end held unread bytes, and the stream had again fallen behind in sending. The check was left as it is.
+
+Now the kernel is asked. `TCP_INFO` says how long ago a socket's last byte came, and each call records that as `arrived`.
+The limit is the same, and still runs from before boto3 is called.
+
+## The recorder was part of the experiment
+
+Five invokes timed out while nothing that they needed was failing. Their handlers had little to do, but a handler
+waits for the witness at every step. A run's last two reports have nothing between them, and are usually 1 ms apart. For
+four seconds they were at least 0.56 s apart, for every run on every worker, while the witness got through 570 lines a second
+(about 4% of a core's worth). All five were a sandbox's first run, with a connection to make as well, and the witness stamped their
+last reports at about the deadline. In the same seconds the load average rose as it does with 230 runnable tasks, and another
+audit on that machine fell behind too.
+
+Confining an audit to eight cores brought it back at once, and far worse. The first cut of a front-end healed 47 s in. The witness
+went silent for 1.6 s and the clients fell behind, as several hundred sandboxes were started. Runs timed out, which kills their
+sandboxes, so about 150 more were started each second, and the witness stayed a second or two behind. Five in six of the invokes
+that should have succeeded failed, until we stopped the run two minutes later. The scheduler gives each worker's sandboxes a share, and one
+more to all the rest: twenty nodes, the clients and the witness.
+
+| Tried | Result |
+|---|---|
+| A leaner witness, which leaves the disk to another thread | It can't wait for the disk now, but it is no cheaper: about 65 µs a line, before and after |
+| A quarter of the cores for the recorder alone | With both, on the same eight cores and seed, that cut passed unnoticed |
+
+No check excuses a slow recorder. The report says how far behind it was, and each run says how long it `waited`.
 
 ## Rehearsals
 
