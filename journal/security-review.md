@@ -12,12 +12,12 @@ mostly one tenant making others wait or die, and one way to take over an account
 | Attack | What happened | Fix | Test |
 |---|---|---|---|
 | Get a tenant to sign a request to your public function URL, with a path such as `/lanternfish/v1/keys`. Replay it with the same `Host` header, which is signed, and another host in the request line, which routes | 201, with a new key of the victim's | The two hosts must agree | `test_urls.py` |
-| Make millions of mappings and time out. The kernel takes seconds to free them, and the run counted as alive meanwhile | The guard killed **every tenant's** sandboxes. The neighbour lost its own, and waited 4.5 s | After 100 ms, `cgroup.kill`; the guard stops watching once no code can run | `test_hostile.py` |
-| Print a page of a file while a starved process punches a hole in it. The write sleeps in the page fault, with the log pipe's lock held | The worker stood still until the neighbour's invokes failed | Output is a socket, whose ends share no sleeping lock | `test_hostile.py` |
+| Make millions of mappings and time out. The kernel takes seconds to free them, and the run counted as alive meanwhile | The guard killed **every tenant's** sandboxes. The neighbour lost its own, and waited 4.5 s | After 100 ms, `cgroup.kill`; the guard stops watching once no code can run | `tests/hostile` |
+| Print a page of a file while a starved process punches a hole in it. The write sleeps in the page fault, with the log pipe's lock held | The worker stood still until the neighbour's invokes failed | Output is a socket, whose ends share no sleeping lock | `tests/hostile` |
 | A layer whose 1,000 files each claim the same megabyte. Inflating stops early, so it passes; merging copies all that is claimed | A 1.1 MB upload took a control node from 44 MB to 1,094 MB. The limits allowed terabytes | Compressed sizes must fit in the zip | `package` |
 | Use a key just revoked, through a front-end that has not heard | 201, with a new key | Control checks the key itself, within the transaction for changes to keys | `test_links.py` |
-| `fcntl(F_NOTIFY)`, the forerunner of inotify, on a shared folder | A signal whenever anyone on the machine read a file there | An allow-list of `fcntl` commands | `test_hostile.py` |
-| `fcntl(F_SETLEASE)` | Allowed. Without root, sandboxes own files that all share, so a lease should hold up others' starts (not tried) | The same | `test_hostile.py` |
+| `fcntl(F_NOTIFY)`, the forerunner of inotify, on a shared folder | A signal whenever anyone on the machine read a file there | An allow-list of `fcntl` commands | `tests/hostile` |
+| `fcntl(F_SETLEASE)` | Allowed. Without root, sandboxes own files that all share, so a lease should hold up others' starts (not tried) | The same | `tests/hostile` |
 | Keep some 40 functions of 250 MB warm | By reading: they pin the whole 10 GB cache, and every other tenant's new code is refused | A tenant may take half of what others leave | `worker` |
 | `SIGSTOP` the guard with the worker | Known: nothing was killed | A kernel timer sends the guard `SIGCONT` every 200 ms | `sandbox` |
 | Answer a function URL with a cookie whose `Domain` is the parent of all URLs | It was passed on, for browsers to send to other tenants' functions | The attribute is dropped | `test_urls.py` |

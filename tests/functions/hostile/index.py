@@ -1,4 +1,4 @@
-"""Attacks on the sandbox, each a function named by the event. tests/test_hostile.py says what must happen.
+"""Attacks on the sandbox, each a function named by the event. tests/hostile says what must happen.
 
 Run as a program, this makes one attack from outside any sandbox, to show that it works where nothing stops it.
 """

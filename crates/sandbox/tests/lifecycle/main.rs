@@ -1,4 +1,4 @@
-//! Real sandboxes from start to end, without a cluster. The attacks on them are in `tests/test_hostile.py`.
+//! Real sandboxes from start to end, without a cluster. The attacks on them are in `tests/hostile`.
 
 mod bench;
 mod machine;

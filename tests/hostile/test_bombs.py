@@ -1,0 +1,88 @@
+"""A function gets no more than its share of anything, and nothing once its invoke is over."""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+from harness import at_once, eventually
+from harness.hostile import Function, printed
+
+pytestmark = pytest.mark.xdist_group("hostile")
+
+
+@pytest.mark.parametrize(
+    "bomb, error, limit",
+    [
+        ("fork_many", "EAGAIN", 256),
+        ("start_threads", "EAGAIN", 256),
+        ("open_files", "EMFILE", 1024),
+        ("fill_tmp", "ENOSPC", 512),
+        ("make_files", "ENOSPC", 65536),
+    ],
+)
+def test_a_bomb_is_refused_at_its_limit(bomb, error, limit, fresh):
+    refusal, count = fresh(MemorySize=1024).got(bomb)
+    assert refusal == error and limit - 10 < count <= limit
+
+
+def test_a_fork_bomb_dies_with_its_invoke(fresh):
+    function = fresh(Timeout=5, MemorySize=512)
+    function.attack("nothing")
+    answer = function.attack("fork_bomb")
+    assert answer.error["errorType"] in ("Sandbox.Timedout", "Runtime.OutOfMemory")
+    eventually(lambda: "forking" in function.tenant.cli("logs", function.name).stdout)
+    eventually(lambda: not function.pids())
+
+
+@pytest.mark.parametrize("kind", ["heap", "memfd"])
+def test_a_memory_bomb_kills_only_itself(kind, fresh):
+    answer = fresh().attack("hoard", kind)
+    assert answer.error["errorType"] == "Runtime.OutOfMemory" and "hoarding" in printed(answer)
+
+
+def test_a_log_flood_is_cut_short_and_its_tenant_told(cluster):
+    function = Function(cluster.new_tenant(), Timeout=120)
+    written = function.got("flood_log", 1)
+    logs = eventually(
+        lambda: "dropped" in (text := function.tenant.cli("logs", function.name).stdout) and text
+    )
+    assert 1e6 < logs.count("x") < written
+
+
+def test_a_cpu_bomb_is_held_to_one_core(fresh):
+    cores = fresh().got("burn_cpu", 8)
+    assert max(cores) > 0 and cores[-1] <= 1.2
+
+
+def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster):
+    modest, greedy = Function(cluster.new_tenant()), Function(cluster.new_tenant())
+    contenders, core = [modest] + [greedy] * 6, max(os.sched_getaffinity(0))
+
+    def contest(lead, length):
+        start = time.time() + lead
+        return at_once(7, lambda index: contenders[index].got("compete_for", core, start, start + length))
+
+    contest(lead=1, length=0)
+    alone, *crowd = contest(lead=0.5, length=2)
+    assert sum(crowd) > 0 and alone > sum(crowd) / 2.5
+
+
+def test_a_daemon_is_frozen_between_invokes(fresh):
+    function = fresh()
+    function.got("start_daemon", "return")
+    times = Path(f"/proc/{function.pid_with('times')}/root/tmp/times")
+    eventually(lambda: time.time() - times.stat().st_mtime > 2)
+    frozen_at = times.stat().st_mtime
+    assert sum(os.path.exists(f"/proc/{pid}/root/tmp/times") for pid in function.pids()) == 2
+
+    eventually(lambda: function.got("nothing") and times.stat().st_mtime > frozen_at)
+
+
+@pytest.mark.parametrize("then, error", [("spin", "Sandbox.Timedout"), ("exit", "Runtime.ExitError")])
+def test_a_daemon_dies_with_a_failed_invoke(then, error, fresh):
+    function = fresh(Timeout=5)
+    function.attack("nothing")
+    assert function.attack("start_daemon", then).error["errorType"] == error
+    eventually(lambda: "the daemon runs" in function.tenant.cli("logs", function.name).stdout)
+    eventually(lambda: not function.pids())

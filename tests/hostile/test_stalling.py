@@ -1,0 +1,60 @@
+"""A function can't make its worker, which all tenants share, wait for it."""
+
+import contextlib
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import eventually
+from harness.hostile import from_outside, worker
+
+pytestmark = pytest.mark.xdist_group("hostile")
+
+
+def test_a_sandbox_that_is_slow_to_die_takes_no_other_with_it(fresh):
+    """If a run outlives its lease, the guard kills every sandbox on the worker."""
+    function = fresh(Timeout=12, MemorySize=2500)
+    function.got("nothing")
+    assert function.attack("die_slowly", 8).error["errorType"] == "Sandbox.Timedout"
+    eventually(lambda: "multiplied" in function.tenant.cli("logs", function.name).stdout)
+    eventually(lambda: not function.pids())
+    assert function.got("nothing") == "nothing"
+
+
+def test_no_pipe_can_be_locked_against_its_reader(intruder):
+    assert from_outside("lock_a_pipe")["error"] == "EAGAIN"
+    assert intruder.attack("lock_a_pipe", 1).result["error"] == "EINVAL"
+
+
+def test_a_write_that_is_stuck_in_the_kernel_does_not_hold_up_the_worker(fresh, neighbour):
+    # Enough for two cores. A cap at one would pause the spinners, and so let the starved process finish.
+    function = fresh(MemorySize=3538, Timeout=100)
+    function.got("nothing")
+
+    def stuck_writer():
+        pids = (pid for pid in function.pids() if os.path.exists(f"/proc/{pid}/root/tmp/stalling"))
+        return next((pid for pid in pids if Path(f"/proc/{pid}/wchan").read_text().startswith("shmem")), None)
+
+    with ThreadPoolExecutor() as background:
+        background.submit(function.attack, "stall_in_a_write")
+        writer, so_far = eventually(stuck_writer), neighbour.answers
+        eventually(lambda: neighbour.answers > so_far + 5)
+        assert stuck_writer() == writer
+        for pid in function.pids():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+
+def test_no_socket_can_make_the_worker_linger(intruder):
+    assert from_outside("make_a_socket_linger")["got"]
+    assert not intruder.got("make_a_socket_linger")
+
+
+def test_descriptors_sent_with_a_reply_do_not_reach_the_worker(fresh, cluster):
+    answer = fresh().attack("pass_descriptors").payload
+    # Linux 6.16 and later refuse to carry them at all. test_old_kernel.py has more.
+    assert answer.get("error") == "EPERM" or answer["errorType"] == "Runtime.InvalidResponse"
+    held = [os.path.realpath(fd) for fd in Path(f"/proc/{worker(cluster)}/fd").iterdir()]
+    assert held.count("/dev/null") < 250
