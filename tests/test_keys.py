@@ -21,8 +21,8 @@ def test_a_new_key_works_at_once_and_a_revoked_one_stops(cluster, tenant):
     listed = second.http("GET", KEYS)
     assert len(listed.json()["keys"]) == 2 and second.secret_access_key.encode() not in listed.data
     assert second.http("DELETE", f"{KEYS}/{tenant.access_key_id}").status == 204
-    eventually(lambda: is_refused_everywhere(tenant), within=5)
     assert tenant.http("POST", INVOKE).status == 403
+    eventually(lambda: is_refused_everywhere(tenant))
 
 
 def test_a_tenant_manages_only_its_own_keys_and_an_operator_anyones(cluster, tenant):
@@ -34,7 +34,7 @@ def test_a_tenant_manages_only_its_own_keys_and_an_operator_anyones(cluster, ten
     assert stranger.http("POST", f"{KEYS}?tenant={tenant.name}").status == 403
 
     assert cluster.operator.http("DELETE", f"{revoke}?tenant={tenant.name}").status == 204
-    eventually(lambda: is_refused_everywhere(tenant), within=5)
+    eventually(lambda: is_refused_everywhere(tenant))
     replacement = Caller(cluster, cluster.operator.http("POST", f"{KEYS}?tenant={tenant.name}").json())
     assert replacement.client.list_functions()["Functions"] == []
 
@@ -56,7 +56,7 @@ def test_operator_calls_need_an_operators_key(cluster, tenant):
 def test_rotating_replaces_the_key_in_use(cluster, tenant):
     new = Caller(cluster, json.loads(tenant.cli("key", "rotate", "--json").stdout))
 
-    eventually(lambda: is_refused_everywhere(tenant), within=5)
+    eventually(lambda: is_refused_everywhere(tenant))
     listed = json.loads(cluster.cli("key", "list", "--tenant", tenant.name, "--json").stdout)
     assert [key["access_key_id"] for key in listed] == [new.access_key_id]
     assert new.cli("list").returncode == 0

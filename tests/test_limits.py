@@ -1,27 +1,34 @@
 """Concurrency limits are exact: never more than the limit, and never a 429 below it."""
 
+import json
 import re
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from botocore.exceptions import ClientError
-from harness import at_once, refused
+from harness import Hold, at_once, eventually, refused
 
 FUNCTION_AT_LIMIT = "ReservedFunctionConcurrentInvocationLimitExceeded"
 ACCOUNT_AT_LIMIT = "ConcurrentInvocationLimitExceeded"
 
 
 def rush(tenant, names):
-    """Invokes each of `names` at once, through both front-ends, for long enough that all overlap."""
+    """Invokes each of `names` at once, through both front-ends. No run ends until all have run or failed."""
     clients = [tenant.connect(frontend=0), tenant.connect(frontend=1)]
+    failures = []
 
     def invoke(index):
         try:
-            answer = clients[index % 2].invoke(FunctionName=names[index], Payload='{"sleep_ms": 6000}')
+            answer = clients[index % 2].invoke(FunctionName=names[index], Payload=json.dumps(hold.event))
             return answer.get("FunctionError", "ran")
         except ClientError as error:
+            failures.append(error)
             return error.response.get("Reason", str(error))
 
-    return Counter(at_once(len(names), invoke))
+    with ThreadPoolExecutor() as background, Hold() as hold:
+        endings = background.submit(at_once, len(names), invoke)
+        eventually(lambda: hold.runs + len(failures) == len(names) or endings.done())
+    return Counter(endings.result())
 
 
 def test_a_function_limited_to_10_and_hit_by_50_runs_exactly_10(tenant, client):
@@ -51,6 +58,19 @@ def test_functions_without_a_reservation_share_what_is_left(cluster):
     tenant.client.put_function_concurrency(FunctionName="reserved", ReservedConcurrentExecutions=4)
 
     assert rush(tenant, ["a", "b"] * 10 + ["reserved"] * 4) == {"ran": 6 + 4, ACCOUNT_AT_LIMIT: 14}
+
+
+def test_a_full_cluster_does_not_blame_the_tenants_limit(own_cluster):
+    tenant = own_cluster("--workers", 1, "--partitions", 1, "--seats", 1).new_tenant()
+    tenant.deploy(Timeout=120)
+
+    with ThreadPoolExecutor() as background, Hold() as hold:
+        only_run = background.submit(tenant.invoke, event=hold.event)
+        eventually(lambda: hold.runs)
+        with refused(503, "OutOfCapacityException"):
+            tenant.invoke()
+
+    assert only_run.result().result
 
 
 def test_a_limit_of_zero_switches_a_function_off(tenant, client):

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import INVOKE, Load, eventually
+from harness import INVOKE, Hold, Load, eventually
 
 
 def test_a_tenant_at_its_limit_moves_and_moves_back_with_no_failed_invoke(own_cluster):
@@ -25,9 +25,9 @@ def test_a_tenant_at_its_limit_moves_and_moves_back_with_no_failed_invoke(own_cl
 def test_a_run_that_is_left_behind_still_counts_against_the_limit(own_cluster):
     cluster = own_cluster()
     tenant = tenant_in(cluster, 0, limit=1)
-    with ThreadPoolExecutor() as pool:
-        long_run = pool.submit(tenant.invoke, event={"sleep_ms": 15_000})
-        eventually(lambda: partitions(cluster)[0]["running"] == 1)
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        long_run = pool.submit(tenant.invoke, event=hold.event)
+        eventually(lambda: hold.runs and partitions(cluster)[0]["running"] == 1)
         assert partitions(cluster)[0]["busiest"] == [{"tenant": tenant.name, "running": 1}]
         assert [row["load"] for row in partitions(cluster)] == [2.0, 0.0]
 
@@ -36,6 +36,7 @@ def test_a_run_that_is_left_behind_still_counts_against_the_limit(own_cluster):
 
         assert tenant.http("POST", INVOKE, b"{}").status == 503
         assert f"Moving: tenant {tenant.name}, from partition 0 to 1" in cluster.cli("status").stdout
+        hold.release()
         assert long_run.result().result
         move.result()
     assert tenant.invoke().result

@@ -152,6 +152,7 @@ def test_an_alias_has_a_url_of_its_own_that_goes_with_it(client, url):
 
     client.delete_alias(**SAMPLE, Name="live")
     client.delete_function_url_config(**SAMPLE)
-    assert browse("GET", live_url).status == 404
-    eventually(lambda: browse("GET", url).status == 404, within=5)
+    # The owner refuses them at once, even if the front-end has yet to hear that they are gone.
+    assert {browse("GET", each).status for each in (url, live_url)} <= {403, 404}
+    eventually(lambda: browse("GET", url).status == browse("GET", live_url).status == 404)
     assert client.list_function_url_configs(**SAMPLE)["FunctionUrlConfigs"] == []

@@ -2,6 +2,7 @@
 
 from .cluster import BINARY, Cluster
 from .code import RUNTIMES, returning, sample_code, zip_of
+from .hold import Hold
 from .http2 import Http2, dial
 from .load import Load
 from .machines import Machines

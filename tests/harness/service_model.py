@@ -15,6 +15,8 @@ COMMON_ERRORS = {
     "UnsupportedOperationException",
     "ValidationException",
 }
+# Lambda has no such error, and docs/compatibility.md says that we do.
+OUR_ERRORS = {"Invoke": {"OutOfCapacityException"}}
 TYPES = {
     "boolean": bool,
     "double": (int, float),
@@ -34,7 +36,8 @@ def check_response(http_response, parsed, model, **_):
     if status >= 400:
         code = parsed["Error"]["Code"]
         shapes = {shape.name: shape for shape in model.error_shapes}
-        assert code in shapes.keys() | COMMON_ERRORS, f"{model.name} can't fail with {parsed['Error']}"
+        possible = shapes.keys() | COMMON_ERRORS | OUR_ERRORS.get(model.name, set())
+        assert code in possible, f"{model.name} can't fail with {parsed['Error']}"
         assert parsed["Error"]["Message"]
         if code in shapes:
             check(json.loads(http_response.content), shapes[code], code)

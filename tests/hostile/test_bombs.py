@@ -59,12 +59,13 @@ def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster):
     modest, greedy = Function(cluster.new_tenant()), Function(cluster.new_tenant())
     contenders, core = [modest] + [greedy] * 6, max(os.sched_getaffinity(0))
 
-    def contest(lead, length):
-        start = time.time() + lead
-        return at_once(7, lambda index: contenders[index].got("compete_for", core, start, start + length))
+    def contest():
+        """It counts only if all were there at the start."""
+        start = time.time() + 1
+        shares = at_once(7, lambda index: contenders[index].got("compete_for", core, start, start + 2))
+        return None not in shares and shares
 
-    contest(lead=1, length=0)
-    alone, *crowd = contest(lead=0.5, length=2)
+    alone, *crowd = eventually(contest)
     assert sum(crowd) > 0 and alone > sum(crowd) / 2.5
 
 

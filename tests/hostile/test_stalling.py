@@ -31,20 +31,32 @@ def test_no_pipe_can_be_locked_against_its_reader(intruder):
 def test_a_write_that_is_stuck_in_the_kernel_does_not_hold_up_the_worker(fresh, neighbour):
     # Enough for two cores. A cap at one would pause the spinners, and so let the starved process finish.
     function = fresh(MemorySize=3538, Timeout=100)
-    function.got("nothing")
 
     def stuck_writer():
-        pids = (pid for pid in function.pids() if os.path.exists(f"/proc/{pid}/root/tmp/stalling"))
-        return next((pid for pid in pids if Path(f"/proc/{pid}/wchan").read_text().startswith("shmem")), None)
+        for pid in function.pids():
+            with contextlib.suppress(OSError):
+                is_stuck = Path(f"/proc/{pid}/wchan").read_text().startswith("shmem")
+                if is_stuck and os.path.exists(f"/proc/{pid}/root/tmp/stalling"):
+                    return pid
 
-    with ThreadPoolExecutor() as background:
-        background.submit(function.attack, "stall_in_a_write")
-        writer, so_far = eventually(stuck_writer), neighbour.answers
-        eventually(lambda: neighbour.answers > so_far + 5)
-        assert stuck_writer() == writer
+    def kill():
         for pid in function.pids():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
+        eventually(lambda: not function.pids())
+
+    def get_stuck():
+        """The attack is a race. If it loses, its write returns, and it starts afresh."""
+        kill()
+        attack = background.submit(function.attack, "stall_in_a_write")
+        eventually(lambda: stuck_writer() or attack.done())
+        return stuck_writer()
+
+    with ThreadPoolExecutor() as background:
+        writer, so_far = eventually(get_stuck, within=120), neighbour.answers
+        eventually(lambda: neighbour.answers > so_far + 5)
+        assert stuck_writer() == writer
+        kill()
 
 
 def test_no_socket_can_make_the_worker_linger(intruder):

@@ -1,23 +1,32 @@
 //! Who gets a stream, and who doesn't.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 
 use model::{Node, NodeConfig, Role, Settings, Topology};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use wire::{Authority, Identity, Listener, connect};
 
 /// One node of each role.
 struct Cluster {
     dir: TempDir,
     topology: Topology,
+    _ports: [(Role, TcpSocket); Role::ALL.len()],
+}
+
+/// Bound but not listening, so that no other test is given this port, and yet a node can listen on it.
+fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
 }
 
 impl Cluster {
     fn new() -> Self {
-        let held = Role::ALL.map(|role| (role, TcpListener::bind("127.0.0.1:0").unwrap()));
-        let nodes = held.iter().map(|(role, port)| Node {
+        let ports = Role::ALL.map(|role| (role, reserve_port()));
+        let nodes = ports.iter().map(|(role, port)| Node {
             name: format!("{role}-0"),
             role: *role,
             machine: "here".into(),
@@ -27,7 +36,7 @@ impl Cluster {
             hosts: Vec::new(),
         });
         let topology = Topology { region: "test-1".into(), partitions: 1, nodes: nodes.collect() };
-        Self { dir: TempDir::new().unwrap(), topology }
+        Self { dir: TempDir::new().unwrap(), topology, _ports: ports }
     }
 
     fn address(&self, role: Role) -> SocketAddr {

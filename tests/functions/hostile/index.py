@@ -218,8 +218,10 @@ def burn_cpu(processes):
 
 
 def compete_for(core, start, end):
-    """Returns the CPU time that it got between two moments."""
+    """Returns the CPU time that it got between two moments, or nothing if it came late."""
     os.sched_setaffinity(0, [core])
+    if time.time() > start:
+        return None
     time.sleep(max(0, start - time.time()))
     before = time.process_time()
     while time.time() < end:

@@ -1,6 +1,6 @@
 """Does what the event says, and then tells where and how it ran. So do its twins in Node and Go.
 
-The variable INIT makes its start go wrong.
+The variable INIT makes its start go wrong. Only this one knows "hold", for which see harness/hold.py.
 """
 
 import os
@@ -22,6 +22,10 @@ def handler(event, context):
     if "print" in event:
         print(event["print"])
     time.sleep(event.get("sleep_ms", 0) / 1000)
+    if "hold" in event:
+        os.mknod(held := f"/tmp/{event['hold']}")
+        while os.path.exists(held):
+            time.sleep(0.05)
     if "throw" in event:
         raise ValueError(event["throw"])
     if "exit" in event:

@@ -1,0 +1,36 @@
+import contextlib
+import os
+import uuid
+
+
+class Hold:
+    """Keeps runs of the Python sample from ending, for tests that would otherwise race a sleep.
+
+    A run that is sent `event` makes a file in its /tmp, and goes on until that is gone.
+    """
+
+    def __init__(self):
+        self.event = {"hold": uuid.uuid4().hex}
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.release()
+
+    @property
+    def runs(self):
+        return len(self._files())
+
+    def release(self):
+        for file in self._files():
+            os.unlink(file)
+
+    def _files(self):
+        """One for each sandbox, however many processes it has."""
+        files = {}
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                status = os.stat(file := f"/proc/{pid}/root/tmp/{self.event['hold']}")
+                files[status.st_dev, status.st_ino] = file
+        return files.values()
