@@ -15,6 +15,11 @@ from playwright.sync_api import expect, sync_playwright
 pytest.register_assert_rewrite("harness")
 
 from harness import RUNTIMES, Cluster, Machines, exclusively, require
+from harness.stalls import stalling
+
+
+def pytest_addoption(parser):
+    parser.addoption("--stalls", action="store_true", help="pause nodes at random, as a busy machine does")
 
 
 def pytest_configure(config):
@@ -22,6 +27,14 @@ def pytest_configure(config):
     if not hasattr(config, "workerinput"):
         os.environ["LANTERNFISH_TEST_DIR"] = folder = tempfile.mkdtemp(prefix="lanternfish-test-")
         os.chmod(folder, 0o755)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtestloop(session):
+    if hasattr(session.config, "workerinput") or not session.config.getoption("stalls"):
+        return (yield)
+    with stalling(Path(os.environ["LANTERNFISH_TEST_DIR"])):
+        return (yield)
 
 
 def pytest_sessionfinish(session, exitstatus):
