@@ -58,9 +58,6 @@ pub struct Up {
     /// Let timers stand in for sandboxes, for tests of scale
     #[arg(long)]
     simulated: bool,
-    /// Let functions reach this private network, such as 10.1.0.0/16
-    #[arg(long, value_name = "CIDR")]
-    allow_network: Vec<String>,
     /// Change a setting, such as keep_alive_s=60; docs/operations.md lists them
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
     set: Vec<(String, toml::Value)>,
@@ -129,9 +126,6 @@ impl Up {
         file.hosts_per_worker = self.hosts_per_worker.or(file.hosts_per_worker);
         file.settings.extend(self.seats.map(|seats| ("sandboxes_per_host".into(), i64::from(seats).into())));
         file.settings.extend(self.simulated.then(|| ("simulated_sandboxes".into(), true.into())));
-        if !self.allow_network.is_empty() {
-            file.settings.insert("reachable_networks".into(), self.allow_network.clone().into());
-        }
         file.settings.extend(self.set.clone());
         let machine = &mut file.machines[0];
         machine.port = self.port.unwrap_or(machine.port);
