@@ -19,6 +19,7 @@ pub struct Shelf(Mutex<HashMap<VersionId, Weak<OnceLock<Bytes>>>>);
 impl Shelf {
     pub fn of(&self, version: VersionId) -> Bytecode {
         let mut shelf = self.0.lock().expect("nothing here panics");
+        // Dead entries are swept only when the map would otherwise grow.
         if shelf.len() == shelf.capacity() {
             shelf.retain(|_, bytecode| bytecode.strong_count() > 0);
         }

@@ -12,14 +12,14 @@ use std::os::fd::{AsFd, OwnedFd};
 use rustix::net::{self, RecvAncillaryBuffer, RecvFlags, Shutdown};
 use tokio::io::unix::AsyncFd;
 
-use crate::sys;
+use crate::{message, sys};
 
 /// The kernel's limit for one message, and a read ends with the first message that has any.
 const MOST_DESCRIPTORS: usize = 253;
 const SO_PASSRIGHTS: i32 = 83;
 
 pub(crate) struct Inlet {
-    /// Until it is dropped.
+    /// `None` only while the inlet is dropped, which may hand the socket to another thread to close.
     socket: Option<AsyncFd<OwnedFd>>,
     carries_descriptors: bool,
 }
@@ -51,7 +51,7 @@ impl Inlet {
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let buffers = &mut [IoSliceMut::new(buffer)];
         let length = net::recvmsg(self.socket(), buffers, &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes;
-        let descriptors = sys::descriptors_in(&mut control);
+        let descriptors = message::descriptors_in(&mut control);
         if descriptors.is_empty() {
             return Ok(length);
         }
@@ -95,7 +95,7 @@ mod tests {
         while slow.write(&[0; 1 << 16]).is_ok() {}
         net::sockopt::set_socket_linger(&slow, Some(LINGER)).unwrap();
         let (ours, theirs) = UnixStream::pair().unwrap();
-        sys::send_bytes(theirs, b"gift", &[slow.as_fd()]).unwrap();
+        message::send_bytes(theirs, b"gift", &[slow.as_fd()]).unwrap();
         (Inlet::new(ours.into()).unwrap(), listener)
     }
 

@@ -19,6 +19,7 @@ mod image;
 mod inlet;
 mod launch;
 mod machine;
+mod message;
 mod output;
 mod sandbox;
 mod socket;

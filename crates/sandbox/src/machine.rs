@@ -26,7 +26,7 @@ use crate::image::Image;
 use crate::launch::{Folders, Launch};
 use crate::output::Log;
 use crate::warden::Warden;
-use crate::{OutputSink, Sandbox, inlet, sys};
+use crate::{OutputSink, Sandbox, inlet, message, sys};
 
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;
@@ -43,15 +43,24 @@ struct Inner {
     cgroup: Arc<OwnedCgroup>,
     tenants: Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>,
     builders: Semaphore,
-    /// Each is alone in a tenant's cgroup that no tenant has yet.
-    spares: Mutex<Vec<(Arc<OwnedCgroup>, Ordered)>>,
+    spares: Mutex<Vec<Spare>>,
     warden: Warden,
     bytecode: Shelf,
     _lock: File,
 }
 
-/// A sandbox that has been asked for: its cgroup, the channel on which its init will answer, and its output.
-type Ordered = (Arc<OwnedCgroup>, BlockingStream, BlockingStream);
+/// A sandbox that the spawner has been asked for. Its init will answer on the channel.
+struct Ordered {
+    cgroup: Arc<OwnedCgroup>,
+    channel: BlockingStream,
+    output: BlockingStream,
+}
+
+/// One that was ordered ahead. It is alone in a tenant's cgroup, which belongs to no tenant yet.
+struct Spare {
+    tenant_cgroup: Arc<OwnedCgroup>,
+    sandbox: Ordered,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -109,8 +118,8 @@ impl Machine {
             bytecode: Shelf::default(),
             _lock: lock,
         };
-        let (_cgroup, channel, _output) = inner.order(TenantId::default())?;
-        read_receipt(&channel)??;
+        let trial = inner.order(TenantId::default())?;
+        read_receipt(&trial.channel)??;
         Ok(Self(Arc::new(inner)))
     }
 
@@ -128,7 +137,8 @@ impl Machine {
     pub async fn prepare(&self, tenant: TenantId) -> anyhow::Result<Blank> {
         let inner = self.0.clone();
         let turn = self.0.builders.acquire().await?;
-        let (cgroup, channel, output) = tokio::task::spawn_blocking(move || inner.order(tenant)).await??;
+        let Ordered { cgroup, channel, output } =
+            tokio::task::spawn_blocking(move || inner.order(tenant)).await??;
         drop(turn);
 
         channel.set_nonblocking(true)?;
@@ -147,9 +157,9 @@ impl Machine {
         }
         let inner = self.0.clone();
         let build = move || {
-            let tenant = inner.cgroup.add_tenant()?;
-            let ordered = inner.order_in(&tenant)?;
-            inner.spares().push((tenant, ordered));
+            let tenant_cgroup = inner.cgroup.add_tenant()?;
+            let sandbox = inner.order_in(&tenant_cgroup)?;
+            inner.spares().push(Spare { tenant_cgroup, sandbox });
             Ok(())
         };
         tokio::task::spawn_blocking(build).await?
@@ -191,13 +201,14 @@ impl Inner {
     /// Takes a spare, or else asks the spawner for an init. It blocks.
     fn order(&self, tenant: TenantId) -> anyhow::Result<Ordered> {
         let mut tenants = self.tenants.lock().expect("no builder panics");
+        // Dead entries are swept only when the map would otherwise grow.
         if tenants.len() == tenants.capacity() {
             tenants.retain(|_, cgroup| cgroup.strong_count() > 0);
         }
         let (cgroup, spare) = match tenants.get(&tenant).and_then(Weak::upgrade) {
             Some(cgroup) => (cgroup, None),
             None => match self.take_spare() {
-                Some((cgroup, spare)) => (cgroup, Some(spare)),
+                Some(spare) => (spare.tenant_cgroup, Some(spare.sandbox)),
                 None => (self.cgroup.add_tenant()?, None),
             },
         };
@@ -210,21 +221,22 @@ impl Inner {
         let cgroup = tenant.add_sandbox()?;
         let (channel, far_channel) = BlockingStream::pair()?;
         let (output, far_output) = Log::pair()?;
-        sys::send(&self.spawner, &Cgroup::clone(&cgroup), &[far_channel.as_fd(), far_output.as_fd()])
+        message::send(&self.spawner, &Cgroup::clone(&cgroup), &[far_channel.as_fd(), far_output.as_fd()])
             .context("asking the spawner")?;
-        Ok((cgroup, channel, output))
+        Ok(Ordered { cgroup, channel, output })
     }
 
     /// The oldest that is alive. The guard kills spares too.
-    fn take_spare(&self) -> Option<(Arc<OwnedCgroup>, Ordered)> {
+    fn take_spare(&self) -> Option<Spare> {
         let mut spares = self.spares();
-        spares.retain(|(_, (_, channel, _))| {
-            poll(&mut [PollFd::new(channel, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(0)
+        spares.retain(|spare| {
+            let hang_up = PollFd::new(&spare.sandbox.channel, PollFlags::RDHUP);
+            poll(&mut [hang_up], Some(&Timespec::default())) == Ok(0)
         });
         (!spares.is_empty()).then(|| spares.remove(0))
     }
 
-    fn spares(&self) -> MutexGuard<'_, Vec<(Arc<OwnedCgroup>, Ordered)>> {
+    fn spares(&self) -> MutexGuard<'_, Vec<Spare>> {
         self.spares.lock().expect("no builder panics")
     }
 }
@@ -250,7 +262,7 @@ impl Blank {
         assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
         let machine = &self.machine.0;
         let launch = Launch::new(version, folders, &machine.image, &machine.region)?;
-        self.channel.write_all(&sys::encode(&launch)).await.context("the blank sandbox is dead")?;
+        self.channel.write_all(&message::encode(&launch)).await.context("the blank sandbox is dead")?;
         receipt(&self.channel).await?;
 
         let ward = machine.warden.admit(self.cgroup, version.memory_mb);
@@ -291,7 +303,7 @@ async fn receipt(channel: &UnixStream) -> anyhow::Result<Option<OwnedFd>> {
 /// A receipt is one zero byte, perhaps with a descriptor. Anything else is the text of an error.
 fn read_receipt(channel: impl AsFd) -> io::Result<anyhow::Result<Option<OwnedFd>>> {
     let mut text = [0; 1024];
-    let (length, mut fds) = sys::receive_bytes(&channel, &mut text[..1])?;
+    let (length, mut fds) = message::receive_bytes(&channel, &mut text[..1])?;
     if length == 1 && text[0] == 0 {
         return Ok(Ok(fds.pop()));
     }

@@ -1,76 +1,15 @@
-//! Safe forms of the system calls that `rustix` lacks, and messages that carry descriptors.
+//! Safe forms of the system calls that `rustix` lacks.
 #![allow(unsafe_code)]
 
 use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut};
-use std::mem::{MaybeUninit, zeroed};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::io;
+use std::mem::zeroed;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-    SendFlags,
-};
 use rustix::process::Pid;
 use rustix::thread::UnshareFlags;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-
-const MOST_DESCRIPTORS: usize = 4;
-
-pub fn encode(message: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(message).expect("our messages are plain data");
-    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
-}
-
-/// For blocking Unix sockets between our own processes.
-pub fn send(socket: impl AsFd, message: &impl Serialize, fds: &[BorrowedFd]) -> io::Result<()> {
-    send_bytes(socket, &encode(message), fds)
-}
-
-pub fn send_bytes(socket: impl AsFd, mut bytes: &[u8], fds: &[BorrowedFd]) -> io::Result<()> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS))];
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    assert!(control.push(SendAncillaryMessage::ScmRights(fds)));
-    while !bytes.is_empty() {
-        let send =
-            || rustix::net::sendmsg(&socket, &[IoSlice::new(bytes)], &mut control, SendFlags::NOSIGNAL);
-        bytes = &bytes[rustix::io::retry_on_intr(send)?..];
-        control.clear();
-    }
-    Ok(())
-}
-
-/// Receives what [`send`] sent on a stream. It takes the message in one call, so a reader that is killed
-/// leaves the stream fit for its successor.
-pub fn receive<T: DeserializeOwned, const N: usize>(socket: impl AsFd) -> anyhow::Result<(T, [OwnedFd; N])> {
-    let mut length = [0; 4];
-    let (peeked, _) = rustix::net::recv(&socket, &mut length, RecvFlags::PEEK)?;
-    anyhow::ensure!(peeked == length.len(), "the other process is gone");
-    let mut message = vec![0; length.len() + u32::from_le_bytes(length) as usize];
-    let (received, fds) = receive_bytes(&socket, &mut message)?;
-    anyhow::ensure!(received == message.len(), "a message was cut short");
-    let fds = fds.try_into().map_err(|_| anyhow::anyhow!("descriptors are missing"));
-    Ok((postcard::from_bytes(&message[length.len()..])?, fds?))
-}
-
-pub fn receive_bytes(socket: impl AsFd, buffer: &mut [u8]) -> io::Result<(usize, Vec<OwnedFd>)> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_DESCRIPTORS))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let buffers = &mut [IoSliceMut::new(buffer)];
-    let received =
-        rustix::net::recvmsg(socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC | RecvFlags::WAITALL)?;
-    Ok((received.bytes, descriptors_in(&mut control)))
-}
-
-pub fn descriptors_in(control: &mut RecvAncillaryBuffer) -> Vec<OwnedFd> {
-    let rights = control.drain().filter_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(fds) => Some(fds),
-        _ => None,
-    });
-    rights.flatten().collect()
-}
 
 /// Lets the event loop wait until `fd` is readable.
 pub fn watch(fd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {

@@ -17,6 +17,7 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// Lambda's ratio. Smaller functions may still use one whole core, if no other tenant wants it.
 const MB_PER_CORE: f64 = 1769.0;
 
+// A sandbox's states. Each round takes an idle one a step further, and an invoke makes it busy again.
 const BUSY: u8 = 0;
 const IDLE: u8 = 1;
 const DROWSY: u8 = 2;

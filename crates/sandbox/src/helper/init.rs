@@ -26,7 +26,7 @@ use super::{Mould, jail};
 use crate::cgroup::Cgroup;
 use crate::channel::{self, Kind, Token};
 use crate::launch::Launch;
-use crate::sys;
+use crate::{message, sys};
 
 /// A sandbox's user ID is this plus its init's pid. No two live sandboxes share one, whichever workers made
 /// them, and it is far above those of accounts and containers.
@@ -50,6 +50,7 @@ pub(super) fn run(mould: &Mould, cgroup: &Cgroup, mut channel: &UnixStream, outp
     };
 }
 
+/// Two stages, each of which ends in a receipt to the worker: the blank sandbox, and then one function's.
 fn build(
     mould: &Mould,
     cgroup: &Cgroup,
@@ -67,6 +68,7 @@ fn build(
     sys::set_ignored(libc::SIGCHLD, false);
     let children = sys::child_signals()?;
 
+    // The runtime's process shuts itself in, and hands out the sockets that init is to serve for it.
     let (jail, far_jail) = UnixStream::pair()?;
     let keep = [mould.root.as_raw_fd(), far_jail.as_raw_fd(), channel.as_raw_fd()];
     let runtime = sys::fork(UnshareFlags::empty(), None, &keep, || jail::run(mould, &far_jail, channel))
@@ -74,14 +76,15 @@ fn build(
     drop(far_jail);
     // This also hides init from the sandbox's /proc.
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-    let (built, []) = sys::receive::<Result<(), String>, 0>(&jail)?;
+    let (built, []) = message::receive::<Result<(), String>, 0>(&jail)?;
     built.map_err(|reason| anyhow!(reason))?;
-    let ((), [calls, name_server, api_listener]) = sys::receive(&jail)?;
+    let ((), [calls, name_server, api_listener]) = message::receive(&jail)?;
+    // The first receipt gives the worker the means to kill us.
     let this = process::pidfd_open(Pid::INIT, PidfdFlags::empty())?;
-    sys::send_bytes(channel, &[0], &[this.as_fd()])?;
+    message::send_bytes(channel, &[0], &[this.as_fd()])?;
 
     // The sandbox is now blank, and may wait here for a long time.
-    let (launch, []) = sys::receive::<Launch, 0>(channel)?;
+    let (launch, []) = message::receive::<Launch, 0>(channel)?;
     let network = Network::new(calls, name_server.into(), mould.setup.egress.clone(), launch.tenant)?;
     cgroup.limit_memory(u64::from(launch.memory_mb) << 20)?;
     move_in(runtime, &launch)?;
@@ -91,18 +94,19 @@ fn build(
         true => Some((api_listener.into(), RuntimeApi::new(channel.try_clone()?, &launch.function_arn))),
         false => None,
     };
-    sys::send_bytes(channel, &[0], &[])?;
-    sys::send(&jail, &launch, &[])?;
+    // The second must come before any tenant code runs, which this message to the runtime's process starts.
+    message::send_bytes(channel, &[0], &[])?;
+    message::send(&jail, &launch, &[])?;
     Ok(Running { runtime, children, network, api })
 }
 
-/// The root of a user namespace, as in an unprivileged container, has only a few.
+/// Being root is not enough: the root of a user namespace, as in an unprivileged container, has only a few.
 pub fn can_give_out_user_ids() -> bool {
     let all_are_mapped = |map: String| map.split_whitespace().eq(["0", "0", "4294967295"]);
     process::geteuid().is_root() && fs::read_to_string("/proc/self/uid_map").is_ok_and(all_are_mapped)
 }
 
-/// Keeps its capabilities for now.
+/// Takes the sandbox's user and group, but keeps root's capabilities until the sandbox is built.
 fn become_own_user() -> anyhow::Result<()> {
     let pid_on_machine: u32 = fs::read_link("/proc/self")?.to_string_lossy().parse()?;
     let (user, group) =

@@ -20,7 +20,7 @@ use super::root::{CODE_DIR, HOST_NAME, USER};
 use super::{Mould, RUNTIME_API};
 use crate::channel::{self, Kind, Token};
 use crate::launch::Launch;
-use crate::sys;
+use crate::{message, sys};
 
 /// Where our own runtimes find the channel.
 const CHANNEL_FD: RawFd = 3;
@@ -38,13 +38,13 @@ const LIMITS: [(Resource, u64); 6] = [
 pub(super) fn run(mould: &Mould, init: &UnixStream, channel: &UnixStream) {
     let shut = shut_in(mould).map_err(|error| format!("{error:#}"));
     // Init notices silence.
-    let _ = sys::send(init, &shut.as_ref().map(drop), &[]);
+    let _ = message::send(init, &shut.as_ref().map(drop), &[]);
     let Ok(fds) = shut else { return };
-    if sys::send(init, &(), &fds.each_ref().map(OwnedFd::as_fd)).is_err() {
+    if message::send(init, &(), &fds.each_ref().map(OwnedFd::as_fd)).is_err() {
         return;
     }
     drop(fds);
-    let Ok((launch, [])) = sys::receive::<Launch, 0>(init) else { return };
+    let Ok((launch, [])) = message::receive::<Launch, 0>(init) else { return };
 
     let (Err(error) | Ok(error)) = execute(&launch, channel);
     let hint = match error.kind() {

@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cgroup::Cgroup;
 use crate::image::Image;
-use crate::sys;
+use crate::{message, sys};
 
 const PROGRAM_NAME: &str = "lanternfish-sandbox";
 /// For the guard, if it is sent `SIGSTOP` all the same. The lease protocol allows it 500 ms to kill.
@@ -82,8 +82,8 @@ pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<Owned
         .stdout(Stdio::null())
         .spawn()
         .context("starting the guard")?;
-    sys::send(&socket, setup, &[deadline])?;
-    let (ready, []) = sys::receive::<Result<(), String>, 0>(&socket).context("starting the guard")?;
+    message::send(&socket, setup, &[deadline])?;
+    let (ready, []) = message::receive::<Result<(), String>, 0>(&socket).context("starting the guard")?;
     if let Err(reason) = ready {
         guard.wait()?;
         return Err(anyhow!(reason));
@@ -116,11 +116,12 @@ fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
     process::setsid()?;
     sys::keep_continuing(LONGEST_STOP)?;
     rustix::thread::set_name(c"sandbox-helper")?;
-    let (setup, [deadline]) = sys::receive(worker)?;
+    let (setup, [deadline]) = message::receive(worker)?;
     let mould = Mould::new(setup).map_err(|error| format!("{error:#}"));
-    sys::send(worker, &mould.as_ref().map(drop), &[])?;
+    message::send(worker, &mould.as_ref().map(drop), &[])?;
     let Ok(mould) = mould else { return Ok(()) };
 
+    // Each round is one spawner's life. A missed deadline ends it, and only the worker's going ends them all.
     loop {
         let guard = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
         let keep = [mould.root.as_raw_fd(), guard.as_raw_fd()];
@@ -170,7 +171,7 @@ fn take_orders(mould: &Mould, worker: BorrowedFd, guard: &OwnedFd) {
     }
     sys::set_ignored(libc::SIGCHLD, true);
     sys::set_ignored(libc::SIGCONT, true);
-    while let Ok((cgroup, [channel, output])) = sys::receive(worker) {
+    while let Ok((cgroup, [channel, output])) = message::receive(worker) {
         let mut channel = UnixStream::from(channel);
         if let Err(error) = spawn(mould, &cgroup, &channel, output.as_fd()) {
             // The worker may have lost interest.

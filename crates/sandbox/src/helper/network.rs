@@ -89,6 +89,7 @@ impl Network {
         });
     }
 
+    /// Makes a `connect`, `bind` or `listen` for the tenant. A socket in the machine's network may only connect.
     fn make(&self, call: &libc::seccomp_notif) -> io::Result<()> {
         let caller = Caller(Pid::from_raw(call.pid as i32).ok_or(Errno::SRCH)?);
         let (name, [fd, second, third, ..]) = (call.data.nr.into(), call.data.args);
@@ -105,6 +106,7 @@ impl Network {
         let wanted = parse_address(&address).filter(|_| name == libc::SYS_connect && is_tcp);
         let outside = |to: &SocketAddr| *to == NAME_SERVER || !is_loopback(to.ip());
         match (wanted.filter(outside), is_inner) {
+            // It stays within the sandbox.
             (None, true) => sys::call_with_address(name, &socket, &address),
             (None, false) => Err(Errno::ACCESS.into()),
             // A second `connect` is how some programs ask whether the first has finished.

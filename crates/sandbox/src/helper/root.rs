@@ -13,7 +13,7 @@ use rustix::thread::UnshareFlags;
 
 use super::{Setup, network};
 use crate::image::Image;
-use crate::sys;
+use crate::{message, sys};
 
 pub const CODE_DIR: &str = "/var/task";
 pub const LAYERS_DIR: &str = "/opt";
@@ -45,10 +45,10 @@ pub fn build(setup: &Setup) -> anyhow::Result<OwnedFd> {
         let built = fill_and_enter(setup).map_err(|error| format!("{error:#}"));
         let fd = built.as_ref().map_or(far_socket.as_fd(), File::as_fd);
         // The parent notices silence.
-        let _ = sys::send(&far_socket, &built.as_ref().map(drop), &[fd]);
+        let _ = message::send(&far_socket, &built.as_ref().map(drop), &[fd]);
     })?;
     drop(far_socket);
-    let (built, [namespace]) = sys::receive::<Result<(), String>, 1>(&socket)?;
+    let (built, [namespace]) = message::receive::<Result<(), String>, 1>(&socket)?;
     waitpid(Some(builder), WaitOptions::empty())?;
     built.map(|()| namespace).map_err(|reason| anyhow!(reason))
 }
