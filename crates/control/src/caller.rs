@@ -83,7 +83,7 @@ impl Caller {
         }
     }
 
-    /// For what never changes, so it needs etcd only if the tenant is new.
+    /// Only for the fields that never change, as it may be out of date. It needs etcd only if the tenant is new.
     pub async fn tenant(&self) -> Result<Tenant> {
         match self.control.mirror.catalog().accounts.get(&self.id) {
             Some(account) => Ok(account.tenant.clone()),
@@ -101,6 +101,7 @@ impl Caller {
         &self.control.topology.region
     }
 
+    /// Fails with 429 if the tenant has too many calls in progress.
     pub fn admit(control: &Arc<Control>, id: TenantId) -> Result<Self> {
         let caller = Self::for_operator(control, id);
         // Less the reference in `Desks`.

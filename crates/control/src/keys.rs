@@ -119,6 +119,7 @@ pub async fn enter_operator_key(control: &Control, credentials: &std::path::Path
     Ok(())
 }
 
+/// A new key: as its holder is given it, and as etcd keeps it.
 pub fn draw(holder: Principal) -> (KeyPair, AccessKey) {
     let mut random = rand::rng();
     // Not AWS's `AKIA`, or secret scanners would report our keys to AWS.
@@ -132,6 +133,7 @@ pub fn draw(holder: Principal) -> (KeyPair, AccessKey) {
 struct Holder {
     control: Arc<Control>,
     principal: Principal,
+    /// False if an operator acts for a tenant.
     is_caller: bool,
     signed_with: String,
     /// Counts among the tenant's calls in progress.

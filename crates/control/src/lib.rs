@@ -90,6 +90,7 @@ struct Control {
     owners: owners::Owners,
     desks: caller::Desks,
     uploads: Arc<Semaphore>,
+    /// New tenants are dealt round the partitions.
     tenants_dealt: AtomicUsize,
 }
 

@@ -58,6 +58,7 @@ impl Claims {
         self.stances.clear();
     }
 
+    /// Decides each shard's stance anew. Call it once a heartbeat.
     pub fn review(&mut self, now: Instant) {
         let was_paused = self.reviewed.replace(now).is_some_and(|last| now > last + LAPSE);
         if was_paused || self.live.get(&self.me).is_none_or(|(heard, _)| now > *heard + LAPSE) {
@@ -69,6 +70,7 @@ impl Claims {
         }
     }
 
+    /// Shards are dealt round the living in the order of their names. One is taken only once it has been let go.
     fn next_stance(&self, shard: Shard, now: Instant) -> Stance {
         let mine = self.live.keys().nth(shard.index() % self.live.len()) == Some(&self.me);
         let taken = self.live.iter().any(|(name, (_, shards))| *name != self.me && shards.contains(&shard));

@@ -21,7 +21,7 @@ const MOST_NOTES: usize = 4096;
 /// A replica that takes no notes is read afresh rather than have them pile up without end.
 const MOST_UNWRITTEN_NOTES: usize = 500_000;
 const TIDY_EVERY: Duration = Duration::from_secs(2);
-/// Small, because new events wait while a copy is synced.
+/// The most that is copied in one write. Small, because new events wait while a copy is synced.
 const COPY_WEIGHT: u64 = 1 << 20;
 const MOST_COPIES: usize = 512;
 /// How much is copied forward before a trim, so that compaction works on a nearly full disk.
@@ -54,6 +54,7 @@ struct Keeper<'a> {
 }
 
 impl Keeper<'_> {
+    /// Reads what the log held when we connected and what is added later side by side, until it fails.
     async fn read(&self) -> Result<()> {
         let mut news = self.replica.news().await?.ready_chunks(4096);
         let extent = self.replica.extent().await?;
@@ -111,6 +112,9 @@ impl Keeper<'_> {
         }
     }
 
+    /// Each round writes the notes, copies in batches that the replica lacks, and copies its oldest batches
+    /// forward so that they can be trimmed.
+    ///
     /// One write at a time, so that a copy is never older than a note that comes before it in the log.
     /// A refused write does not end this, since the replica is still good for reading and trimming.
     async fn write(&self) -> Result<()> {

@@ -99,7 +99,7 @@ fn follow_claims(
 }
 
 fn announce(claims: &mut Claims, desks: &BTreeMap<Shard, Rc<Desk>>, services: &Services) {
-    // The rest are too far from the limit for front-ends to need to know.
+    // Front-ends enforce the limit on backlogs. Smaller ones are too far from it for them to need to know.
     let large = (services.config.settings.event_backlog_mb << 20) / 16;
     let backlogs = |shard| desks.get(&shard)?.ledger.borrow().backlogs_over(large);
     let claimed = Shard::all().filter(|&shard| claims.stance(shard) != Stance::Away);

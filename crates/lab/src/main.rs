@@ -1,3 +1,5 @@
+//! The `lanternfish-lab` program. `docs/lab.md` says how to use it.
+
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};

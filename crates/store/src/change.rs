@@ -14,7 +14,7 @@ use crate::layout::{self, Key};
 
 /// One transaction. It commits only if what it guards is still as its author saw it.
 pub struct Change {
-    /// The key that competing changes also write, with our value for it.
+    /// The key that competing changes also write, with our value for it. Of two that race, it lets one commit.
     guard: (String, Vec<u8>),
     /// The guard must not have been written after this.
     seen: Revision,

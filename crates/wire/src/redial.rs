@@ -1,3 +1,5 @@
+//! Keeping a link to a peer: dialling again, less and less often, whenever it is lost.
+
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;

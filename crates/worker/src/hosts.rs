@@ -62,6 +62,7 @@ impl<S: Sandbox> Hosts<S> {
         });
     }
 
+    /// A start that was ordered ahead has ended, well or not.
     pub fn prepared(&self, host: HostId, seat: SeatNumber, serial: Serial, is_ready: bool) {
         self.on_host(host, |host, out| host.protocol.prepared(seat, serial, is_ready, out));
     }

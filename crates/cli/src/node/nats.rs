@@ -61,6 +61,7 @@ pub async fn monitor(config: &NodeConfig) -> Result<()> {
         let figures = futures::future::try_join(get("healthz?js-server-only=true"), get("varz")).await;
         gauge!(READY_GAUGE).set(u8::from(figures.is_ok()));
         if let Ok((_, figures)) = figures {
+            // Asking often was only so that a start is noticed soon.
             pause = Duration::from_secs(1);
             for (name, pointer) in FIGURES {
                 gauge!(name).set(figures.pointer(pointer).and_then(Value::as_f64).unwrap_or(0.0));

@@ -1,5 +1,8 @@
 //! What a shard's log says, gathered from all its replicas: the unfinished events, and where they are.
 //!
+//! An event is stored once, in a *batch*. What becomes of it is added in *notes*: [`Record::Progressed`] and
+//! [`Record::Finished`]. Amounts are *weights*, as [`Event::weight`] gives them.
+//!
 //! Payloads stay on the servers, so a backlog costs about 450 bytes of memory an event.
 
 mod retired;
@@ -24,7 +27,7 @@ pub struct Ledger {
     tenants: HashMap<TenantId, Backlog>,
     weight: u64,
     retired: Retired,
-    /// What one replica said of a batch that none has shown us yet.
+    /// Notes about a batch that no replica has shown us yet. `None` says that the event has finished.
     early: HashMap<BatchId, Vec<(Slot, Option<Progress>)>>,
     /// By server, while it is connected.
     views: Vec<Option<View>>,
@@ -81,6 +84,7 @@ impl Ledger {
         self.views[server].as_mut()
     }
 
+    /// Takes in a record that was found at this position of a server's log.
     pub fn read(&mut self, server: usize, position: u64, record: &Record, part: Part, now: Instant) {
         match record {
             Record::Batch(batch, events) => {
@@ -124,6 +128,7 @@ impl Ledger {
         self.unread().count() * 2 < self.views.len()
     }
 
+    /// The servers that are down, or whose history is still being read.
     pub fn unread(&self) -> impl Iterator<Item = usize> {
         (0..self.views.len())
             .filter(|&server| !self.views[server].as_ref().is_some_and(|view| view.history_read))
@@ -182,6 +187,7 @@ impl Ledger {
         self.tenants.get(&tenant)
     }
 
+    /// `None` until the ledger is complete, since any sum might be too low.
     pub fn backlogs_over(&self, weight: u64) -> Option<Vec<(TenantId, u64)>> {
         let weights = self.tenants.iter().map(|(tenant, backlog)| (*tenant, backlog.weight));
         self.is_complete().then(|| weights.filter(|(_, backlog)| *backlog > weight).collect())
@@ -241,6 +247,7 @@ impl Ledger {
             return;
         }
         if self.has(batch) {
+            // A copy leaves out the events that had finished when it was made.
             for slot in self.slots(batch) {
                 match events.binary_search_by_key(&slot.index, |(index, ..)| *index) {
                     Ok(found) => self.advance(slot, &events[found].1),
@@ -285,6 +292,7 @@ impl Ledger {
         }
     }
 
+    /// Sets an event's progress, unless we know of later.
     fn advance(&mut self, slot: Slot, progress: &Progress) {
         let event = self.events.get_mut(&slot).filter(|event| event.progress.revision < progress.revision);
         let Some(event) = event else { return };
@@ -310,6 +318,7 @@ impl Ledger {
         }
     }
 
+    /// Forgets an event, without saying that it has finished.
     fn take_out(&mut self, slot: Slot) {
         let Some(event) = self.events.remove(&slot) else { return };
         let backlog = self.tenants.get_mut(&event.target.tenant).expect("every event is in a backlog");

@@ -14,12 +14,14 @@ pub struct View {
     pub history_read: bool,
     /// The position after the last entry that was read as news.
     pub news_read_to: u64,
+    /// Those that have yet to be written to it.
     pub notes: VecDeque<Record>,
     /// Whether anything in the replica has become garbage since it was last trimmed.
     pub untidy: bool,
     copies: HashMap<BatchId, Held>,
+    /// The same batches, by position.
     in_order: BTreeSet<(u64, BatchId)>,
-    /// With the time until which each may still turn up by itself.
+    /// The batches that it should have, and until when each may still turn up by itself. `None` if it won't.
     lacking: BTreeMap<BatchId, Option<Instant>>,
 }
 
@@ -66,6 +68,7 @@ impl View {
         }
     }
 
+    /// Some replica has shown us this batch, so this one should have it soon.
     pub(super) fn expect(&mut self, batch: BatchId, now: Instant) {
         self.lacking.insert(batch, Some(now + REPAIR_AFTER));
     }

@@ -19,8 +19,10 @@ pub struct Lane {
     /// Each with the memory that running it takes.
     pub waiting: VecDeque<(Slot, u64)>,
     pub running: u32,
+    /// How many may run before `grows_from`.
     window: u32,
     grows_from: Instant,
+    /// How long the next refusal stops the growth.
     pause: Duration,
 }
 

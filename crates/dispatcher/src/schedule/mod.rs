@@ -27,6 +27,7 @@ pub struct Schedule {
     turns: VecDeque<TenantId>,
     alarms: BTreeSet<(Instant, TenantId)>,
     running_bytes: u64,
+    /// The least time between two starts of one tenant's events, on average.
     pace: Duration,
 }
 
@@ -93,6 +94,7 @@ impl Schedule {
         }
     }
 
+    /// The event to start now, if any may. Otherwise ask again at the [`alarm`](Self::alarm).
     pub fn next(&mut self, now: Instant, room: impl Fn(TenantId, &str) -> Room) -> Option<Turn> {
         while let Some(&(_, id)) = self.alarms.first().filter(|(time, _)| *time <= now) {
             self.alarms.pop_first();

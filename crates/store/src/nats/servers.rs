@@ -125,6 +125,7 @@ impl Server {
     }
 }
 
+/// What every new session of this node needs.
 pub(super) struct Login {
     pub inbox_prefix: String,
     pub credentials_dir: PathBuf,

@@ -35,6 +35,7 @@ pub(super) struct Stored {
     pub payload: Bytes,
 }
 
+/// The sequence numbers at a stream's two ends, and its size.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Extent {
     #[serde(rename = "first_seq")]
@@ -58,6 +59,7 @@ struct Refusal {
     description: String,
 }
 
+/// JetStream's code for a stream that exists with another configuration.
 const STREAM_DIFFERS: u32 = 10058;
 /// The server counts nanoseconds in 63 bits.
 const YEAR_2200_MS: u64 = 7_258_118_400_000;

@@ -108,6 +108,7 @@ async fn write_batches(
             next = if weight < BATCH_WEIGHT || !connected { waiting.try_recv().ok() } else { None };
         }
         let stored = connected && write(&servers, shard, Record::Batch(id, events)).await;
+        // Numbers must have no gaps, so one that was never sent is used again.
         id.number += u64::from(connected);
         if stored { &accepted } else { &refused }.increment(confirms.len() as u64);
         confirms.into_iter().for_each(|confirm| _ = confirm.send(stored));
