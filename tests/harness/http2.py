@@ -24,12 +24,18 @@ class Exchange:
         return int(self.headers.get(":status", 0))
 
 
+class Uncounted(h2.connection.H2Connection):
+    """h2 counts all streams to open one. A flood would use up the 20 s that a stranger's connection has."""
+
+    open_outbound_streams = 0
+
+
 class Http2:
     """An HTTP/2 client that does only what it is told, so that it can also misbehave."""
 
     def __init__(self, connection):
         self.socket = connection
-        self.h2 = h2.connection.H2Connection()
+        self.h2 = Uncounted()
         self.h2.initiate_connection()
         self.streams = defaultdict(Exchange)
         self.takes_bodies = True
