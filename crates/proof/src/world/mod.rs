@@ -84,6 +84,7 @@ pub enum Event {
     InitEnds(Node, Place, Serial),
     GuardFires(Node, Place),
     CallWakes(Node, CallId),
+    SparesExpire(Node),
     ClientSends(usize),
 }
 
@@ -160,6 +161,7 @@ impl World {
             Event::InitEnds(node, place, serial) => self.init_ends(node, place, serial),
             Event::GuardFires(node, _) => self.guard_fires(node),
             Event::CallWakes(node, call) => self.call_wakes(node, call),
+            Event::SparesExpire(node) => self.spares_expire(node),
             Event::ClientSends(client) => self.client_sends(client),
         }
     }
@@ -176,6 +178,7 @@ impl World {
             Event::Tick(node)
             | Event::WorkerTends(node, _)
             | Event::InitEnds(node, ..)
+            | Event::SparesExpire(node)
             | Event::CallWakes(node, _) => awake(node),
             // Sandboxes and the kernel go on while their worker is stopped.
             Event::HandlerAnswers(..) | Event::GuardFires(..) => self.now,
@@ -220,7 +223,7 @@ impl World {
             Node::Etcd => {}
             Node::Placement(index) => self.start_placement(index),
             Node::Worker(index) => self.start_worker(index),
-            Node::Caller(_) => _ = self.callers.insert(node, Caller::default()),
+            Node::Caller(_) => _ = self.callers.insert(node, Caller::new(self.setup.shelf_life)),
         }
     }
 }
