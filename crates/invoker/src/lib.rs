@@ -31,8 +31,7 @@ pub struct Invoker {
 
 impl Invoker {
     pub fn new(config: &NodeConfig, identity: &Identity) -> Self {
-        let shelf_life = Duration::from_millis(config.settings.lease_shelf_ms.into());
-        let owners = Owners::connect(identity, &config.topology, shelf_life);
+        let owners = Owners::connect(identity, &config.topology);
         let workers = Workers::connect(identity, config.topology.addresses(Role::Worker), &owners);
         Self { owners, workers }
     }
@@ -55,9 +54,6 @@ impl Invoker {
         let arrived = Duration::from(now).saturating_sub(waited).into();
         let (call, mut step) = Call::begin(invocation.request_id, partition, arrived, timeout_hint, now);
         let mut open = OpenCall { call, owners: &self.owners };
-        if let Some(grant) = self.owners.take_spare(partition, target, pass, now) {
-            step = open.call.use_spare(grant, now);
-        }
         let mut sent = now;
         // One timer for all steps: putting it off is nearly free, where setting another is not.
         let mut alarm = pin!(sleep(timeout_hint));
@@ -77,7 +73,6 @@ impl Invoker {
                 Step::Offer { until } => self.workers.at(grant().worker).offer(now, until).await,
                 Step::Send { budget, until } => {
                     sent = now;
-                    self.owners.restock(open.call.partition(), target, pass, now);
                     let worker = self.workers.at(grant().worker);
                     let run = pin!(worker.run(grant(), budget, invocation));
                     within(until - now, alarm.as_mut(), run).await.unwrap_or_else(|| worker.why_no_answer())

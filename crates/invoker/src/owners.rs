@@ -1,13 +1,13 @@
 //! Links to the placement nodes, and the acquires that wait on them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use lease::message::*;
 use lease::time::PLACEMENT_LINK_SILENCE;
-use lease::{CallEvent, Reach, Shelf, Time, Warnings};
+use lease::{CallEvent, Reach, Warnings};
 use metrics::Histogram;
 use model::{Epoch, PartitionId, Pass, Role, Target, Topology};
 use rustc_hash::FxHashMap;
@@ -27,9 +27,6 @@ type NodeIndex = usize;
 pub struct Owners {
     state: RefCell<State>,
     pub tallies: RefCell<Tallies>,
-    shelf: RefCell<Shelf>,
-    /// Spares used and wasted since they were last reported, and how long they held their seats.
-    spares: Cell<(u64, u64, Duration)>,
     workers: usize,
     warm_lease_seconds: Histogram,
 }
@@ -51,13 +48,11 @@ struct Waiting {
 }
 
 impl Owners {
-    pub fn connect(identity: &Identity, topology: &Topology, shelf_life: Duration) -> Rc<Self> {
+    pub fn connect(identity: &Identity, topology: &Topology) -> Rc<Self> {
         let warm_lease_seconds = metrics::histogram!("lanternfish_warm_lease_seconds");
         let owners = Rc::new(Self {
             state: RefCell::default(),
             tallies: RefCell::default(),
-            shelf: Shelf::new(shelf_life).into(),
-            spares: Cell::default(),
             workers: topology.with_role(Role::Worker).count(),
             warm_lease_seconds,
         });
@@ -69,48 +64,7 @@ impl Owners {
             });
         }
         spawn_local(owners.clone().report_tallies());
-        if !shelf_life.is_zero() {
-            spawn_local(owners.clone().clear_shelf(shelf_life / 4));
-        }
         owners
-    }
-
-    pub fn take_spare(
-        &self,
-        partition: PartitionId,
-        target: &Target,
-        pass: &Pass,
-        now: Time,
-    ) -> Option<Grant> {
-        let (grant, age) = self.shelf.borrow_mut().take(partition, target, pass, now)?;
-        self.spares.update(|(used, wasted, held)| (used + 1, wasted, held + age));
-        if rand::random_ratio(1, TIMED_ONE_IN) {
-            self.warm_lease_seconds.record(0.0);
-        }
-        Some(grant)
-    }
-
-    pub fn restock(&self, partition: PartitionId, target: &Target, pass: &Pass, now: Time) {
-        if let Some(request) = self.shelf.borrow_mut().restock(partition, target, pass, now)
-            && let Some((_, link)) = self.state.borrow().owner(partition)
-        {
-            link.send(&request);
-        }
-    }
-
-    async fn clear_shelf(self: Rc<Self>, every: Duration) {
-        loop {
-            tokio::time::sleep(every).await;
-            let (used, mut wasted, mut held) = self.spares.take();
-            for (partition, lease, age) in self.shelf.borrow_mut().expire(wire::now()) {
-                self.give_back(partition, lease);
-                (wasted, held) = (wasted + 1, held + age);
-            }
-            metrics::counter!("lanternfish_spares_used_total").increment(used);
-            metrics::counter!("lanternfish_spares_wasted_total").increment(wasted);
-            metrics::counter!("lanternfish_spares_held_microseconds_total")
-                .increment(held.as_micros() as u64);
-        }
     }
 
     /// Waits for as long as the partition has no owner, and asks each new one.
@@ -186,12 +140,6 @@ impl Owners {
                 Response::Granted(partition, ticket, grant) => {
                     let lease = grant.lease;
                     if !state.answer(ticket, node, CallEvent::Granted(grant)) {
-                        sender.send(&Request::Unused(partition, lease));
-                    }
-                }
-                Response::Spare(partition, ticket, grant) => {
-                    let lease = grant.lease;
-                    if !self.shelf.borrow_mut().put(ticket, grant) {
                         sender.send(&Request::Unused(partition, lease));
                     }
                 }

@@ -155,13 +155,6 @@ impl Call {
         }
     }
 
-    /// Replaces the first step. No 429 rests on a spare that has not started, so this admits nothing.
-    pub fn use_spare(&mut self, grant: Grant, now: Time) -> Step {
-        let step = self.handle(CallEvent::Granted(grant), now);
-        self.was_admitted = false;
-        step
-    }
-
     /// Whose owner to ask, and to give a lease back to.
     pub fn partition(&self) -> PartitionId {
         self.partition

@@ -74,8 +74,6 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Request {
     Acquire(PartitionId, Acquire),
-    /// A lease for the [`Shelf`](crate::Shelf), if a sandbox is idle. There may be no answer.
-    Spare(PartitionId, Acquire),
     /// Is the pass good, and does the function exist? For an invoke that needs no lease yet.
     Vet(PartitionId, Acquire),
     /// The caller has no answer from the worker and wants none: revoke this lease, unless it is running.
@@ -108,7 +106,6 @@ pub enum Response {
     /// Callers follow the highest epoch that they hear of, so they find an owner without etcd.
     Owns(PartitionId, Epoch),
     Granted(PartitionId, Ticket, Grant),
-    Spare(PartitionId, Ticket, Grant),
     Vetted(Ticket),
     Denied(Ticket, Denial),
     /// Send [`Request::Tallies`] for these tenants, for the next few seconds.

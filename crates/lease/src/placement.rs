@@ -34,8 +34,6 @@ pub struct PlacementConfig {
     pub placements: u16,
     pub partitions: u16,
     pub keep_alive: Duration,
-    /// No caller's may be longer.
-    pub shelf_life: Duration,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -87,11 +85,6 @@ impl Placement {
                 Some((owner, mut turn)) => owner.acquire(caller, acquire, &mut turn),
                 None => out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow))),
             },
-            Request::Spare(partition, acquire) => {
-                if let Some((owner, mut turn)) = self.owner(partition, now, out) {
-                    owner.lend(caller, &acquire, &mut turn);
-                }
-            }
             Request::Vet(partition, acquire) => {
                 let owner = self.owner(partition, now, out);
                 let verdict = owner.map_or(Err(Denial::NotNow), |(owner, _)| owner.vet(&acquire, now));

@@ -136,8 +136,6 @@ pub struct Settings {
     pub code_cache_mb: u64,
     /// Front-ends, owners and workers wake at most once in this long, and so send fewer, fuller packets.
     pub batch_window_us: u16,
-    /// How long a lease that was fetched ahead stays usable. Zero fetches none. The same on every node.
-    pub lease_shelf_ms: u8,
     pub frontend_threads: usize,
     /// The requests and answers that one such thread holds at once. A tenant may have half.
     pub frontend_thread_memory_mb: usize,
@@ -172,7 +170,6 @@ impl Default for Settings {
             worker_memory_mb: None,
             code_cache_mb: 10_240,
             batch_window_us: 0,
-            lease_shelf_ms: 0,
             frontend_threads: 2,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,

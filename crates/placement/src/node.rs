@@ -68,7 +68,6 @@ impl Node {
             placements: peers().count().try_into()?,
             partitions: config.topology.partitions,
             keep_alive: Duration::from_secs(config.settings.keep_alive_s.into()),
-            shelf_life: Duration::from_millis(config.settings.lease_shelf_ms.into()),
         };
         let placement = RefCell::new(Placement::new(config, catalog, now()));
         let (effects, links, watches) = Default::default();

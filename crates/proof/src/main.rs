@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use clap::Parser;
 use proof::checking::{SCOPES, check};
 use proof::simulation::{simulate, sweep};
-use proof::stories::ms;
 
 /// Simulates and model-checks the lease protocol.
 #[derive(Parser)]
@@ -16,15 +15,9 @@ enum Command {
         from: u64,
         #[arg(long, default_value_t = 10_000)]
         seeds: u64,
-        #[arg(long, default_value_t = 0)]
-        shelf_ms: u64,
     },
     /// Run one seed, and print all that happens
-    Replay {
-        seed: u64,
-        #[arg(long, default_value_t = 0)]
-        shelf_ms: u64,
-    },
+    Replay { seed: u64 },
     /// Visit every state of each small scope, or of the one named
     Check {
         scope: Option<String>,
@@ -36,12 +29,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Simulate { from, seeds, shelf_ms } => {
-            sweep(from..from.saturating_add(seeds), ms(shelf_ms)).map(|tally| println!("{tally:?}"))
+        Command::Simulate { from, seeds } => {
+            sweep(from..from.saturating_add(seeds)).map(|tally| println!("{tally:?}"))
         }
-        Command::Replay { seed, shelf_ms } => {
-            simulate(seed, ms(shelf_ms), true).map(drop).map_err(|violation| violation.to_string())
-        }
+        Command::Replay { seed } => simulate(seed, true).map(drop).map_err(|violation| violation.to_string()),
         Command::Check { scope: wanted, deeper } => {
             let mut scopes =
                 SCOPES.iter().filter(|(name, _)| wanted.as_ref().is_none_or(|wanted| wanted == name));

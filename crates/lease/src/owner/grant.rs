@@ -26,8 +26,6 @@ const HOG_MARGIN: u32 = 16;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Place {
     Newcomer,
-    /// No invoke is waiting for it.
-    Spare,
     First,
     /// First, and the pool has been recounted since it arrived, in this round.
     Recounted(u64),
@@ -38,13 +36,13 @@ pub enum Place {
 /// An acquire with its names looked up.
 pub struct Wish<'a> {
     terms: &'a Terms,
-    pub function: &'a Function,
+    function: &'a Function,
     pub version: &'a Arc<Version>,
     pub claim: Claim,
     pub limit: u32,
 }
 
-pub enum Setback {
+enum Setback {
     Denied(Denial),
     Full(Pool),
 }
@@ -54,11 +52,7 @@ impl Owner {
         if let Some(acquire) = self.hold_back(caller, acquire, turn)
             && let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn)
         {
-            if self.recall_spares(&acquire, turn) {
-                turn.out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow)));
-            } else {
-                self.await_recount(pool, caller, acquire, turn);
-            }
+            self.await_recount(pool, caller, acquire, turn);
         }
     }
 
@@ -82,7 +76,7 @@ impl Owner {
         Ok(())
     }
 
-    pub(super) fn grant(
+    fn grant(
         &mut self,
         caller: CallerId,
         acquire: &Acquire,
@@ -96,10 +90,6 @@ impl Owner {
         self.admit(&wish, place, turn)?;
         let spread = Spread::new(wish.claim.pool(), wish.limit, self.ring.len());
         let (id, cold) = self.choose(&wish, spread, caller, acquire.dice, turn).map_err(Setback::Denied)?;
-        let is_spare = place == Place::Spare;
-        if is_spare && cold {
-            return Err(Setback::Denied(Denial::NotNow));
-        }
 
         let Wish { version, claim, .. } = wish;
         let life = version.timeout() + LEASE_SLACK;
@@ -122,15 +112,8 @@ impl Owner {
         let grant = Grant { lease, worker, number: version.number, timeout_s: version.timeout_s, start };
 
         let over_by = turn.now + surely_over(life);
-        let run = Run {
-            version: version.id,
-            claim,
-            granted_at: turn.now,
-            over_by,
-            holder: Some(caller),
-            cold,
-            is_spare,
-        };
+        let run =
+            Run { version: version.id, claim, granted_at: turn.now, over_by, holder: Some(caller), cold };
         if !cold {
             self.seats.skip_to(id);
         }
@@ -162,14 +145,14 @@ impl Owner {
 
     fn admit(&self, wish: &Wish, place: Place, turn: &Turn) -> Result<(), Setback> {
         let pool = wish.claim.pool();
-        let others_wait = matches!(place, Place::Newcomer | Place::Spare | Place::TurnedAway(_))
-            && self.recounts.has_waiters(pool);
+        let others_wait =
+            matches!(place, Place::Newcomer | Place::TurnedAway(_)) && self.recounts.has_waiters(pool);
         if !others_wait && self.room(wish, turn) > 0 {
             return Ok(());
         }
         // A 429 tells the client that it asked for too much, so it rests only on invokes we know to be alive.
         let alive = match place {
-            Place::Newcomer | Place::Spare | Place::First => return Err(Setback::Full(pool)),
+            Place::Newcomer | Place::First => return Err(Setback::Full(pool)),
             Place::TurnedAway(waiters) => waiters as u32,
             Place::Recounted(round) => {
                 let unheard =

@@ -135,7 +135,6 @@ fn translate(state: SeatState, host_now: Time, now: Time) -> State {
             over_by: now + surely_over(end - host_now),
             holder: None,
             cold: false,
-            is_spare: false,
         }),
     }
 }

@@ -21,7 +21,6 @@ mod ration;
 mod recording;
 mod recount;
 mod seats;
-mod spares;
 mod status;
 mod suspicion;
 mod sweep;
@@ -39,7 +38,6 @@ use model::{Catalog, Epoch, HostId, HostOrder, HostSpec, PartitionId, Revision};
 use recording::Recorder;
 use recount::Recounts;
 use seats::Seats;
-use spares::Spares;
 
 use crate::message::*;
 use crate::placement::Turn;
@@ -69,7 +67,6 @@ pub struct Owner {
     ahead: Ahead,
     backlog: Backlog,
     recounts: Recounts,
-    spares: Spares,
     /// While the first reports are coming in: when the last one did, on the awake clock.
     gathering: Option<Time>,
     announced: bool,
@@ -101,7 +98,6 @@ impl Owner {
             ahead: Ahead::default(),
             backlog: Backlog::default(),
             recounts: Recounts::default(),
-            spares: Spares::new(config.shelf_life),
             gathering: Some(turn.awake),
             announced: false,
             sweep_progress: 0,
@@ -142,7 +138,6 @@ impl Owner {
         self.provision(turn);
         self.work_off_all(turn);
         self.advance_recounts(turn);
-        self.age_spares(turn.now);
         self.record(turn);
 
         if self.authority.is_established()
@@ -175,10 +170,6 @@ impl Owner {
     }
 
     pub fn applied(&self, now: Time) -> Option<Revision> {
-        self.spares.acknowledgeable(self.in_force(now))
-    }
-
-    fn in_force(&self, now: Time) -> Option<Revision> {
         self.authority.alone_for(now)?;
         Some(self.accounts.oldest_unapplied().unwrap_or(self.catalog.revision))
     }

@@ -119,7 +119,6 @@ pub struct Run {
     /// Who was given the lease, until we have made sure that it was not left unused.
     pub holder: Option<CallerId>,
     pub cold: bool,
-    pub is_spare: bool,
 }
 
 impl Seats {

@@ -55,16 +55,6 @@ pub struct Judge {
     /// Recent leases that have not reached their worker, and until when each may fairly cause a 429.
     in_transit: Vec<(Lease, CallId, Time)>,
     grants: u64,
-    pub spares: Spares,
-}
-
-/// A spare is judged as the lease of the invoke that takes it. Until then it excuses no 429.
-#[derive(Clone, Debug, Default, Hash)]
-pub struct Spares {
-    lent: Vec<Granted>,
-    pub used: u64,
-    pub wasted: u64,
-    pub held: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,8 +66,6 @@ pub struct Record {
     pub name: Name,
     pub runs_for: Duration,
     pub answer: Option<Result<Answer, InvokeError>>,
-    /// From its arrival to its answer.
-    pub took: Duration,
     arrived: Time,
     /// The shortest and the longest of the timeouts that its caller was told.
     timeouts: (Duration, Duration),
@@ -127,7 +115,6 @@ impl Judge {
             name,
             runs_for,
             answer: None,
-            took: Duration::ZERO,
             arrived: now,
             timeouts: (timeout, timeout),
             floor: self.history.floor(name.tenant),
@@ -142,38 +129,16 @@ impl Judge {
     }
 
     pub fn granted(&mut self, ticket: Ticket, grant: &Grant, now: Time) {
-        let granted = self.rank(grant.lease);
-        self.in_transit.push((grant.lease, CallId::of(ticket), now + limits::STRAY_LIFE));
-        self.hand(CallId::of(ticket), granted, grant);
-    }
-
-    pub fn lent(&mut self, grant: &Grant) {
-        let granted = self.rank(grant.lease);
-        self.spares.lent.push(granted);
-    }
-
-    pub fn took_spare(&mut self, call: CallId, grant: &Grant, age: Duration) {
-        let granted =
-            *self.spares.lent.iter().rfind(|it| it.lease == grant.lease).expect("no lease is forged");
-        (self.spares.used, self.spares.held) = (self.spares.used + 1, self.spares.held + age);
-        if granted.ceiling < self.call(call).floor {
-            self.condemn(
-                Promise::NothingStale,
-                format!("{call} took a spare from before an acknowledged change"),
-            );
-        }
-        self.hand(call, granted, grant);
-    }
-
-    fn rank(&mut self, lease: Lease) -> Granted {
         self.grants += 1;
-        let tenant = lease.claim.tenant;
-        let rank = (self.history.moves(tenant), lease.epoch, self.grants);
-        Granted { lease, rank, ceiling: self.history.ceiling(tenant) }
-    }
-
-    fn hand(&mut self, call: CallId, granted: Granted, grant: &Grant) {
-        let (record, timeout) = (self.record(call), Duration::from_secs(grant.timeout_s.into()));
+        let (lease, timeout) = (grant.lease, Duration::from_secs(grant.timeout_s.into()));
+        let ceiling = self.history.ceiling(lease.claim.tenant);
+        let granted = Granted {
+            lease,
+            rank: (self.history.moves(lease.claim.tenant), lease.epoch, self.grants),
+            ceiling,
+        };
+        self.in_transit.push((lease, CallId::of(ticket), now + limits::STRAY_LIFE));
+        let record = self.record(CallId::of(ticket));
         record.leases.push(granted);
         record.timeouts = (record.timeouts.0.min(timeout), record.timeouts.1.max(timeout));
     }
@@ -258,7 +223,6 @@ impl Judge {
             Err(_) => {}
         }
         self.record(call).answer = Some(answer);
-        self.record(call).took = now - arrived;
         self.withdraw(call, now);
     }
 

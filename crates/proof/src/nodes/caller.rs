@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lease::message::*;
-use lease::{Call, CallEvent, Reach, Shelf, Step, Time};
+use lease::{Call, CallEvent, Reach, Step, Time};
 use model::{Epoch, PartitionId, Pass};
 
 use crate::judge::CallId;
@@ -15,7 +15,6 @@ pub struct Caller {
     owners: BTreeMap<PartitionId, (Epoch, Node)>,
     reach: BTreeMap<Node, Reach>,
     calls: BTreeMap<CallId, OpenCall>,
-    shelf: Shelf,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -40,10 +39,6 @@ enum Wait {
 }
 
 impl Caller {
-    pub fn new(shelf_life: Duration) -> Self {
-        Self { shelf: Shelf::new(shelf_life), ..Self::default() }
-    }
-
     pub fn calls(&self) -> impl Iterator<Item = CallId> {
         self.calls.keys().copied()
     }
@@ -64,11 +59,7 @@ impl World {
         let call = self.judge.arrived(name, runs_for, hint, self.now);
         self.note(node, format_args!("{call} arrives for {name}, to run {runs_for:?}"));
         let now = self.clock(node);
-        let (mut protocol, mut step) = Call::begin(Default::default(), partition, now, hint, now);
-        if let Some((grant, age)) = self.caller(node).shelf.take(partition, &name.target(), &pass, now) {
-            self.judge.took_spare(call, &grant, age);
-            step = protocol.use_spare(grant, now);
-        }
+        let (protocol, step) = Call::begin(Default::default(), partition, now, hint, now);
         let open = OpenCall { protocol, name, pass, ticket: call.ticket(), waits_for: Wait::Owner(None) };
         self.caller(node).calls.insert(call, open);
         self.take_step(node, call, step);
@@ -84,32 +75,6 @@ impl World {
             _ => {}
         }
         self.advance(node, call, CallEvent::TimeUp);
-    }
-
-    pub fn spares_expire(&mut self, node: Node) {
-        let now = self.clock(node);
-        let Some(Caller { shelf, .. }) = self.callers.get_mut(&node) else { return };
-        let (expired, is_empty) = (shelf.expire(now), shelf.is_empty());
-        for (partition, lease, age) in expired {
-            self.judge.spares.held += age;
-            self.judge.spares.wasted += 1;
-            self.give_back(node, partition, lease);
-        }
-        if !is_empty {
-            self.after(self.setup.shelf_life / 4, Event::SparesExpire(node));
-        }
-    }
-
-    fn restock(&mut self, node: Node, call: CallId) {
-        let (now, was_empty) = (self.clock(node), self.caller(node).shelf.is_empty());
-        let OpenCall { name, pass, protocol, .. } = self.open_call(node, call).clone();
-        let partition = protocol.partition();
-        if let Some(request) = self.caller(node).shelf.restock(partition, &name.target(), &pass, now) {
-            self.tell_owner(node, partition, request);
-        }
-        if was_empty && !self.caller(node).shelf.is_empty() {
-            self.after(self.setup.shelf_life / 4, Event::SparesExpire(node));
-        }
     }
 
     pub fn caller_probes(&mut self, node: Node) {
@@ -173,12 +138,6 @@ impl World {
                     self.send(port, Packet::Request(unused));
                 }
             }
-            Response::Spare(partition, ticket, grant) => {
-                let unused = Request::Unused(partition, grant.lease);
-                if !self.caller(node).shelf.put(ticket, grant) {
-                    self.send(port, Packet::Request(unused));
-                }
-            }
             Response::Vetted(_) | Response::Watched(_) => {}
             Response::Denied(ticket, denial) => {
                 self.judge.denied(ticket, port.peer);
@@ -221,18 +180,18 @@ impl World {
         let step = open.protocol.handle(event, now);
         if let Some(lease) = open.protocol.take_unused() {
             let partition = open.protocol.partition();
-            self.give_back(node, partition, lease);
+            let granter = self.callers[&node]
+                .owners
+                .get(&partition)
+                .copied()
+                .filter(|&(epoch, _)| epoch == lease.epoch);
+            for to in
+                self.setup.placement_nodes().filter(|&to| granter.is_none_or(|(_, granter)| granter == to))
+            {
+                self.send_to(node, to, Packet::Request(Request::Unused(partition, lease)));
+            }
         }
         self.take_step(node, call, step);
-    }
-
-    fn give_back(&mut self, node: Node, partition: PartitionId, lease: Lease) {
-        let granter =
-            self.callers[&node].owners.get(&partition).copied().filter(|&(epoch, _)| epoch == lease.epoch);
-        for to in self.setup.placement_nodes().filter(|&to| granter.is_none_or(|(_, granter)| granter == to))
-        {
-            self.send_to(node, to, Packet::Request(Request::Unused(partition, lease)));
-        }
     }
 
     fn take_step(&mut self, node: Node, call: CallId, step: Step) {
@@ -263,7 +222,6 @@ impl World {
                 open.waits_for = Wait::Run(Node::at(worker));
                 let run = Run { ticket: open.ticket, lease, start, budget, invocation: Default::default() };
                 self.send_to(node, Node::at(worker), Packet::Errand(Errand::Run(Box::new(run))));
-                self.restock(node, call);
                 until
             }
             Step::Finish(result) => {

@@ -27,7 +27,6 @@ impl World {
             placements: self.setup.placements,
             partitions: self.setup.partitions,
             keep_alive: self.setup.keep_alive,
-            shelf_life: self.setup.shelf_life,
         };
         let protocol = Placement::new(config, self.etcd.subscribe(node), self.clock(node));
         let started = PlacementNode { protocol, callers: BTreeMap::new(), workers: BTreeMap::new() };
@@ -113,9 +112,6 @@ impl World {
             Effect::Respond(caller, response) => {
                 if let Response::Granted(_, ticket, grant) = &response {
                     self.judge.granted(*ticket, grant, self.now);
-                }
-                if let Response::Spare(_, _, grant) = &response {
-                    self.judge.lent(grant);
                 }
                 if let Some(&port) = links.callers.get(&caller) {
                     self.send(port, Packet::Response(response));

@@ -32,20 +32,18 @@ pub struct Tally {
     pub takeovers: u64,
     pub invokes: u64,
     pub successes: u64,
-    pub spares_used: u64,
 }
 
 /// Runs seeds on every core, and stops at the first that fails. Its error says how to replay it.
-pub fn sweep(seeds: Range<u64>, shelf_life: Duration) -> Result<Tally, String> {
+pub fn sweep(seeds: Range<u64>) -> Result<Tally, String> {
     let (next, outcome) = (AtomicU64::new(seeds.start), Mutex::new(Ok(Tally::default())));
     let work = || {
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < seeds.end
         {
             // A panic names its thread, so it shows the seed even where it ends the process.
-            let run = thread::Builder::new()
-                .name(format!("seed {seed}"))
-                .spawn(move || simulate(seed, shelf_life, false));
+            let run =
+                thread::Builder::new().name(format!("seed {seed}")).spawn(move || simulate(seed, false));
             let result = run.expect("a thread can be started").join();
             let mut outcome = outcome.lock().expect("it is not held across a simulation");
             let Ok(total) = &mut *outcome else { return };
@@ -62,8 +60,8 @@ pub fn sweep(seeds: Range<u64>, shelf_life: Duration) -> Result<Tally, String> {
     outcome.into_inner().expect("every thread has ended")
 }
 
-pub fn simulate(seed: u64, shelf_life: Duration, traced: bool) -> Result<Tally, Violation> {
-    let mut world = populate(Luck::seeded(seed), shelf_life, traced);
+pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
+    let mut world = populate(Luck::seeded(seed), traced);
     let faults = storm::rage(&mut world);
     recovery::expect(&mut world);
     let calls = &world.judge.calls;
@@ -74,12 +72,11 @@ pub fn simulate(seed: u64, shelf_life: Duration, traced: bool) -> Result<Tally, 
         takeovers: world.etcd.catalog.cells.values().map(|stored| stored.cell.epoch.0 - 1).sum(),
         invokes: calls.len() as u64,
         successes: calls.iter().filter(|call| call.succeeded()).count() as u64,
-        spares_used: world.judge.spares.used,
     };
     world.judge.verdict.map_or(Ok(tally), Err)
 }
 
-fn populate(mut luck: Luck, shelf_life: Duration, traced: bool) -> World {
+fn populate(mut luck: Luck, traced: bool) -> World {
     let patience = luck.pick(&[1, 2, 3]);
     let mut changes = vec![
         Change::Tenant { id: PATIENT.tenant, concurrency: patience },
@@ -101,7 +98,6 @@ fn populate(mut luck: Luck, shelf_life: Duration, traced: bool) -> World {
         seats: luck.pick(&[3, 8, 16]),
         callers: luck.pick(&[1, 2, 3]),
         keep_alive: Duration::from_secs(luck.pick(&[1, 600])),
-        shelf_life,
         drift: luck.percent(80),
         weather: Weather {
             least_latency: Duration::from_micros(luck.pick(&[0, 50, 1000])),
@@ -119,11 +115,6 @@ fn populate(mut luck: Luck, shelf_life: Duration, traced: bool) -> World {
     (0..patience).for_each(|_| world.add_client(PATIENT, scales));
     for name in GREEDY {
         let scales = world.luck.pick(&RUN_SCALES[1..]);
-        // Only a function that is invoked often, and is not always at its limit, gets spares.
-        if !shelf_life.is_zero() && world.luck.percent(60) {
-            (0..world.luck.pick(&[1, 2, 3])).for_each(|_| world.add_client(name, &[30, 30, 30, 30, 30, 600]));
-            continue;
-        }
         (0..world.luck.pick(&[2, 5, 9])).for_each(|_| world.add_client(name, scales));
     }
     world
@@ -137,7 +128,6 @@ impl Tally {
         self.takeovers += other.takeovers;
         self.invokes += other.invokes;
         self.successes += other.successes;
-        self.spares_used += other.spares_used;
     }
 }
 
@@ -147,16 +137,13 @@ mod tests {
 
     #[test]
     fn no_seed_breaks_a_promise() {
-        let tally = sweep(0..300, Duration::ZERO).unwrap_or_else(|failure| panic!("{failure}"));
+        let tally = sweep(0..300).unwrap_or_else(|failure| panic!("{failure}"));
         assert!(tally.takeovers > tally.seeds, "the storms were too mild: {tally:?}");
         assert!(tally.successes > tally.invokes / 10, "too little got through to be judged: {tally:?}");
     }
 
     #[test]
     fn a_seed_replays_exactly() {
-        assert_eq!(
-            format!("{:?}", simulate(7, Duration::ZERO, false)),
-            format!("{:?}", simulate(7, Duration::ZERO, false))
-        );
+        assert_eq!(format!("{:?}", simulate(7, false)), format!("{:?}", simulate(7, false)));
     }
 }

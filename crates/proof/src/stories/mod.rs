@@ -15,8 +15,6 @@ mod leasing;
 #[cfg(test)]
 mod moving;
 #[cfg(test)]
-mod spares;
-#[cfg(test)]
 mod succeeding;
 
 use std::time::Duration;

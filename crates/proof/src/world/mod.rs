@@ -84,7 +84,6 @@ pub enum Event {
     InitEnds(Node, Place, Serial),
     GuardFires(Node, Place),
     CallWakes(Node, CallId),
-    SparesExpire(Node),
     ClientSends(usize),
 }
 
@@ -161,7 +160,6 @@ impl World {
             Event::InitEnds(node, place, serial) => self.init_ends(node, place, serial),
             Event::GuardFires(node, _) => self.guard_fires(node),
             Event::CallWakes(node, call) => self.call_wakes(node, call),
-            Event::SparesExpire(node) => self.spares_expire(node),
             Event::ClientSends(client) => self.client_sends(client),
         }
     }
@@ -178,7 +176,6 @@ impl World {
             Event::Tick(node)
             | Event::WorkerTends(node, _)
             | Event::InitEnds(node, ..)
-            | Event::SparesExpire(node)
             | Event::CallWakes(node, _) => awake(node),
             // Sandboxes and the kernel go on while their worker is stopped.
             Event::HandlerAnswers(..) | Event::GuardFires(..) => self.now,
@@ -223,7 +220,7 @@ impl World {
             Node::Etcd => {}
             Node::Placement(index) => self.start_placement(index),
             Node::Worker(index) => self.start_worker(index),
-            Node::Caller(_) => _ = self.callers.insert(node, Caller::new(self.setup.shelf_life)),
+            Node::Caller(_) => _ = self.callers.insert(node, Caller::default()),
         }
     }
 }

@@ -17,7 +17,6 @@ pub struct Setup {
     pub seats: u16,
     pub callers: u16,
     pub keep_alive: Duration,
-    pub shelf_life: Duration,
     pub drift: bool,
     pub weather: Weather,
     /// Committed before any node starts.
@@ -51,7 +50,6 @@ impl Default for Setup {
             seats: 4,
             callers: 2,
             keep_alive: Duration::from_secs(600),
-            shelf_life: Duration::ZERO,
             drift: false,
             weather: Weather::default(),
             changes: Vec::new(),

@@ -17,8 +17,6 @@ pub struct Cost {
     /// From the nodes' own metrics, so they are known for other machines too, but leave out sandboxes.
     pub roles_us: Vec<(Role, f64)>,
     pub leases: Histogram,
-    /// Used, wasted, and the microseconds for which they held seats.
-    pub spares: [f64; 3],
 }
 
 impl Cost {
@@ -36,11 +34,7 @@ impl Cost {
             roles_us.push((role, lab.cluster.metric(role, "process_cpu_seconds_total").await? * 1e6));
         }
         let leases = lab.cluster.histogram(Role::Frontend, LEASES).await?;
-        let mut spares = [0.0; 3];
-        for (total, name) in spares.iter_mut().zip(["used", "wasted", "held"]) {
-            *total = lab.cluster.metric(Role::Frontend, &format!("lanternfish_spares_{name}")).await?;
-        }
-        Ok(Self { cluster_us, lab_us, roles_us, leases, spares })
+        Ok(Self { cluster_us, lab_us, roles_us, leases })
     }
 
     fn since(self, before: Self) -> Self {
@@ -50,7 +44,6 @@ impl Cost {
             lab_us: self.lab_us - before.lab_us,
             roles_us: roles.map(|((role, after_us), (_, before_us))| (role, after_us - before_us)).collect(),
             leases: self.leases.since(&before.leases),
-            spares: std::array::from_fn(|index| self.spares[index] - before.spares[index]),
         }
     }
 }

@@ -171,11 +171,6 @@ impl Region {
         for (role, used_us) in cost.roles_us {
             lab.report(&format!("{role}_cpu_us"), used_us / successes);
         }
-        let [used, wasted, held_us] = cost.spares;
-        lab.report("spare_share", used / successes);
-        lab.report("spares_wasted_per_invoke", wasted / successes);
-        lab.report("seats_held_by_spares", held_us / 1e6 * per_s / successes);
-        lab.report("region_lease_p50_us", cost.leases.percentile(50.0) * 1e6);
         lab.report("region_lease_p99_us", cost.leases.percentile(99.0) * 1e6);
         lab.report("region_added_p50_ms", waits.percentile(50.0));
         lab.report("region_added_p99_ms", waits.percentile(99.0));
