@@ -117,7 +117,7 @@ impl Call {
             CallEvent::Done(outcome) => self.answer(outcome),
             CallEvent::LinkLost if self.sent => {
                 self.give_back();
-                self.answer(Outcome::unknown("The connection to its worker was lost"))
+                self.answer(Outcome::unknown("Its worker was lost, or stopped answering"))
             }
             CallEvent::TimeUp if self.sent => {
                 self.give_back();

@@ -162,7 +162,7 @@ pub const CLAUSES: &[Clause] = &[
     clause("send-once", "nobody_is_charged_twice", "lease/src/call.rs",
         "CallEvent::LinkLost if «self.sent»", "false"),
     clause("no-5xx-once-sent", "nobody_is_charged_twice", "lease/src/call.rs",
-        r#"«self.answer(Outcome::unknown("The connection to its worker was lost"))»"#,
+        r#"«self.answer(Outcome::unknown("Its worker was lost, or stopped answering"))»"#,
         "Step::Finish(Err(InvokeError::Unavailable))"),
 
     // Rule 9: a change is acknowledged when the owner has it.

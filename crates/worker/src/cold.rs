@@ -21,7 +21,7 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 const LAST_CALL: Duration = Duration::from_millis(200);
 
 impl<B: Backend> Worker<B> {
-    /// If it gives up on a start that is under way, that is left in the seat for the next invoke.
+    /// After a failure the seat is left with the start, if that is under way, or else with what it held before.
     pub async fn wait_for(
         &self,
         start: Start<B::Sandbox>,
@@ -35,30 +35,30 @@ impl<B: Backend> Worker<B> {
         let served_within = async |span| timeout(joined + span - now(), waiter.served()).await;
         let last_call = left - LAST_CALL.min(left / 4);
 
-        if let Ok(result) = served_within(LOOK_AROUND_AFTER.min(last_call)).await {
-            return result;
-        }
-        // The owner takes a start that was left in a seat for a warm sandbox, and may have passed over a real one.
-        if let Some(idle) = self.hosts.trade_for_idle(run.lease.version, || waiter.leave()) {
-            return Ok(idle);
-        }
-        if let Ok(result) = served_within((left / 3).max(LEAST_PATIENCE).min(last_call)).await {
-            return result;
-        }
-        if progress.stage.get() != Stage::AwaitingTurn
-            && let Ok(result) = served_within(last_call).await
-        {
-            return result;
-        }
-        let failure = match progress.stage.get() {
-            Stage::FetchingCode => Failure::Refused(Refusal::CodeUnavailable),
-            Stage::AwaitingTurn | Stage::Building => Failure::Refused(Refusal::NoRoom),
-            Stage::Init => match served_within(left).await {
-                Ok(result) => return result,
-                Err(_) => Failure::Init(Outcome::timed_out(run.invocation.request_id, timeout_s)),
-            },
+        let wait = async {
+            if let Ok(result) = served_within(LOOK_AROUND_AFTER.min(last_call)).await {
+                return result;
+            }
+            // The owner takes a start that was left in a seat for a warm sandbox, and may have passed over a real one.
+            if let Some(idle) = self.hosts.trade_for_idle(run.lease.version, || waiter.leave()) {
+                return Ok(idle);
+            }
+            if let Ok(result) = served_within((left / 3).max(LEAST_PATIENCE).min(last_call)).await {
+                return result;
+            }
+            if progress.stage.get() != Stage::AwaitingTurn
+                && let Ok(result) = served_within(last_call).await
+            {
+                return result;
+            }
+            match progress.stage.get() {
+                Stage::FetchingCode => Err(Failure::Refused(Refusal::CodeUnavailable)),
+                Stage::AwaitingTurn | Stage::Building => Err(Failure::Refused(Refusal::NoRoom)),
+                Stage::Init => served_within(left).await.unwrap_or_else(|_| {
+                    Err(Failure::Init(Outcome::timed_out(run.invocation.request_id, timeout_s)))
+                }),
+            }
         };
-        *seat = waiter.leave();
-        Err(failure)
+        wait.await.inspect_err(|_| *seat = waiter.leave().or_else(|| progress.displaced.take()))
     }
 }

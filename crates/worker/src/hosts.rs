@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use lease::message::{FromWorker, Incarnation, Lease, Refusal, SeatNumber, SeatState, Serial, ToHost};
-use lease::{HostEffect, Seating, Time};
+use lease::{HostEffect, Time};
 use model::{HostId, Node, PlacementId, Version, VersionId};
 use rustc_hash::FxHashMap;
 
@@ -45,11 +45,11 @@ impl<S: Sandbox> Hosts<S> {
         Self(RefCell::new(State { starter, hosts, placements: FxHashMap::default(), effects: Vec::new() }))
     }
 
-    /// Admits a lease and gives it the seat's sandbox, if that is one of its version.
+    /// Admits a lease and gives it what the seat holds, which may be of another version.
     pub fn admit(&self, lease: &Lease, can_start: bool, now: Time) -> Result<Option<Occupant<S>>, Refusal> {
         let admit = |host: &mut Host<S>, out: &mut _| {
-            let seating = host.protocol.admit(lease, can_start, now, out)?;
-            Ok(host.seats[usize::from(lease.seat)].take().filter(|_| seating == Seating::Warm))
+            host.protocol.admit(lease, can_start, now, out)?;
+            Ok(host.seats[usize::from(lease.seat)].take())
         };
         self.on_host(lease.host, admit).unwrap_or(Err(Refusal::Stale))
     }
@@ -57,7 +57,7 @@ impl<S: Sandbox> Hosts<S> {
     /// Ends an admitted lease, and leaves `occupant` in its seat.
     pub fn finish(&self, lease: &Lease, occupant: Option<Occupant<S>>) {
         self.on_host(lease.host, |host, out| {
-            host.protocol.finish(lease.seat, occupant.is_some(), now(), out);
+            host.protocol.finish(lease.seat, occupant.as_ref().map(Occupant::version), now(), out);
             host.seats[usize::from(lease.seat)] = occupant;
         });
     }
@@ -133,9 +133,10 @@ impl<S: Sandbox> Hosts<S> {
             let (number, sandbox) = host.take_idle(wanted)?;
             Some((host.id, number, sandbox))
         })?;
-        self.on_host(host, |host, out| match instead() {
-            None => host.protocol.vacate(number, out),
-            occupant => host.seats[usize::from(number)] = occupant,
+        self.on_host(host, |host, out| {
+            let occupant = instead();
+            host.protocol.swap(number, occupant.as_ref().map(Occupant::version), out);
+            host.seats[usize::from(number)] = occupant;
         });
         Some(sandbox)
     }
@@ -174,7 +175,7 @@ impl<S: Sandbox> Host<S> {
         for ((number, report), seat) in (0..).zip(self.protocol.seats()).zip(&mut self.seats) {
             if matches!(report.state, SeatState::Idle { version, .. } if version == wanted) {
                 match seat.take().and_then(Occupant::if_usable) {
-                    Some(Occupant::Ready(sandbox)) => return Some((number, sandbox)),
+                    Some(Occupant::Ready(_, sandbox)) => return Some((number, sandbox)),
                     other => *seat = other,
                 }
             }

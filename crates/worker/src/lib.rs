@@ -61,7 +61,7 @@ impl<B: Backend> Worker<B> {
                 metrics::counter!("lanternfish_sandboxes_started_ahead_total").increment(1);
                 let worker = this.upgrade()?;
                 let ended = move |is_ready| worker.hosts.prepared(host, seat, serial, is_ready);
-                Some(Occupant::Starting(Start::begin(this.upgrade()?, version, ended)))
+                Some(Occupant::Starting(Start::begin(this.upgrade()?, version, None, ended)))
             };
             let hosts = Hosts::new(node, settings.sandboxes_per_host, Box::new(starter));
             let runs = metrics::counter!("lanternfish_worker_runs_total");

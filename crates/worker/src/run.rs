@@ -49,17 +49,19 @@ impl<B: Backend> Worker<B> {
         arrived: Time,
         deadline: Time,
     ) -> Result<Outcome, Failure> {
-        let occupant = seat.take().and_then(Occupant::if_usable);
-        let is_cold = !matches!(occupant, Some(Occupant::Ready(_)));
+        let version = run.lease.version;
+        let occupant = seat.take_if(|occupant| occupant.version() == version).and_then(Occupant::if_usable);
+        let is_cold = !matches!(occupant, Some(Occupant::Ready(..)));
         let mut sandbox = match (occupant, &run.start) {
-            (Some(Occupant::Ready(sandbox)), _) => sandbox,
+            (Some(Occupant::Ready(_, sandbox)), _) => sandbox,
             // Boxed, so that warm invokes don't carry the size of a cold one's state.
             (Some(Occupant::Starting(start)), _) => {
                 Box::pin(self.wait_for(start, seat, run, deadline)).await?
             }
             (None, Some(_)) if !self.has_room.get() => return Err(Failure::Refused(Refusal::NoRoom)),
             (None, Some(version)) => {
-                let start = Start::begin(self.clone(), version.clone(), |_| {});
+                let displaced = seat.take().filter(|occupant| matches!(occupant, Occupant::Ready(..)));
+                let start = Start::begin(self.clone(), version.clone(), displaced, |_| {});
                 Box::pin(self.wait_for(start, seat, run, deadline)).await?
             }
             (None, None) => return Err(Failure::Refused(Refusal::Gone)),
@@ -70,14 +72,14 @@ impl<B: Backend> Worker<B> {
         let watch = self.guard.watch(run.lease.end, &self.backend);
         let began = now();
         if began >= deadline {
-            *seat = Some(Occupant::Ready(sandbox));
+            *seat = Some(Occupant::Ready(version, sandbox));
             return Err(Failure::Refused(Refusal::Expired));
         }
         self.runs.increment(1);
         let outcome = sandbox.invoke(&run.invocation, deadline).await;
 
         if sandbox.is_usable() {
-            *seat = self.waiting.trade(run.lease.version, sandbox);
+            *seat = self.waiting.trade(version, sandbox);
         } else {
             Box::pin(sandbox.halt()).await;
             // The guard kills every tenant's sandboxes, so it must not wait on a death that one can drag out.

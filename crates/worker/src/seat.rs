@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lease::message::Refusal;
-use model::Version;
+use model::{Version, VersionId};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -20,42 +20,54 @@ const LONGEST_GUESS: Duration = Duration::from_secs(1);
 
 /// Dropping it destroys the sandbox.
 pub enum Occupant<S> {
-    Ready(S),
+    Ready(VersionId, S),
     Starting(Start<S>),
 }
 
 /// A task of its own, so that an init can outlast the invoke that asked for it (rule 10).
 pub struct Start<S> {
     task: AbortOnDropHandle<Result<S, Failure>>,
-    pub progress: Rc<Progress>,
+    version: VersionId,
+    pub progress: Rc<Progress<S>>,
     pub timeout_s: u32,
 }
 
-#[derive(Default)]
-pub struct Progress {
+pub struct Progress<S> {
     pub stage: Cell<Stage>,
     /// False for one that was ordered ahead, until an invoke comes for it.
     pub is_awaited: Cell<bool>,
+    /// The sandbox whose seat this start took. It lives until the start has its turn, and gets the seat back if
+    /// that never comes. Otherwise a long queue would destroy sandboxes far faster than it made them.
+    pub displaced: Cell<Option<Occupant<S>>>,
 }
 
 impl<S: Sandbox> Occupant<S> {
+    pub fn version(&self) -> VersionId {
+        match self {
+            Self::Ready(version, _) | Self::Starting(Start { version, .. }) => *version,
+        }
+    }
+
     /// `None` if the sandbox has died or its start has failed.
     pub fn if_usable(self) -> Option<Self> {
+        let version = self.version();
         let mut sandbox = match self {
-            Self::Ready(sandbox) => sandbox,
+            Self::Ready(_, sandbox) => sandbox,
             Self::Starting(mut start) => match tokio::task::unconstrained(start.done()).now_or_never() {
                 Some(result) => result.ok()?,
                 None => return Some(Self::Starting(start)),
             },
         };
-        sandbox.is_usable().then_some(Self::Ready(sandbox))
+        sandbox.is_usable().then_some(Self::Ready(version, sandbox))
     }
 
-    /// For when its invoke has gone. A start that has had no turn is dropped, or the queue would fill with work
-    /// that nobody wants. One that has is kept, or a slow machine would never finish any.
-    pub fn if_under_way(self) -> Option<Self> {
+    /// What is left in the seat when its invoke has gone. A start that has had no turn is dropped, or the queue
+    /// would fill with work that nobody wants. One that has is kept, or a slow machine would never finish any.
+    pub fn abandon(self) -> Option<Self> {
         match &self {
-            Self::Starting(start) if start.progress.stage.get() < Stage::Building => None,
+            Self::Starting(start) if start.progress.stage.get() < Stage::Building => {
+                start.progress.displaced.take()
+            }
             _ => Some(self),
         }
     }
@@ -66,15 +78,17 @@ impl<S: Sandbox> Start<S> {
     pub fn begin<B: Backend<Sandbox = S>>(
         worker: Rc<Worker<B>>,
         version: Arc<Version>,
+        displaced: Option<Occupant<S>>,
         ended: impl FnOnce(bool) + 'static,
     ) -> Self {
-        let progress = Rc::<Progress>::default();
-        let (shared, timeout_s) = (progress.clone(), version.timeout_s);
+        let (stage, is_awaited) = Default::default();
+        let progress = Rc::new(Progress { stage, is_awaited, displaced: Cell::new(displaced) });
+        let (shared, id, timeout_s) = (progress.clone(), version.id, version.timeout_s);
         let task = spawn_local(async move {
             let began = Instant::now();
             let result = tokio::select! {
                 biased;
-                result = worker.backend.start(&version, &shared.stage) => result,
+                result = worker.backend.start(&version, |stage| shared.reach(stage)) => result,
                 () = shared.until_unwanted() => Err(Failure::Refused(Refusal::NoRoom)),
             };
             let labels = [("runtime", version.runtime.name())];
@@ -87,7 +101,7 @@ impl<S: Sandbox> Start<S> {
             ended(result.is_ok());
             result
         });
-        Self { task: AbortOnDropHandle::new(task), progress, timeout_s }
+        Self { task: AbortOnDropHandle::new(task), version: id, progress, timeout_s }
     }
 
     /// Cancelling this loses nothing. Once it has returned it must not be called again.
@@ -96,7 +110,14 @@ impl<S: Sandbox> Start<S> {
     }
 }
 
-impl Progress {
+impl<S> Progress<S> {
+    fn reach(&self, stage: Stage) {
+        self.stage.set(stage);
+        if stage >= Stage::Building {
+            self.displaced.set(None);
+        }
+    }
+
     async fn until_unwanted(&self) {
         loop {
             sleep(LONGEST_GUESS).await;

@@ -36,16 +36,16 @@ struct Meddled {
 impl Backend for Meddled {
     type Sandbox = <Simulated as Backend>::Sandbox;
 
-    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Self::Sandbox, Failure> {
+    async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Self::Sandbox, Failure> {
         self.starts.set(self.starts.get() + 1);
         drop(self.code_arrives.acquire().await);
-        stage.set(Stage::AwaitingTurn);
+        reach(Stage::AwaitingTurn);
         drop(self.turn_comes.acquire().await);
-        stage.set(Stage::Building);
+        reach(Stage::Building);
         drop(self.building_ends.acquire().await);
-        stage.set(Stage::Init);
+        reach(Stage::Init);
         drop(self.init_ends.acquire().await);
-        Simulated::new().unwrap().start(version, stage).await
+        Simulated::new().unwrap().start(version, reach).await
     }
 
     fn kill_all_at(&self, time: Option<Time>) {

@@ -61,7 +61,7 @@ impl<B: Backend> Worker<B> {
     async fn evict(&self, mut bytes: u64) -> usize {
         let mut dying = Vec::new();
         for (_, host, seat) in self.hosts.idle().into_iter().take(MOST_EVICTED_AT_ONCE) {
-            if let Some(Occupant::Ready(sandbox)) = self.hosts.evict(host, seat) {
+            if let Some(Occupant::Ready(_, sandbox)) = self.hosts.evict(host, seat) {
                 bytes = bytes.saturating_sub(sandbox.memory_bytes());
                 dying.push(sandbox.destroy());
             }

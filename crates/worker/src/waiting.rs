@@ -1,7 +1,7 @@
 //! An invoke that waits for a start takes whichever sandbox of its version is ready first.
 //!
 //! A run that ends trades its sandbox for the start of the invoke that has waited longest. The owner hears only
-//! whether the run's seat still holds that version, as it does after any run.
+//! what the run's seat now holds, as it does after any run.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -46,10 +46,10 @@ impl<S: Sandbox> Waiting<S> {
         let line = lines.get_mut(&version);
         let first =
             line.and_then(|line| std::iter::from_fn(|| line.pop_front()).find_map(|place| place.upgrade()));
-        let Some(place) = first else { return Some(Occupant::Ready(sandbox)) };
+        let Some(place) = first else { return Some(Occupant::Ready(version, sandbox)) };
         let (occupant, waker) = &mut *place.borrow_mut();
         waker.wake_by_ref();
-        occupant.replace(Occupant::Ready(sandbox))?.if_under_way()
+        occupant.replace(Occupant::Ready(version, sandbox))?.abandon()
     }
 }
 
@@ -60,7 +60,7 @@ impl<S: Sandbox> Waiter<S> {
             let (occupant, waker) = &mut *self.0.borrow_mut();
             waker.clone_from(context.waker());
             match occupant.take().expect("a waiter is served once") {
-                Occupant::Ready(sandbox) => Poll::Ready(Ok(sandbox)),
+                Occupant::Ready(_, sandbox) => Poll::Ready(Ok(sandbox)),
                 Occupant::Starting(mut start) => {
                     let poll = pin!(start.done()).poll(context);
                     *occupant = poll.is_pending().then_some(Occupant::Starting(start));
@@ -71,8 +71,8 @@ impl<S: Sandbox> Waiter<S> {
         .await
     }
 
-    /// Takes out the start, if it is worth keeping. The waiter must then be dropped at once.
+    /// Returns what is to be left in the seat. The waiter must then be dropped at once.
     pub fn leave(&self) -> Option<Occupant<S>> {
-        self.0.borrow_mut().0.take()?.if_under_way()
+        self.0.borrow_mut().0.take()?.abandon()
     }
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use contact::Contact;
-use model::{Epoch, HostId, PartitionId, PlacementId, Version};
+use model::{Epoch, HostId, PartitionId, PlacementId, Version, VersionId};
 
 use crate::Time;
 use crate::message::*;
@@ -54,7 +54,7 @@ pub enum HostEffect {
 pub enum Seating {
     /// Run in the sandbox that the seat holds.
     Warm,
-    /// Destroy whatever the seat holds, and start a sandbox.
+    /// Start a sandbox, in place of whatever the seat holds.
     Cold,
 }
 
@@ -110,22 +110,36 @@ impl Host {
         Err(refusal)
     }
 
-    /// Ends the run in a seat. `kept` says that its sandbox can take another, now or when its init ends.
-    pub fn finish(&mut self, seat: SeatNumber, kept: bool, now: Time, out: &mut Vec<HostEffect>) {
+    /// Ends the run in a seat. What it `holds` can take another, now or when its init ends. That is of
+    /// another version if a start was given up before it had destroyed the sandbox in its way.
+    pub fn finish(
+        &mut self,
+        seat: SeatNumber,
+        holds: Option<VersionId>,
+        now: Time,
+        out: &mut Vec<HostEffect>,
+    ) {
         let state = &mut self.seats[usize::from(seat)].state;
-        let SeatState::Running { version, claim, .. } = *state else {
+        let SeatState::Running { claim, .. } = *state else {
             panic!("seat {seat} of host {} finished a run that it never began", self.id);
         };
-        *state = if kept { SeatState::Idle { version, since: now } } else { SeatState::Empty };
+        *state = holds.map_or(SeatState::Empty, |version| SeatState::Idle { version, since: now });
         self.running.decrement(&claim.pool());
         self.tell_free(seat, out);
     }
 
     /// Notes that an idle sandbox has died or been evicted. Does nothing if the seat is not idle.
     pub fn vacate(&mut self, seat: SeatNumber, out: &mut Vec<HostEffect>) {
+        self.swap(seat, None, out);
+    }
+
+    /// Notes that an idle seat has been given something else to hold. Does nothing if the seat is not idle.
+    pub fn swap(&mut self, seat: SeatNumber, holds: Option<VersionId>, out: &mut Vec<HostEffect>) {
         let state = &mut self.seats[usize::from(seat)].state;
-        if matches!(state, SeatState::Idle { .. }) {
-            *state = SeatState::Empty;
+        if let SeatState::Idle { version, since } = *state
+            && holds != Some(version)
+        {
+            *state = holds.map_or(SeatState::Empty, |version| SeatState::Idle { version, since });
             self.tell_free(seat, out);
         }
     }

@@ -32,6 +32,7 @@ pub const IN_USE: Duration = Duration::from_secs(10);
 /// How many full hosts are searched for a stale sandbox before a guess is given up.
 const STALE_CHOICES: usize = 8;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 const PROVISION_EVERY: Duration = Duration::from_millis(100);
 /// Provisioning is in no hurry, so it leaves most of a host's start budget to invokes that are waiting.
 const PROVISIONING_PER_HOST: u32 = 2;
@@ -157,7 +158,8 @@ impl Owner {
         for _ in 0..count {
             let Some((skipped, id)) = self.seat_for_a_guess(version.id, spread, turn.now) else {
                 // Looking costs most when there is nothing to find.
-                return self.ahead.start_failed(version.id, turn.now);
+                self.ahead.paused_until.insert(version.id, turn.now + PAUSE_WHEN_FULL);
+                return;
             };
             self.ahead.next_host = self.ahead.next_host.wrapping_add(skipped + 1);
             let serial = Serial(self.seats[id].serial.0 + 1);
@@ -183,7 +185,8 @@ impl Owner {
         // Machines differ, so an even share would leave the slowest with a queue that never drains.
         let is_prompt = |&(_, index): &(u32, MemberIndex)| !self.members[index].backlogged;
         let with_room = || hosts().filter(|&(_, index)| !self.seats.is_full(index));
-        let full = hosts().filter(is_prompt).chain(hosts()).take(STALE_CHOICES);
+        // A guess that has to queue may be given up, and is not worth a sandbox.
+        let full = hosts().filter(is_prompt).take(STALE_CHOICES);
         // More sandboxes than a host's allowance could never all be leased.
         let could_be_used = |&(_, index): &(u32, MemberIndex)| {
             let held = self.seats.of(index).iter().filter(|seat| seat.state.version() == Some(version));

@@ -97,7 +97,7 @@ impl Model for LyingOwner {
             }
             Action::Finish(seat) => {
                 state.running.remove(&seat);
-                state.host.finish(seat, true, NOW, out);
+                state.host.finish(seat, state.sandboxes.get(&seat).copied(), NOW, out);
             }
         }
         Some(state)

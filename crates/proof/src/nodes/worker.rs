@@ -163,7 +163,10 @@ impl World {
         let mut delay = self.luck.up_to(Duration::from_micros(100));
         if seating == Seating::Cold {
             if self.luck.percent(self.setup.weather.failed_start_percent) {
-                self.worker(node).sandboxes.remove(&place);
+                // It may fail before it has destroyed the sandbox in its way.
+                if self.luck.percent(50) {
+                    self.worker(node).sandboxes.remove(&place);
+                }
                 return self.finish(node, place, Reply::Refused(ticket, Refusal::StartFailed));
             }
             let sandbox = (run.start.as_ref().expect("a cold lease brings its version").id, self.now);
@@ -189,8 +192,11 @@ impl World {
         self.agenda.cancel(Event::GuardFires(node, place));
         let (now, worker) = (self.now, self.worker(node));
         let job = worker.jobs.remove(&place).expect("the place has a job");
-        let kept = worker.sandboxes.get_mut(&place).map(|(_, used_at)| *used_at = now).is_some();
-        self.host(place.0, |host, now, out| host.finish(place.1, kept, now, out));
+        let holds = worker.sandboxes.get_mut(&place).map(|(version, used_at)| {
+            *used_at = now;
+            *version
+        });
+        self.host(place.0, |host, now, out| host.finish(place.1, holds, now, out));
         self.send(job.caller, Packet::Reply(reply));
     }
 

@@ -6,7 +6,6 @@ mod real;
 mod simulated;
 mod turns;
 
-use std::cell::Cell;
 use std::sync::Arc;
 
 use lease::Time;
@@ -18,8 +17,8 @@ pub use simulated::Simulated;
 pub trait Backend: 'static {
     type Sandbox: Sandbox;
 
-    /// Makes a sandbox and runs its init, keeping `stage` up to date. Dropping the future destroys it.
-    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Self::Sandbox, Failure>;
+    /// Makes a sandbox and runs its init, telling `reach` of each stage. Dropping the future destroys it.
+    async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Self::Sandbox, Failure>;
 
     /// Whether some tenant's next start would have to wait for its turn.
     fn is_backlogged(&self) -> bool {

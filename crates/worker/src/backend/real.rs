@@ -1,6 +1,5 @@
 //! Sandboxes as isolated Linux processes, with their code from the cache and their output sent to the store.
 
-use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -82,7 +81,7 @@ impl Real {
 impl Backend for Real {
     type Sandbox = Member<Process>;
 
-    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Self::Sandbox, Failure> {
+    async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Self::Sandbox, Failure> {
         let get = |code| self.code.get(version.tenant, code);
         let layers = OptionFuture::from(version.layers.as_ref().map(|layers| get(layers.merged)));
         let fetch = try_join(get(version.code), async { layers.await.transpose() });
@@ -95,11 +94,11 @@ impl Backend for Real {
                 try_join(fetch, self.blank_for(version.tenant).map_ok(Some).inspect(|_| drop(turn))).await?
             }
         };
-        stage.set(Stage::AwaitingTurn);
+        reach(Stage::AwaitingTurn);
         let turn = self.turns.take(version).await?;
-        stage.set(Stage::Building);
+        reach(Stage::Building);
         let blank = if let Some(blank) = blank { blank } else { self.blank_for(version.tenant).await? };
-        stage.set(Stage::Init);
+        reach(Stage::Init);
         let folders = Folders { code: code.path(), layers: layers.as_deref().map(Unpacked::path) };
         let sandbox = turn.end_with(blank.start(version, folders, self.log_for(version))).await?;
         Ok(self.crews.enlist(version.id, Process { sandbox, code, layers }))

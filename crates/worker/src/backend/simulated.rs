@@ -1,7 +1,6 @@
 //! Timers in place of processes, for tests of scale. Whatever a function's code, its sandboxes behave as
 //! the lab's handlers do (see [`model::probe`]), and echo any other payload.
 
-use std::cell::Cell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -39,8 +38,8 @@ pub struct Timer {
 impl Backend for Simulated {
     type Sandbox = Timer;
 
-    async fn start(&self, version: &Arc<Version>, stage: &Cell<Stage>) -> Result<Timer, Failure> {
-        stage.set(Stage::Init);
+    async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Timer, Failure> {
+        reach(Stage::Init);
         sleep(start_time(version.runtime).mul_f64(rand::random_range(0.8..1.4))).await;
         let stamp = version.environment.get(probe::STAMP_VARIABLE).and_then(|stamp| stamp.0.parse().ok());
         let witness = Witness::new(stamp.unwrap_or(0), rand::random());

@@ -1,5 +1,7 @@
 //! A machine so slow that starts queue for longer than invokes can wait.
 
+use futures::future::OptionFuture;
+
 use super::*;
 
 #[tokio::test]
@@ -81,4 +83,38 @@ async fn a_start_that_has_had_its_turn_outlasts_its_invoke() {
         assert_eq!(rig.holds(0), Some(VersionId(1)));
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_start_that_never_has_its_turn_spares_the_sandbox_in_its_way() {
+    with_admitted_worker(async |rig| {
+        let first = rig.invoke(0, 1).await;
+        let _stuck = rig.worker.backend.turn_comes.acquire().await;
+
+        let reply = rig.worker.begin(rig.lease(0, 2, Duration::ZERO, BRIEF)).await;
+
+        assert!(matches!(reply, Reply::Refused(..)), "{reply:?}");
+        assert_eq!(rig.holds(0), Some(VersionId(1)));
+        assert_eq!(rig.invoke(0, 1).await, first);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_spared_sandbox_goes_to_the_seat_whose_sandbox_served_the_invoke() {
+    // That seat is idle, or its run ends while the invoke waits.
+    for is_running in [false, true] {
+        with_admitted_worker(async |rig| {
+            let (spared, wanted) = (rig.invoke(0, 1).await, rig.invoke(1, 2).await);
+            let _stuck = rig.worker.backend.turn_comes.acquire().await;
+
+            let run = is_running.then(|| spawn_local(rig.worker.begin(rig.lease(1, 2, BRIEF, AMPLE))));
+            assert_eq!(rig.invoke(0, 2).await, wanted);
+            OptionFuture::from(run).await;
+
+            assert_eq!((rig.holds(0), rig.holds(1)), (Some(VersionId(2)), Some(VersionId(1))));
+            assert_eq!((rig.invoke(1, 1).await, rig.invoke(0, 2).await), (spared, wanted));
+        })
+        .await;
+    }
 }
