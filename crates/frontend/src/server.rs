@@ -64,7 +64,7 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
 }
 
 fn http_settings() -> Builder<ThisThread> {
-    let mut http = Builder::new(ThisThread);
+    let mut http = Builder::new(ThisThread::default());
     http.http1().max_buf_size(2 * MAX_HEADER_BYTES).header_read_timeout(None);
     http.http2().max_concurrent_streams(MAX_STREAMS).max_header_list_size(MAX_HEADER_BYTES as u32);
     // By default twenty cancelled requests that we have not yet seen end a connection, and with it every
@@ -109,8 +109,7 @@ async fn converse(
     let service = service_fn(|request: http::Request<_>| {
         let (is_http1, connection) = (request.version() < http::Version::HTTP_2, connection.clone());
         let verdict = connection.conduct.begin();
-        // Boxed, because the server moves a future several times before it first polls it.
-        Box::pin(gateway.clone().serve(connection.clone(), request)).map_ok(move |mut response| {
+        gateway.clone().serve(connection.clone(), request).map_ok(move |mut response| {
             verdict.answered(response.status());
             if is_http1 && connection.is_leaving.get() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
@@ -134,11 +133,11 @@ async fn converse(
 }
 
 /// Runs HTTP/2's streams on their connection's thread.
-#[derive(Clone, Copy)]
-struct ThisThread;
+#[derive(Clone, Default)]
+struct ThisThread(wire::Tasks);
 
 impl<F: Future + 'static> hyper::rt::Executor<F> for ThisThread {
     fn execute(&self, stream: F) {
-        spawn_local(stream);
+        self.0.spawn(stream);
     }
 }

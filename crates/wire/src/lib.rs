@@ -15,6 +15,7 @@ mod link;
 mod listener;
 mod redial;
 mod stream;
+mod tasks;
 
 pub use batching::{batch_for, event_loop};
 pub use clock::{Alarm, end_of_second, now, unix_ms, unix_s};
@@ -24,3 +25,4 @@ pub use link::{Limits, Receiver, Sender, link};
 pub use listener::{Listener, listen};
 pub use redial::keep_linked;
 pub use stream::{Stream, connect};
+pub use tasks::Tasks;

@@ -50,6 +50,7 @@ struct Worker<B: Backend> {
     /// False while memory is short and no idle sandbox is left to evict.
     has_room: Cell<bool>,
     owed: stopping::Owed,
+    tasks: wire::Tasks,
     runs: metrics::Counter,
 }
 
@@ -65,8 +66,17 @@ impl<B: Backend> Worker<B> {
             };
             let hosts = Hosts::new(node, settings.sandboxes_per_host, Box::new(starter));
             let runs = metrics::counter!("lanternfish_worker_runs_total");
-            let (guard, owed) = Default::default();
-            Self { backend, hosts, waiting: Waiting::new(), guard, has_room: Cell::new(true), owed, runs }
+            let (guard, owed, tasks) = Default::default();
+            Self {
+                backend,
+                hosts,
+                waiting: Waiting::new(),
+                guard,
+                has_room: Cell::new(true),
+                owed,
+                tasks,
+                runs,
+            }
         })
     }
 }

@@ -79,6 +79,7 @@ async fn follow<B: Backend>(
 /// Runs go on if the link breaks: killing a checkout half way helps nobody.
 async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
     let (sender, mut receiver) = wire::link::<Reply, Errand>(stream, CALLER_LINK);
+    let tasks = &worker.tasks;
     while let Ok((errand, payload)) = receiver.recv_with_cargo().await {
         match errand {
             Errand::Offer => sender.send(&Reply::Ready),
@@ -87,7 +88,7 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
                 let (reply, sender, worker) = (worker.begin(run), sender.clone(), worker.clone());
                 worker.owed.begin();
                 // Awaited within the block, the run's future would be stored twice over.
-                spawn_local(reply.then(async move |reply| {
+                tasks.spawn(reply.then(async move |reply| {
                     send_reply(&sender, reply).await;
                     if worker.owed.is_stopping.get() {
                         until_room(&sender, CALLER_LINK.max_buffered_bytes).await;

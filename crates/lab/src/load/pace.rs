@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand_distr::Exp1;
 use rand_distr::weighted::WeightedAliasIndex;
 use tokio::task::spawn_local;
-use wire::Alarm;
+use wire::{Alarm, Tasks};
 
 use super::Pace;
 use super::lane::Lane;
@@ -39,7 +39,7 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
 
     match stream.pace {
         Pace::Open(ref curve) => {
-            let mut woke_us = 0;
+            let (mut woke_us, tasks) = (0, Tasks::default());
             for due_s in arrivals(curve, 1.0 / lanes as f64, &mut rng) {
                 let due_us = start_us + micros(due_s);
                 if due_us > woke_us {
@@ -48,7 +48,7 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
                     woke_us = now_us();
                 }
                 let (lane, call) = (lane.clone(), lane.sample(&*popularity));
-                spawn_local(async move { lane.invoke(index, call, due_us).await });
+                tasks.spawn(async move { lane.invoke(index, call, due_us).await });
             }
         }
         Pace::Closed { clients, seconds } => {
