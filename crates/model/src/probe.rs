@@ -54,6 +54,35 @@ pub struct Evidence<'a> {
     pub pad: Cow<'a, str>,
 }
 
+impl Request<'_> {
+    pub fn to_json(&self) -> Vec<u8> {
+        json_ending_in(&Request { pad: Cow::default(), ..*self }, &self.pad)
+    }
+}
+
+impl Evidence<'_> {
+    pub fn to_json(&self) -> Vec<u8> {
+        json_ending_in(&Evidence { pad: Cow::default(), ..*self }, &self.pad)
+    }
+}
+
+/// Fills in the empty string that ends `fields`. `serde_json` would look for escapes a byte at a time.
+fn json_ending_in(fields: &impl Serialize, pad: &str) -> Vec<u8> {
+    const END: &[u8] = b"\"}";
+    let mut json = Vec::with_capacity(192 + pad.len());
+    serde_json::to_writer(&mut json, fields).expect("the fields are plain data");
+    json.truncate(json.len() - END.len());
+    if pad.bytes().fold(true, |is_plain, byte| is_plain & byte.is_ascii_alphanumeric()) {
+        json.extend_from_slice(pad.as_bytes());
+        json.extend_from_slice(END);
+    } else {
+        json.pop();
+        serde_json::to_writer(&mut json, pad).expect("so is the pad");
+        json.push(b'}');
+    }
+    json
+}
+
 /// What one simulated sandbox remembers between runs.
 #[derive(Debug)]
 pub struct Witness {
@@ -69,7 +98,7 @@ impl Witness {
     }
 
     /// Call when a run starts, and set `end_us` when it ends.
-    pub fn begin(&mut self, request: &Request, now_us: u64) -> Evidence<'static> {
+    pub fn begin<'a>(&mut self, request: &'a Request, now_us: u64) -> Evidence<'a> {
         self.runs = self.runs.wrapping_add(1);
         Evidence {
             token: request.token,
@@ -80,7 +109,7 @@ impl Witness {
             previous: std::mem::replace(&mut self.previous, request.token),
             start_us: now_us,
             end_us: now_us,
-            pad: if request.echo { request.pad.to_string().into() } else { "".into() },
+            pad: Cow::Borrowed(if request.echo { &request.pad } else { "" }),
         }
     }
 }
@@ -114,4 +143,14 @@ pub fn fingerprint(id: RequestId, pad: &str) -> u32 {
 /// Adler-32, which takes a few lines in any language.
 pub fn digest(pad: &str) -> u32 {
     adler2::adler32_slice(pad.as_bytes())
+}
+
+#[test]
+fn any_pad_is_written_as_serde_would_write_it() {
+    for pad in ["", "Plain42", "\"quoted\"\n\\"] {
+        let request = Request { token: 7, echo: true, pad: pad.into(), ..Request::default() };
+        let evidence = Witness::new(1, 2).begin(&request, 3);
+        assert_eq!(request.to_json(), serde_json::to_vec(&request).unwrap());
+        assert_eq!(evidence.to_json(), serde_json::to_vec(&evidence).unwrap());
+    }
 }

@@ -155,8 +155,7 @@ impl Lane {
 
     fn sign(&self, function: u32, endpoint: usize, probe: &probe::Request) -> Request<Bytes> {
         let Route { path, signer, .. } = &self.routes[function as usize];
-        let mut body = Vec::with_capacity(probe.pad.len() + 80);
-        serde_json::to_writer(&mut body, probe).expect("a request is plain data");
+        let body = probe.to_json();
         let mut request = Request::new(());
         *request.method_mut() = http::Method::POST;
         *request.uri_mut() = self.client.uri(endpoint, path);

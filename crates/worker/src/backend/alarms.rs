@@ -3,11 +3,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::io;
 use std::rc::Rc;
+use std::task::{Poll, Waker};
 
 use lease::Time;
-use tokio::sync::oneshot;
 use wire::Alarm;
 
 use crate::now;
@@ -18,37 +19,44 @@ const STEP_US: u64 = 200;
 pub struct Alarms {
     timer: Alarm,
     set_for: Cell<Option<Time>>,
-    sleepers: RefCell<BTreeMap<Time, Vec<oneshot::Sender<()>>>>,
+    rung_at: Cell<Time>,
+    sleepers: RefCell<BTreeMap<Time, Vec<Waker>>>,
 }
 
 impl Alarms {
     pub fn start() -> io::Result<Rc<Self>> {
-        let alarms =
-            Rc::new(Self { timer: Alarm::new()?, set_for: Cell::new(None), sleepers: RefCell::default() });
+        let (set_for, rung_at, sleepers) = Default::default();
+        let alarms = Rc::new(Self { timer: Alarm::new()?, set_for, rung_at, sleepers });
         tokio::task::spawn_local(alarms.clone().ring());
         Ok(alarms)
     }
 
     pub async fn sleep_until(&self, time: Time) {
-        let (ring, rung) = oneshot::channel();
         let time = Time(time.0.next_multiple_of(STEP_US));
-        self.sleepers.borrow_mut().entry(time).or_default().push(ring);
-        if self.set_for.get().is_none_or(|set_for| time < set_for) {
-            self.set(time);
-        }
-        rung.await.ok();
+        poll_fn(|context| {
+            if time <= self.rung_at.get() {
+                return Poll::Ready(());
+            }
+            self.sleepers.borrow_mut().entry(time).or_default().push(context.waker().clone());
+            if self.set_for.get().is_none_or(|set_for| time < set_for) {
+                self.set(time);
+            }
+            Poll::Pending
+        })
+        .await
     }
 
     async fn ring(self: Rc<Self>) {
         while self.timer.rung().await.is_ok() {
             self.set_for.set(None);
             let (mut sleepers, now) = (self.sleepers.borrow_mut(), now());
+            self.rung_at.set(now);
             while let Some(first) = sleepers.first_entry() {
                 if *first.key() > now {
                     self.set(*first.key());
                     break;
                 }
-                first.remove().into_iter().for_each(|ring| _ = ring.send(()));
+                first.remove().into_iter().for_each(Waker::wake);
             }
         }
     }

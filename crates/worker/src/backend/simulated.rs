@@ -87,9 +87,7 @@ impl Sandbox for Timer {
                         return Outcome::function_error("Probe.NotReported", &error.to_string());
                     }
                 }
-                let mut answer = Vec::with_capacity(256 + evidence.pad.len());
-                serde_json::to_writer(&mut answer, &evidence).expect("evidence is plain data");
-                return Outcome::success(answer.into());
+                return Outcome::success(evidence.to_json().into());
             }
         }
         self.timed_out = true;
