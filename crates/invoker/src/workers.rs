@@ -1,8 +1,10 @@
 //! Links to the workers, and the offers and runs that wait on them.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use lease::message::*;
@@ -10,7 +12,7 @@ use lease::time::WORKER_LINK_SILENCE;
 use lease::{CallEvent, Reach, Time};
 use model::{Invocation, Outcome};
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, now};
@@ -69,7 +71,10 @@ pub struct Worker {
 struct State {
     link: Option<Sender<Errand>>,
     reach: Reach,
-    runs: FxHashMap<Ticket, oneshot::Sender<CallEvent>>,
+    /// The calls that wait for the runs sent on this link.
+    runs: FxHashMap<Ticket, Waker>,
+    /// How runs ended, until their calls next wake. Unlike a channel for each, this stays in the cache.
+    endings: FxHashMap<Ticket, CallEvent>,
     last_ticket: Ticket,
 }
 
@@ -93,8 +98,7 @@ impl Worker {
     }
 
     pub async fn run(&self, grant: &Grant, budget: Duration, invocation: &Invocation) -> CallEvent {
-        let (done, outcome) = oneshot::channel();
-        let _sent = {
+        let sent = {
             let State { link, runs, last_ticket, .. } = &mut *self.state.borrow_mut();
             let fits = |link: &&Sender<_>| {
                 !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES
@@ -107,10 +111,10 @@ impl Worker {
             let (ticket, lease, start) = (*last_ticket, grant.lease, grant.start.clone());
             let run = Run { ticket, lease, start, budget, invocation: invocation.without_payload() };
             link.send_with_cargo(&Errand::Run(Box::new(run)), &invocation.payload);
-            runs.insert(ticket, done);
+            runs.insert(ticket, Waker::noop().clone());
             Sent { worker: self, ticket }
         };
-        outcome.await.unwrap_or(CallEvent::LinkLost)
+        poll_fn(|context| sent.poll_ending(context)).await
     }
 
     /// A tenant must not be told that its function was too slow when it is the worker that has vanished.
@@ -141,13 +145,15 @@ impl Worker {
         }
         self.state.borrow_mut().link = None;
         self.judge(Reach::link_lost);
-        self.state.borrow_mut().runs.clear();
+        self.state.borrow_mut().runs.drain().for_each(|(_, call)| call.wake());
         self.answered.notify_waiters();
     }
 
     fn finish(&self, ticket: Ticket, event: CallEvent) {
-        if let Some(done) = self.state.borrow_mut().runs.remove(&ticket) {
-            let _ = done.send(event);
+        let State { runs, endings, .. } = &mut *self.state.borrow_mut();
+        if let Some(call) = runs.remove(&ticket) {
+            endings.insert(ticket, event);
+            call.wake();
         }
     }
 
@@ -190,8 +196,21 @@ struct Sent<'a> {
     ticket: Ticket,
 }
 
+impl Sent<'_> {
+    fn poll_ending(&self, context: &mut Context) -> Poll<CallEvent> {
+        let State { runs, endings, .. } = &mut *self.worker.state.borrow_mut();
+        let Some(call) = runs.get_mut(&self.ticket) else {
+            return Poll::Ready(endings.remove(&self.ticket).unwrap_or(CallEvent::LinkLost));
+        };
+        call.clone_from(context.waker());
+        Poll::Pending
+    }
+}
+
 impl Drop for Sent<'_> {
     fn drop(&mut self) {
-        self.worker.state.borrow_mut().runs.remove(&self.ticket);
+        let State { runs, endings, .. } = &mut *self.worker.state.borrow_mut();
+        runs.remove(&self.ticket);
+        endings.remove(&self.ticket);
     }
 }
