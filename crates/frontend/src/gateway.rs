@@ -63,7 +63,7 @@ impl Gateway {
         let mut charge = self.budget.open(connection.holder());
         let (received, stand_in) = self.receive(request, request_id, &connection, &mut charge).await?;
         let answer = match received {
-            Ok(Received::Invoke(order)) => {
+            Ok(Received::Invoke(ref order)) => {
                 let _running = connection.run_for(charge.holder());
                 self.invokes.carry_out(order).await
             }

@@ -13,8 +13,8 @@ use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use invoker::Invoker;
 use metrics::Counter;
 use model::{
-    Account, Answer, ApiError, Ending, Event, Invocation, InvokeError, NodeConfig, Outcome, Pass, Qualifier,
-    RequestId, Target, Version, VersionNumber, limits,
+    Account, Answer, ApiError, Ending, Event, Invocation, InvokeError, NodeConfig, Outcome, PartitionId,
+    Pass, Qualifier, RequestId, Target, Version, VersionNumber, limits,
 };
 use serde::de::IgnoredAny;
 use store::nats::events::{AcceptError, EventQueue};
@@ -64,10 +64,27 @@ pub struct Sender {
 
 /// A synchronous invoke that has passed every check.
 pub struct Order {
-    sender: Sender,
+    partition: PartitionId,
+    /// The partition's owner says whether the function exists. Our catalog only hints at its timeout.
+    timeout: Duration,
+    pass: Pass,
     target: Target,
     invocation: Invocation,
     arrived: Instant,
+}
+
+impl Order {
+    /// Lets go of the account, whose count all threads share, while it is still in this one's cache.
+    pub fn new(
+        Sender { account, pass }: Sender,
+        target: Target,
+        invocation: Invocation,
+        arrived: Instant,
+    ) -> Self {
+        let timeout =
+            version(&account, &target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
+        Self { partition: account.home(), timeout, pass, target, invocation, arrived }
+    }
 }
 
 impl Invokes {
@@ -105,7 +122,7 @@ impl Invokes {
         };
         match request.headers.get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
             None | Some(b"RequestResponse") => {
-                Ok(Received::Invoke(Order { sender, target, invocation, arrived }))
+                Ok(Received::Invoke(Order::new(sender, target, invocation, arrived)))
             }
             // Boxed, so as not to enlarge the future of every synchronous invoke.
             Some(b"Event") => {
@@ -119,23 +136,17 @@ impl Invokes {
         }
     }
 
-    pub async fn carry_out(&self, order: Order) -> Result<Response<Bytes>, ApiError> {
-        let answer = self.run(&order.sender, &order.target, &order.invocation, order.arrived).await;
-        answer.map(respond).map_err(|error| ApiError::not_run(error, || self.arn(&order.target)))
+    pub async fn carry_out(&self, order: &Order) -> Result<Response<Bytes>, ApiError> {
+        self.run(order)
+            .await
+            .map(respond)
+            .map_err(|error| ApiError::not_run(error, || self.arn(&order.target)))
     }
 
-    /// The partition's owner says whether the function exists. Our catalog only hints at its timeout.
-    pub async fn run(
-        &self,
-        Sender { account, pass }: &Sender,
-        target: &Target,
-        invocation: &Invocation,
-        arrived: Instant,
-    ) -> Result<Answer, InvokeError> {
-        let timeout =
-            version(account, target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
+    pub async fn run(&self, order: &Order) -> Result<Answer, InvokeError> {
+        let Order { partition, timeout, pass, target, invocation, arrived } = order;
+        let answer = self.invoker.invoke(*partition, target, pass, invocation, *arrived, *timeout).await;
         let request_id = invocation.request_id;
-        let answer = self.invoker.invoke(account.home(), target, pass, invocation, arrived, timeout).await;
         let answer = answer.inspect_err(|error| {
             if error.is_our_fault() {
                 self.log_failure(request_id, target, error);

@@ -20,7 +20,7 @@ use crate::body::Upload;
 use crate::budget::{Holder, Standing};
 use crate::directory::Directory;
 use crate::error;
-use crate::invoke::{self, Invokes, Sender, off_thread_if_large};
+use crate::invoke::{self, Invokes, Order, Sender, off_thread_if_large};
 
 /// The URL that a request's host names, which may not exist.
 #[derive(Clone, Copy)]
@@ -147,7 +147,8 @@ impl Urls<'_> {
             ..Invocation::default()
         };
         let sender = Sender { account: url.account.clone(), pass: Pass { key, url: Some(url.seen.clone()) } };
-        let outcome = match self.invokes.run(&sender, &url.target, &invocation, arrived).await {
+        let order = Order::new(sender, url.target.clone(), invocation, arrived);
+        let outcome = match self.invokes.run(&order).await {
             Ok(answer) => answer.outcome,
             // We did not check the signature, which may be good.
             Err(InvokeError::UrlClosed) if url.is_public && request.headers.contains_key(AUTHORIZATION) => {
