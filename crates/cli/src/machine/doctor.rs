@@ -74,6 +74,7 @@ impl Report {
     }
 }
 
+/// The folder that `up` would write, with no node started.
 fn rehearsal(dir: &Path) -> Result<Machine> {
     let file = local::default_file();
     Plan::make(&file, dir, Ports::FreeHere)?.write_machine(&file.machines[0].name, &Secrets::open(dir)?, dir)
@@ -143,7 +144,7 @@ fn open_files(worker: &Node, seats: u16) -> Result<String> {
 fn root() -> Result<String> {
     let why = "without it all sandboxes share your user ID, which is fit only for your own code";
     ensure!(rustix::process::geteuid().is_root(), why);
-    Ok("each tenant gets its own user ID".into())
+    Ok("each sandbox gets its own user ID".into())
 }
 
 async fn other_machines(machine: &Machine) -> Result<String> {

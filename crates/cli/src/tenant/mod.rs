@@ -2,6 +2,7 @@
 
 mod deploy;
 mod events;
+mod init;
 mod invoke;
 mod lambda;
 mod logs;
@@ -21,7 +22,7 @@ pub use self::logs::Logs;
 pub enum FunctionCommand {
     /// Start a function in a folder
     #[command(after_help = "Example:\n  lanternfish init node checkout")]
-    Init(project::Init),
+    Init(init::Init),
     /// Pack a folder with its dependencies, publish it as a version, and move an alias to it
     #[command(after_help = "Example:\n  lanternfish deploy --canary 10")]
     Deploy(deploy::Deploy),

@@ -16,7 +16,7 @@ use crate::timestamp;
 
 pub const ARCHITECTURE: &str = if cfg!(target_arch = "aarch64") { "arm64" } else { "x86_64" };
 
-/// Set by the platform in every sandbox.
+/// As on Lambda. We set them in the sandbox, but for the keys, since a handler gets no credentials.
 const RESERVED_VARIABLES: [&str; 15] = [
     "AWS_ACCESS_KEY",
     "AWS_ACCESS_KEY_ID",
