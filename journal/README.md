@@ -47,5 +47,6 @@ gone from the tree; where it was built, its file names the commit.
 - [proof](proof.md): simulating and model-checking the protocol, and the bugs that were found.
 - [checker](checker.md): what the lab can know from outside, and second opinions on changed fault tests.
 - [audit](audit.md): failing real machines without commanding them, and where the outside check was itself wrong.
+- [flaky-tests](flaky-tests.md): finding the tests that depend on luck, by pausing nodes under them.
 - [fuzzing](fuzzing.md): each parser, what is asserted of it, and for how long it ran.
 - [security-review](security-review.md): what an independent reviewer broke, and what is still open.

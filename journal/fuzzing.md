@@ -15,5 +15,9 @@ Each ran for ten minutes, on one core of a busy 32-core machine, with overflow c
 | `reply` | Nothing counts as an answer without this invoke's token | 363 million | 59 | none |
 | `runtime_api` | Whatever HTTP a custom runtime sends, the worker gets at most one whole reply an event, in order | 5 million | 858 | none |
 
+Near the end of the work all seven ran again, on 8c5ea26, with `fuzz/run 600`. They shared two cores with each other and
+with tests, so they got through fewer inputs, from 1.8 million (`runtime_api`) to 46 million (`reply`). None found
+anything.
+
 So there are no findings to keep as tests. That is less than it sounds: inputs were at most 4 KiB, so the limits on
 sizes are left to ordinary tests, and the front-end's HTTP is parsed by hyper, which we did not fuzz.

@@ -1,0 +1,39 @@
+# Tests that depend on luck
+
+**The problem.** One end-to-end test of some four hundred failed on a busy machine, and passed everywhere else.
+Running the suite again and again on a quiet machine says nothing about which will be next.
+
+**What we did.** We read every test for what it assumes about time. Then we made the machine worse than any real one:
+two cores for several clusters, on a machine whose load average was about 130, with each front-end, placement node and
+worker paused for 150 to 300 ms about 4% of the time. The pauses are now an option:
+
+```sh
+make test-cluster ARGS="--stalls tests/test_outages.py"
+```
+
+Three such runs, of 129, 141 and 64 tests, had six failures.
+
+| Test | Assumed | Now |
+|---|---|---|
+| A dead front-end leaks no sandbox | That the same eight sandboxes serve before and after. But a worker that stalls for 80 ms is passed over, by design, and the sandbox that is started instead stays | Every sandbox must serve again, however many there are. Two more tests in `test_outages.py` assumed the same |
+| A flood of refused requests | That 8,000 streams open quickly. The client's library counted all streams to open each, which took 7 s or more of the 20 s that a stranger's connection has | The client doesn't count, and the test takes under 2 s |
+| Provisioned sandboxes | That no worker stalls in the moment of a burst | **Unchanged.** A second try would find the sandboxes that the first had started, and so prove less |
+| Exactly the limit runs | That no host is silent for a second, after which a full pool gets 503 and not 429 | **Unchanged** |
+| Hosts move | That some host is serving at the moment when `partition take` looks | **Unchanged** |
+| Provisioned sandboxes, another run | A worker had died without a word | Most likely our own doing: see below |
+
+The three that are unchanged need a stall to hit a moment of a few milliseconds, or to last a second. Those that we
+changed failed at a stall anywhere in several seconds.
+
+Reading found more that no run had shown. Runs that had to overlap slept for 6 or 15 s; they are now held until the
+test lets go (`harness/hold.py`). A contest for a core gave its contenders half a second to arrive; it now counts only
+if all did. Three waits for a revoked key, and one for a deleted URL, gave up after 5 s, which nothing promises. And
+`wire`'s tests let go of a port before they listened on it.
+
+**Wrong guesses.**
+
+- We expected short deadlines to fail first. None did. What failed was the belief that a healthy cluster always uses the
+  same sandbox again.
+- The silent death looked like a crash, but there was no panic and nothing in the kernel's log, and it came as
+  `lanternfish up` returned. The kernel sends `SIGHUP` to a process group that is orphaned while a member is stopped.
+  `--stalls` now leaves a node alone until the command that started it has gone, and it did not happen again.
