@@ -17,7 +17,7 @@ pub struct Folders<'a> {
     pub layers: Option<&'a Path>,
 }
 
-/// Goes straight to the sandbox's init, never through the spawner: the environment holds secrets.
+/// Goes straight to the sandbox's init, never through a spawner: the environment holds secrets.
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
     pub tenant: TenantId,

@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! worker                  Machine, Sandbox: everything outside `helper`
-//! └─ guard                kills the spawner if the worker dies or misses a deadline
-//!    └─ spawner           pid 1 of a namespace that holds every sandbox
-//!       └─ init           pid 1 of one sandbox; makes its connections, serves its Runtime API
-//!          └─ runtime     the tenant's code
+//! └─ guard                kills the keeper if the worker dies or misses a deadline
+//!    └─ keeper            pid 1 of a namespace that holds every sandbox
+//!       └─ spawner        one of a few
+//!          └─ init        pid 1 of one sandbox; makes its connections, serves its Runtime API
+//!             └─ runtime  the tenant's code
 //! ```
 //!
 //! The worker's memory holds many tenants' payloads, so the guard is a fresh execution of the program and not
-//! a fork. The spawner, of which every init is a fork, is never told anything about a function.
+//! a fork. A spawner, of which every init is a fork, is never told anything about a function.
 
 mod bytecode;
 mod cgroup;

@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 
 use crate::bytecode::Shelf;
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
-use crate::helper::{self, EgressPolicy, Setup};
+use crate::helper::{self, EgressPolicy, Setup, Spawners};
 use crate::image::Image;
 use crate::launch::{Folders, Launch};
 use crate::output::Log;
@@ -38,7 +38,7 @@ pub struct Machine(Arc<Inner>);
 struct Inner {
     image: Image,
     region: String,
-    spawner: OwnedFd,
+    spawners: Spawners,
     deadline: OwnedFd,
     cgroup: Arc<OwnedCgroup>,
     tenants: Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>,
@@ -49,7 +49,7 @@ struct Inner {
     _lock: File,
 }
 
-/// A sandbox that the spawner has been asked for. Its init will answer on the channel.
+/// A sandbox that a spawner has been asked for. Its init will answer on the channel.
 struct Ordered {
     cgroup: Arc<OwnedCgroup>,
     channel: BlockingStream,
@@ -106,7 +106,7 @@ impl Machine {
             rootless,
         };
         let inner = Inner {
-            spawner: helper::start(&setup, deadline.as_fd())?,
+            spawners: helper::start(&setup, deadline.as_fd())?,
             image,
             region: config.topology.region.clone(),
             deadline,
@@ -198,7 +198,7 @@ fn state_dir(data_dir: &Path) -> PathBuf {
 }
 
 impl Inner {
-    /// Takes a spare, or else asks the spawner for an init. It blocks.
+    /// Takes a spare, or else asks a spawner for an init. It blocks.
     fn order(&self, tenant: TenantId) -> anyhow::Result<Ordered> {
         let mut tenants = self.tenants.lock().expect("no builder panics");
         // Dead entries are swept only when the map would otherwise grow.
@@ -221,8 +221,7 @@ impl Inner {
         let cgroup = tenant.add_sandbox()?;
         let (channel, far_channel) = BlockingStream::pair()?;
         let (output, far_output) = Log::pair()?;
-        message::send(&self.spawner, &Cgroup::clone(&cgroup), &[far_channel.as_fd(), far_output.as_fd()])
-            .context("asking the spawner")?;
+        self.spawners.order(&cgroup, far_channel.as_fd(), far_output.as_fd()).context("asking a spawner")?;
         Ok(Ordered { cgroup, channel, output })
     }
 

@@ -11,7 +11,7 @@ use rustix::net::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const MOST_DESCRIPTORS: usize = 4;
+const MOST_DESCRIPTORS: usize = 16;
 
 /// Its length, and then itself.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {

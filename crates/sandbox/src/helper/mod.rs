@@ -1,4 +1,4 @@
-//! The processes that the worker starts: the guard and the spawner here, then each sandbox's init.
+//! The processes that the worker starts: the guard here, then the spawners, then each sandbox's init.
 
 mod egress;
 mod http;
@@ -9,10 +9,11 @@ mod ports;
 mod root;
 mod runtime_api;
 mod seccomp;
+mod spawners;
 mod syscalls;
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -31,6 +32,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{self, PidfdFlags, Signal, WaitOptions};
 use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
+pub(crate) use spawners::Spawners;
 
 use crate::cgroup::Cgroup;
 use crate::image::Image;
@@ -71,9 +73,11 @@ pub fn enter_if_helper() {
     }
 }
 
-/// Starts the guard. Returns the socket on which the spawner takes orders; closing it ends them both.
-pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<OwnedFd> {
+/// Starts the guard, which starts the spawners. Dropping those ends them all.
+pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<Spawners> {
     let (socket, far_socket) = UnixStream::pair()?;
+    let (orders, far_orders): (_, Vec<_>) =
+        (0..spawners::COUNT).map(|_| UnixStream::pair()).collect::<io::Result<_>>()?;
     let program = program(setup.rootless).context("opening this program")?;
     let mut guard = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()))
         .arg0(PROGRAM_NAME)
@@ -82,7 +86,8 @@ pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<Owned
         .stdout(Stdio::null())
         .spawn()
         .context("starting the guard")?;
-    message::send(&socket, setup, &[deadline])?;
+    let descriptors: Vec<_> = far_orders.iter().map(AsFd::as_fd).chain([deadline]).collect();
+    message::send(&socket, setup, &descriptors)?;
     let (ready, []) = message::receive::<Result<(), String>, 0>(&socket).context("starting the guard")?;
     if let Err(reason) = ready {
         guard.wait()?;
@@ -94,7 +99,7 @@ pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<Owned
             std::process::exit(1);
         }
     })?;
-    Ok(socket.into())
+    Ok(Spawners::new(socket, orders))
 }
 
 /// A tenant can name `/proc/self/exe` as its interpreter, and so open the file that the helper runs. Without
@@ -110,33 +115,34 @@ fn program(rootless: bool) -> io::Result<File> {
     Ok(copy)
 }
 
-/// Stays outside the sandboxes' pid namespace. Killing its pid 1, the spawner, makes the kernel kill the rest.
+/// Stays outside the sandboxes' pid namespace. Killing its pid 1, the keeper, makes the kernel kill the rest.
 fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
     // Whatever stops or interrupts the worker's process group must miss the guard.
     process::setsid()?;
     sys::keep_continuing(LONGEST_STOP)?;
     rustix::thread::set_name(c"sandbox-helper")?;
-    let (setup, [deadline]) = message::receive(worker)?;
+    let (setup, [orders @ .., deadline]) = message::receive::<_, { spawners::COUNT + 1 }>(worker)?;
     let mould = Mould::new(setup).map_err(|error| format!("{error:#}"));
     message::send(worker, &mould.as_ref().map(drop), &[])?;
     let Ok(mould) = mould else { return Ok(()) };
 
-    // Each round is one spawner's life. A missed deadline ends it, and only the worker's going ends them all.
+    // Each round is one keeper's life. A missed deadline ends it, and only the worker's going ends them all.
     loop {
         let guard = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
-        let keep = [mould.root.as_raw_fd(), guard.as_raw_fd()];
-        let spawner = sys::fork(UnshareFlags::NEWPID, None, &keep, || take_orders(&mould, worker, &guard))?;
-        let spawner_ended = process::pidfd_open(spawner, PidfdFlags::empty())?;
+        let keep: Vec<_> = orders.iter().chain([&mould.root, &guard]).map(AsRawFd::as_raw_fd).collect();
+        let keeper =
+            sys::fork(UnshareFlags::NEWPID, None, &keep, || spawners::keep(&mould, &orders, &guard))?;
+        let keeper_ended = process::pidfd_open(keeper, PidfdFlags::empty())?;
         let mut causes = [
             PollFd::new(&worker, PollFlags::RDHUP),
             PollFd::new(&deadline, PollFlags::IN),
-            PollFd::new(&spawner_ended, PollFlags::IN),
+            PollFd::new(&keeper_ended, PollFlags::IN),
         ];
         retry_on_intr(|| poll(&mut causes, None))?;
         // Reading clears an expiry. There may be none.
         let _ = rustix::io::read(&deadline, &mut [0; 8]);
-        process::kill_process(spawner, Signal::KILL)?;
-        process::waitpid(Some(spawner), WaitOptions::empty())?;
+        process::kill_process(keeper, Signal::KILL)?;
+        process::waitpid(Some(keeper), WaitOptions::empty())?;
         if !causes[0].revents().is_empty() {
             return mould.setup.cgroup.remove();
         }
@@ -159,29 +165,4 @@ impl Mould {
         let root = root::build(&setup).context("building the root file system")?;
         Ok(Self { setup, root, filters: seccomp::Filters::compile() })
     }
-}
-
-/// The spawner only forks. Everything that waits for a kernel lock happens in the children, side by side.
-fn take_orders(mould: &Mould, worker: BorrowedFd, guard: &OwnedFd) {
-    // The guard may have died before it could be depended on.
-    let tied = process::set_parent_process_death_signal(Some(Signal::KILL));
-    if tied.and_then(|()| poll(&mut [PollFd::new(guard, PollFlags::IN)], Some(&Default::default()))) != Ok(0)
-    {
-        return;
-    }
-    sys::set_ignored(libc::SIGCHLD, true);
-    sys::set_ignored(libc::SIGCONT, true);
-    while let Ok((cgroup, [channel, output])) = message::receive(worker) {
-        let mut channel = UnixStream::from(channel);
-        if let Err(error) = spawn(mould, &cgroup, &channel, output.as_fd()) {
-            // The worker may have lost interest.
-            let _ = channel.write_all(format!("starting a sandbox's init: {error}").as_bytes());
-        }
-    }
-}
-
-fn spawn(mould: &Mould, cgroup: &Cgroup, channel: &UnixStream, output: BorrowedFd) -> io::Result<()> {
-    let keep = [mould.root.as_raw_fd(), channel.as_raw_fd(), output.as_raw_fd()];
-    let init = || init::run(mould, cgroup, channel, output);
-    sys::fork(UnshareFlags::NEWPID, Some(&cgroup.open_unified()?), &keep, init).map(drop)
 }
