@@ -7,6 +7,7 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
+use invoker::Invoker;
 use model::{ApiError, NodeConfig, Pass, RequestId};
 use store::Mirror;
 use store::nats::events::EventQueue;
@@ -41,14 +42,15 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(config: &NodeConfig, mirror: Mirror, events: EventQueue) -> anyhow::Result<Self> {
         let identity = wire::Identity::load(config)?;
+        let invoker = Rc::new(Invoker::new(config, &identity));
         Ok(Self {
             tls: crate::tls::acceptor(config)?,
             requires_tls: config.settings.frontend_requires_tls,
             budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
-            overload: Overload::watch(),
+            overload: Overload::watch(invoker.clone()),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
-            invokes: Invokes::new(config, &identity, events),
+            invokes: Invokes::new(config, invoker, events),
             proxy: Proxy::new(config, &identity),
         })
     }

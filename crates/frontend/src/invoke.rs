@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fmt::Display;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -48,7 +49,7 @@ const MOST_FAILURES_LOGGED_A_SECOND: u32 = 200;
 
 pub struct Invokes {
     region: String,
-    invoker: Invoker,
+    invoker: Rc<Invoker>,
     events: EventQueue,
     successes: Counter,
     function_errors: Counter,
@@ -88,11 +89,11 @@ impl Order {
 }
 
 impl Invokes {
-    pub fn new(config: &NodeConfig, identity: &wire::Identity, events: EventQueue) -> Self {
+    pub fn new(config: &NodeConfig, invoker: Rc<Invoker>, events: EventQueue) -> Self {
         let ended = |ending| metrics::counter!("lanternfish_frontend_invokes_total", "ending" => ending);
         Self {
             region: config.topology.region.clone(),
-            invoker: Invoker::new(config, identity),
+            invoker,
             events,
             successes: ended("success"),
             function_errors: ended("function_error"),
