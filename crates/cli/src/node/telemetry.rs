@@ -16,9 +16,10 @@ use tracing_subscriber::EnvFilter;
 const SECONDS: [f64; 17] =
     [1e-4, 2.5e-4, 5e-4, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0, 900.0];
 /// Finer, around a lease's target of half a millisecond.
-const LEASE_SECONDS: [f64; 26] = [
-    5e-5, 1e-4, 1.5e-4, 2e-4, 2.5e-4, 3e-4, 3.5e-4, 4e-4, 4.5e-4, 5e-4, 6e-4, 7e-4, 8e-4, 9e-4, 1e-3, 1.2e-3,
-    1.5e-3, 2e-3, 3e-3, 5e-3, 0.01, 0.02, 0.05, 0.1, 0.5, 2.5,
+const LEASE_SECONDS: [f64; 33] = [
+    5e-5, 1e-4, 1.5e-4, 2e-4, 2.5e-4, 3e-4, 3.5e-4, 4e-4, 4.5e-4, 5e-4, 6e-4, 7e-4, 8e-4, 9e-4, 1e-3, 1.1e-3,
+    1.2e-3, 1.3e-3, 1.4e-3, 1.5e-3, 1.6e-3, 1.7e-3, 1.8e-3, 2e-3, 2.5e-3, 3e-3, 5e-3, 0.01, 0.02, 0.05, 0.1,
+    0.5, 2.5,
 ];
 /// Histograms keep every sample until they are next swept into their buckets.
 const SWEEP: Duration = Duration::from_secs(1);
