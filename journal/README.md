@@ -8,6 +8,7 @@ gone from the tree; where it was built, its file names the commit.
 - [lease-based-placement](lease-based-placement.md): what others learned, and what we took. Start here.
 - [seats](seats.md): why a lease names a seat, and not a sandbox.
 - [offers](offers.md): send a run at once, or ask the worker first?
+- [leases-ahead](leases-ahead.md): leases fetched before their invokes. Exact, and not worth it.
 - [moves](moves.md): moving a tenant or a host to another partition, under load.
 - [failover](failover.md): how overload deposed owners, and takeovers at full size.
 

@@ -107,19 +107,8 @@ front-end threads mean fewer writes in each of the owner's laps:
 An owner's tick, mostly its sweep of seats, also stops it for about 100 µs for each partition, a hundred times a second. We did
 not shorten it. The added wait includes the generator's own lateness (0.2 ms at p99) and up to 0.2 ms of a simulated run's.
 
-We worked leases fetched ahead through on paper, and did not build them. They *can* be exact, at a price. A full pool would
-have to revoke its unused ones before any 429, as a recount does. And an alias or a revoked key could be acknowledged only
-once they are all dead, which a silent host can't confirm: so each needs a short shelf life on its host's clock, and every
-acknowledgement waits that long. But a lease is good for one function, in the hands of one thread, and a p99 moves to zero
-only if 99 invokes in 100 find one. With the trace's popularities, 100,000 invokes a second and 14 threads, this is the share
-that come within a shelf life of that thread's last invoke of the same function:
-
-| Shelf life | 10 ms | 50 ms | 250 ms | 2 s |
-|---|---|---|---|---|
-| Invokes that find a lease | 74% | 88% | 95% | 98.5% |
-
-So the median would fall to nothing, and at 50 ms the p99 would become about today's p92, while the owner granted more leases
-than it does now. That is not worth a second kind of lease in the protocol, for runs that last 300 ms.
+[Leases fetched ahead](leases-ahead.md) were built and measured. They stay exact and halve the median wait on a real network, but
+the p99 stays where it is, so we took them out.
 
 ## A million a second on 73 machines
 

@@ -113,10 +113,8 @@ and 613 µs against the baseline's 486, 481 and 498, which is no better even bes
 **One heartbeat for a machine's hosts.** A worker's heartbeats already leave in one write. With 25 hosts to a worker an
 idle host costs 0.05% of a core, placement included, so there is little to save.
 
-**Leases fetched ahead** would remove two of the eight wake-ups, which should bring the serial median near its target, and
-a network round trip. They save no CPU, and do nothing for the rarely called functions that set p99. To stay exact, a
-spare lease needs a use-by time; every change's acknowledgement must wait that long; and a pool's spares must be recalled
-before anyone gets a 429. That is a change to the protocol and to its proof. It is the next thing to try for latency.
+**Leases fetched ahead** save no CPU, and do nothing for the rarely called functions that set p99.
+[We built them, and took them out](leases-ahead.md).
 
 **Several events to a sandbox at once.** Eight at a time halved the cost among 100 processes, from 34 to 18 µs, and would
 save the worker wake-ups too. But an event must be taken back if the one before it turns out to be slow, and what a handler
