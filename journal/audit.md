@@ -106,7 +106,11 @@ more to all the rest: twenty nodes, the clients and the witness.
 | Tried | Result |
 |---|---|
 | A leaner witness, which leaves the disk to another thread | It can't wait for the disk now, but it is no cheaper: about 65 µs a line, before and after |
-| A quarter of the cores for the recorder alone | With both, on the same eight cores and seed, that cut passed unnoticed |
+| A quarter of the cores for the recorder alone | With both, on the same eight cores and seed, that cut passed unnoticed, and every check held for 30 minutes |
+
+Would the platform have stayed down by itself? We paused the witness for 4 s at the height of a sale. About 800 sandboxes were
+started, and ten seconds later all was as before. One answer took 4.75 s meanwhile: in namespaces, front-ends still share their cores with
+workers' sandboxes, which is the likely cause. A client that we paused for 2.5 s was recorded as reading 2.49 s late.
 
 No check excuses a slow recorder. The report says how far behind it was, and each run says how long it `waited`.
 
