@@ -4,7 +4,7 @@
 Running the suite again and again on a quiet machine says nothing about which will be next.
 
 **What we did.** We read every test for what it assumes about time. Then we made the machine worse than any real one:
-two cores for several clusters, on a machine whose load average was about 130, with each front-end, placement node and
+two cores for several clusters, on a machine whose load average reached 130, with each front-end, placement node and
 worker paused for 150 to 300 ms about 4% of the time. The pauses are now an option:
 
 ```sh
@@ -16,7 +16,7 @@ Three such runs, of 129, 141 and 64 tests, had six failures.
 | Test | Assumed | Now |
 |---|---|---|
 | A dead front-end leaks no sandbox | That the same eight sandboxes serve before and after. But a worker that stalls for 80 ms is passed over, by design, and the sandbox that is started instead stays | Every sandbox must serve again, however many there are. Two more tests in `test_outages.py` assumed the same |
-| A flood of refused requests | That 8,000 streams open quickly. The client's library counted all streams to open each, which took 7 s or more of the 20 s that a stranger's connection has | The client doesn't count, and the test takes under 2 s |
+| A flood of refused requests | That 8,000 streams open quickly. The client's library counted all streams to open each, so the test took 7 to 11 s of the 20 that a stranger's connection has | The client doesn't count, and the test takes under 2 s |
 | Provisioned sandboxes | That no worker stalls in the moment of a burst | **Unchanged.** A second try would find the sandboxes that the first had started, and so prove less |
 | Exactly the limit runs | That no host is silent for a second, after which a full pool gets 503 and not 429 | **Unchanged** |
 | Hosts move | That some host is serving at the moment when `partition take` looks | **Unchanged** |
