@@ -20,7 +20,7 @@ enum Command {
     Run {
         scenario: Scenario,
         #[command(flatten)]
-        options: Box<Options>,
+        options: Options,
         /// Print the result as one line of JSON.
         #[arg(long)]
         json: bool,

@@ -34,9 +34,6 @@ pub struct Options {
     /// Invokes a second, for `region`. By default it finds what the cluster can hold.
     #[arg(long)]
     pub rate: Option<f64>,
-    /// Seconds over which `region` rises to its rate, in place of 5. Real sandboxes must be started on the way.
-    #[arg(long)]
-    pub rise: Option<f64>,
     /// Decides the traffic and the faults. Random by default.
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,

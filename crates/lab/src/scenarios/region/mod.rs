@@ -154,14 +154,9 @@ impl Region {
 
     async fn hold(&self, rate: f64) -> Result<()> {
         let lab = &self.lab;
-        let rise_s = lab.options.rise.unwrap_or(RISE_S);
-        let held = rise_s..rise_s + lab.stretched(60.0);
-        let load = Stream::new(
-            Pace::Open(vec![(0.0, 0.0), (rise_s - 1.0, rate), (held.end, rate)]),
-            self.traffic.clone(),
-        );
+        let held = RISE_S..RISE_S + lab.stretched(60.0);
         let (invokes, cost) = lab
-            .drive_while("the region", load, async |start| {
+            .drive_while("the region", rising(rate, held.end, self.traffic.clone()), async |start| {
                 tokio::join!(Cost::during(lab, start, held.clone()), self.redeploy(start, held.end)).0
             })
             .await?;
