@@ -86,9 +86,52 @@ Of about 17 ms of CPU for a checkout's start, Python and its imports take 11, bu
 cgroups 1, half of it spinning for the kernel's lock. The largest parts of the 5 are two seccomp filters (0.9 ms, mostly
 the kernel running them for every call number) and two forks (0.5 ms). None seemed worth more code.
 
-## Open: the full sale's tail
+## The full sale's tail was our own budget
 
-On 23 workers that were short of cores, the full sale's p99 was 2,367 and 1,055 ms with these changes, and none failed. Between
-those runs the code from before them gave 346 ms, and failed 0.19%. Machines differ, and we suspect that waiting a second in the
-slowest one's queue costs what a refusal and another host used to save. The thing to try is to give up at once when a worker
-expects its queue to be long and others are not backlogged. On one machine all workers lag alike, so nothing showed there.
+On 23 workers with 156 cores in place of 192, the full sale's p99 was 2,367 and 1,055 ms. We suspected the changes above: that an
+invoke now waited for a lagging worker where it used to try another. That was wrong. Six workers of 8 cores at `--scale 0.3`, the
+same load for each core, showed the tail again, and `vmstat` showed the workers **40% idle while starts queued.** A tenant had four
+turns, and on those machines a start lasts about 40 ms, much of it spent waiting for the hypervisor to supply fresh pages. That is
+100 starts a second, exactly what the ramp asked for, so the least hiccup never drained. With 192 cores we had been just
+on the right side.
+
+| A tenant's turns, on 8 cores | The ramp: buyers' p99, ms | Bystanders' p99, quiet → sale | `--variant step --scale 0.12`: buyers' p99 | Bystanders' |
+|---|---|---|---|---|
+| 4 | 239, 204 | 22 → 107, 13 → 20 | 1,752, 2,828 | 20 → 29, 20 → 30 |
+| **8** (efed83f) | 31 | 24 → 32 | 1,068, 2,244 | 24 → 20, 19 → 26 |
+
+Half the cores had been a guess, made to leave bystanders some. They are no worse off with a turn for each core, since a
+turn is not all work. We had also sketched a budget that follows the machine's idle time, and did not need it.
+
+## A full cell emptied itself
+
+With real sandboxes the region refused 22% of its invokes for want of room, with over half of its seats empty. We suspected the
+limit on descriptors. Watching one worker's count through a smaller run (six workers of 8 cores, 24,000 seats, 19,800 invokes a
+second) showed instead that it filled, and then **fell from 4,000 sandboxes to 800 in four seconds** as the load rose. A start
+destroyed its seat's old sandbox on arrival, then queued, and was given up when another sandbox served its invoke. So sandboxes
+died at the pace of invokes and were born at the pace of starts, and the dying slowed the starts.
+
+Now the old sandbox lives until the start has its turn, and gets its seat back if that never comes. The protocol needed nothing
+new, since a host already says what a freed seat holds. The owner counts such a sandbox as stale, or a stampede would soon have
+made every seat look recently used and been refused. A guess no longer evicts on a host that has a queue.
+
+That stopped the emptying, and **refused more**, because the collapse had been making room. Starts were still too few: under 100 a
+second on a worker that was half idle. Sampling `/proc/PID/wchan` found the spawner, the one process that forks every init,
+blocked 40 to 75% of the time in `dup_mmap` and `anon_vma_clone`. All inits map the same pages, so whenever the kernel looks up a
+page's users it walks thousands of them, holding a lock that `fork` needs. These machines' memory scanner (DAMON) does so all the
+time; reclaim and compaction would anywhere. Eight spawners wait side by side.
+
+| The region, with 8 turns | Refused | Resident at the end, of 24,000 |
+|---|---|---|
+| Before | 2.4% | 11,322 |
+| Sparing the old sandbox (74b0afe) | 6.8%, 8.7% | 22,754, 23,663 |
+| and eight spawners (b38a51d) | **0** | 24,000 |
+
+| `lanternfish-lab run churn` on 8 cores, four machines, each run both ways | Starts a second while filling | While evicting | p99 then, ms |
+|---|---|---|---|
+| One spawner: a machine's first run; its second | 127, 154; 299, 337 | 186, 133; 294, 283 | 382, 555; 350, 277 |
+| Eight | 220, 239; 274, 526 | 300, 333; 220, 313 | 159, 146; 340, 218 |
+
+A new virtual machine's first run is slower whatever it runs, and in second runs the gain is not clear. Spawners that executed
+the program afresh now and then would shorten one of the two walks, but not that over the program's own file; we did not build
+them. We had also given the lab a slower rise, thinking five seconds too steep for real sandboxes (b393e96). It was not needed.

@@ -38,7 +38,7 @@ from 589 to 1,054 starts each. Before the fix three runs had given 340, 48 and 5
 
 ## The start budget
 
-A tenant may start as many at once as half of a worker's cores, and about a second's worth may queue. The ramp never
+A tenant could start as many at once as half of a worker's cores ([now all](slow-starts.md#the-full-sales-tail-was-our-own-budget)), and about a second's worth may queue. The ramp never
 notices (without it, `turns`: 9.9 ms). A step, 2,000 invokes a second from the first moment, is more than one kernel can start:
 
 | `--variant step` | Failed | p50 ms | p99 of the rest | Refusal, p99 | Bystanders' p99 |
