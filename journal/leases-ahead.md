@@ -5,7 +5,7 @@ fast enough for that. The only way is not to ask: a caller that already holds a 
 only if limits, 429s and aliases stayed exact.
 
 It is `b96b3c5`, behind the setting `lease_shelf_ms`, and the next commit reverts it. **It halved the median wait, and moved the p99
-by at most 9%.** The commands below are for that commit.
+by under 10%.** The commands below are for that commit.
 
 ## What was built
 

@@ -48,6 +48,33 @@ of it in HTTP/2, and at 90,000 a second little was left for anything else. **A f
 still answers some invokes late.** Reading its sockets more slowly might keep its throughput, and would hide the wait in
 the client's buffers; we have not built that.
 
+## Shedding sooner
+
+An overloaded run [below](#from-286000-a-second-upwards) broke a promise 169 times, and we had not kept which. So we overloaded a tenth of the region on four cores of
+a busy machine, which served at best 53,000 a second: `lanternfish-lab run region --cases region --scale 0.1 --stretch 0.35 --threads 2
+--set frontend_threads=1 --rate 65000`. In some thirty runs **every violation was an answer that came late or never. None was wrong.**
+
+We suspected HTTP/2's flow control, since the deadline starts only once the body is read. But a body took about two laps, like any
+other step. A log of each lap showed the cause. Shedding needed a second of laps that were *all* over 250 ms, and one shorter lap
+began the count again. Laps are uneven, so for five seconds a thread let in far more than it finished, and was then 100,000 invokes
+behind. Those reached their deadlines when a lap took a second. One quiet lap also ended the shedding.
+
+Now a good lap takes only its own length off the count. And a lap is also slow if even its *luckiest* invoke waited 250 ms to be sent,
+as in CoDel. That shows a standing queue while laps are still short, and one dead partition can't cause it. With one program, alternately:
+
+| Offered | Rule | Successes a second | Late or missing answers |
+|---|---|---|---|
+| 65,000, three seeds | The old one | 33,500, 33,100, 36,900 | 41, 0, 96 |
+| | **Both changes** | 52,800, 47,700, 48,800 | 0, 0, 0 |
+| 80,000, two seeds; a build shared the cores in the second | The old one | 23,300, 2,400 | 11,168, 97,490 |
+| | Only the gradual count | 21,700, 7,700 | 5,296, 96,743 |
+| | Both, with a wait of 500 ms | 29,200, 7,300 | 21, 163,892 |
+| | **Both changes** | 29,200, 12,200 | 0, 11,725 |
+
+**From half as much again as it can serve, a front-end may still answer late.** Four more runs at 80,000 had 0, 0, 136 and 14,571 such
+answers, and two at 100,000 had 1,052 and 69,270. In the last, refusals alone filled the thread. Letting in a quarter as many while
+waits are long made no clear difference (0, 11 and 68 at 80,000), so we left it out. A cheaper refusal is the next thing to try.
+
 ## From 286,000 a second upwards
 
 We had blamed the front-end's 16 µs in the kernel on links with tiny batches, and concluded that only an HTTP/2 server of
@@ -84,7 +111,7 @@ scenario now has eight. Then we offered 500,000 a second, to 20 front-end thread
 415,000 were served, 4% failed, the median wait was 1.6 s, and the checker found 169 violations, whose kind we did not keep
 (overload has given late answers before). The front-end's cost *rose*, to 41 µs. Leave slack.
 At `0433764`, with 8 threads to a front-end and a window of 1 ms, the same rate held for nine seconds with no failure and no
-violation, at a median wait of 148 ms. So we never learned what the 169 were.
+violation, at a median wait of 148 ms. The 169 were [most likely late answers](#shedding-sooner).
 
 **A limit on NATS's memory nearly shipped as a collapse.** The first run of `--cases growth` found the region using 15 cores
 while idle, and 500,000 a second offered gave 155,000 and then 125,000 served, with violations by the hundred thousand. With
