@@ -7,8 +7,14 @@ from harness import INVOKE, Caller, eventually
 KEYS = "/lanternfish/v1/keys"
 
 
-def is_refused_everywhere(caller):
-    return all(caller.http("GET", endpoint + KEYS).status == 403 for endpoint in caller.cluster.endpoints)
+def is_refused_everywhere(caller, method="GET", path=KEYS):
+    return all(caller.http(method, endpoint + path).status == 403 for endpoint in caller.cluster.endpoints)
+
+
+def assert_revoked(caller):
+    """Invokes are refused at once; other calls, once a front-end or a control node has heard."""
+    assert is_refused_everywhere(caller, "POST", INVOKE)
+    eventually(lambda: is_refused_everywhere(caller))
 
 
 def test_a_new_key_works_at_once_and_a_revoked_one_stops(cluster, tenant):
@@ -21,11 +27,11 @@ def test_a_new_key_works_at_once_and_a_revoked_one_stops(cluster, tenant):
     listed = second.http("GET", KEYS)
     assert len(listed.json()["keys"]) == 2 and second.secret_access_key.encode() not in listed.data
     assert second.http("DELETE", f"{KEYS}/{tenant.access_key_id}").status == 204
-    assert tenant.http("POST", INVOKE).status == 403
-    eventually(lambda: is_refused_everywhere(tenant))
+    assert_revoked(tenant)
 
 
 def test_a_tenant_manages_only_its_own_keys_and_an_operator_anyones(cluster, tenant):
+    tenant.deploy()
     stranger = cluster.new_tenant()
     revoke = f"{KEYS}/{tenant.access_key_id}"
 
@@ -34,9 +40,9 @@ def test_a_tenant_manages_only_its_own_keys_and_an_operator_anyones(cluster, ten
     assert stranger.http("POST", f"{KEYS}?tenant={tenant.name}").status == 403
 
     assert cluster.operator.http("DELETE", f"{revoke}?tenant={tenant.name}").status == 204
-    eventually(lambda: is_refused_everywhere(tenant))
+    assert_revoked(tenant)
     replacement = Caller(cluster, cluster.operator.http("POST", f"{KEYS}?tenant={tenant.name}").json())
-    assert replacement.client.list_functions()["Functions"] == []
+    assert len(replacement.client.list_functions()["Functions"]) == 1
 
 
 def test_operator_calls_need_an_operators_key(cluster, tenant):
@@ -54,9 +60,10 @@ def test_operator_calls_need_an_operators_key(cluster, tenant):
 
 
 def test_rotating_replaces_the_key_in_use(cluster, tenant):
+    tenant.deploy()
     new = Caller(cluster, json.loads(tenant.cli("key", "rotate", "--json").stdout))
 
-    eventually(lambda: is_refused_everywhere(tenant))
+    assert_revoked(tenant)
     listed = json.loads(cluster.cli("key", "list", "--tenant", tenant.name, "--json").stdout)
     assert [key["access_key_id"] for key in listed] == [new.access_key_id]
     assert new.cli("list").returncode == 0

@@ -29,8 +29,14 @@ def attempt(call, *arguments, **options):
         return None
 
 
-def running(cluster):
-    return sum(host["running"] for host in cluster.status()["hosts"])
+def sandboxes_on_offer(cluster):
+    """How many the owners know of, at the first moment that all hosts are serving and idle."""
+
+    def settled():
+        hosts = cluster.status()["hosts"]
+        return all(host["condition"] == "serving" and not host["running"] for host in hosts) and hosts
+
+    return sum(host["resident"] for host in eventually(settled))
 
 
 def sandboxes_of_runs_at_once(tenant, count, name="sample"):
@@ -88,6 +94,11 @@ def test_invokes_go_on_while_the_control_plane_is_down(own_cluster):
         tenant.deploy(f"cold{index}", Environment={"Variables": {"GREETING": str(index)}})
     tenant.deploy("unfetched", "nodejs20.x")
 
+    def starts_no_sandbox():
+        answers = [tenant.invoke("warm").result for _ in range(20)]
+        warm.update(answer["sandbox"] for answer in answers)
+        return all(answer["runs"] > 1 for answer in answers)
+
     dead = cluster.kill_all("control", "etcd")
 
     for index in range(5):
@@ -95,6 +106,7 @@ def test_invokes_go_on_while_the_control_plane_is_down(own_cluster):
         while time.monotonic() < until:
             warm.add(tenant.invoke("warm").result["sandbox"])
             time.sleep(0.05)
+        eventually(starts_no_sandbox)
         assert tenant.invoke(f"cold{index}").result["greeting"] == str(index)
     assert tenant.invoke("unfetched").result["runs"] == 1
     with pytest.raises(ClientError, match="(?i)control") as refusal:
@@ -131,11 +143,12 @@ def test_a_dead_front_end_leaks_no_slot_and_no_sandbox(own_cluster):
         list(clients)
 
     tenant.client = tenant.connect(frontend=1)
+    sandboxes |= {result["sandbox"] for result in served}
     # Long before the function's timeout.
-    eventually(lambda: running(cluster) == 0)
+    assert sandboxes_on_offer(cluster) >= len(sandboxes)
     assert sandboxes_of_runs_at_once(tenant, 8)
     tenant.client.delete_function_concurrency(FunctionName="sample")
-    until_each_serves_again(tenant, sandboxes | {result["sandbox"] for result in served})
+    until_each_serves_again(tenant, sandboxes)
 
 
 def test_requests_cancelled_while_a_front_end_is_paused_take_no_others_with_them(own_cluster):
@@ -198,5 +211,5 @@ def test_losing_every_placement_node_kills_nothing_that_is_running_or_warm(own_c
         restart(cluster, dead)
         assert patient.result().result
 
-    eventually(lambda: all(host["condition"] == "serving" for host in cluster.status()["hosts"]))
+    assert sandboxes_on_offer(cluster) >= len(sandboxes)
     until_each_serves_again(tenant, sandboxes)

@@ -97,6 +97,12 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_is_shed_after_a_second_of_long_laps() {
+        let laps = [(20_000, 600), (20_000, 600), (20_000, 200), (5000, 80)];
+        assert_eq!(admitted(&Overload::default(), 0, laps), [20_000, 20_000, 2000, 2000]);
+    }
+
+    #[test]
     fn a_flood_is_shed_through_its_lulls_and_for_at_most_a_second_afterwards() {
         let overload = Overload::default();
         let laps = [(20_000, 600), (1500, 50), (20_000, 600), (20_000, 600), (1500, 50), (5000, 80)];
