@@ -114,6 +114,19 @@ workers' sandboxes, which is the likely cause. A client that we paused for 2.5 s
 
 No check excuses a slow recorder. The report says how far behind it was, and each run says how long it `waited`.
 
+### A third reading
+
+Someone who had written none of it read these changes (`5e25162`, `54954cb`), and found each as strict. No limit, fault,
+seed or part of the workload changed, and the clients still make about 400 calls a second.
+
+- **Creep** has the first rule's four figures and limits. It passes what that rule failed only where the growth is open
+  connections or sandboxes seen at work. A connection whose client has vanished would pass for work, but is still counted
+  when the node is idle.
+- **Open connections:** the excuse is narrower than before, and now has a time limit.
+- **Arrival** errs late, by up to a tick, and falls back on the time of reading. The platform has the same 5 s.
+- **The recorder's cores** are taken from the nodes, and no check excuses its lag. But the audit no longer shows what
+  happens when handlers wait on a service that shares their cores: the collapse above is the only record of that.
+
 ## Rehearsals
 
 Three runs are not in the table of results, all on a busy machine. Twenty namespaces on a timetable (`a432081`, 170 s)

@@ -37,3 +37,20 @@ if all did. Three waits for a revoked key, and one for a deleted URL, gave up af
 - The silent death looked like a crash, but there was no panic and nothing in the kernel's log, and it came as
   `lanternfish up` returned. The kernel sends `SIGHUP` to a process group that is orphaned while a member is stopped.
   `--stalls` now leaves a node alone until the command that started it has gone, and it did not happen again.
+
+## A second reading
+
+Someone who had written none of these changes asked of each whether it is as strict.
+
+| Test | As strict? | Since then |
+|---|---|---|
+| Invokes with the control plane down | No. A cold start for every invoke would have passed | Five times in the outage, 20 invokes in a row must start no sandbox |
+| A dead front-end; every placement node lost | No. Owners could have lost track of warm sandboxes for a minute | They must count as many at the first moment that all hosts are serving and idle |
+| A revoked key | No: 5 s had become 60 | Invokes must be refused at once, at every front-end. Listing keys keeps the 60 s |
+| A closed URL | Stricter in that both URLs are refused at once. Looser in that a 403 may take 60 s to become a 404 | |
+| Exactly the limit runs | Stricter in that the runs surely overlap. Looser in that a 429 may take 30 s, not 6 | |
+| A run left behind, the stuck write, the contest for a core, the flood | Yes. Only a setup that failed is tried again, never a verdict | |
+| Shedding (`overload.rs`) | No. Nothing said any more that two long laps start it. Its slower end is by design | The old flood is back, with its old figures |
+
+One thing can't be had back without luck: the three outage tests pass if a few sandboxes are started needlessly, since from
+outside that looks just like a worker's stall.
