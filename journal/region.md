@@ -166,7 +166,7 @@ above, so we can't say how much the window alone gave. The tunnels were still at
 ## What limits us now
 
 - **The whole machine, at 62 µs an invoke,** of which the front-end has 32. Half a million would need every core full, with no
-  slack. No function is over 5% of the profile; copying and allocating lead it.
+  slack. No function is over 5% of the profile; copying and allocating lead it. [More trimming](invoke-cost.md) gained about 5%.
 - **Waking threads.** At 10,000 invokes a second an invoke costs 406 µs, and at 286,000 it costs 75: nearly all of the
   difference is wake-ups and system calls that a batch shares. The same wake-ups set the lease's time.
 - **Real sandboxes on a crowded kernel.** With 4,000 on 4 cores, starts fell to about 50 a second. With 2,000, the top of
