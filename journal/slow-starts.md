@@ -98,10 +98,14 @@ on the right side.
 | A tenant's turns, on 8 cores | The ramp: buyers' p99, ms | Bystanders' p99, quiet → sale | `--variant step --scale 0.12`: buyers' p99 | Bystanders' |
 |---|---|---|---|---|
 | 4 | 239, 204 | 22 → 107, 13 → 20 | 1,752, 2,828 | 20 → 29, 20 → 30 |
-| **8** (efed83f) | 31 | 24 → 32 | 1,068, 2,244 | 24 → 20, 19 → 26 |
+| 8 (efed83f) | 31 | 24 → 32 | 1,068, 2,244 | 24 → 20, 19 → 26 |
 
-Half the cores had been a guess, made to leave bystanders some. They are no worse off with a turn for each core, since a
-turn is not all work. We had also sketched a budget that follows the machine's idle time, and did not need it.
+Half the cores had been a guess, made to leave bystanders some. Here they were no worse off with a turn for each core, since a
+turn is not all work. But ten workers that share 32 cores went from two turns each to three, and there it seemed to cost them,
+for nothing. In three alternating runs (8c5ea26 against 49a2083) their p99 went from 18, 8.5 and 8.1 ms to 11, 13 and 11 in the
+ramp, and from 25, 13 and 11 to 25, 25 and 21 in a step; buyers' went from 232, 7.4 and 7.1 to 24, 15 and 13. The host was busier
+in two of the new code's turns, so this is weak. **A tenant now has a turn for each core but one:** seven on those machines, and two
+on the shared one. We had also sketched a budget that follows the machine's idle time, and did not need it.
 
 ## A full cell emptied itself
 

@@ -1,6 +1,6 @@
 //! The start budget. Starting takes a core for tens of milliseconds, so a stampede left to itself would bury
-//! them all, finish no start early, and leave nothing for those who are already running. A start waits for the kernel
-//! for part of its turn, so one turn for each core still leaves some room.
+//! them all, finish no start early, and leave nothing for those who are already running. A tenant gets a turn for each
+//! core but one. That leaves more room than it seems, since a start spends part of its turn waiting for the kernel.
 
 use std::cell::RefCell;
 use std::hash::Hash;
@@ -41,7 +41,7 @@ pub struct Turn {
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
-        let per_tenant = cores.max(2);
+        let per_tenant = cores.saturating_sub(1).max(2);
         let (versions, tenants) = Default::default();
         Self { per_tenant, versions, tenants, common: Semaphore::new(2 * per_tenant).into() }
     }
@@ -100,7 +100,7 @@ mod tests {
 
     /// When each tenant's start of a version was done or refused, if all arrive at once.
     async fn arrive(starts: Vec<(u64, u64)>, init: Duration) -> Vec<(bool, Duration)> {
-        let (turns, began) = (&Turns::new(2), Instant::now());
+        let (turns, began) = (&Turns::new(3), Instant::now());
         let start = async |(tenant, id)| {
             let version = Version { tenant: TenantId(tenant), id: VersionId(id), ..Version::default() };
             let Ok(turn) = turns.take(&version).await else { return (false, began.elapsed()) };
