@@ -75,6 +75,12 @@ as in CoDel. That shows a standing queue while laps are still short, and one dea
 answers, and two at 100,000 had 1,052 and 69,270. In the last, refusals alone filled the thread. Letting in a quarter as many while
 waits are long made no clear difference (0, 11 and 68 at 80,000), so we left it out. A cheaper refusal is the next thing to try.
 
+**It was not enough at full size.** Runs of nine seconds had served nearly all of 500,000 a second. At 8bef1fb we offered that for a
+whole minute, on a quiet machine whose closed loops had just peaked at 477,000 to 489,000. It served 140,000 a second. There were 8.3 million
+503s, 738,000 429s, 116,000 timeouts, 27,000 invokes whose worker was given up though no fault was injected, and **190,334 late or missing
+answers.** A front-end's CPU for each success rose from 33 to 111 µs and the generator's from 12 to 51, on the same cores. The short runs
+had hidden this. We have one run and no profile, so the cause is not known, and it is not fixed.
+
 ## From 286,000 a second upwards
 
 We had blamed the front-end's 16 µs in the kernel on links with tiny batches, and concluded that only an HTTP/2 server of
