@@ -127,9 +127,56 @@ seed or part of the workload changed, and the clients still make about 400 calls
 - **The recorder's cores** are taken from the nodes, and no check excuses its lag. But the audit no longer shows what
   happens when handlers wait on a service that shares their cores: the collapse above is the only record of that.
 
-## Rehearsals
+## The hour that was frozen
 
-Three runs are not in the table of results, all on a busy machine. Twenty namespaces on a timetable (`a432081`, 170 s)
+The last hour, on `8bef1fb`, broke four checks, and all in four minutes. In those the record has three holes, of 14, 6 and
+69 s, in which no client sent and the witness heard next to nothing. The audit deals no such fault. The host had stopped the whole
+virtual machine: its uptime fell over a minute behind the time of day, and at the end of the third hole its kernel logged
+`crng reseeded due to virtual machine fork`. The nodes' deadlines are on the clock that stopped, and the record is on the one that jumped.
+
+| Broken | Span a freeze | Sent within 3.2 s of the last thaw | Still broken, less the frozen time |
+|---|---|---|---|
+| 322 late answers | 319 | 3 | 11, which took up to 5.5 s; all came 5 to 6 s after the last thaw |
+| 232 runs past their lease | 232 | 0 | None; the longest took 3.9 s |
+| 6 gaps in service | 6 | 0 | None; the longest was 1.7 s |
+| 21 failed invokes | 0 | 21 | All |
+
+In the five seconds after that thaw there were also 240 answers of `OutOfCapacityException`, the only ones of the hour. All but two
+were for the function whose alias moves, which needs new sandboxes all the time. No check forbids them. From four seconds after
+the thaw the bystanders' invokes succeeded again.
+
+The subtraction explains the verdict and does not replace it. No excuse was added to the checks, and the hour was not run again.
+
+## Every earlier run
+
+The numbers in the last column are those of [the findings](../docs/promises.md#what-was-found). The first hour shared its machine
+with builds and up to two other audits, at load averages from 8 to 268.
+
+| Commit | Seed | Length | Calls | Faults | Broken |
+|---|---|---|---|---|---|
+| `0de98d0` | 1 | 200 s | 71,587 | 49 | Six checks; see 4 and 5 |
+| `8f0b191` | 1 | 200 s | 74,071 | 89 | None, but see 1 |
+| `8f0b191` | 2 | 200 s | 74,949 | 92 | 6 invokes failed with only stores and control down; see 1 |
+| `8f0b191` | 3 | 15 min | 350,801 | 458 | 4 events were refused; see 2 |
+| `e1789ed` | 1, 2, 3, 7758 | 200 s each | 306,798 | 404 | None |
+| `a432081` | 1 | 60 s | 22,907 | 24 | A worker's leak; see 6 |
+| `a432081` | 1 | 150 s | 58,085 | 61 | The same, and 2 calls with a revoked key ran; see 6 and 7 |
+| `ec483d9` | 2 | 12 min | 288,139 | 319 | NATS's memory, and a worker's creep; see 8 and 9 |
+| `ec483d9`, 20 real machines | 1 | 8 min | 187,289 | 110 | 8 invokes were not answered; see 9 |
+| `b9c450c`, 3 namespaces | 1 | 100 s | 34,533 | 12 | 20 late answers; see 10 |
+| `b9c450c` | 4 | 17 min | 401,299 | 479 | 73 late answers; see 10 |
+| `82c6ccd` | 1 | 60 s | 24,352 | 25 | None |
+| `da2fbbc` | 3 | 11 min | 254,484 | 306 | Stopped when the code changed. None of the checks that need no ending |
+| `0433764` | 3 | 60 min | 1,438,871 | 1,657 | 12 late answers and a refused drain; see 10 and 11 |
+| `7e4f662`, 20 real machines | 1 | 8 min | 189,896 | 110 | None |
+| `7e4f662` | 3 | An hour begun | | | No verdict: other work used up the machine's process IDs, and a client died. Three late answers by then |
+| `0fc2a4d` | 3 | 40 min | 960,253 | 1,100 | 5 invokes timed out; see 12 |
+| `8c5ea26`, on eight cores | 3 | 3 min | | | Stopped, with most invokes failing; see 12 |
+| `8c5ea26`, on eight cores, two of them the recorder's | 3 | 30 min | 713,601 | 820 | None |
+| `89629c2`, 3 namespaces | 1 | 100 s | 38,625 | 12 | None |
+| `2ab33ec`, on eight cores | 3 | 390 s | 154,487 | 194 | None |
+
+Three rehearsals are not in that table, all on a busy machine. Twenty namespaces on a timetable (`a432081`, 170 s)
 found only the revoked key. Seed 3 for 300 s, soon after that was fixed, found only the lingering sandboxes. Three
 namespaces (190 s) found nothing.
 
