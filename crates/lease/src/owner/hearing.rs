@@ -5,7 +5,6 @@ use std::time::Duration;
 use model::{HostId, HostOrder};
 
 use super::Owner;
-use super::ahead::IN_USE;
 use super::host_clock::HostClock;
 use super::member::MemberIndex;
 use super::seats::{Run, SeatId, State};
@@ -32,10 +31,9 @@ impl Owner {
             News::Free { seat, serial, holds } => {
                 let id = SeatId::new(index, seat);
                 if self.seats.get(id).is_some_and(|seat| seat.serial == serial) {
-                    // A sandbox that was to be evicted, and has been spared, is still among the first to go.
-                    let is_spared = holds != self.seats[id].state.version();
-                    let since = if is_spared { turn.now.earlier_by(IN_USE) } else { turn.now };
-                    let state = holds.map_or(State::Empty, |version| State::Idle { version, since });
+                    let (since, was_spared) = (turn.now, holds != self.seats[id].state.version());
+                    let state =
+                        holds.map_or(State::Empty, |version| State::Idle { version, since, was_spared });
                     match self.seats.set(id, serial, state) {
                         State::Leased(run) => {
                             self.work_off(run.claim.pool(), run.version, turn);
@@ -128,7 +126,7 @@ fn translate(state: SeatState, host_now: Time, now: Time) -> State {
     match state {
         SeatState::Empty => State::Empty,
         SeatState::Idle { version, since } => {
-            State::Idle { version, since: now.earlier_by(host_now - since) }
+            State::Idle { version, since: now.earlier_by(host_now - since), was_spared: false }
         }
         SeatState::Running { version, claim, end } => State::Leased(Run {
             version,

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use model::{FunctionId, Runs, TenantId, VersionId};
 
+use super::ahead::IN_USE;
 use super::member::MemberIndex;
 use crate::message::{Claim, Pool, SeatNumber, Serial};
 use crate::table::Table;
@@ -89,6 +90,8 @@ pub enum State {
     Idle {
         version: VersionId,
         since: Time,
+        /// It was to be evicted, by a start that was given up. Its keep-alive begins again, but it is not in use.
+        was_spared: bool,
     },
     /// Ordered ahead of any invoke. It can be leased, and the invoke then waits for the rest of its init.
     Starting {
@@ -201,7 +204,8 @@ impl Seats {
         // `may_go` is the costly part, so it is asked only about a seat that would be the oldest so far.
         let mut oldest = None;
         for (id, seat) in self.ids(member).zip(self.of(member)) {
-            if let State::Idle { version, since } = seat.state
+            if let State::Idle { version, since, was_spared } = seat.state
+                && let since = if was_spared { since.earlier_by(IN_USE) } else { since }
                 && oldest.is_none_or(|(earliest, _)| since < earliest)
                 && may_go(version, since)
             {

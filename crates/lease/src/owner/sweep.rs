@@ -73,7 +73,9 @@ impl Owner {
                 State::Leased(run) if run.holder.is_some() && turn.now - run.granted_at >= UNUSED_AFTER => {
                     self.revoke(id, turn);
                 }
-                State::Idle { version, since } | State::Starting { version, since } if member.is_heard() => {
+                State::Idle { version, since, .. } | State::Starting { version, since }
+                    if member.is_heard() =>
+                {
                     let is_draining = member.order.is_some();
                     let is_obsolete = cleared < MOST_CLEARED_A_ROUND && self.accounts.is_obsolete(version);
                     let has_expired = self.has_expired(id, turn.now - since) && !self.must_keep(version);
