@@ -78,7 +78,10 @@ impl Owner {
                 {
                     let is_draining = member.order.is_some();
                     let is_obsolete = cleared < MOST_CLEARED_A_ROUND && self.accounts.is_obsolete(version);
-                    let has_expired = self.has_expired(id, turn.now - since) && !self.must_keep(version);
+                    // An order may be long on its way, so a keep-alive begins only when the host says that it is ready.
+                    let is_ready = matches!(state, State::Idle { .. });
+                    let has_expired =
+                        is_ready && self.has_expired(id, turn.now - since) && !self.must_keep(version);
                     if is_draining || is_obsolete || has_expired {
                         cleared += 1;
                         self.seats.set(id, serial, State::Empty);
