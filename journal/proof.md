@@ -12,6 +12,7 @@ It does not look inside an owner, so it can't share an owner's mistake.
 | Run | Size | Result |
 |---|---|---|
 | `simulate --from 1000000 --seeds 100000`, at 12b4141 | 41 simulated days, 6.3 million faults and changes, 856,000 takeovers, 198 million invokes (48 million succeeded; most clients ask for more than their limit) | Nothing broken; 77 CPU-minutes |
+| `simulate --from 3000000 --seeds 40000`, at 7407950 | 16 simulated days, 2.5 million faults and changes | Nothing broken, after [two fixes](slow-starts.md#a-full-cell-emptied-itself) that these seeds found |
 | `check` | Seven scopes, 5.3 million distinct states | Nothing broken; about 3 CPU-minutes |
 
 ## What it found

@@ -175,6 +175,9 @@ above, so we can't say how much the window alone gave. The tunnels were still at
   slack. No function is over 5% of the profile; copying and allocating lead it. [More trimming](invoke-cost.md) gained about 5%.
 - **Waking threads.** At 10,000 invokes a second an invoke costs 406 µs, and at 286,000 it costs 75: nearly all of the
   difference is wake-ups and system calls that a batch shares. The same wake-ups set the lease's time.
-- **Real sandboxes on a crowded kernel.** With 4,000 on 4 cores, starts fell to about 50 a second. With 2,000, the top of
+- **An owner that falls behind loses more than its excess.** On a machine that kept 28% of its CPU, one offered 66,000 a second
+  served 24,000. Front-ends shed load, but nothing sheds an owner's queue; we suspect that it spends its time on acquires whose callers have
+  given up, and have not confirmed it.
+- **Real sandboxes on a crowded kernel** start at 200 to 300 a second on 8 cores. With 4,000 on 4 cores, starts fell to about 50 a second. With 2,000, the top of
   our share of the profile was `xas_load` and a contended mutex, which fits each mount costing more as memory cgroups
   multiply, but [it was the other way round](slow-starts.md). The machines' own memory scanner took up to another core.

@@ -117,7 +117,10 @@ died at the pace of invokes and were born at the pace of starts, and the dying s
 
 Now the old sandbox lives until the start has its turn, and gets its seat back if that never comes. The protocol needed nothing
 new, since a host already says what a freed seat holds. The owner counts such a sandbox as stale, or a stampede would soon have
-made every seat look recently used and been refused. A guess no longer evicts on a host that has a queue.
+made every seat look recently used and been refused. (We first did that by dating it ten seconds back, which also ended its
+keep-alive early. The 300 simulated seeds in `cargo test` passed; about one in 900 does not, 3000231 for one. It is now a mark on
+the seat. Seed 3024905 then showed an unrelated way to the same end: a guess whose order was delayed for a whole keep-alive was
+stopped as it began. A start no longer expires.) A guess no longer evicts on a host that has a queue.
 
 That stopped the emptying, and **refused more**, because the collapse had been making room. Starts were still too few: under 100 a
 second on a worker that was half idle. Sampling `/proc/PID/wchan` found the spawner, the one process that forks every init,
