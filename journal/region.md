@@ -169,6 +169,18 @@ Options:
 worker. It had a window of 5 ms, but also 27 front-ends of three threads, fewer connections from each generator, and the gains
 above, so we can't say how much the window alone gave. The tunnels were still at 70 to 88%, and the added p99 was 600 ms.
 
+## The collapse is older than the latest shedding
+
+We feared that [the last collapse](../docs/performance.md#on-one-machine) was new. So we offered one machine 520,000 a second
+(`--cases region --stretch 0.4`, with a window of 3 ms), taking turns. Neither commit holds, and three runs can't rank them.
+
+| | Served a second | Failed | Late or missing answers |
+|---|---|---|---|
+| 8c5ea26 | 282,000, 332,000, 334,000 | 40%, 31%, 29% | 1,608, 99,560, 46,393 |
+| 8bef1fb | 274,000, 281,000, 463,000 | 42%, 39%, 4% | 298,450, 44, 0 |
+
+In all six the lease's p99 was beyond its histogram.
+
 ## What limits us now
 
 - **The whole machine, at 62 µs an invoke,** of which the front-end has 32. Half a million would need every core full, with no
