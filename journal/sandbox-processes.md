@@ -67,3 +67,8 @@ That fix is from reading, and has no test of its own. The seventh run, with thes
 to end in 15 minutes, at a load of 20 to 500: 18 and 85 tests as root, the same as an ordinary user, and the systemd
 units. (A copy of it at a higher priority was stopped early, to spare the machine.) It is one pass, and nothing was
 done about the changes of owner: a host grows more patient only if they come less than 5 s apart.
+
+**At 8bef1fb it did not finish.** The crate's 20 tests passed as root, and then the hostile suite printed nothing for 19 minutes,
+with the emulator busy, until we stopped it. The host was running other tests. Since the last pass there are
+[several spawners](slow-starts.md#a-full-cell-emptied-itself) and the suite has been split into files; we don't know whether either is to blame.
+So that commit is untested as an ordinary user, and in part on Linux 6.1.
