@@ -54,8 +54,11 @@ function invoke(handler, event, done) {
   const succeed = (result) => finish(RESULT, () => JSON.stringify(result) ?? "null");
   const fail = (error) => finish(ERROR, () => report(error));
   const settle = (error, result) => (error == null ? succeed(result) : fail(error));
+  // As in Lambda, a result that waits for the loop to empty is not replaced by a later one.
+  let calledBack = false;
   const callback = (error, result) => {
-    if (finished) return;
+    if (finished || calledBack) return;
+    calledBack = true;
     if (error == null && context.callbackWaitsForEmptyEventLoop) whenLoopEmpties = () => succeed(result);
     else settle(error, result);
   };
@@ -79,8 +82,8 @@ function invoke(handler, event, done) {
     if (event.clientContext) context.clientContext = JSON.parse(event.clientContext);
     const returned = handler(event.payload ? JSON.parse(event.payload) : {}, context, callback);
     if (typeof returned?.then === "function") {
-      whenLoopEmpties = () => fail(fault("NodeJsExit", "The handler's promise can never be settled"));
-      returned.then(succeed, fail);
+      if (!calledBack) whenLoopEmpties = () => fail(fault("NodeJsExit", "The handler's promise can never be settled"));
+      returned.then((result) => calledBack || succeed(result), fail);
     } else if (returned !== undefined && handler.length < 3) {
       callback(null, returned);
     }

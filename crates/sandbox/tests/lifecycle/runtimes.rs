@@ -10,6 +10,7 @@ use crate::bench::{Bench, PATIENCE, error_type, invocation, invoke, result};
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![
         every_kind_of_handler_echoes_small_and_large_events,
+        a_node_handlers_first_answer_is_the_one_that_counts,
         handlers_see_their_context,
         output_is_attributed_to_the_request_that_printed_it,
         a_thrown_error_leaves_the_sandbox_usable,
@@ -52,6 +53,21 @@ async fn every_kind_of_handler_echoes_small_and_large_events(bench: &Bench) {
         for event in [json!({"seat": "Ü-14"}), json!("x".repeat(6_000_000)), json!([1])] {
             assert!(result(&invoke(&mut sandbox, event.clone()).await) == event, "{source}");
             assert!(sandbox.is_usable());
+        }
+    }
+}
+
+async fn a_node_handlers_first_answer_is_the_one_that_counts(bench: &Bench) {
+    for handler in [
+        "async (event, context, done) => { done(null, event) }",
+        "async (event, context, done) => { await null; done(null, event); return 'later' }",
+        "async (event, context, done) => { setTimeout(done, 1, null, 'later'); return event }",
+        "(event, context, done) => { done(null, event); done(null, 'later') }",
+        "(event, context, done) => { done(null, event); return new Promise(() => {}) }",
+    ] {
+        let mut sandbox = bench.start("app.js", &format!("exports.handler = {handler}")).await;
+        for number in 0..3 {
+            assert_eq!(result(&invoke(&mut sandbox, json!(number)).await), number, "{handler}");
         }
     }
 }
