@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use clap::builder::PossibleValuesParser;
 use proof::checking::{SCOPES, check};
 use proof::simulation::{simulate, sweep};
 
@@ -20,6 +21,7 @@ enum Command {
     Replay { seed: u64 },
     /// Visit every state of each small scope, or of the one named
     Check {
+        #[arg(value_parser = PossibleValuesParser::new(SCOPES.iter().map(|(name, _)| name)))]
         scope: Option<String>,
         /// How many of a scope's moves one history may hold, beyond what the tests allow
         #[arg(long, default_value_t = 1)]
@@ -43,4 +45,10 @@ fn main() -> ExitCode {
     };
     println!("{}", outcome.as_ref().map_or_else(String::as_str, |()| "No promise was broken."));
     if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+#[test]
+fn a_misspelt_scope_is_no_pass() {
+    let is_taken = |scope| Command::try_parse_from(["lanternfish-proof", "check", scope]).is_ok();
+    assert!(is_taken("takeover") && !is_taken("take-over"));
 }

@@ -10,12 +10,12 @@ fn every_clause_is_still_in_the_code() {
 
 #[test]
 fn the_loss_of_any_one_clause_is_noticed() {
-    let unnoticed: Vec<_> = CLAUSES.iter().filter(|clause| !is_missed(clause)).map(|it| it.name).collect();
+    let unnoticed: Vec<_> = CLAUSES.iter().filter(|clause| !is_noticed(clause)).map(|it| it.name).collect();
     assert!(unnoticed.is_empty(), "the proof still passes without {unnoticed:?}");
 }
 
 /// Runs the clause's witness in this same program, with the clause switched off.
-fn is_missed(Clause { name, witness, .. }: &Clause) -> bool {
+fn is_noticed(Clause { name, witness, .. }: &Clause) -> bool {
     let mut test = Command::new(env::current_exe().unwrap());
     let output =
         test.args(["--ignored", witness]).env("WITHOUT", name).env("RUST_BACKTRACE", "0").output().unwrap();
