@@ -70,7 +70,7 @@ async fn change_under_load(lab: &Lab, case: &str, fault: Option<Fault>) -> Resul
                 tokio::try_join!(
                     insist(async || lab.move_alias(&moved, &next).await),
                     insist(async || lab.reserve(&limited, 5).await),
-                    insist(async || lab.delete(&doomed).await),
+                    insist(async || lab.delete(&doomed).await.or_else(unless_gone)),
                 )?;
                 Ok((now_us() - start.plus_us(FAULT_AT_S)) as f64 / 1e3)
             };
@@ -93,12 +93,14 @@ async fn change_under_load(lab: &Lab, case: &str, fault: Option<Fault>) -> Resul
 async fn insist(change: impl AsyncFn() -> Result<()>) -> Result<()> {
     let deadline_us = now_us() + micros(60.0);
     while let Err(error) = change().await {
-        // An earlier try at deleting took effect after all.
-        if error.downcast_ref().is_some_and(|refusal: &Refusal| refusal.status == 404) {
-            break;
-        }
         ensure!(now_us() < deadline_us, error);
         clock::sleep(0.05).await;
     }
     Ok(())
+}
+
+/// An earlier try at deleting took effect after all.
+fn unless_gone(error: anyhow::Error) -> Result<()> {
+    let is_gone = error.downcast_ref().is_some_and(|refusal: &Refusal| refusal.status == 404);
+    if is_gone { Ok(()) } else { Err(error) }
 }
