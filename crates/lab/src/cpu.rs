@@ -75,12 +75,19 @@ impl Stat {
 
 #[test]
 fn a_dead_grandchild_still_counts() {
-    let me = [std::process::id() as i32];
-    let others_us = || of_trees_us(&me) - of_lab_us();
-    let before_us = others_us();
-    std::process::Command::new("sh")
-        .args(["-c", "(ulimit -t 1; while :; do :; done); true"])
-        .output()
-        .unwrap();
-    assert!(others_us() - before_us > 800_000.0);
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+
+    // The grandchild spins until the kernel has charged it 80 ticks, however long that takes.
+    let spin =
+        "until [ $((${14:-0} + ${15:-0})) -ge 80 ]; do read -r stat </proc/self/stat; set -- $stat; done";
+    let script = format!("( ({spin}); true ); echo; read -r _");
+    let mut command = Command::new("sh");
+    let mut root =
+        command.args(["-c", &script]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    root.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+
+    let pids = [root.id() as i32];
+    assert!(of_trees_us(&pids) - of_processes_us(&pids) >= 800_000.0);
+    root.wait().unwrap();
 }

@@ -1,4 +1,4 @@
-//! Header compression (RFC 7541), for a client that wants only the status and whether the function failed.
+//! Header compression (RFC 7541), for a client that wants only the status, a function's error and an event's ID.
 
 use std::collections::VecDeque;
 
