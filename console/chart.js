@@ -7,7 +7,7 @@ const SHORTEST_S = 60;
 const HEIGHT = 100;
 
 /**
- * `lines` maps a name to `[colour, valueOf(point)]`; the first is filled, and one named "limit" is dashed.
+ * `lines` maps a name to `[colour, field of a point]`; the first is filled, and one named "limit" is dashed.
  * Gives the element, whose `draw` takes a Map from Unix seconds to points. A second with no value is a gap.
  */
 export function chart(title, lines, format = count) {
@@ -18,8 +18,8 @@ export function chart(title, lines, format = count) {
     points = fresh;
     const last = points.size ? Math.max(...points.keys()) : 0;
     const span = Math.min(HISTORY_S, Math.max(SHORTEST_S, last - Math.min(last, ...points.keys())));
-    const series = Object.entries(lines).map(([name, [colour, valueOf]]) => {
-      const at = (_, x) => (points.has(last - span + x) ? (valueOf(points.get(last - span + x)) ?? null) : null);
+    const series = Object.entries(lines).map(([name, [colour, field]]) => {
+      const at = (_, x) => points.get(last - span + x)?.[field] ?? null;
       return { name, colour, values: Array.from({ length: span + 1 }, at) };
     });
     const top = ceiling(series);

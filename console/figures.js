@@ -77,14 +77,13 @@ function total(tallies) {
 
 /** A function with no concurrency of its own shares its limit, so its chart shows all that counts against it. */
 export function charts(sharesLimit) {
-  const line = (colour, field) => [colour, (point) => point[field]];
-  const others = sharesLimit && { "with others": line("violet", "shared") };
+  const others = sharesLimit && { "with others": ["violet", "shared"] };
   return [
-    chart("Invokes", { "a second": line("blue", "invokes") }),
-    chart("Concurrency", { running: line("amber", "running"), ...others, limit: line("grey", "limit") }),
-    chart("Wait", { mean: line("green", "wait_ms"), longest: line("grey", "longest_ms") }, milliseconds),
-    chart("Errors", { failed: line("red", "errors"), "not run (503)": line("violet", "unserved") }),
-    chart("Throttles", { "a second": line("orange", "throttles") }),
-    chart("Cold starts", { "a second": line("ice", "cold_starts") }),
+    chart("Invokes", { "a second": ["blue", "invokes"] }),
+    chart("Concurrency", { running: ["amber", "running"], ...others, limit: ["grey", "limit"] }),
+    chart("Wait", { mean: ["green", "wait_ms"], longest: ["grey", "longest_ms"] }, milliseconds),
+    chart("Errors", { failed: ["red", "errors"], "not run (503)": ["violet", "unserved"] }),
+    chart("Throttles", { "a second": ["orange", "throttles"] }),
+    chart("Cold starts", { "a second": ["ice", "cold_starts"] }),
   ];
 }

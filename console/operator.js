@@ -9,11 +9,10 @@ const MOST_ROWS = 8;
 
 export function operatorView(signal) {
   const [title, map, busiest, backlogs, takeovers] = ["div.title", "div", "div", "div", "div"].map((tag) => h(tag));
-  const line = (colour, field) => [colour, (point) => point[field]];
   const plots = [
-    chart("Leases", { "a second": line("blue", "rate") }),
-    chart("Sandboxes", { running: line("amber", "running"), resident: line("grey", "resident") }),
-    chart("Events", { queued: line("violet", "queued"), dead: line("red", "dead") }),
+    chart("Leases", { "a second": ["blue", "rate"] }),
+    chart("Sandboxes", { running: ["amber", "running"], resident: ["grey", "resident"] }),
+    chart("Events", { queued: ["violet", "queued"], dead: ["red", "dead"] }),
   ];
   const [points, changes] = [new Map(), []];
   let [before, shards] = [[], []];
