@@ -11,6 +11,9 @@ use super::events::Shard;
 /// IDs they have been given.
 const FOR_WORKERS: [&str; 2] = ["$JS.API.DIRECT.GET.CODE.code.*.*", "log.>"];
 
+/// How long either end waits for the other, at most.
+pub(super) const LONGEST_HANDSHAKE: Duration = Duration::from_secs(8);
+
 /// Which writes a server takes.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Admits {
@@ -41,6 +44,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
             "cert_file": config.credentials_dir.join(wire::CERTIFICATE_FILE),
             "key_file": config.credentials_dir.join(wire::KEY_FILE),
             "verify_and_map": true,
+            "timeout": LONGEST_HANDSHAKE.as_secs(),
         },
         "accounts": {
             "store": {

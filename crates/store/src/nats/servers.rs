@@ -22,6 +22,9 @@ use super::session::Session;
 
 const REDIAL: Duration = Duration::from_millis(100);
 const KNOCKS_AT_ONCE: u32 = 10;
+/// Short, because a cut may have swallowed it. It doubles with each failure: hanging up on a server that is only
+/// slow wastes its work, and when every node does so it never gets any faster.
+const FIRST_HANDSHAKE: Duration = Duration::from_secs(1);
 
 /// One connection to each server, in the topology's order.
 #[derive(Clone)]
@@ -134,10 +137,11 @@ pub(super) struct Login {
 
 async fn keep_connected(address: SocketAddr, login: Arc<Login>, publish: watch::Sender<Option<Session>>) {
     let mut complained = false;
+    let mut patience = FIRST_HANDSHAKE;
     while !publish.is_closed() {
-        match prepare(address, &login).await {
+        match prepare(address, &login, patience).await {
             Ok(session) => {
-                complained = false;
+                (complained, patience) = (false, FIRST_HANDSHAKE);
                 publish.send_replace(Some(session.clone()));
                 tokio::select! {
                     () = session.closed() => tracing::warn!(%address, "lost a NATS server"),
@@ -145,10 +149,12 @@ async fn keep_connected(address: SocketAddr, login: Arc<Login>, publish: watch::
                 }
                 publish.send_replace(None);
             }
-            Err(error) if !std::mem::replace(&mut complained, true) => {
-                tracing::warn!(%address, "can't use a NATS server yet: {error:#}");
+            Err(error) => {
+                if !std::mem::replace(&mut complained, true) {
+                    tracing::warn!(%address, "can't use a NATS server yet: {error:#}");
+                }
+                patience = (patience * 2).min(config::LONGEST_HANDSHAKE);
             }
-            Err(_) => {}
         }
         tokio::select! {
             () = until_listening(address) => {}
@@ -165,8 +171,8 @@ async fn until_listening(address: SocketAddr) {
     while !matches!(answers.next().await, Some(Ok(Ok(_)))) {}
 }
 
-async fn prepare(address: SocketAddr, login: &Login) -> Result<Session> {
-    let session = Session::open(address, login).await?;
+async fn prepare(address: SocketAddr, login: &Login, patience: Duration) -> Result<Session> {
+    let session = Session::open(address, login, patience).await?;
     for stream in &login.streams {
         within(Duration::from_secs(5), session.ensure_stream(stream)).await?;
     }

@@ -65,7 +65,7 @@ const STREAM_DIFFERS: u32 = 10058;
 const YEAR_2200_MS: u64 = 7_258_118_400_000;
 
 impl Session {
-    pub async fn open(address: SocketAddr, login: &Login) -> Result<Self> {
+    pub async fn open(address: SocketAddr, login: &Login, patience: Duration) -> Result<Self> {
         // The library has no switch for reconnecting, so we let it log in only once.
         let used = AtomicBool::new(false);
         let log_in_once = move |_nonce| {
@@ -85,7 +85,7 @@ impl Session {
             .add_root_certificates(credential(wire::AUTHORITY_FILE))
             .add_client_certificate(credential(wire::CERTIFICATE_FILE), credential(wire::KEY_FILE))
             .custom_inbox_prefix(&login.inbox_prefix)
-            .connection_timeout(Duration::from_secs(1))
+            .connection_timeout(patience)
             .ping_interval(Duration::from_secs(1))
             .request_timeout(None)
             .event_callback(move |event| {

@@ -4,3 +4,4 @@ mod code;
 mod cuts;
 mod harness;
 mod logs;
+mod slow;
