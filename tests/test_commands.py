@@ -92,6 +92,23 @@ def test_deploy_applies_the_settings_and_opens_a_url(cli, folder):
     assert (deployed["version"], browse("GET", deployed["url"]).json()) == ("2", ["256", "Hello"])
 
 
+def test_deploy_closes_the_url_that_the_settings_no_longer_declare_and_no_other(tenant, cli, folder):
+    cli("init")
+    settings = folder / "lanternfish.toml"
+    without_url = settings.read_text()
+    settings.write_text(without_url.replace("# url =", "url ="))
+    live, staging = cli("deploy")["url"], cli("deploy", "--alias", "staging")["url"]
+    settings.write_text(without_url)
+
+    closing = tenant.cli("deploy", "--json", cwd=folder)
+
+    assert f"Closed {live}" in closing.stderr
+    assert [json.loads(closing.stdout)[field] for field in ("url", "closed_url")] == [None, live]
+    assert browse("GET", live).status in (403, 404)
+    eventually(lambda: browse("GET", staging).status == 200)
+    assert cli("deploy")["closed_url"] is None
+
+
 def test_rollback_ends_a_canary_and_passes_over_what_was_rolled_back_before(tenant, cli, folder):
     cli("init")
 

@@ -8,11 +8,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use http::Method;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
-use serde_json::{Value, json};
+use serde::Deserialize;
+use serde_json::json;
 
 use super::lambda::{self, Alias, Configuration, FUNCTIONS, ROLE, if_found};
 use super::pack;
-use super::project::{Access, Project};
+use super::project::{Access, PROJECT_FILE, Project};
 use crate::api::{Api, plain_name};
 use crate::output::{Output, say};
 
@@ -49,17 +50,28 @@ impl Deploy {
         let expected = json!({ "RevisionId": latest.revision_id });
         let published: Configuration =
             api.call(Method::POST, &format!("{FUNCTIONS}/{name}/versions"), &expected).await?;
+        // Before the alias moves, so that code which is meant to have no URL is never served by one.
+        let closed_url = if project.url.is_none() { close_url(&api, name, alias).await? } else { None };
+        if let Some(url) = &closed_url {
+            progress.suspend(|| eprintln!("Closed {url}, as {PROJECT_FILE} has no `url`."));
+        }
         progress.set_message(format!("Moving {alias}"));
         let moved = Alias::point(&api, name, alias, &published.version, self.canary).await?;
         let url = match project.url {
             Some(access) => Some(open_url(&api, name, alias, access).await?),
-            None => if_found(api.get(&url_path(name, alias)).await)?,
+            None => None,
         };
         progress.finish_and_clear();
 
-        let url = url.as_ref().and_then(|url: &Value| url["FunctionUrl"].as_str());
         let version = &published.version;
-        let summary = json!({ "function": name, "version": version, "alias": alias, "zip_bytes": zip.len(), "url": url });
+        let summary = json!({
+            "function": name,
+            "version": version,
+            "alias": alias,
+            "zip_bytes": zip.len(),
+            "url": url,
+            "closed_url": closed_url,
+        });
         self.output.print(&summary, || {
             say!("Deployed version {version} ({size}). {name}:{alias} runs {}.", moved.route());
             url.inspect(|url| say!("{url}"));
@@ -96,16 +108,31 @@ async fn upload(api: &Api, project: &Project, zip: &[u8]) -> Result<Configuratio
     api.call(Method::PUT, &format!("{function}/code"), &code).await
 }
 
-async fn open_url(api: &Api, function: &str, alias: &str, access: Access) -> Result<Value> {
+async fn open_url(api: &Api, function: &str, alias: &str, access: Access) -> Result<String> {
     let settings = match access {
         Access::Public => json!({ "AuthType": "NONE" }),
         Access::Signed => json!({ "AuthType": "AWS_IAM" }),
     };
     let path = url_path(function, alias);
-    match if_found(api.call(Method::PUT, &path, &settings).await)? {
-        Some(url) => Ok(url),
-        None => api.call(Method::POST, &path, &settings).await,
-    }
+    let opened: UrlConfig = match if_found(api.call(Method::PUT, &path, &settings).await)? {
+        Some(updated) => updated,
+        None => api.call(Method::POST, &path, &settings).await?,
+    };
+    Ok(opened.function_url)
+}
+
+/// Returns the URL that the alias had, however it was made.
+async fn close_url(api: &Api, function: &str, alias: &str) -> Result<Option<String>> {
+    let path = url_path(function, alias);
+    let Some(open) = if_found::<UrlConfig>(api.get(&path).await)? else { return Ok(None) };
+    if_found(api.delete(&path).await)?;
+    Ok(Some(open.function_url))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct UrlConfig {
+    function_url: String,
 }
 
 fn url_path(function: &str, alias: &str) -> String {
