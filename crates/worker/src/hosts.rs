@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use lease::message::{FromWorker, Incarnation, Lease, Refusal, SeatNumber, SeatState, Serial, ToHost};
-use lease::{HostEffect, Time};
+use lease::{HostEffect, Seating, Time};
 use model::{HostId, Node, PlacementId, Version, VersionId};
 use rustc_hash::FxHashMap;
 
@@ -45,11 +45,16 @@ impl<S: Sandbox> Hosts<S> {
         Self(RefCell::new(State { starter, hosts, placements: FxHashMap::default(), effects: Vec::new() }))
     }
 
-    /// Admits a lease and gives it what the seat holds, which may be of another version.
-    pub fn admit(&self, lease: &Lease, can_start: bool, now: Time) -> Result<Option<Occupant<S>>, Refusal> {
+    /// Admits a lease and gives it what the seat holds, with the host's word on whether it may run there.
+    pub fn admit(
+        &self,
+        lease: &Lease,
+        can_start: bool,
+        now: Time,
+    ) -> Result<(Seating, Option<Occupant<S>>), Refusal> {
         let admit = |host: &mut Host<S>, out: &mut _| {
-            host.protocol.admit(lease, can_start, now, out)?;
-            Ok(host.seats[usize::from(lease.seat)].take())
+            let seating = host.protocol.admit(lease, can_start, now, out)?;
+            Ok((seating, host.seats[usize::from(lease.seat)].take()))
         };
         self.on_host(lease.host, admit).unwrap_or(Err(Refusal::Stale))
     }

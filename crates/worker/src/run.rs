@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use lease::Time;
 use lease::message::{Refusal, Reply, Run};
+use lease::{Seating, Time};
 use model::Outcome;
 
 use crate::backend::{Backend, Failure, Sandbox};
@@ -19,8 +19,8 @@ impl<B: Backend> Worker<B> {
         let worker = self.clone();
         async move {
             let result = match admitted {
-                Ok(mut seat) => {
-                    let result = worker.run_in(&mut seat, &run, arrived, deadline).await;
+                Ok((seating, mut seat)) => {
+                    let result = worker.run_in(&mut seat, seating, &run, arrived, deadline).await;
                     worker.hosts.finish(&run.lease, seat);
                     result
                 }
@@ -45,12 +45,18 @@ impl<B: Backend> Worker<B> {
     async fn run_in(
         self: &Rc<Self>,
         seat: &mut Option<Occupant<B::Sandbox>>,
+        seating: Seating,
         run: &Run,
         arrived: Time,
         deadline: Time,
     ) -> Result<Outcome, Failure> {
         let version = run.lease.version;
-        let occupant = seat.take_if(|occupant| occupant.version() == version).and_then(Occupant::if_usable);
+        // A warm seat's sandbox may have died unnoticed, and then needs a start like any other.
+        let occupant = seat.take_if(|_| seating == Seating::Warm).and_then(Occupant::if_usable);
+        assert!(
+            occupant.as_ref().is_none_or(|held| held.version() == version),
+            "a warm seat holds other code"
+        );
         let is_cold = !matches!(occupant, Some(Occupant::Ready(..)));
         let mut sandbox = match (occupant, &run.start) {
             (Some(Occupant::Ready(_, sandbox)), _) => sandbox,
