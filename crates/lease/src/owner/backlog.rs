@@ -11,9 +11,10 @@ use std::time::Duration;
 use model::VersionId;
 
 use super::Owner;
-use super::grant::{Place, WARM_CHOICES};
+use super::grant::Place;
 use crate::message::*;
 use crate::placement::Turn;
+use crate::spread::Spread;
 use crate::table::Table;
 use crate::{CallerId, Effect, Time};
 
@@ -38,6 +39,8 @@ pub struct Backlog {
 struct Waiter {
     caller: CallerId,
     acquire: Acquire,
+    /// Its pool's, when it arrived.
+    limit: u32,
     until: Time,
 }
 
@@ -90,9 +93,12 @@ impl Owner {
             for (_, queue) in self.backlog.queues.remove(&pool).unwrap_or_default().drain() {
                 queue.into_iter().for_each(|waiter| self.serve(waiter, turn));
             }
-        } else if let Some(patience) = patience.filter(|_| self.is_worth_waiting(version)) {
-            let waiter =
-                Waiter { caller, acquire, until: turn.now + patience.min(timeout / SHARE_OF_TIMEOUT) };
+        } else if let Some(patience) = patience {
+            let until = turn.now + patience.min(timeout / SHARE_OF_TIMEOUT);
+            let waiter = Waiter { caller, acquire, limit: wish.limit, until };
+            if !self.is_worth_waiting(&waiter, pool, version, turn) {
+                return Some(waiter.acquire);
+            }
             self.backlog.queues.entry(pool).or_default().entry(version).or_default().push_back(waiter);
             return None;
         }
@@ -103,9 +109,9 @@ impl Owner {
     pub(super) fn work_off(&mut self, pool: Pool, version: VersionId, turn: &mut Turn) {
         let Some(mut queues) = self.backlog.queues.remove(&pool) else { return };
         if let Some(queue) = queues.get_mut(&version) {
-            while let Some(waiter) =
-                queue.pop_front_if(|waiter| turn.now >= waiter.until || !self.is_worth_waiting(version))
-            {
+            while let Some(waiter) = queue.pop_front_if(|waiter| {
+                turn.now >= waiter.until || !self.is_worth_waiting(waiter, pool, version, turn)
+            }) {
                 self.serve(waiter, turn);
             }
             if queue.is_empty() {
@@ -132,9 +138,11 @@ impl Owner {
         }
     }
 
-    /// True if the version has no sandbox to spare, and one that may come free.
-    fn is_worth_waiting(&self, version: VersionId) -> bool {
-        let mut hosts = self.seats.idle(version).take(WARM_CHOICES).map(|id| &self.members[id.member()]);
-        self.seats.stock(version).running > 0 && !hosts.any(|host| host.takes_leases() && !host.shunned)
+    /// True if a grant now would not be of a warm sandbox, and one may come free.
+    fn is_worth_waiting(&self, waiter: &Waiter, pool: Pool, version: VersionId, turn: &Turn) -> bool {
+        let is_allowed = self.allowed_hosts(pool, Spread::new(pool, waiter.limit, self.ring.len()), turn);
+        let is_trusted = self.trusted_hosts(waiter.caller, turn);
+        self.seats.stock(version).running > 0
+            && self.warm_seat(version, |index| is_allowed(index) && is_trusted(index)).is_none()
     }
 }

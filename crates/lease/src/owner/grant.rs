@@ -16,7 +16,7 @@ use crate::time::{LEASE_SLACK, surely_over};
 use crate::{CallerId, Effect, Time};
 
 /// How many idle seats are looked at before a cold start is preferred.
-pub const WARM_CHOICES: usize = 256;
+const WARM_CHOICES: usize = 256;
 /// How many hosts with an empty seat are compared for a cold start.
 const COLD_CHOICES: usize = 4;
 /// A version is a hog beside another if it has twice as many sandboxes, and this many more.
@@ -206,36 +206,51 @@ impl Owner {
         dice: u32,
         turn: &Turn,
     ) -> Result<(SeatId, bool), Denial> {
-        let usage = self.seats.usage(wish.claim.pool());
-        let is_allowed = |index: MemberIndex| {
+        let version = wish.version.id;
+        let is_allowed = self.allowed_hosts(wish.claim.pool(), spread, turn);
+        let is_trusted = self.trusted_hosts(caller, turn);
+        let hosts = || spread.positions(dice).map(|position| self.ring[position]);
+        let among = |fit: &dyn Fn(MemberIndex) -> bool| match self.warm_seat(version, fit) {
+            Some(id) => Some((id, false)),
+            None => self.cold_seat(version, hosts(), fit, turn.now).map(|id| (id, true)),
+        };
+        // A host that callers complain of is chosen last, but chosen (rule 7).
+        match among(&|index| is_allowed(index) && is_trusted(index)).or_else(|| among(&is_allowed)) {
+            Some(choice) => Ok(choice),
+            None if hosts().any(is_allowed) => Err(Denial::Because(InvokeError::OutOfCapacity)),
+            None => Err(Denial::NotNow),
+        }
+    }
+
+    /// Whether a host may be given another of the pool's runs.
+    pub(super) fn allowed_hosts(
+        &self,
+        pool: Pool,
+        spread: Spread,
+        turn: &Turn,
+    ) -> impl Fn(MemberIndex) -> bool {
+        let usage = self.seats.usage(pool);
+        move |index| {
             let member = &self.members[index];
             let allowance = member.position.map_or(0, |position| spread.allowance_at(position));
             member.takes_leases()
                 && member.clock.is_known(turn.now)
                 && usage.map_or(0, |usage| usage.by_host.count(&index)) < allowance
-        };
+        }
+    }
+
+    /// Whether a host is free of complaints, from callers at large and from this one.
+    pub(super) fn trusted_hosts(&self, caller: CallerId, turn: &Turn) -> impl Fn(MemberIndex) -> bool {
         let unreachable = turn.unreachable.get(&caller);
-        let is_trusted = |index: MemberIndex| {
+        move |index| {
             let member = &self.members[index];
             !member.shunned
                 && !unreachable.zip(member.worker).is_some_and(|(all, worker)| all.contains(&worker))
-        };
-        let hosts = || spread.positions(dice).map(|position| self.ring[position]);
-        let among = |fit: &dyn Fn(MemberIndex) -> bool| {
-            let warm = self.seats.idle(wish.version.id).take(WARM_CHOICES).find(|id| fit(id.member()));
-            warm.map(|id| (id, false))
-                .or_else(|| Some((self.cold_seat(wish.version.id, hosts(), fit, turn.now)?, true)))
-        };
-        // A host that callers complain of is chosen last, but chosen (rule 7).
-        among(&|index| is_allowed(index) && is_trusted(index)).or_else(|| among(&is_allowed)).ok_or_else(
-            || {
-                if hosts().any(is_allowed) {
-                    Denial::Because(InvokeError::OutOfCapacity)
-                } else {
-                    Denial::NotNow
-                }
-            },
-        )
+        }
+    }
+
+    pub(super) fn warm_seat(&self, version: VersionId, fit: impl Fn(MemberIndex) -> bool) -> Option<SeatId> {
+        self.seats.idle(version).take(WARM_CHOICES).find(|id| fit(id.member()))
     }
 
     /// The best of a few hosts: one that need not evict, and then one with the least starting and running.
