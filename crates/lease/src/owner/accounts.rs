@@ -32,7 +32,7 @@ pub struct Accounts {
 #[derive(Clone, Debug, Hash)]
 pub struct Terms {
     pub account: Arc<Account>,
-    pub shared_limit: u32,
+    shared_limit: u32,
     /// Functions that have given up their reserved concurrency, and may still have runs from before.
     pub lapsed: Vec<FunctionId>,
     /// The runs of the shared pool that may be left in the partition that the tenant came from.
@@ -40,6 +40,16 @@ pub struct Terms {
 }
 
 impl Terms {
+    pub fn claim(&self, function: &Function) -> Claim {
+        let reserved = function.reserved_concurrency.is_some();
+        Claim { tenant: self.account.tenant.id, function: function.id, reserved }
+    }
+
+    /// That of the pool which the function runs in.
+    pub fn limit(&self, function: &Function) -> u32 {
+        function.reserved_concurrency.unwrap_or(self.shared_limit)
+    }
+
     /// The most runs that a function's pool may have in the partition that the tenant came from (rule 11).
     pub fn left_behind(&self, function: &Function) -> u32 {
         let own = self.account.left_behind().and_then(|left| left.runs.get(&function.id));
@@ -96,7 +106,7 @@ impl Accounts {
         self.in_force.get(&tenant)
     }
 
-    pub fn len(&self) -> usize {
+    pub fn tenants(&self) -> usize {
         self.in_force.len()
     }
 
@@ -190,10 +200,7 @@ impl Accounts {
     }
 
     fn note_provisions(&mut self, terms: &Terms, function: &Function) {
-        let reserved = function.reserved_concurrency;
-        let claim =
-            Claim { tenant: terms.account.tenant.id, function: function.id, reserved: reserved.is_some() };
-        let (pool, limit) = (claim.pool(), reserved.unwrap_or(terms.shared_limit));
+        let (pool, limit) = (terms.claim(function).pool(), terms.limit(function));
         for (qualifier, provisioned) in &function.provisioned {
             for (version, share) in function.share_out(&qualifier.as_str().into(), provisioned.sandboxes) {
                 let none = Provision { version: version.clone(), sandboxes: 0, pool, limit };

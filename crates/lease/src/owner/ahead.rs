@@ -163,7 +163,7 @@ impl Owner {
             };
             self.ahead.next_host = self.ahead.next_host.wrapping_add(skipped + 1);
             let serial = Serial(self.seats[id].serial.0 + 1);
-            self.seats.set(id, serial, State::Starting { version: version.id, since: turn.now });
+            self.seats.set(id, serial, State::Starting { version: version.id });
             self.order(
                 id.member(),
                 Order::Prepare { seat: id.number, serial, version: version.clone() },

@@ -138,9 +138,7 @@ impl Owner {
         let version = function
             .resolve(target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST), *dice)
             .ok_or(NOT_FOUND)?;
-        let reserved = function.reserved_concurrency;
-        let claim = Claim { tenant: target.tenant, function: function.id, reserved: reserved.is_some() };
-        Ok(Wish { terms, function, version, claim, limit: reserved.unwrap_or(terms.shared_limit) })
+        Ok(Wish { terms, function, version, claim: terms.claim(function), limit: terms.limit(function) })
     }
 
     fn admit(&self, wish: &Wish, place: Place, turn: &Turn) -> Result<(), Setback> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{HostId, HostOrder};
+use model::{HostId, HostOrder, VersionId};
 
 use super::Owner;
 use super::host_clock::HostClock;
@@ -17,7 +17,7 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 impl Owner {
     pub fn hear(&mut self, message: FromHost, turn: &mut Turn) {
-        let index = self.member(message.host, turn);
+        let index = self.enrol(message.host, turn);
         let member = &self.members[index];
         if message.epoch > Some(self.epoch) || member.order == Some(HostOrder::Retire) {
             return;
@@ -28,24 +28,7 @@ impl Owner {
             _ if !follows_us => {}
             News::Report(report) => self.report(index, message.incarnation, report, turn),
             _ if member.reported != Some(message.incarnation) => {}
-            News::Free { seat, serial, holds } => {
-                let id = SeatId::new(index, seat);
-                if self.seats.get(id).is_some_and(|seat| seat.serial == serial) {
-                    let (since, was_spared) = (turn.now, holds != self.seats[id].state.version());
-                    let state =
-                        holds.map_or(State::Empty, |version| State::Idle { version, since, was_spared });
-                    match self.seats.set(id, serial, state) {
-                        State::Leased(run) => {
-                            self.work_off(run.claim.pool(), run.version, turn);
-                            self.serve_waiters(run.claim.pool(), turn);
-                        }
-                        State::Starting { version, .. } if holds != Some(version) => {
-                            self.ahead.start_failed(version, turn.now);
-                        }
-                        _ => {}
-                    }
-                }
-            }
+            News::Free { seat, serial, holds } => self.freed(SeatId::new(index, seat), serial, holds, turn),
             News::Recounted { pool, round } => self.recounted(index, pool, round, turn),
         }
     }
@@ -59,6 +42,23 @@ impl Owner {
     pub(super) fn fence(&mut self, index: MemberIndex, turn: &mut Turn) {
         self.members[index].called_at = Some(turn.now);
         self.order(index, Order::Fence { call: self.members[index].call, stamp: turn.now }, turn);
+    }
+
+    fn freed(&mut self, id: SeatId, serial: Serial, holds: Option<VersionId>, turn: &mut Turn) {
+        let Some(seat) = self.seats.get(id).filter(|seat| seat.serial == serial) else { return };
+        let was_spared = holds != seat.state.version();
+        let state =
+            holds.map_or(State::Empty, |version| State::Idle { version, since: turn.now, was_spared });
+        match self.seats.set(id, serial, state) {
+            State::Leased(run) => {
+                self.work_off(run.claim.pool(), run.version, turn);
+                self.serve_waiters(run.claim.pool(), turn);
+            }
+            State::Starting { version } if holds != Some(version) => {
+                self.ahead.start_failed(version, turn.now)
+            }
+            _ => {}
+        }
     }
 
     fn heartbeat(&mut self, index: MemberIndex, from: &FromHost, heartbeat: Heartbeat, turn: &mut Turn) {

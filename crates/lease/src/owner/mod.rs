@@ -176,7 +176,7 @@ impl Owner {
 
     fn adopt_roster(&mut self, turn: &Turn) {
         let ring = spread::ring(&self.catalog.cell(self.partition).cell.roster);
-        self.ring = ring.into_iter().map(|host| self.member(host, turn)).collect();
+        self.ring = ring.into_iter().map(|host| self.enrol(host, turn)).collect();
         for member in &mut self.members {
             (member.position, member.leaving) = (None, false);
         }
@@ -185,7 +185,8 @@ impl Owner {
         }
     }
 
-    fn member(&mut self, host: HostId, turn: &Turn) -> MemberIndex {
+    /// Finds the host among the members, or adds it.
+    fn enrol(&mut self, host: HostId, turn: &Turn) -> MemberIndex {
         self.member_index.get(&host).copied().unwrap_or_else(|| {
             let index = self.seats.add_host();
             self.members.push(Member::new(host, turn.awake));

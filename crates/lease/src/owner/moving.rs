@@ -18,7 +18,7 @@ use crate::placement::Turn;
 /// Nobody serves a tenant between our last lease and the write, so etcd must have answered this recently.
 const ETCD_SEEN_WITHIN: Duration = Duration::from_millis(200);
 /// An invoke at its tenant's limit may wait this much longer for a slot that a run has freed here.
-const RECOUNT_EVERY: Duration = Duration::from_millis(25);
+const COUNT_DOWN_EVERY: Duration = Duration::from_millis(25);
 
 impl Owner {
     /// Until we know of every lease that any owner of this partition has granted, nobody leaves.
@@ -49,7 +49,7 @@ impl Owner {
 
     /// A write that changes the roster always does this, as a cell without hosts may never have another owner.
     fn count_down(&mut self, write: &mut CellWrite, turn: &Turn) {
-        let is_due = turn.now - self.recorder.counted_down_at >= RECOUNT_EVERY;
+        let is_due = turn.now - self.recorder.counted_down_at >= COUNT_DOWN_EVERY;
         if !is_due && write.cell.roster == self.catalog.cell(self.partition).cell.roster {
             return;
         }

@@ -96,7 +96,6 @@ pub enum State {
     /// Ordered ahead of any invoke. It can be leased, and the invoke then waits for the rest of its init.
     Starting {
         version: VersionId,
-        since: Time,
     },
     Leased(Run),
 }
@@ -105,7 +104,7 @@ impl State {
     pub fn version(self) -> Option<VersionId> {
         match self {
             Self::Empty => None,
-            Self::Idle { version, .. } | Self::Starting { version, .. } => Some(version),
+            Self::Idle { version, .. } | Self::Starting { version } => Some(version),
             Self::Leased(run) => Some(run.version),
         }
     }
@@ -247,7 +246,7 @@ impl Seats {
                 self.empty -= 1;
             }
             State::Idle { version, .. } => self.unlink(id, version).idle -= 1,
-            State::Starting { version, .. } => self.unlink(id, version).starting -= 1,
+            State::Starting { version } => self.unlink(id, version).starting -= 1,
             State::Leased(run) => self.uncount(id.member(), &run),
         }
         match state {
@@ -259,7 +258,7 @@ impl Seats {
                 let stock = self.append(id, version);
                 (stock.first, stock.idle) = (Some(id), stock.idle + 1);
             }
-            State::Starting { version, .. } => self.append(id, version).starting += 1,
+            State::Starting { version } => self.append(id, version).starting += 1,
             State::Leased(run) => self.count(id.member(), &run),
         }
         if let Some(version) = previous.version()

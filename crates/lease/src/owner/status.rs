@@ -33,7 +33,7 @@ impl Owner {
             partition: self.partition,
             epoch: self.epoch,
             serving: self.is_serving(now),
-            tenants: self.accounts.len() as u32,
+            tenants: self.accounts.tenants() as u32,
             leases_granted: self.leases_granted,
             as_of: now,
             busiest,

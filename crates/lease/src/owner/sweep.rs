@@ -5,9 +5,9 @@ use std::time::Duration;
 use super::Owner;
 use super::member::MemberIndex;
 use super::seats::{Run, Seat, SeatId, State};
-use crate::CallerId;
 use crate::message::{Lease, Order};
 use crate::placement::Turn;
+use crate::{CallerId, Time};
 
 /// Each host is visited once in this many ticks, so no tick takes long.
 const TICKS_PER_ROUND: usize = 50;
@@ -73,15 +73,10 @@ impl Owner {
                 State::Leased(run) if run.holder.is_some() && turn.now - run.granted_at >= UNUSED_AFTER => {
                     self.revoke(id, turn);
                 }
-                State::Idle { version, since, .. } | State::Starting { version, since }
-                    if member.is_heard() =>
-                {
+                State::Idle { version, .. } | State::Starting { version } if member.is_heard() => {
                     let is_draining = member.order.is_some();
                     let is_obsolete = cleared < MOST_CLEARED_A_ROUND && self.accounts.is_obsolete(version);
-                    // An order may be long on its way, so a keep-alive begins only when the host says that it is ready.
-                    let is_ready = matches!(state, State::Idle { .. });
-                    let has_expired =
-                        is_ready && self.has_expired(id, turn.now - since) && !self.must_keep(version);
+                    let has_expired = self.has_expired(id, turn.now) && !self.must_keep(version);
                     if is_draining || is_obsolete || has_expired {
                         cleared += 1;
                         self.seats.set(id, serial, State::Empty);
@@ -93,8 +88,10 @@ impl Owner {
         }
     }
 
-    fn has_expired(&self, id: SeatId, idle_for: Duration) -> bool {
-        let Some(overdue) = idle_for.checked_sub(self.keep_alive) else { return false };
+    fn has_expired(&self, id: SeatId, now: Time) -> bool {
+        // An order to start may be long on its way, so a keep-alive begins only when the host says it is ready.
+        let State::Idle { since, .. } = self.seats[id].state else { return false };
+        let Some(overdue) = (now - since).checked_sub(self.keep_alive) else { return false };
         // Reversed, consecutive numbers fall evenly over their whole range, however few they are.
         let spread = (self.keep_alive / 10).max(LEAST_SPREAD_OF_EXPIRY);
         overdue >= spread * id.number.reverse_bits().into() / u16::MAX.into()
