@@ -35,6 +35,22 @@ now leave after 30 s. **NATS's** was its cache of 8 MB blocks, which goes only w
 | `GOMEMLIMIT=120MiB` (`80d0dcd`) | 98 MB at most, in twelve | With 40,000 zips a server needs more, and [collected without end](region.md) |
 | `GOGC=30` (`0433764`) | See [the results](../docs/promises.md) | Under `async`, side by side with Go's default: 53 MB against 98, for about a tenth more CPU |
 
+### Sandboxes that lingered
+
+After that was fixed, 23 sandboxes of 5,378 on real machines were still seen 19 to 41 s after their last run, where 18 was the most
+we expected. We guessed at leases that faults had left unused, since each begins a keep-alive again. But several had no fault near.
+
+The whole audit on six busy cores, with a line logged for each seat's every change, was too overloaded to tell anything, and was stopped.
+Three of its light streams, with no faults, gave one case in two minutes. No lease had gone unused, and no *seat* had been idle
+too long. Two seats of one worker were leased by turns, and one process did every run of both: a run [takes the sandbox that ran
+last](warm-path.md), and leaves its own in that one's seat. The other process sat in whichever seat was free, and went when one of them expired.
+
+In 21 of the 23, the same worker had run the same version within the keep-alive. The other two fit the first guess: each went a
+keep-alive after a cut, of a front-end or of its worker.
+
+We left both as they are. The number of sandboxes is right: each stands for a seat that was asked for within a keep-alive.
+Stopping the one that was spared the work would give the next pair of invokes a cold start.
+
 ## Where the check was wrong
 
 | It said | Because | Now |
