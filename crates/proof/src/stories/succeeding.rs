@@ -48,6 +48,27 @@ fn in_a_full_cell_invokes_that_waited_out_a_takeover_evict_nothing() {
 }
 
 #[test]
+fn not_even_if_a_sandbox_is_idle_where_their_caller_cannot_reach() {
+    let mut world = full_cell();
+    let pair = [world.buy(ms(10)), world.buy(ms(10))];
+    let [near, far] = pair.map(|call| world.worker_of(call));
+    let third = [A, B, C].into_iter().find(|worker| ![near, far].contains(worker)).unwrap();
+    assert_ne!(near, far);
+    world.wait(secs(1));
+    // With two workers complained of, the owner shuns neither.
+    world.separate(&[CALLER], &[far], FOR_GOOD);
+    world.separate(&[OTHER_CALLER], &[third], FOR_GOOD);
+    world.wait(secs(30));
+    world.judge.cold_starts = 0;
+
+    world.inflict(Fault::Pause(FIRST, FOR_GOOD));
+    let backlog: Vec<_> = (0..10).map(|_| world.buy(ms(5))).collect();
+
+    assert!(backlog.into_iter().all(|call| world.outcome(call) == Ok(Success)));
+    assert_eq!(world.judge.cold_starts, 0);
+}
+
+#[test]
 fn nor_do_they_wait_long_for_a_run_that_does_not_end() {
     let mut world = full_cell();
     world.occupy();
