@@ -54,3 +54,19 @@ Someone who had written none of these changes asked of each whether it is as str
 
 One thing can't be had back without luck: the three outage tests pass if a few sandboxes are started needlessly, since from
 outside that looks just like a worker's stall.
+
+## A third reading
+
+The changes under "Since then" (`48526ba`) were read by someone who wrote neither them nor the tests. Each is at least as strict as
+what it replaced, and none adds a dependence on time. `test_keys.py` and the three outage tests
+passed at the first try with `--stalls`, at a load average near 100.
+
+| Change | As strict? | Why it needs no luck |
+|---|---|---|
+| 20 invokes in a row start no sandbox | Only adds | A stall costs another 20; a failed invoke still fails the test |
+| Owners count the sandboxes | Stricter: the wait for no runs was also met by an owner that didn't answer. A count could hide a swap, but each sandbox must still serve again | A host is serving only once it has reported its seats, and a stall can only add sandboxes |
+| A revoked key | Stricter: every front-end and three tests, where it was one of each. The new key must list the tenant's function, not nothing | A revocation is answered only when the owner has it, and every invoke passes the owner |
+| Two long laps | Only adds | It reads no clock |
+
+That reader changed one test, in `lab/cpu.rs`, which had not failed. It took the difference of two readings of its own process while
+other tests ran there. It now reads a process at rest, whose grandchild has spun until the kernel charged it the same 0.8 s.

@@ -108,6 +108,26 @@ went from 28 to 17 µs (`d77b19f`). The other is warming up, as we had suspected
 In the scenario, where a short peak gives each of 256 new sandboxes about a hundred invokes, none of this shows: 472, 606
 and 613 µs against the baseline's 486, 481 and 498, which is no better even beside each run's nginx.
 
+## Why Node seemed dearer than at the baseline
+
+With `--stretch 0.3` Node's peak cost more CPU an invoke than at `1f65f8e`, in every turn. We suspected the runtime, and the
+`--v8-pool-size=1` that had been added since. It is neither. Driven straight through its socket, a process took 71 µs for each of
+its first 150 invokes with the new flags, 70 without, and 112 with the old runtime (medians of nine). Starting it took 32 ms.
+
+Then we counted the sandboxes' first runs inside the peak. Node alone, two front-ends of two threads and four workers, all on six
+cores with the generator, in turns, on a busy machine (load 40 to 75):
+
+| `run warm` | | Cold starts in the peak | `node_cpu_us` |
+|---|---|---|---|
+| `--stretch 0.3` | Baseline | 59, 21, 0, 0 | 339, 339, 379, 424 |
+| | `8949307` | 118, 116, 106, 96 | 410, 444, 515, 861 |
+| Full length | Baseline | 61, 5, 41 | 384, 429, 503 |
+| | `8949307` | 67, 95, 93 | 276, 326, 321 |
+
+The baseline has started nearly all its sandboxes when the warming ends. Now they come more slowly, and a hundred starts fall
+in a peak of 1.5 s, where they add over 200 µs to each invoke. That is more than the gap in three turns of four. Even the full
+length has some, so the figure is never quite a warm one. We left the scenario as it is, so that its figures can be compared.
+
 ## Not built
 
 **One heartbeat for a machine's hosts.** A worker's heartbeats already leave in one write. With 25 hosts to a worker an
