@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::BodyExt;
@@ -32,6 +33,7 @@ pub struct Upload<'a> {
     /// It is the one request that its connection may always have: any on HTTP/1.1, which has one at a time,
     /// and the first on HTTP/2.
     pub is_sole_request: bool,
+    pub queued_for: Duration,
 }
 
 impl Upload<'_> {
@@ -59,6 +61,11 @@ impl Upload<'_> {
             body.extend_from_slice(&piece);
         }
         Ok((body.freeze(), hash))
+    }
+
+    /// When the timeout began, if the body has just been read. Our delay counts against it, and the client's doesn't.
+    pub fn arrived(&self) -> Instant {
+        Instant::now() - self.queued_for
     }
 
     fn is_welcome(&self, length: usize) -> bool {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::request::Parts;
@@ -42,15 +43,14 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(config: &NodeConfig, mirror: Mirror, events: EventQueue) -> anyhow::Result<Self> {
         let identity = wire::Identity::load(config)?;
-        let invoker = Rc::new(Invoker::new(config, &identity));
         Ok(Self {
             tls: crate::tls::acceptor(config)?,
             requires_tls: config.settings.frontend_requires_tls,
             budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
-            overload: Overload::watch(invoker.clone()),
+            overload: Overload::watch(),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
-            invokes: Invokes::new(config, invoker, events),
+            invokes: Invokes::new(config, Invoker::new(config, &identity), events),
             proxy: Proxy::new(config, &identity),
         })
     }
@@ -108,7 +108,7 @@ impl Gateway {
             Standing::Over if !is_sole_request => return Ok((Err(error::over_budget()), stand_in)),
             _ => {}
         }
-        let mut upload = Upload { incoming, connection, charge, is_sole_request };
+        let mut upload = Upload { incoming, connection, charge, is_sole_request, queued_for: Duration::ZERO };
         let received = self.follow(url, route, &request, request_id, &mut upload).await;
         if received.is_err() {
             upload.discard().await;
@@ -124,9 +124,7 @@ impl Gateway {
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
-        if !self.overload.admits(&upload.connection.share) {
-            return Err(error::overloaded());
-        }
+        upload.queued_for = self.overload.admit(&upload.connection.share).await.ok_or_else(error::overloaded)?;
         if self.requires_tls && !upload.connection.is_private.get() {
             return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
         }
@@ -147,6 +145,7 @@ impl Gateway {
         match (route, caller) {
             (Route::Invoke { function }, Caller::Tenant(account)) => {
                 let sender = Sender { account, pass: Pass { key: Some(key), url: None } };
+                let body = (body, upload.arrived());
                 self.invokes.receive(&self.directory, sender, function, request, request_id, body).await
             }
             (Route::Invoke { .. }, Caller::Operator) => {

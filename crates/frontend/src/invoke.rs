@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::fmt::Display;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,7 +48,7 @@ const MOST_FAILURES_LOGGED_A_SECOND: u32 = 200;
 
 pub struct Invokes {
     region: String,
-    invoker: Rc<Invoker>,
+    invoker: Invoker,
     events: EventQueue,
     successes: Counter,
     function_errors: Counter,
@@ -89,7 +88,7 @@ impl Order {
 }
 
 impl Invokes {
-    pub fn new(config: &NodeConfig, invoker: Rc<Invoker>, events: EventQueue) -> Self {
+    pub fn new(config: &NodeConfig, invoker: Invoker, events: EventQueue) -> Self {
         let ended = |ending| metrics::counter!("lanternfish_frontend_invokes_total", "ending" => ending);
         Self {
             region: config.topology.region.clone(),
@@ -109,9 +108,8 @@ impl Invokes {
         function: &str,
         request: &Parts,
         request_id: RequestId,
-        body: Bytes,
+        (body, arrived): (Bytes, Instant),
     ) -> Result<Received, ApiError> {
-        let arrived = Instant::now();
         let target = route::target(function, request.uri.query(), sender.account.tenant.id, &self.region)?;
         let invocation = Invocation {
             request_id,

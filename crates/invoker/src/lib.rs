@@ -7,7 +7,6 @@ mod owners;
 mod tallies;
 mod workers;
 
-use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
@@ -28,14 +27,13 @@ const VET_AGAIN_AFTER: Duration = Duration::from_millis(20);
 pub struct Invoker {
     owners: Rc<Owners>,
     workers: Workers,
-    shortest_wait: Cell<Option<Duration>>,
 }
 
 impl Invoker {
     pub fn new(config: &NodeConfig, identity: &Identity) -> Self {
         let owners = Owners::connect(identity, &config.topology);
         let workers = Workers::connect(identity, config.topology.addresses(Role::Worker), &owners);
-        Self { owners, workers, shortest_wait: Cell::default() }
+        Self { owners, workers }
     }
 
     /// Runs an invoke at most once, and answers within the function's timeout of `arrived`.
@@ -75,8 +73,6 @@ impl Invoker {
                 Step::Offer { until } => self.workers.at(grant().worker).offer(now, until).await,
                 Step::Send { budget, until } => {
                     sent = now;
-                    let wait = sent - arrived;
-                    self.shortest_wait.update(|shortest| Some(shortest.unwrap_or(wait).min(wait)));
                     let worker = self.workers.at(grant().worker);
                     let run = pin!(worker.run(grant(), budget, invocation));
                     within(until - now, alarm.as_mut(), run).await.unwrap_or_else(|| worker.why_no_answer())
@@ -90,11 +86,6 @@ impl Invoker {
             step = open.call.handle(event, now);
             open.return_unused();
         }
-    }
-
-    /// The least that any invoke has waited to be sent, of those sent since this was last called.
-    pub fn take_shortest_wait(&self) -> Option<Duration> {
-        self.shortest_wait.take()
     }
 
     /// The owner's word on whether the pass is good and the function exists. Waits for as long as there is none.

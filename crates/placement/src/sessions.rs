@@ -1,14 +1,15 @@
 //! One task for each link, which feeds what it hears to the node.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use lease::CallerId;
 use lease::message::*;
 use lease::time::PLACEMENT_LINK_SILENCE;
-use model::{HostId, PartitionId, Topology};
+use model::{HostId, InvokeError, PartitionId, Topology};
 use rustc_hash::FxHashMap;
-use wire::{Limits, Stream};
+use wire::{Limits, Patience, Stream};
 
 use crate::node::Node;
 
@@ -16,26 +17,37 @@ const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT
 /// A backlog of requests must not keep workers from being heard. They would call for another owner, and we
 /// would start sandboxes while the news of idle ones sat unread.
 const REQUESTS_IN_A_ROW: usize = 64;
+/// Long enough to work off the invokes that waited out a takeover.
+const PATIENCE_WITH_BURSTS: Duration = Duration::from_secs(2);
 
 pub async fn caller(node: Rc<Node>, stream: Stream) {
     let (sender, mut receiver) = wire::link(stream, LIMITS);
     let caller = CallerId(node.links.borrow_mut().next_id());
-    node.links.borrow_mut().callers.insert(caller, sender);
+    node.links.borrow_mut().callers.insert(caller, sender.clone());
     node.step(|placement, now, out| placement.caller_joined(caller, now, out));
-    let mut caught_up_at = wire::now();
+    let shed = metrics::counter!("lanternfish_acquires_shed_total");
+    let mut patience = Patience::new(PATIENCE_WITH_BURSTS);
+    let (mut caught_up_at, mut is_shedding) = (wire::now(), false);
     for in_a_row in (1..=REQUESTS_IN_A_ROW).cycle() {
         let request = match receiver.recv().now_or_never() {
             Some(request) => request,
-            None => receiver.recv().inspect(|_| caught_up_at = wire::now()).await,
+            None => receiver.recv().inspect(|_| (caught_up_at, is_shedding) = (wire::now(), false)).await,
         };
         match request {
             Ok(Request::Tallies { tenant, second, tallies }) => {
                 node.watches.borrow_mut().hear(tenant, second, tallies)
             }
+            // A lease that comes too late is given back, so an owner that stayed behind would serve nobody.
+            Ok(Request::Acquire(_, acquire)) if is_shedding => {
+                sender.send(&Response::Denied(acquire.ticket, Denial::Because(InvokeError::Unavailable)));
+                shed.increment(1);
+            }
             Ok(request) => node.step(|placement, now, out| placement.request(caller, request, now, out)),
             Err(_closed) => break,
         }
         if in_a_row == REQUESTS_IN_A_ROW {
+            let now = wire::now();
+            is_shedding = patience.refuses(now - caught_up_at, now);
             node.step(|placement, now, _| placement.behind_since(caught_up_at, now));
             tokio::task::yield_now().await;
         }

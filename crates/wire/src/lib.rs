@@ -13,6 +13,7 @@ pub mod frame;
 mod identity;
 mod link;
 mod listener;
+mod patience;
 mod redial;
 mod stream;
 mod tasks;
@@ -23,6 +24,7 @@ pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, nod
 pub use identity::{Identity, Peer, crypto_provider};
 pub use link::{Limits, Receiver, Sender, link};
 pub use listener::{Listener, listen};
+pub use patience::Patience;
 pub use redial::keep_linked;
 pub use stream::{Stream, connect};
 pub use tasks::Tasks;

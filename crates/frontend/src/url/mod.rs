@@ -4,7 +4,6 @@ pub mod cors;
 pub mod event;
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, HOST};
@@ -130,7 +129,7 @@ impl Urls<'_> {
         }
         let _running = upload.connection.run_for(holder);
 
-        let arrived = Instant::now();
+        let arrived = upload.arrived();
         let event = event::describe(request, address, upload.connection.peer, request_id, url.is_public);
         let content_type = request.headers.get(http::header::CONTENT_TYPE).cloned();
         let payload =
