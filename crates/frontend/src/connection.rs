@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::budget::Holder;
-use crate::overload::Share;
+use crate::intake::Pressure;
 use crate::pacing::{Conduct, Debt};
 
 /// How long a connection may take to show a good signature.
@@ -35,7 +35,6 @@ pub struct Connection {
     pub is_private: Cell<bool>,
     /// The node is stopping.
     pub is_leaving: Cell<bool>,
-    pub share: Share,
     /// Who last proved a request on it.
     holder: Cell<Holder>,
     last_served: Cell<Instant>,
@@ -125,11 +124,12 @@ pub struct Connections {
     capacity: usize,
     sweep_at: usize,
     debt: Debt,
+    pressure: Rc<Pressure>,
 }
 
 impl Connections {
     pub fn new(capacity: usize) -> Self {
-        Self { all: Vec::new(), capacity, sweep_at: 0, debt: Debt::default() }
+        Self { all: Vec::new(), capacity, sweep_at: 0, debt: Debt::default(), pressure: Rc::default() }
     }
 
     /// Makes room for a newcomer, unless every connection awaits an answer.
@@ -143,10 +143,9 @@ impl Connections {
         }
         let connection = Rc::new(Connection {
             peer,
-            conduct: Conduct::new(&self.debt),
+            conduct: Conduct::new(&self.debt, &self.pressure),
             is_private: Cell::new(false),
             is_leaving: Cell::new(false),
-            share: Share::default(),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),
             running: Cell::new(0),

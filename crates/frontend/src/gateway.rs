@@ -21,7 +21,6 @@ use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error;
 use crate::invoke::{self, Invokes, Order, Sender};
-use crate::overload::Overload;
 use crate::proxy::Proxy;
 use crate::route::Route;
 use crate::url::{self, Urls};
@@ -33,7 +32,6 @@ pub struct Gateway {
     pub tls: TlsAcceptor,
     requires_tls: bool,
     budget: Rc<Budget>,
-    overload: Rc<Overload>,
     directory: Directory,
     keys: Keys,
     invokes: Invokes,
@@ -47,7 +45,6 @@ impl Gateway {
             tls: crate::tls::acceptor(config)?,
             requires_tls: config.settings.frontend_requires_tls,
             budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
-            overload: Overload::watch(),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, Invoker::new(config, &identity), events),
@@ -124,7 +121,7 @@ impl Gateway {
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
-        upload.queued_for = self.overload.admit(&upload.connection.share).await.ok_or_else(error::overloaded)?;
+        upload.queued_for = upload.connection.conduct.intake.admit().ok_or_else(error::overloaded)?;
         if self.requires_tls && !upload.connection.is_private.get() {
             return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
         }

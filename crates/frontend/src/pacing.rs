@@ -1,4 +1,4 @@
-//! Reading slowly from clients whose requests are mostly refused.
+//! Reading each client in turns, and slowly from those whose requests are mostly refused.
 //!
 //! A refusal costs nearly as much as an invoke, no concurrency limit bounds refusals, and one HTTP/2
 //! connection can bring thousands at once. So a connection must earn the right to be read freely, and all
@@ -14,6 +14,8 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until};
+
+use crate::intake::{Intake, Pressure};
 
 /// What a new or offending connection may send before the thread's other tasks have had their turn.
 const SMALLEST_TURN_BYTES: usize = 4 << 10;
@@ -43,20 +45,20 @@ impl Debt {
 
 /// How one connection has behaved.
 pub struct Conduct {
+    pub intake: Intake,
     debt: Debt,
     refusals_ahead: Cell<u32>,
-    unanswered: Cell<u32>,
     turn_bytes: Cell<usize>,
 }
 
 impl Conduct {
-    pub fn new(debt: &Debt) -> Rc<Self> {
+    pub fn new(debt: &Debt, pressure: &Rc<Pressure>) -> Rc<Self> {
         let (refusals_ahead, turn_bytes) = (Cell::new(0), Cell::new(SMALLEST_TURN_BYTES));
-        Rc::new(Self { debt: debt.clone(), refusals_ahead, unanswered: Cell::new(0), turn_bytes })
+        Rc::new(Self { intake: Intake::new(pressure), debt: debt.clone(), refusals_ahead, turn_bytes })
     }
 
     pub fn begin(self: &Rc<Self>) -> Verdict {
-        self.unanswered.update(|count| count + 1);
+        self.intake.count_request();
         Verdict { conduct: self.clone(), was_wasted: true }
     }
 
@@ -86,7 +88,7 @@ impl Verdict {
 impl Drop for Verdict {
     fn drop(&mut self) {
         let conduct = &self.conduct;
-        conduct.unanswered.update(|count| count - 1);
+        conduct.intake.count_answer();
         conduct.refusals_ahead.update(|ahead| match self.was_wasted {
             true => (ahead + 1).min(2 * OFFENDING_LEAD),
             false => ahead.saturating_sub(1),
@@ -100,18 +102,20 @@ impl Drop for Verdict {
     }
 }
 
-/// A socket that is read as fast as its client's conduct allows.
+/// A socket that is read as fast as its client's conduct and its thread's load allow.
 pub struct Paced<S> {
     socket: S,
     conduct: Rc<Conduct>,
     read_this_turn: usize,
+    /// What the load allowed when this turn began.
+    share_bytes: usize,
     /// A task of its own: the server polls again and again within one turn, which would end a bare yield.
     pause: Option<JoinHandle<()>>,
 }
 
 impl<S> Paced<S> {
     pub fn new(socket: S, conduct: Rc<Conduct>) -> Self {
-        Self { socket, conduct, read_this_turn: 0, pause: None }
+        Self { socket, conduct, read_this_turn: 0, share_bytes: SMALLEST_TURN_BYTES, pause: None }
     }
 }
 
@@ -124,31 +128,61 @@ async fn wait_for_turn(conduct: Rc<Conduct>) {
         sleep_until(due).await;
     }
     // A long upload earns longer turns as it goes. A crowd of requests must first show a success.
-    if conduct.unanswered.get() < OFFENDING_LEAD {
+    if conduct.intake.unanswered() < OFFENDING_LEAD {
         conduct.lengthen_turn();
     }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Paced<S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { socket, conduct, read_this_turn, pause } = self.get_mut();
-        if conduct.turn_bytes.get() == usize::MAX && pause.is_none() {
-            return Pin::new(socket).poll_read(cx, buffer);
-        }
-        if *read_this_turn >= conduct.turn_bytes.get() {
+        let Self { socket, conduct, read_this_turn, share_bytes, pause } = self.get_mut();
+        let (intake, earned_bytes) = (&conduct.intake, conduct.turn_bytes.get());
+        if *read_this_turn >= earned_bytes.min(*share_bytes) {
             (*read_this_turn, *pause) = (0, Some(spawn_local(wait_for_turn(conduct.clone()))));
         }
+        // A wait that the client has brought on itself is no sign of overload.
+        let is_trusted = earned_bytes > *share_bytes;
         if let Some(waiting) = pause {
+            if is_trusted {
+                intake.queue_up(socket, cx)?;
+            }
             ready!(Pin::new(waiting).poll(cx))?;
             *pause = None;
         }
-        let room = buffer.remaining().min(conduct.turn_bytes.get() - *read_this_turn);
-        let mut limited = ReadBuf::new(buffer.initialize_unfilled_to(room));
-        ready!(Pin::new(socket).poll_read(cx, &mut limited))?;
-        let count = limited.filled().len();
-        buffer.advance(count);
+        if *read_this_turn == 0 {
+            *share_bytes = intake.turn_bytes();
+        }
+
+        let filled = buffer.filled().len();
+        let read =
+            with_at_most(earned_bytes - *read_this_turn, buffer, |buffer| match intake.dequeue(buffer) {
+                Some(delay) => Poll::Ready(Ok(delay)),
+                None => Pin::new(socket).poll_read(cx, buffer).map_ok(|()| Duration::ZERO),
+            });
+        if read.is_pending() && is_trusted {
+            *read_this_turn = 0;
+        }
+        let (delay, count) = (ready!(read)?, buffer.filled().len() - filled);
+        intake.count_read(count, if conduct.offends() { Duration::ZERO } else { delay });
         *read_this_turn += count;
         Poll::Ready(Ok(()))
+    }
+}
+
+fn with_at_most<T>(bytes: usize, buffer: &mut ReadBuf, read: impl FnOnce(&mut ReadBuf) -> T) -> T {
+    if bytes >= buffer.remaining() {
+        return read(buffer);
+    }
+    let mut limited = ReadBuf::new(buffer.initialize_unfilled_to(bytes));
+    let result = read(&mut limited);
+    let count = limited.filled().len();
+    buffer.advance(count);
+    result
+}
+
+impl<S> Drop for Paced<S> {
+    fn drop(&mut self) {
+        self.conduct.intake.discard_queue();
     }
 }
 
@@ -187,7 +221,7 @@ mod tests {
 
     /// How long it takes to read so many requests of 100 bytes from a client that never lets up.
     async fn serve(debt: &Debt, requests: u32, status: impl Fn(u32) -> Option<StatusCode>) -> Duration {
-        let (conduct, began) = (Conduct::new(debt), Instant::now());
+        let (conduct, began) = (Conduct::new(debt, &Rc::default()), Instant::now());
         let mut socket = Paced::new(tokio::io::repeat(0), conduct.clone());
         for request in 0..requests {
             socket.read_exact(&mut [0; 100]).await.unwrap();

@@ -26,6 +26,8 @@ use crate::pacing::Paced;
 
 const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 8192;
+/// More than a connection can have queued. Otherwise bodies would wait at the client, where we can't see how long.
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// For the first byte, and again for the TLS handshake.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(20);
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
@@ -67,6 +69,7 @@ fn http_settings() -> Builder<ThisThread> {
     let mut http = Builder::new(ThisThread::default());
     http.http1().max_buf_size(2 * MAX_HEADER_BYTES).header_read_timeout(None);
     http.http2().max_concurrent_streams(MAX_STREAMS).max_header_list_size(MAX_HEADER_BYTES as u32);
+    http.http2().initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     // By default twenty cancelled requests that we have not yet seen end a connection, and with it every
     // invoke that it carries. A pause of ours is enough to cause that.
     http.http2().max_pending_accept_reset_streams(MAX_STREAMS as usize);
