@@ -52,11 +52,8 @@ impl<B: Backend> Worker<B> {
     ) -> Result<Outcome, Failure> {
         let version = run.lease.version;
         // A warm seat's sandbox may have died unnoticed, and then needs a start like any other.
-        let occupant = seat.take_if(|_| seating == Seating::Warm).and_then(Occupant::if_usable);
-        assert!(
-            occupant.as_ref().is_none_or(|held| held.version() == version),
-            "a warm seat holds other code"
-        );
+        let is_ours = |held: &mut Occupant<_>| seating == Seating::Warm && held.version() == version;
+        let occupant = seat.take_if(is_ours).and_then(Occupant::if_usable);
         let is_cold = !matches!(occupant, Some(Occupant::Ready(..)));
         let mut sandbox = match (occupant, &run.start) {
             (Some(Occupant::Ready(_, sandbox)), _) => sandbox,
