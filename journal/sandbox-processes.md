@@ -68,7 +68,29 @@ to end in 15 minutes, at a load of 20 to 500: 18 and 85 tests as root, the same 
 units. (A copy of it at a higher priority was stopped early, to spare the machine.) It is one pass, and nothing was
 done about the changes of owner: a host grows more patient only if they come less than 5 s apart.
 
-**At 8bef1fb it did not finish.** The crate's 20 tests passed as root, and then the hostile suite printed nothing for 19 minutes,
-with the emulator busy, until we stopped it. The host was running other tests. Since the last pass there are
-[several spawners](slow-starts.md#a-full-cell-emptied-itself) and the suite has been split into files; we don't know whether either is to blame.
-So that commit is untested as an ordinary user, and in part on Linux 6.1.
+### A run that fell silent
+
+At 8bef1fb the crate's tests passed as root, and then the hostile suite printed nothing for 19 minutes, with the emulator
+busy, until we stopped it. We suspected the new [spawners](slow-starts.md#a-full-cell-emptied-itself), or the split of the
+suite into files. Booting the same disk twice more with a shell on it, at a load of 40 to 130, showed nothing against either.
+The first test was waiting for `lanternfish up`, which took about two minutes, and the guest's CPU went to the stores.
+
+Every node gave a NATS server one second to shake hands, then hung up and called again 100 ms later. So a server that had
+fallen behind worked only on handshakes that nobody waited for. One logged 2,159 failed ones in under four minutes.
+A node's patience now doubles with each failure, up to 8 s, and the server waits as long. The first try still gets a second,
+since [a cut](replication.md) may have swallowed it. `crates/store/tests/nats/slow.rs` delays every handshake by 2.5 s: the old
+code never connected.
+
+| Code | As root | As an ordinary user | Units |
+|---|---|---|---|
+| 8bef1fb, twice | 3 and 14 hostile tests passed before we stopped it | Not reached | Not reached |
+| With that fix | 20 and 85 passed, the latter in 398 s | The same, in 272 s | Passed |
+| 62a35c1 | 21 and 85 passed, in 304 s | The same, in 292 s | Passed |
+
+No test or limit was changed. The load was lower, 15 to 60, so these runs don't show how much the fix helped.
+**Nor did we see the 19 minutes again,** and the handshakes don't wholly explain them: pytest should have given up after five.
+The run now names each test as it starts and lets the kernel report its stalls, so another silence will say where it is.
+
+Two things were left alone. etcd's members are also dialled afresh each second while none answers, which may feed on itself
+in the same way. And the guest distrusts its TSC, so each reading of the clock goes to an emulated HPET; `tsc=reliable` might
+make it faster, but a slow machine is what found this.
