@@ -22,6 +22,7 @@ gone from the tree; where it was built, its file names the commit.
 - [slow-starts](slow-starts.md): a long queue of starts, and a kernel full of sandboxes.
 - [stampede](stampede.md): who waits when a sale opens, and why.
 - [region](region.md): the whole workload on many machines, and what gave way.
+- [overload](overload.md): why a few invokes too many cost most of the rest, and a queue of bytes.
 - [invoke-cost](invoke-cost.md): a second try at half a million a second on one machine, which gained 5%.
 
 **Storage**

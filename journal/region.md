@@ -79,7 +79,7 @@ waits are long made no clear difference (0, 11 and 68 at 80,000), so we left it 
 whole minute, on a quiet machine whose closed loops had just peaked at 477,000 to 489,000. It served 140,000 a second. There were 8.3 million
 503s, 738,000 429s, 116,000 timeouts, 27,000 invokes whose worker was given up though no fault was injected, and **190,334 late or missing
 answers.** A front-end's CPU for each success rose from 33 to 111 µs and the generator's from 12 to 51, on the same cores. The short runs
-had hidden this. We have one run and no profile, so the cause is not known, and it is not fixed.
+had hidden this. We have one run and no profile, so the cause was not known. [overload.md](overload.md) has it, and what replaced this shedding.
 
 ## From 286,000 a second upwards
 
@@ -187,9 +187,7 @@ In all six the lease's p99 was beyond its histogram.
   slack. No function is over 5% of the profile; copying and allocating lead it. [More trimming](invoke-cost.md) gained about 5%.
 - **Waking threads.** At 10,000 invokes a second an invoke costs 406 µs, and at 286,000 it costs 75: nearly all of the
   difference is wake-ups and system calls that a batch shares. The same wake-ups set the lease's time.
-- **An owner that falls behind loses more than its excess.** On a machine that kept 28% of its CPU, one offered 66,000 a second
-  served 24,000. Front-ends shed load, but nothing sheds an owner's queue; we suspect that it spends its time on acquires whose callers have
-  given up, and have not confirmed it.
+- **Overload,** though it [no longer collapses](overload.md) at the front-end or the owner.
 - **Real sandboxes on a crowded kernel** start at 200 to 300 a second on 8 cores. With 4,000 on 4 cores, starts fell to about 50 a second. With 2,000, the top of
   our share of the profile was `xas_load` and a contended mutex, which fits each mount costing more as memory cgroups
   multiply, but [it was the other way round](slow-starts.md). The machines' own memory scanner took up to another core.

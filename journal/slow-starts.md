@@ -142,3 +142,11 @@ time; reclaim and compaction would anywhere. Eight spawners wait side by side.
 A new virtual machine's first run is slower whatever it runs, and in second runs the gain is not clear. Spawners that executed
 the program afresh now and then would shorten one of the two walks, but not that over the program's own file; we did not build
 them. We had also given the lab a slower rise, thinking five seconds too steep for real sandboxes (b393e96). It was not needed.
+
+## One slow worker sets the sale's p99
+
+At 280e490 three full sales had a p99 of 1,186, 314 and 420 ms, where 8bef1fb had had about 50 on other machines. We feared a
+regression. But one of the 20 workers was losing 59% of its CPU to other guests, and another 36%. Without those two, and with their
+hosts given to the rest, the next three had 27, 79 and 133 ms. A worker has a twentieth of the buyers, so it need only keep a fifth of
+its own waiting to own the p99. Owners already send new starts past a worker whose queue is long. Our guess, which we have
+not tested, is that its warm sandboxes and the starts already given to it are what is slow, and nothing steers invokes from those.
