@@ -62,10 +62,12 @@ Two mistakes hid the wait again:
 - A turn's length grew with the bytes that it read, so on a connection that had few requests under way it never ended. That is just the
   state of one whose requests are being refused: it swallowed its whole queue in one lap, and let all of it in.
 
-**It is also faster below the peak,** which we did not expect. Short laps stay in the cache, so a thread that falls behind no longer
+**The peak rose too,** which we did not expect. Short laps stay in the cache, so a thread that falls behind no longer
 gets slower for it. On 20 cores, at 0.6 of the region, closed loops peaked at 392,000 a second where they had at 308,000. Offered
 330,000, the old code served 255,000 and the new 310,000; offered 450,000, the new served 297,000. No answer was late in those runs.
-The command and seed that had collapsed on the whole machine now served 498,000 a second, and none failed.
+The command and seed that had collapsed on 32 cores of an EPYC served 498,000 a second on a Xeon's, and none failed. The fairest
+comparison, [three turns each on one quiet machine](../docs/performance.md#on-one-machine), is less striking: the old code collapsed in one run and the new in none,
+and when both hold they cost the same.
 
 ## What remains
 

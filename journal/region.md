@@ -171,7 +171,7 @@ above, so we can't say how much the window alone gave. The tunnels were still at
 
 ## The collapse is older than the latest shedding
 
-We feared that [the last collapse](../docs/performance.md#on-one-machine) was new. So we offered one machine 520,000 a second
+We feared that [the last collapse](#shedding-sooner) was new. So we offered one machine 520,000 a second
 (`--cases region --stretch 0.4`, with a window of 3 ms), taking turns. Neither commit holds, and three runs can't rank them.
 
 | | Served a second | Failed | Late or missing answers |
