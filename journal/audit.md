@@ -145,7 +145,7 @@ seed or part of the workload changed, and the clients still make about 400 calls
 
 ## The hour that was frozen
 
-The last hour, on `8bef1fb`, broke four checks, and all in four minutes. In those the record has three holes, of 14, 6 and
+The hour on `8bef1fb` broke four checks, and all in four minutes. In those the record has three holes, of 14, 6 and
 69 s, in which no client sent and the witness heard next to nothing. The audit deals no such fault. The host had stopped the whole
 virtual machine: its uptime fell over a minute behind the time of day, and at the end of the third hole its kernel logged
 `crng reseeded due to virtual machine fork`. The nodes' deadlines are on the clock that stopped, and the record is on the one that jumped.
@@ -161,7 +161,18 @@ In the five seconds after that thaw there were also 240 answers of `OutOfCapacit
 were for the function whose alias moves, which needs new sandboxes all the time. No check forbids them. From four seconds after
 the thaw the bystanders' invokes succeeded again.
 
-The subtraction explains the verdict and does not replace it. No excuse was added to the checks, and the hour was not run again.
+The subtraction explains the verdict and does not replace it. No excuse was added to the checks, and that commit's hour was not run again.
+
+## The hour that held
+
+The program then changed, for [overload](overload.md) among other things, so the audit was owed again. The freezes had come when
+other virtual machines were being started, so this time none was started until the record was closed. With the same checks, seed and load, `280e490` broke nothing.
+
+Reading what the checks had excused turned up one thing. 42 invokes lost their connection to a front-end that was only paused,
+and none of them ran. Four had bad keys, and one was an upload that the client gave up after 2 s. The other 37 were all dropped as one
+3 s pause ended, 352 s after an earlier one had. So those connections were probably last needed for that earlier backlog, and
+reached their [350 s of idleness](../docs/security.md#floods-and-slow-clients) during this pause, with a request waiting unread. That is
+inferred from the times, and was not reproduced or fixed.
 
 ## Every earlier run
 
@@ -191,6 +202,8 @@ with builds and up to two other audits, at load averages from 8 to 268.
 | `8c5ea26`, on eight cores, two of them the recorder's | 3 | 30 min | 713,601 | 820 | None |
 | `89629c2`, 3 namespaces | 1 | 100 s | 38,625 | 12 | None |
 | `2ab33ec`, on eight cores | 3 | 390 s | 154,487 | 194 | None |
+| `8bef1fb` | 3 | 60 min | 1,444,557 | 1,633 | Four checks, all where the machine was frozen; see 13 |
+| `7407950` | 3 | 5 min | 119,970 | 148 | None |
 
 Three rehearsals are not in that table, all on a busy machine. Twenty namespaces on a timetable (`a432081`, 170 s)
 found only the revoked key. Seed 3 for 300 s, soon after that was fixed, found only the lingering sandboxes. Three
