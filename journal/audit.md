@@ -202,6 +202,7 @@ with builds and up to two other audits, at load averages from 8 to 268.
 | `8c5ea26`, on eight cores, two of them the recorder's | 3 | 30 min | 713,601 | 820 | None |
 | `89629c2`, 3 namespaces | 1 | 100 s | 38,625 | 12 | None |
 | `2ab33ec`, on eight cores | 3 | 390 s | 154,487 | 194 | None |
+| `8bef1fb`, 20 real machines | 1 | 8 min | 189,685 | 110 | None |
 | `8bef1fb` | 3 | 60 min | 1,444,557 | 1,633 | Four checks, all where the machine was frozen; see 13 |
 | `7407950` | 3 | 5 min | 119,970 | 148 | None |
 
