@@ -89,6 +89,13 @@ pub struct Version {
     pub timeout_s: u32,
     pub memory_mb: u32,
     pub tmp_mb: u32,
+    /// Whether this version's sandboxes are cloned from a template that has imported the handler. It is true only
+    /// for a version that was published with the SnapStart setting, and so never for `$LATEST`.
+    #[serde(default)]
+    pub snap_start: bool,
+    /// The SnapStart setting itself (`ApplyOn` is `PublishedVersions`). Only the control plane reads it.
+    #[serde(default)]
+    pub snap_start_on_publish: bool,
     pub environment: BTreeMap<String, Secret>,
     pub role: String,
     pub description: String,
@@ -140,6 +147,10 @@ impl Runtime {
             Self::Node => "nodejs20.x",
             Self::Provided => "provided.al2023",
         }
+    }
+
+    pub fn supports_snap_start(self) -> bool {
+        matches!(self, Self::Python | Self::Node)
     }
 }
 

@@ -48,6 +48,7 @@ pub struct Settings {
     ephemeral_storage: Option<EphemeralStorage>,
     environment: Option<Environment>,
     layers: Option<Vec<String>>,
+    snap_start: Option<SnapStart>,
     #[serde(skip)]
     attached: Option<Layers>,
     #[serde(flatten)]
@@ -64,6 +65,12 @@ struct EphemeralStorage {
 #[serde(rename_all = "PascalCase")]
 struct Environment {
     variables: Option<BTreeMap<String, Secret>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct SnapStart {
+    apply_on: Option<String>,
 }
 
 impl Settings {
@@ -108,6 +115,22 @@ impl Settings {
         }
         if self.layers.is_some() {
             version.layers = self.attached.clone();
+        }
+        if let Some(snap_start) = &self.snap_start {
+            version.snap_start_on_publish = match snap_start.apply_on.as_deref() {
+                Some("PublishedVersions") => true,
+                Some("None") | None => false,
+                Some(_) => {
+                    let rule = "satisfy enum value set: [PublishedVersions, None]";
+                    return Err(Error::malformed("snapStart.applyOn", rule));
+                }
+            };
+        }
+        if version.snap_start_on_publish && !version.runtime.supports_snap_start() {
+            let runtime = version.runtime.name();
+            return Err(Error::invalid(format!(
+                "{runtime} is not supported for SnapStart enabled functions."
+            )));
         }
         if version.handler.is_empty() && version.runtime != Runtime::Provided {
             return Err(Error::invalid(format!("The runtime {} needs a Handler", version.runtime.name())));
@@ -211,7 +234,10 @@ pub fn describe(version: &Version, arn: String) -> Value {
         "PackageType": "Zip",
         "Architectures": [ARCHITECTURE],
         "TracingConfig": { "Mode": "PassThrough" },
-        "SnapStart": { "ApplyOn": "None", "OptimizationStatus": "Off" },
+        "SnapStart": {
+            "ApplyOn": if version.snap_start_on_publish { "PublishedVersions" } else { "None" },
+            "OptimizationStatus": if version.snap_start { "On" } else { "Off" },
+        },
         "LoggingConfig": { "LogFormat": "Text", "LogGroup": log_group(&version.function_name) },
     });
     if !version.handler.is_empty() {

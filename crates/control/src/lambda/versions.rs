@@ -48,11 +48,12 @@ async fn create(named: Named, Body(request): Body<Publish>) -> Created {
 
 /// Gives the newest version again if `$LATEST` has not changed since, so a retry publishes nothing.
 pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc<Version>> {
-    let latest = &function.latest;
+    let latest =
+        Version { snap_start: function.latest.snap_start_on_publish, ..Version::clone(&function.latest) };
     if let Some(newest) = function.published.get(&function.last_published) {
         let Version { id, number, revision_id, modified_unix_ms, .. } = Version::clone(newest);
         // It may also have been changed and changed back, which leaves only these four fields different.
-        let renamed = Version { id, number, revision_id, modified_unix_ms, ..Version::clone(latest) };
+        let renamed = Version { id, number, revision_id, modified_unix_ms, ..latest.clone() };
         if latest.modified_unix_ms == modified_unix_ms || renamed == **newest {
             return Ok(newest.clone());
         }
@@ -63,7 +64,7 @@ pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc
         number: VersionNumber::Published(function.last_published),
         revision_id: new_revision_id(),
         description: no_longer_than("description", description.unwrap_or(&latest.description), 256)?,
-        ..Version::clone(latest)
+        ..latest
     });
     function.published.insert(function.last_published, version.clone());
     within_quota(function.published.len(), MOST_VERSIONS, "versions of a function")?;
