@@ -3,10 +3,8 @@
 Every import here is paid for by every cold start, so those that only a failure needs are made late.
 """
 
-import _frozen_importlib_external as importing
 import _json
 import builtins
-import marshal
 import os
 import select
 import sys
@@ -20,8 +18,6 @@ NO_TOKEN = bytes(8)
 EVENT_HEADER = Struct("<II8sQ36s")
 REPLY_HEADER = Struct("<II")
 FLUSHES = (sys.stdout.flush, sys.stderr.flush)
-READ_ONLY_CODE = ("/var/task/", "/opt/")
-MOST_BYTECODE_BYTES = 6_000_000
 running = SimpleNamespace(request_id="")
 
 
@@ -31,12 +27,11 @@ def main():
     channel = select.poll()
     channel.register(CHANNEL, select.POLLIN)
     read = open(CHANNEL, "rb", closefd=False).read
-    bytecode = SharedBytecode(read(int.from_bytes(read(4), "little")))
     try:
         handler = load_handler(os.environ["_HANDLER"])
     except Exception as error:
         return reply(FATAL, report(error, ""), NO_TOKEN)
-    reply(READY, bytecode.offer(), NO_TOKEN)
+    reply(READY, b"", NO_TOKEN)
 
     while channel.poll() and (header := read(EVENT_HEADER.size)):
         extras_length, payload_length, token, deadline_ms, request_id = EVENT_HEADER.unpack(header)
@@ -119,31 +114,6 @@ def load_handler(name):
     if not callable(handler):
         raise Fault("HandlerNotFound", f"Handler '{function_name}' missing on module '{module_name}'")
     return handler
-
-
-class SharedBytecode:
-    """During init, modules are taken from what an earlier sandbox compiled, or else kept for a later one."""
-
-    def __init__(self, given):
-        self.is_first = not given
-        self.modules = marshal.loads(given) if given else {}
-        self.compile = importing.SourceFileLoader.get_code
-        importing.SourceFileLoader.get_code = lambda loader, name: self.get_code(loader, name)
-
-    def get_code(self, loader, name):
-        path = loader.get_filename(name)
-        # Elsewhere, or with another loader, a path may mean different code each time.
-        is_fixed = type(loader) is importing.SourceFileLoader and path.startswith(READ_ONLY_CODE)
-        if self.modules is None or not is_fixed:
-            return self.compile(loader, name)
-        if path not in self.modules:
-            self.modules[path] = self.compile(loader, name)
-        return self.modules[path]
-
-    def offer(self):
-        modules, self.modules = self.modules, None
-        offer = marshal.dumps(modules) if self.is_first else b""
-        return offer if len(offer) <= MOST_BYTECODE_BYTES else b""
 
 
 def decode(payload):

@@ -12,7 +12,6 @@
 //! The worker's memory holds many tenants' payloads, so the guard is a fresh execution of the program and not
 //! a fork. A spawner, of which every init is a fork, is never told anything about a function.
 
-mod bytecode;
 mod cgroup;
 pub mod channel;
 mod helper;

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
+use model::{NodeConfig, Outcome, TenantId, Version, limits};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
@@ -19,7 +19,6 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
-use crate::bytecode::Shelf;
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::helper::{self, EgressPolicy, Setup, Spawners};
 use crate::image::Image;
@@ -45,7 +44,6 @@ struct Inner {
     builders: Semaphore,
     spares: Mutex<Vec<Spare>>,
     warden: Warden,
-    bytecode: Shelf,
     _lock: File,
 }
 
@@ -115,7 +113,6 @@ impl Machine {
             builders: Semaphore::new(CGROUP_BUILDERS),
             spares: Mutex::default(),
             warden: Warden::start(),
-            bytecode: Shelf::default(),
             _lock: lock,
         };
         let trial = inner.order(TenantId::default())?;
@@ -266,8 +263,7 @@ impl Blank {
 
         let ward = machine.warden.admit(self.cgroup, version.memory_mb);
         let mut sandbox = Sandbox::new(version, self.init, self.channel, self.output, sink, ward)?;
-        let bytecode = (version.runtime == Runtime::Python).then(|| machine.bytecode.of(version.id));
-        sandbox.await_init(bytecode).await.map_err(StartError::Init)?;
+        sandbox.await_init().await.map_err(StartError::Init)?;
         Ok(sandbox)
     }
 }

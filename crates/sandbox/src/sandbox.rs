@@ -11,7 +11,6 @@ use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limi
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
-use crate::bytecode::Bytecode;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
 use crate::machine::Init;
 use crate::output::{Log, OutputSink};
@@ -28,7 +27,6 @@ pub struct Sandbox {
     channel: Socket,
     log: Rc<Log>,
     ward: Ward,
-    _bytecode: Option<Bytecode>,
     /// Its last reply was in order, and it has not been sent anything since.
     in_step: bool,
     version: VersionNumber,
@@ -122,7 +120,6 @@ impl Sandbox {
             channel: Socket::new(channel)?,
             log: Log::follow(output, sink)?,
             ward,
-            _bytecode: None,
             in_step: false,
             version: version.number,
             timeout_s: version.timeout_s,
@@ -130,22 +127,11 @@ impl Sandbox {
         })
     }
 
-    pub(crate) async fn await_init(&mut self, bytecode: Option<Bytecode>) -> Result<(), Outcome> {
-        let exchange = async {
-            if let Some(bytecode) = &bytecode {
-                let known = bytecode.get().map_or(&[][..], |known| known);
-                let length = (known.len() as u32).to_le_bytes();
-                let _ = self.channel.write_all(&length, known).await;
-            }
-            self.read_reply(Token::NONE).await
-        };
+    pub(crate) async fn await_init(&mut self) -> Result<(), Outcome> {
+        let exchange = self.read_reply(Token::NONE);
         let mut outcome =
             match timeout(limits::INIT_TIMEOUT, exchange).await.unwrap_or(Err(Failure::TimedOut)) {
-                Ok((Kind::Ready, offered)) if self.in_step => {
-                    if let Some(bytecode) = bytecode.as_ref().filter(|_| !offered.is_empty()) {
-                        bytecode.get_or_init(|| offered);
-                    }
-                    self._bytecode = bytecode;
+                Ok((Kind::Ready, _)) if self.in_step => {
                     self.log.catch_up();
                     self.ward.rest();
                     return Ok(());
