@@ -39,7 +39,7 @@ export async function call(method, path, { query = {}, body, headers, patience }
     .filter((name) => query[name])
     .sort();
   const search = names.map((name) => `${name}=${quote(query[name])}`).join("&");
-  headers = { ...headers, ...sign(method, path, search, body ?? "") };
+  headers = { ...headers, ...sign(method, path, search, body ?? "", headers) };
   const response = await send(search ? `${path}?${search}` : path, { method, body, headers }, patience);
   if (response.ok) return response;
   const { message, Message } = await response.json().catch(() => ({}));
@@ -56,12 +56,14 @@ async function send(url, options, patience = PATIENCE_MS) {
   return response;
 }
 
-function sign(method, path, search, body) {
+function sign(method, path, search, body, extraHeaders) {
   const { id, keys = {} } = JSON.parse(sessionStorage.signer ?? "{}");
   const at = now();
-  const [time, scope, signed] = [stamp(at), scopeAt(at), "host;x-amz-date"];
+  const [time, scope] = [stamp(at), scopeAt(at)];
   if (!keys[scope]) throw new BadKey("Your sign-in has expired.");
-  const headers = `host:${location.host}\nx-amz-date:${time}\n`;
+  const values = { ...extraHeaders, host: location.host, "x-amz-date": time };
+  const names = Object.keys(values).sort();
+  const [signed, headers] = [names.join(";"), names.map((name) => `${name}:${values[name]}\n`).join("")];
   const request = [method, path.split("/").map(quote).join("/"), search, headers, signed, hex(sha256(body))];
   const text = ["AWS4-HMAC-SHA256", time, scope, hex(sha256(request.join("\n")))].join("\n");
   const signature = hex(hmac(keys[scope], text));

@@ -36,6 +36,7 @@ SEEDS = {
         b"Lambda-Runtime-Function-Error-Type: Broke\r\n\r\n" + NEXT,
         b"POST /2018-06-01/runtime/init/error HTTP/1.0\r\nConnection: close\r\n\r\n",
     ],
+    "same_meaning": [bytes(range(start, start + 48)) for start in range(12)],
     "signature": [
         b"POST /a%3Ab?x=1&y=%20 HTTP/1.1\r\nHost: h\r\nX-Amz-Date: 20300101T000000Z\r\n"
         b"Authorization: AWS4-HMAC-SHA256 Credential=KEY/20300101/local-1/lambda/aws4_request, "

@@ -11,7 +11,7 @@ mostly one tenant making others wait or die, and one way to take over an account
 
 | Attack | What happened | Fix | Test |
 |---|---|---|---|
-| Get a tenant to sign a request to your public function URL, with a path such as `/lanternfish/v1/keys`. Replay it with the same `Host` header, which is signed, and another host in the request line, which routes | 201, with a new key of the victim's | The two hosts must agree | `test_urls.py` |
+| Get a tenant to sign a request to your public function URL, with a path such as `/lanternfish/v1/keys`. Replay it with the same `Host` header, which is signed, and another host in the request line, which routes | 201, with a new key of the victim's | The two hosts must agree. **This fix was incomplete:** see below | `test_urls.py` |
 | Make millions of mappings and time out. The kernel takes seconds to free them, and the run counted as alive meanwhile | The guard killed **every tenant's** sandboxes. The neighbour lost its own, and waited 4.5 s | After 100 ms, `cgroup.kill`; the guard stops watching once no code can run | `tests/hostile` |
 | Print a page of a file while a starved process punches a hole in it. The write sleeps in the page fault, with the log pipe's lock held | The worker stood still until the neighbour's invokes failed | Output is a socket, whose ends share no sleeping lock | `tests/hostile` |
 | A layer whose 1,000 files each claim the same megabyte. Inflating stops early, so it passes; merging copies all that is claimed | A 1.1 MB upload took a control node from 44 MB to 1,094 MB. The limits allowed terabytes | Compressed sizes must fit in the zip | `package` |
@@ -24,7 +24,11 @@ mostly one tenant making others wait or die, and one way to take over an account
 | Attach several layers in a request that will be refused | The merged zip was stored all the same, outside the tenant's quota | It is stored only after the edit is rehearsed, quota included | `test_layers.py` |
 | Start many large functions at once on one worker | Their fetches filled the 512 MB for loading, and another tenant's waited behind them all | A tenant may hold half, and its other loads queue behind its own | `worker` |
 
-The last three were seen by reading, and fixed after the review. Their tests, and those for the first three, the
+**The account takeover still worked after this review,** up to 95a3f4f. The comparison of the two hosts ignored case,
+and the signature check trimmed whitespace, while routing did neither. The test replayed only the one request that had been
+reported. [signed-requests](signed-requests.md) has the real fix, and other ways to alter a signed request that this review missed.
+
+The last three in the table were seen by reading, and fixed after the review. Their tests, and those for the first three, the
 revoked key and both uses of `fcntl`, were also run on the old program, and failed.
 The first test of the slow death passed on it, and had to be made stronger by pinning the sandbox to one core.
 

@@ -16,14 +16,15 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
 
     let Some((head, body)) = fuzz::request(bytes).map(http::Request::into_parts) else { return };
+    let Ok(head) = sigv4::NormalizedRequest::new(head) else { return };
     let any = vec!["*".to_owned()];
     let closed = Cors { allow_methods: any.clone(), allow_headers: any, ..Cors::default() };
     let answer = cors::preflight(&closed, &head).unwrap_or_default();
     assert!(!answer.headers().contains_key("access-control-allow-origin"));
 
     let Some(address) = Address::of(&head) else { return };
-    let described = event::describe(&head, address, [192, 0, 2, 1].into(), RequestId::default(), true);
-    let payload = event::with_body(described, head.headers.get(CONTENT_TYPE).cloned(), body);
+    let described = event::describe(&head, address, [192, 0, 2, 1].into(), RequestId::default(), None);
+    let payload = event::with_body(described, head.headers().get(CONTENT_TYPE).cloned(), body);
     let event: Value = serde_json::from_slice(&payload).unwrap();
     let text = event["body"].as_str().unwrap_or_default();
     match event["isBase64Encoded"] == true {

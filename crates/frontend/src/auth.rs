@@ -5,16 +5,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::request::Parts;
 use model::{Account, ApiError, Catalog, Principal, Revision, Secret, Seen};
 use rustc_hash::FxHashMap;
-use sigv4::{BodyHash, Claim, SigningKey};
+use sigv4::{BodyHash, Claim, NormalizedRequest, SigningKey};
 use smol_str::SmolStr;
 
 use crate::body::Upload;
 use crate::directory::Directory;
+use crate::route::Route;
 
-const SERVICES: [&str; 3] = ["lambda", "logs", "sts"];
 /// When it is full it starts afresh, which also sheds the keys that were revoked.
 const MOST_REMEMBERED_KEYS: usize = 100_000;
 
@@ -63,22 +62,24 @@ impl Keys {
         Self { region: region.to_owned(), remembered, latest, same_since }
     }
 
-    /// Reads a request's body, of at most `limit` bytes, and checks the signature that covers it.
+    /// Reads a request's body, up to the route's limit, and checks the signature that covers it.
     /// Also returns the key's ID.
     pub async fn authenticate(
         &self,
         directory: &Directory,
-        request: &Parts,
+        request: &NormalizedRequest,
+        route: Route<'_>,
         upload: &mut Upload<'_>,
-        limit: usize,
     ) -> Result<(Caller, Seen, Bytes), ApiError> {
         let claim = Claim::parse(request, jiff::Timestamp::now())?;
         if claim.region != self.region {
             let message = format!("Credential should be scoped to this cluster's region, '{}'.", self.region);
             return Err(ApiError::bad_signature(message));
         }
-        if !SERVICES.contains(&claim.service) {
-            return Err(ApiError::bad_signature("Credential should be scoped to the service 'lambda'."));
+        let service = route.service(request);
+        if claim.service != service {
+            let message = format!("Credential should be scoped to the service '{service}'.");
+            return Err(ApiError::bad_signature(message));
         }
         // Before the body, so that only those who know a key's ID can make us hold one.
         if !self.remembered.borrow().contains_key(claim.access_key_id)
@@ -89,7 +90,7 @@ impl Keys {
             let catalog = directory.caught_up().await.ok_or_else(unsure)?;
             look_up(&catalog, claim.access_key_id).ok_or_else(ApiError::unknown_key)?;
         }
-        let (body, hash) = upload.read(limit).await?;
+        let (body, hash) = upload.read(route.body_limit()).await?;
         let catalog = directory.catalog();
         let caller = self.verify(&catalog, &claim, hash)?;
         Ok((caller, Seen { id: claim.access_key_id.into(), at: catalog.revision }, body))

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
 use invoker::Invoker;
 use model::{ApiError, NodeConfig, Pass, RequestId};
+use sigv4::NormalizedRequest;
 use store::Mirror;
 use store::nats::events::EventQueue;
 use tokio_rustls::TlsAcceptor;
@@ -93,20 +93,24 @@ impl Gateway {
         charge: &mut Charge,
     ) -> io::Result<(Result<Received, ApiError>, StandIn)> {
         let (request, incoming) = request.into_parts();
-        let (url, route) = (url::Address::of(&request), Route::of(&request.method, &request.uri));
-        let stand_in: StandIn = match route {
-            _ if url.is_some() => |_| url::failed(),
-            Route::Invoke { .. } => invoke::result_dropped,
-            Route::Manage { .. } | Route::Console { .. } => |_| error::over_budget().response(),
-        };
         let is_sole_request = request.version != Version::HTTP_2 || connection.take_first_request();
+        let request = NormalizedRequest::new(request);
+        let routed = request.as_ref().map(|request| (Route::of(request), request));
+        let stand_in: StandIn = match routed {
+            Ok((Route::Url(_), _)) => |_| url::failed(),
+            Ok((Route::Invoke { .. }, _)) => invoke::result_dropped,
+            _ => |_| error::over_budget().response(),
+        };
         match charge.set(OVERHEAD_BYTES) {
             Standing::FarOver if !is_sole_request => return Err(io::ErrorKind::QuotaExceeded.into()),
             Standing::Over if !is_sole_request => return Ok((Err(error::over_budget()), stand_in)),
             _ => {}
         }
         let mut upload = Upload { incoming, connection, charge, is_sole_request, queued_for: Duration::ZERO };
-        let received = self.follow(url, route, &request, request_id, &mut upload).await;
+        let received = match routed {
+            Ok((route, request)) => self.follow(route, request, request_id, &mut upload).await,
+            Err(rejection) => Err(ApiError::bad_signature(rejection)),
+        };
         if received.is_err() {
             upload.discard().await;
         }
@@ -115,9 +119,8 @@ impl Gateway {
 
     async fn follow(
         &self,
-        url: Option<url::Address<'_>>,
         route: Route<'_>,
-        request: &Parts,
+        request: &NormalizedRequest,
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
@@ -125,15 +128,14 @@ impl Gateway {
         if self.requires_tls && !upload.connection.is_private.get() {
             return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
         }
-        if let Some(address) = url {
+        if let Route::Url(address) = route {
             let urls = Urls { directory: &self.directory, keys: &self.keys, invokes: &self.invokes };
             return Box::pin(urls.serve(address, request, request_id, upload)).await.map(Received::Answered);
         }
         if let Route::Console { file } = route {
             return crate::console::serve(file, &self.keys.region).map(Received::Answered);
         }
-        let (caller, key, body) =
-            self.keys.authenticate(&self.directory, request, upload, route.body_limit()).await?;
+        let (caller, key, body) = self.keys.authenticate(&self.directory, request, route, upload).await?;
         let holder = Holder::Known(caller.principal());
         if upload.charge.hand_to(holder) > Standing::Fair {
             return Err(error::over_budget());

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
-use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use invoker::Invoker;
 use metrics::Counter;
@@ -17,6 +16,7 @@ use model::{
     Pass, Qualifier, RequestId, Target, Version, VersionNumber, limits,
 };
 use serde::de::IgnoredAny;
+use sigv4::NormalizedRequest;
 use store::nats::events::{AcceptError, EventQueue};
 use tokio::task::JoinError;
 use tokio::time::sleep;
@@ -106,20 +106,20 @@ impl Invokes {
         directory: &Directory,
         sender: Sender,
         function: &str,
-        request: &Parts,
+        request: &NormalizedRequest,
         request_id: RequestId,
         (body, arrived): (Bytes, Instant),
     ) -> Result<Received, ApiError> {
-        let target = route::target(function, request.uri.query(), sender.account.tenant.id, &self.region)?;
+        let target = route::target(function, request.query(), sender.account.tenant.id, &self.region)?;
         let invocation = Invocation {
             request_id,
             qualifier: target.qualifier.clone(),
-            client_context: request.headers.get(CLIENT_CONTEXT).map(client_context).transpose()?,
-            trace: trace(&request.headers),
-            wants_log_tail: wants_log_tail(&request.headers)?,
+            client_context: request.headers().get(CLIENT_CONTEXT).map(client_context).transpose()?,
+            trace: trace(request.headers()),
+            wants_log_tail: wants_log_tail(request.headers())?,
             payload: json_payload(body).await?,
         };
-        match request.headers.get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
+        match request.headers().get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
             None | Some(b"RequestResponse") => {
                 Ok(Received::Invoke(Order::new(sender, target, invocation, arrived)))
             }

@@ -19,7 +19,7 @@ mod handshakes;
 mod intake;
 mod invoke;
 mod pacing;
-mod proxy;
+pub mod proxy;
 pub mod route;
 mod server;
 mod tls;

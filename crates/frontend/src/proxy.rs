@@ -10,20 +10,20 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use http::header::{self, HeaderName};
-use http::request::Parts;
-use http::{HeaderValue, Method, Request, Response, StatusCode};
+use http::{Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use model::{ApiError, KEY_HEADER, NodeConfig, PRINCIPAL_HEADER, Principal, RequestId, Role, limits};
 use rustc_hash::FxHashMap;
+use sigv4::NormalizedRequest;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::gateway::{REQUEST_ID, header_of};
 
 /// Calls in flight from one thread. A tenant's further calls wait their turn behind its own.
-pub const MOST_CALLS: usize = 64;
+pub(crate) const MOST_CALLS: usize = 64;
 const MOST_CALLS_PER_TENANT: usize = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// A node that has shown no sign of life by then is raced against the next.
@@ -32,9 +32,8 @@ const FIND_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(45);
 const LARGEST_ANSWER_BYTES: usize = 2 * limits::ZIP_BYTES as usize;
 
-/// These speak of one connection, or of a signature that has been checked.
-const NOT_FORWARDED: [HeaderName; 8] = [
-    header::AUTHORIZATION,
+/// The headers of an answer that apply only to our connection with the control node.
+const NOT_FORWARDED: [HeaderName; 7] = [
     header::CONNECTION,
     header::CONTENT_LENGTH,
     header::EXPECT,
@@ -46,7 +45,7 @@ const NOT_FORWARDED: [HeaderName; 8] = [
 
 type Channel = SendRequest<Full<Bytes>>;
 
-pub struct Proxy {
+pub(crate) struct Proxy {
     controls: Vec<Rc<Control>>,
     next: Cell<usize>,
     calls: Semaphore,
@@ -83,10 +82,16 @@ impl Proxy {
         &self,
         principal: Principal,
         key: &str,
-        request: &Parts,
+        request: &NormalizedRequest,
         request_id: RequestId,
         body: Bytes,
     ) -> Result<Response<Bytes>, ApiError> {
+        let mut outgoing = forwarded(request)?.map(|()| Full::new(body));
+        let headers = outgoing.headers_mut();
+        headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
+        headers.insert(KEY_HEADER, key.try_into().expect("it came in a header"));
+        headers.insert(REQUEST_ID, header_of(request_id));
+
         let turns = self.turns_of(principal);
         let turn = async { (turns.acquire().await, self.calls.acquire().await) };
         let _turn = timeout(LONGEST_WAIT, turn)
@@ -95,7 +100,7 @@ impl Proxy {
 
         // A change is sent once, since a node that failed to answer may have made it.
         let mut retries =
-            if request.method == Method::GET { self.controls.len().saturating_sub(1) } else { 0 };
+            if request.method() == Method::GET { self.controls.len().saturating_sub(1) } else { 0 };
         let mut first = self.next.replace(self.next.get().wrapping_add(1));
         loop {
             let (index, mut channel) = self.find_alive(first).await.map_err(|error| {
@@ -104,8 +109,7 @@ impl Proxy {
                     "The control plane is out of reach, and nothing was changed; retry later.",
                 )
             })?;
-            let answer =
-                exchange(&mut channel, outgoing(principal, key, request, request_id, body.clone())).await;
+            let answer = exchange(&mut channel, outgoing.clone()).await;
             if answer.is_ok() {
                 self.controls[index].keep(channel);
             }
@@ -211,28 +215,16 @@ impl Control {
     }
 }
 
-fn outgoing(
-    principal: Principal,
-    key: &str,
-    request: &Parts,
-    request_id: RequestId,
-    body: Bytes,
-) -> Request<Full<Bytes>> {
-    let mut headers = request.headers.clone();
-    NOT_FORWARDED.iter().for_each(|name| _ = headers.remove(name));
-    if let Some(host) = request.uri.authority().and_then(|host| HeaderValue::from_str(host.as_str()).ok()) {
-        headers.insert(header::HOST, host);
-    }
-    // Inserting replaces whatever the client sent under these names.
-    headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
-    headers.insert(KEY_HEADER, key.try_into().expect("it came in a header"));
-    headers.insert(REQUEST_ID, header_of(request_id));
-
-    let mut outgoing = Request::new(Full::new(body));
-    *outgoing.method_mut() = request.method.clone();
-    *outgoing.uri_mut() = request.uri.path_and_query().cloned().map(Into::into).unwrap_or_default();
-    *outgoing.headers_mut() = headers;
-    outgoing
+/// The request as a control node gets it: only what the signature covers, and in the form that it covers.
+pub fn forwarded(request: &NormalizedRequest) -> Result<Request<()>, ApiError> {
+    let uri = match request.query() {
+        "" => request.path().to_owned(),
+        query => format!("{}?{query}", request.path()),
+    };
+    let head = Request::builder().method(request.method()).uri(uri).header(header::HOST, "control");
+    let signed = request.headers().iter().filter(|(name, _)| sigv4::is_always_signed(name));
+    let head = signed.fold(head, |head, (name, value)| head.header(name, value));
+    head.body(()).map_err(|error| ApiError::invalid(format!("The request's URI can't be used: {error}")))
 }
 
 async fn exchange(channel: &mut Channel, request: Request<Full<Bytes>>) -> anyhow::Result<Response<Bytes>> {

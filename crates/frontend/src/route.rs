@@ -1,10 +1,11 @@
-//! What a request asks for, from its method and URI alone.
+//! What a request asks for, from the same form of it that its signature covers.
 
-use std::borrow::Cow;
-
-use http::{Method, Uri};
+use http::Method;
 use model::{ApiError, FunctionName, Qualifier, Target, TenantId, limits};
 use percent_encoding::percent_decode_str;
+use sigv4::NormalizedRequest;
+
+use crate::url::Address;
 
 /// A zip in base64, with room for the rest of the call.
 const CODE_UPLOAD_BYTES: usize = limits::ZIP_BYTES as usize / 3 * 4 + (256 << 10);
@@ -12,6 +13,8 @@ const MANAGEMENT_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Route<'a> {
+    /// A function URL, which has every path under its host.
+    Url(Address<'a>),
     /// The function as the path names it, still escaped.
     Invoke { function: &'a str },
     /// Control's business.
@@ -21,39 +24,49 @@ pub enum Route<'a> {
 }
 
 impl<'a> Route<'a> {
-    pub fn of(method: &Method, uri: &'a Uri) -> Self {
-        let path = uri.path();
+    pub fn of(request: &'a NormalizedRequest) -> Self {
+        if let Some(address) = Address::of(request) {
+            return Self::Url(address);
+        }
+        let path = request.path();
         let path = path.strip_suffix('/').unwrap_or(path);
         let function = path.strip_prefix("/2015-03-31/functions/").and_then(|rest| rest.split_once('/'));
-        match (method, function) {
+        match (request.method(), function) {
             (&Method::POST, Some((function, "invocations"))) => Self::Invoke { function },
             (&Method::PUT, Some((_, "code"))) => Self::Manage { carries_code: true },
             (&Method::POST, _) => Self::Manage {
                 carries_code: path == "/2015-03-31/functions" || path.starts_with("/2018-10-31/layers/"),
             },
             (&Method::GET, _) if matches!(path, "" | "/console") || path.starts_with("/console/") => {
-                Self::Console { file: uri.path().strip_prefix("/console/") }
+                Self::Console { file: request.path().strip_prefix("/console/") }
             }
             _ => Self::Manage { carries_code: false },
         }
     }
 
+    /// The service that the request's signature must be scoped to.
+    pub fn service(self, request: &NormalizedRequest) -> &'static str {
+        match self {
+            // The services other than Lambda share one path.
+            Self::Manage { .. } if request.path() == "/" => match request.headers().get("x-amz-target") {
+                Some(_) => "logs",
+                None => "sts",
+            },
+            _ => "lambda",
+        }
+    }
+
     pub fn body_limit(self) -> usize {
         match self {
-            Self::Invoke { .. } => limits::SYNC_REQUEST_BYTES,
+            Self::Url(_) | Self::Invoke { .. } => limits::SYNC_REQUEST_BYTES,
             Self::Manage { carries_code: true } => CODE_UPLOAD_BYTES,
             Self::Manage { carries_code: false } | Self::Console { .. } => MANAGEMENT_BYTES,
         }
     }
 }
 
-/// What `tenant` means by a name, a partial ARN or an ARN, with a qualifier in it or in the query.
-pub fn target(
-    function: &str,
-    query: Option<&str>,
-    tenant: TenantId,
-    region: &str,
-) -> Result<Target, ApiError> {
+/// What `tenant` means by a name, a partial ARN or an ARN, with a qualifier in it or in the canonical query.
+pub fn target(function: &str, query: &str, tenant: TenantId, region: &str) -> Result<Target, ApiError> {
     let function = percent_decode_str(function).decode_utf8_lossy();
     let named = FunctionName::parse(&function)
         .ok_or_else(|| ApiError::malformed("functionName", "be a function's name or ARN"))?;
@@ -68,8 +81,12 @@ pub fn target(
         )));
     }
     let malformed = || ApiError::malformed("qualifier", "be a version or an alias");
-    let asked = query.and_then(qualifier_in).map(|text| Qualifier::parse(&text).ok_or_else(malformed));
-    let qualifier = match (named.qualifier, asked.transpose()?) {
+    let mut values = query.split('&').filter_map(|pair| pair.strip_prefix("Qualifier="));
+    let asked = values.next().map(|text| Qualifier::parse(&percent_decode_str(text).decode_utf8_lossy()));
+    if values.next().is_some() {
+        return Err(ApiError::malformed("qualifier", "be given only once"));
+    }
+    let qualifier = match (named.qualifier, asked.map(|asked| asked.ok_or_else(malformed)).transpose()?) {
         (Some(named), Some(asked)) if named != asked => {
             return Err(ApiError::invalid("The name's qualifier differs from the Qualifier parameter."));
         }
@@ -78,17 +95,12 @@ pub fn target(
     Ok(Target { tenant, function: named.name.to_owned(), qualifier })
 }
 
-fn qualifier_in(query: &str) -> Option<Cow<'_, str>> {
-    let escaped = query.split('&').find_map(|pair| pair.strip_prefix("Qualifier="))?;
-    Some(percent_decode_str(escaped).decode_utf8_lossy())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn check(function: &str, query: Option<&str>) -> String {
-        match target(function, query, TenantId(42), "local-1") {
+        match target(function, query.unwrap_or_default(), TenantId(42), "local-1") {
             Ok(Target { function, qualifier: Some(qualifier), .. }) => format!("{function} at {qualifier}"),
             Ok(Target { function, .. }) => function,
             Err(error) => error.kind.to_owned(),

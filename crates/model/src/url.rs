@@ -27,10 +27,15 @@ impl FunctionUrl {
         format!("{scheme}://{}{MARK}{}/", self.id, domain.trim_end_matches('/'))
     }
 
-    /// The tenant and the ID in a request's host, if it is a function URL's.
-    pub fn in_host(host: &str) -> Option<(TenantId, &str)> {
-        let (id, _) = host.split_at_checked(32).filter(|(_, rest)| rest.starts_with(MARK))?;
-        Some((id.get(..12)?.parse().ok()?, id))
+    /// The label before `.lambda-url.`, if the host has one. Such a host never serves the API, in whichever
+    /// case it is written, and whether or not a URL has that ID.
+    pub fn id_in_host(host: &str) -> Option<&str> {
+        let (id, rest) = host.split_at(host.find('.')?);
+        rest.get(..MARK.len())?.eq_ignore_ascii_case(MARK).then_some(id)
+    }
+
+    pub fn tenant_in_id(id: &str) -> Option<TenantId> {
+        id.get(..12)?.parse().ok()
     }
 }
 

@@ -1,6 +1,6 @@
 //! What exactly is signed.
 
-use http::{HeaderMap, Method, Uri};
+use http::{HeaderMap, Method};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use ring::{digest, hmac};
 
@@ -52,7 +52,10 @@ impl BodyHash {
 
 pub(crate) struct Signable<'a> {
     pub method: &'a Method,
-    pub uri: &'a Uri,
+    pub host: &'a str,
+    pub path: &'a str,
+    /// In [canonical form](canonical_query).
+    pub query: &'a str,
     pub headers: &'a HeaderMap,
     /// Lower-case names, sorted, between semicolons.
     pub signed_headers: &'a str,
@@ -65,11 +68,11 @@ impl Signable<'_> {
         let mut text = Vec::with_capacity(512);
         push_line(&mut text, self.method.as_str());
         // The path is escaped already, and is escaped again: every service but S3 signs it so.
-        for piece in percent_encode(self.uri.path().as_bytes(), ESCAPED_IN_PATHS) {
+        for piece in percent_encode(self.path.as_bytes(), ESCAPED_IN_PATHS) {
             text.extend_from_slice(piece.as_bytes());
         }
         text.push(b'\n');
-        push_line(&mut text, &self.uri.query().map(canonical_query).unwrap_or_default());
+        push_line(&mut text, self.query);
         for name in self.signed_headers.split(';') {
             self.push_header(&mut text, name);
         }
@@ -89,25 +92,32 @@ impl Signable<'_> {
     fn push_header(&self, text: &mut Vec<u8>, name: &str) {
         text.extend_from_slice(name.as_bytes());
         text.push(b':');
-        let mut values = 0;
-        for value in self.headers.get_all(name) {
-            text.extend((values > 0).then_some(b','));
-            values += 1;
-            let words = value.as_bytes().split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-            for (index, word) in words.enumerate() {
-                text.extend((index > 0).then_some(b' '));
-                text.extend_from_slice(word);
-            }
-        }
-        // HTTP/2 carries the host in the URI.
-        if let (0, "host" | ":authority", Some(authority)) = (values, name, self.uri.authority()) {
-            text.extend_from_slice(authority.as_str().as_bytes());
+        match is_host(name) {
+            true => text.extend_from_slice(self.host.as_bytes()),
+            false => push_header_values(text, self.headers, name),
         }
         text.push(b'\n');
     }
 }
 
-fn canonical_query(query: &str) -> String {
+/// The JavaScript SDK signs the host under HTTP/2's name for it.
+pub(crate) fn is_host(name: &str) -> bool {
+    matches!(name, "host" | ":authority")
+}
+
+/// Joins a header's values with commas, trims them, and collapses each run of whitespace to one space.
+pub(crate) fn push_header_values(text: &mut Vec<u8>, headers: &HeaderMap, name: &str) {
+    for (index, value) in headers.get_all(name).iter().enumerate() {
+        text.extend((index > 0).then_some(b','));
+        let words = value.as_bytes().split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+        for (index, word) in words.enumerate() {
+            text.extend((index > 0).then_some(b' '));
+            text.extend_from_slice(word);
+        }
+    }
+}
+
+pub(crate) fn canonical_query(query: &str) -> String {
     let escape = |text: &str| {
         let bytes: Vec<u8> = percent_decode_str(&text.replace('+', " ")).collect();
         percent_encode(&bytes, ESCAPED).to_string()

@@ -1,21 +1,30 @@
 //! The server's side: reading a signature, then checking it.
 
-use http::StatusCode;
-use http::header::{AUTHORIZATION, HOST};
-use http::request::Parts;
+use http::header::AUTHORIZATION;
+use http::{HeaderMap, HeaderName, StatusCode};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
 use model::ApiError;
 use ring::hmac;
 
-use crate::canonical::{BodyHash, Signable, SigningKey};
-use crate::{ALGORITHM, TERMINATOR, X_AMZ_DATE};
+use crate::canonical::{BodyHash, Signable, SigningKey, is_host};
+use crate::{ALGORITHM, AMZ_PREFIX, NormalizedRequest, TERMINATOR, X_AMZ_DATE};
 
 /// How far a signature's time may be from ours. It bounds how long a captured request can be replayed.
 const MAX_SKEW_S: i64 = 300;
 /// Each name costs a copy of its values, so a list that repeats one must not be long.
 const MAX_SIGNED_HEADERS: usize = 64;
+/// The `x-amz-` headers that may be unsigned, because some SDKs and proxies add them after signing. Nothing
+/// acts on them, except that the date is signed as a line of its own.
+const MAY_BE_UNSIGNED: [&str; 5] =
+    ["x-amz-cf-id", "x-amz-content-sha256", "x-amz-date", "x-amz-security-token", "x-amz-user-agent"];
+
+/// Whether a request verifies only if its signature covers this header. Only such a header may choose what
+/// a call does.
+pub fn is_always_signed(name: &HeaderName) -> bool {
+    name.as_str().starts_with(AMZ_PREFIX) && !MAY_BE_UNSIGNED.contains(&name.as_str())
+}
 
 /// What a request says about who signed it. Nothing is proved until [`Claim::verify`] passes.
 #[derive(Debug)]
@@ -25,7 +34,7 @@ pub struct Claim<'a> {
     pub scope: &'a str,
     pub region: &'a str,
     pub service: &'a str,
-    request: &'a Parts,
+    request: &'a NormalizedRequest,
     time: &'a str,
     signed_headers: &'a str,
     signature: [u8; 32],
@@ -37,6 +46,10 @@ pub enum Rejection {
     Missing,
     #[error("{0}")]
     Malformed(&'static str),
+    #[error("The request must name one valid host, in its Host header, its URI or both.")]
+    AmbiguousHost,
+    #[error("The header {0} is in the request but not in SignedHeaders. Sign every x-amz- header.")]
+    UnsignedHeader(HeaderName),
     /// SDKs know this text and the next, and correct their clocks by the answer's `Date`.
     #[error("Signature expired: it was made more than 5 minutes ago. Check your clock.")]
     Expired,
@@ -62,9 +75,9 @@ impl From<Rejection> for ApiError {
 
 impl<'a> Claim<'a> {
     /// Reads the signature of a request that arrived at `now`.
-    pub fn parse(request: &'a Parts, now: Timestamp) -> Result<Self, Rejection> {
+    pub fn parse(request: &'a NormalizedRequest, now: Timestamp) -> Result<Self, Rejection> {
         use Rejection::Malformed;
-        let header = request.headers.get(AUTHORIZATION).ok_or(Rejection::Missing)?;
+        let header = request.headers().get(AUTHORIZATION).ok_or(Rejection::Missing)?;
         let fields = header.to_str().ok().and_then(|header| header.strip_prefix(ALGORITHM));
         let fields = fields.ok_or(Malformed("The Authorization header must use AWS4-HMAC-SHA256."))?;
         let (mut credential, mut signed_headers, mut signature_hex) = ("", "", "");
@@ -87,9 +100,9 @@ impl<'a> Claim<'a> {
         let mut signature = [0; 32];
         hex::decode_to_slice(signature_hex, &mut signature)
             .map_err(|_| Malformed("Signature must be 64 hexadecimal digits."))?;
-        check_signed_headers(signed_headers)?;
+        check_signed_headers(signed_headers, request.headers())?;
 
-        let time = request.headers.get(X_AMZ_DATE).and_then(|time| time.to_str().ok()).unwrap_or_default();
+        let time = request.headers().get(X_AMZ_DATE).and_then(|time| time.to_str().ok()).unwrap_or_default();
         let signed_at = parse_time(time).ok_or(Malformed("X-Amz-Date must be like 20270131T235959Z."))?;
         if time.get(..8) != Some(day) {
             return Err(Malformed("The day in Credential must be that of X-Amz-Date."));
@@ -103,15 +116,11 @@ impl<'a> Claim<'a> {
 
     /// Checks the signature against the body that really came. `UNSIGNED-PAYLOAD` never passes.
     pub fn verify(&self, key: &SigningKey, body: BodyHash) -> Result<(), Rejection> {
-        let Self { request: Parts { method, uri, headers, .. }, signed_headers, time, .. } = *self;
-        // The header is what is signed, but the URI's host is where a request goes. Were they let differ,
-        // a function URL's owner could spend its callers' signatures on the API.
-        if let (Some(routed), Some(signed)) = (uri.authority(), headers.get(HOST))
-            && !signed.as_bytes().eq_ignore_ascii_case(routed.as_str().as_bytes())
-        {
-            return Err(Rejection::Mismatch);
-        }
-        let text = Signable { method, uri, headers, signed_headers, time, body }.string_to_sign(self.scope);
+        let Self { request, signed_headers, time, .. } = *self;
+        let (method, host, headers) = (request.method(), request.host(), request.headers());
+        let (path, query) = (request.path(), request.query());
+        let signable = Signable { method, host, path, query, headers, signed_headers, time, body };
+        let text = signable.string_to_sign(self.scope);
         hmac::verify(&key.hmac, &text, &self.signature).map_err(|_| Rejection::Mismatch)
     }
 }
@@ -131,16 +140,27 @@ fn split(text: &str, ascii: u8) -> impl Iterator<Item = &str> {
     })
 }
 
-fn check_signed_headers(names: &str) -> Result<(), Rejection> {
+fn check_signed_headers(names: &str, headers: &HeaderMap) -> Result<(), Rejection> {
     let (mut previous, mut has_host) = ("", false);
     for (index, name) in split(names, b';').enumerate() {
         if name <= previous || index >= MAX_SIGNED_HEADERS {
             return Err(Rejection::Malformed("SignedHeaders must be at most 64 names, in order."));
         }
-        has_host |= matches!(name, "host" | ":authority");
+        has_host |= is_host(name);
         previous = name;
     }
-    has_host.then_some(()).ok_or(Rejection::Malformed("SignedHeaders must include host."))
+    if !has_host {
+        return Err(Rejection::Malformed("SignedHeaders must include host."));
+    }
+    // A missing header has the same canonical form as an empty one, so an empty one could be removed unseen.
+    if split(names, b';').any(|name| !is_host(name) && !headers.contains_key(name)) {
+        return Err(Rejection::Mismatch);
+    }
+    let is_signed = |name: &HeaderName| split(names, b';').any(|signed| signed == name.as_str());
+    match headers.keys().find(|name| is_always_signed(name) && !is_signed(name)) {
+        Some(name) => Err(Rejection::UnsignedHeader(name.clone())),
+        None => Ok(()),
+    }
 }
 
 fn parse_time(text: &str) -> Option<Timestamp> {

@@ -5,12 +5,15 @@
 
 mod canonical;
 mod claim;
+mod normalized;
 mod signer;
 
 pub use canonical::{BodyHash, SigningKey};
-pub use claim::{Claim, Rejection};
+pub use claim::{Claim, Rejection, is_always_signed};
+pub use normalized::NormalizedRequest;
 pub use signer::Signer;
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+const AMZ_PREFIX: &str = "x-amz-";
 const TERMINATOR: &str = "aws4_request";
 const X_AMZ_DATE: http::HeaderName = http::HeaderName::from_static("x-amz-date");

@@ -8,8 +8,8 @@ use jiff::Timestamp;
 use model::KeyPair;
 use ring::hmac;
 
-use crate::canonical::{BodyHash, Signable, SigningKey, to_hex};
-use crate::{ALGORITHM, TERMINATOR, X_AMZ_DATE};
+use crate::canonical::{BodyHash, Signable, SigningKey, canonical_query, to_hex};
+use crate::{ALGORITHM, AMZ_PREFIX, TERMINATOR, X_AMZ_DATE};
 
 /// Signs requests to the `lambda` service with one key.
 pub struct Signer {
@@ -31,7 +31,7 @@ impl Signer {
     }
 
     /// Adds `X-Amz-Date` and `Authorization`, covering the host, all `X-Amz-` headers and `body`.
-    /// The host is the `Host` header's, or else the URI's.
+    /// The host is the `Host` header's, or else the URI's. An `X-Amz-` header that is added later is refused.
     pub fn sign<B>(&self, request: &mut Request<B>, body: &[u8]) {
         self.sign_at(request, body, Timestamp::now());
     }
@@ -48,11 +48,15 @@ impl Signer {
         request.headers_mut().insert(X_AMZ_DATE, HeaderValue::from_str(time).expect("a time is ASCII"));
 
         let (method, uri, headers) = (request.method(), request.uri(), request.headers());
-        let amazons = headers.keys().map(|name| name.as_str()).filter(|name| name.starts_with("x-amz-"));
+        let amazons = headers.keys().map(|name| name.as_str()).filter(|name| name.starts_with(AMZ_PREFIX));
         let mut names: Vec<&str> = amazons.chain([HOST.as_str()]).collect();
         names.sort_unstable();
         let signed_headers = &names.join(";");
-        let signable = Signable { method, uri, headers, signed_headers, time, body: BodyHash::of(body) };
+        let host = headers.get(HOST).and_then(|host| host.to_str().ok());
+        let host = host.or(uri.authority().map(|authority| authority.as_str())).unwrap_or_default();
+        let (path, query) = (uri.path(), &canonical_query(uri.query().unwrap_or_default()));
+        let body = BodyHash::of(body);
+        let signable = Signable { method, host, path, query, headers, signed_headers, time, body };
         let signature = to_hex(hmac::sign(&key.hmac, &signable.string_to_sign(key.scope())).as_ref());
 
         let (id, scope) = (self.key.access_key_id.as_str(), key.scope());

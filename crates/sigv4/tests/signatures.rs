@@ -2,7 +2,7 @@ use http::Request;
 use http::request::Parts;
 use jiff::{Timestamp, ToSpan};
 use model::{KeyPair, Secret};
-use sigv4::{BodyHash, Claim, Rejection, Signer, SigningKey};
+use sigv4::{BodyHash, Claim, NormalizedRequest, Rejection, Signer, SigningKey};
 
 const SECRET: &str = "not-a-real-secret";
 const BODY: &[u8] = br#"{"seat":7}"#;
@@ -23,7 +23,8 @@ fn signed() -> Parts {
 }
 
 fn check(request: &Parts, secret: &str, body: &[u8]) -> Result<(), Rejection> {
-    let claim = Claim::parse(request, signed_at())?;
+    let request = NormalizedRequest::new(request.clone())?;
+    let claim = Claim::parse(&request, signed_at())?;
     claim.verify(&SigningKey::derive(secret, claim.scope), BodyHash::of(body))
 }
 
@@ -61,7 +62,8 @@ fn any_change_to_what_was_signed_is_caught() {
 
 #[test]
 fn a_signature_is_good_for_five_minutes_either_way() {
-    let at = |seconds: i64| Claim::parse(&signed(), signed_at() + seconds.seconds()).err();
+    let request = NormalizedRequest::new(signed()).unwrap();
+    let at = |seconds: i64| Claim::parse(&request, signed_at() + seconds.seconds()).err();
     assert_eq!([at(-300), at(300)], [None, None]);
     assert_eq!([at(-301), at(301)], [Some(Rejection::NotYetCurrent), Some(Rejection::Expired)]);
 }

@@ -2,21 +2,23 @@
 
 use bytes::Bytes;
 use http::header::*;
-use http::request::Parts;
 use http::{Method, Response};
 use model::Cors;
+use sigv4::NormalizedRequest;
 
 /// The answer to a browser that asks before it sends, if this request is one. The function is not run.
-pub fn preflight(cors: &Cors, request: &Parts) -> Option<Response<Bytes>> {
-    let method =
-        request.headers.get(ACCESS_CONTROL_REQUEST_METHOD).filter(|_| request.method == Method::OPTIONS)?;
+pub fn preflight(cors: &Cors, request: &NormalizedRequest) -> Option<Response<Bytes>> {
+    let method = request
+        .headers()
+        .get(ACCESS_CONTROL_REQUEST_METHOD)
+        .filter(|_| request.method() == Method::OPTIONS)?;
     let mut response = Response::default();
     if allows(&cors.allow_methods, method) {
         let headers = response.headers_mut();
         mark(cors, request, headers);
         // Browsers take a wildcard literally when there are credentials, so what was asked is named.
         headers.insert(ACCESS_CONTROL_ALLOW_METHODS, method.clone());
-        match request.headers.get(ACCESS_CONTROL_REQUEST_HEADERS) {
+        match request.headers().get(ACCESS_CONTROL_REQUEST_HEADERS) {
             Some(asked) if cors.allow_headers.iter().any(|name| name == "*") => {
                 headers.insert(ACCESS_CONTROL_ALLOW_HEADERS, asked.clone());
             }
@@ -28,9 +30,9 @@ pub fn preflight(cors: &Cors, request: &Parts) -> Option<Response<Bytes>> {
 }
 
 /// Adds to an answer what lets the asking page read it, if its origin is allowed.
-pub fn mark(cors: &Cors, request: &Parts, headers: &mut HeaderMap) {
+pub fn mark(cors: &Cors, request: &NormalizedRequest, headers: &mut HeaderMap) {
     headers.append(VARY, HeaderValue::from_static("Origin"));
-    let Some(origin) = request.headers.get(ORIGIN).filter(|origin| allows(&cors.allow_origins, origin))
+    let Some(origin) = request.headers().get(ORIGIN).filter(|origin| allows(&cors.allow_origins, origin))
     else {
         return;
     };

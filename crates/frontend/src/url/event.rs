@@ -6,13 +6,13 @@ use std::net::IpAddr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, COOKIE, SET_COOKIE};
-use http::request::Parts;
 use http::{HeaderName, HeaderValue, Response, StatusCode};
-use model::RequestId;
+use model::{RequestId, TenantId};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use sigv4::NormalizedRequest;
 
 use super::Address;
 use crate::invoke::JSON;
@@ -30,15 +30,23 @@ const WITHHELD: [&str; 8] = [
 ];
 const HEADER_BYTES: usize = 16 << 10;
 
-/// All of the event but the body.
-pub fn describe(request: &Parts, address: Address, peer: IpAddr, id: RequestId, is_public: bool) -> Value {
+/// All of the event but the body. `signer` is `None` for a public URL.
+pub fn describe(
+    request: &NormalizedRequest,
+    address: Address,
+    peer: IpAddr,
+    id: RequestId,
+    signer: Option<TenantId>,
+) -> Value {
     let text = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).into_owned();
     // A signature could be replayed by whoever reads the function's logs.
-    let shown =
-        request.headers.iter().filter(|(name, _)| *name != COOKIE && (is_public || *name != AUTHORIZATION));
+    let shown = request
+        .headers()
+        .iter()
+        .filter(|(name, _)| *name != COOKIE && (signer.is_none() || *name != AUTHORIZATION));
     let mut headers = joined(shown.map(|(name, value)| (name.to_string(), text(value))));
     headers.entry("host".into()).or_insert_with(|| address.host.into());
-    let (path, query) = (request.uri.path(), request.uri.query().unwrap_or_default());
+    let (path, query) = (request.path(), request.raw_query());
     let now = jiff::Timestamp::now();
     let mut event = json!({
         "version": "2.0",
@@ -46,14 +54,14 @@ pub fn describe(request: &Parts, address: Address, peer: IpAddr, id: RequestId, 
         "rawPath": path,
         "rawQueryString": query,
         "requestContext": {
-            "accountId": if is_public { "anonymous".into() } else { address.tenant.to_string() },
+            "accountId": signer.map_or("anonymous".into(), |tenant| tenant.to_string()),
             "apiId": address.id,
             "domainName": address.host.split(':').next(),
             "domainPrefix": address.id,
             "http": {
-                "method": request.method.as_str(),
+                "method": request.method().as_str(),
                 "path": percent_decode_str(path).decode_utf8_lossy(),
-                "protocol": format!("{:?}", request.version),
+                "protocol": format!("{:?}", request.version()),
                 "sourceIp": peer,
                 "userAgent": headers.get("user-agent").map_or("", String::as_str),
             },
@@ -70,12 +78,12 @@ pub fn describe(request: &Parts, address: Address, peer: IpAddr, id: RequestId, 
         let parameters: Vec<(String, String)> = serde_urlencoded::from_str(query).unwrap_or_default();
         event["queryStringParameters"] = json!(joined(parameters));
     }
-    if request.headers.contains_key(COOKIE) {
-        let lines: Vec<_> = request.headers.get_all(COOKIE).iter().map(text).collect();
+    if request.headers().contains_key(COOKIE) {
+        let lines: Vec<_> = request.headers().get_all(COOKIE).iter().map(text).collect();
         event["cookies"] = lines.iter().flat_map(|line| line.split(';')).map(str::trim).collect();
     }
-    if !is_public {
-        let account = address.tenant.to_string();
+    if let Some(tenant) = signer {
+        let account = tenant.to_string();
         let arn = format!("arn:aws:iam::{account}:root");
         let iam = json!({ "accountId": account, "callerId": account, "userId": account, "userArn": arn });
         event["requestContext"]["authorizer"] = json!({ "iam": iam });

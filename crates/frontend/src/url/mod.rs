@@ -6,13 +6,13 @@ pub mod event;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, HOST};
-use http::request::Parts;
+use http::header::AUTHORIZATION;
 use http::{Response, StatusCode};
 use model::{
     Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, InvokeError, Pass, Qualifier,
-    RequestId, Seen, Target, TenantId, limits,
+    RequestId, Seen, Target, limits,
 };
+use sigv4::NormalizedRequest;
 
 use crate::auth::{Caller, Keys};
 use crate::body::Upload;
@@ -20,32 +20,33 @@ use crate::budget::{Holder, Standing};
 use crate::directory::Directory;
 use crate::error;
 use crate::invoke::{self, Invokes, Order, Sender, off_thread_if_large};
+use crate::route::Route;
 
 /// The URL that a request's host names, which may not exist.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Address<'a> {
     host: &'a str,
-    tenant: TenantId,
     id: &'a str,
 }
 
 impl<'a> Address<'a> {
-    pub fn of(request: &'a Parts) -> Option<Self> {
-        let host = request.uri.host().or_else(|| request.headers.get(HOST)?.to_str().ok())?;
-        FunctionUrl::in_host(host).map(|(tenant, id)| Self { host, tenant, id })
+    pub fn of(request: &'a NormalizedRequest) -> Option<Self> {
+        let host = request.host();
+        FunctionUrl::id_in_host(host).map(|id| Self { host, id })
     }
 
     fn find(self, catalog: &Catalog) -> Option<Found> {
-        let account = catalog.accounts.get(&self.tenant)?;
+        let account = catalog.accounts.get(&FunctionUrl::tenant_in_id(self.id)?)?;
+        let is_named = |url: &&FunctionUrl| url.id.eq_ignore_ascii_case(self.id);
         let (function, url) = account
             .functions
             .values()
-            .find_map(|function| Some((function, function.urls.iter().find(|url| url.id == self.id)?)))?;
+            .find_map(|function| Some((function, function.urls.iter().find(is_named)?)))?;
         let qualifier = url.alias.clone().map(Qualifier::Alias);
         Some(Found {
             account: account.clone(),
-            target: Target { tenant: self.tenant, function: function.name.clone(), qualifier },
-            seen: Seen { id: self.id.into(), at: catalog.revision },
+            target: Target { tenant: account.tenant.id, function: function.name.clone(), qualifier },
+            seen: Seen { id: url.id.as_str().into(), at: catalog.revision },
             is_public: url.is_public,
             cors: url.cors.clone(),
         })
@@ -71,7 +72,7 @@ impl Urls<'_> {
     pub async fn serve(
         &self,
         address: Address<'_>,
-        request: &Parts,
+        request: &NormalizedRequest,
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Response<Bytes>, ApiError> {
@@ -105,33 +106,34 @@ impl Urls<'_> {
         &self,
         url: &Found,
         address: Address<'_>,
-        request: &Parts,
+        request: &NormalizedRequest,
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Response<Bytes>, ApiError> {
-        let limit = limits::SYNC_REQUEST_BYTES;
+        let (limit, tenant) = (limits::SYNC_REQUEST_BYTES, url.target.tenant);
         let (key, body) = match url.is_public {
             true => (None, upload.read(limit).await?.0),
-            false => match self.keys.authenticate(self.directory, request, upload, limit).await? {
-                (Caller::Tenant(account), key, body) if account.tenant.id == address.tenant => {
-                    (Some(key), body)
+            false => {
+                match self.keys.authenticate(self.directory, request, Route::Url(address), upload).await? {
+                    (Caller::Tenant(account), key, body) if account.tenant.id == tenant => (Some(key), body),
+                    _ => {
+                        return Err(ApiError::forbidden(
+                            "This URL needs a key of the account that it belongs to.",
+                        ));
+                    }
                 }
-                _ => {
-                    return Err(ApiError::forbidden(
-                        "This URL needs a key of the account that it belongs to.",
-                    ));
-                }
-            },
+            }
         };
-        let holder = Holder::Known(model::Principal::Tenant(address.tenant));
+        let holder = Holder::Known(model::Principal::Tenant(tenant));
         if upload.charge.hand_to(holder) > Standing::Fair {
             return Err(error::over_budget());
         }
         let _running = upload.connection.run_for(holder);
 
         let arrived = upload.arrived();
-        let event = event::describe(request, address, upload.connection.peer, request_id, url.is_public);
-        let content_type = request.headers.get(http::header::CONTENT_TYPE).cloned();
+        let signer = key.as_ref().map(|_| tenant);
+        let event = event::describe(request, address, upload.connection.peer, request_id, signer);
+        let content_type = request.headers().get(http::header::CONTENT_TYPE).cloned();
         let payload =
             off_thread_if_large(body, move |body| event::with_body(event, content_type, &body)).await;
         let payload = payload.map_err(ApiError::unavailable)?;
@@ -141,7 +143,7 @@ impl Urls<'_> {
         let invocation = Invocation {
             request_id,
             qualifier: url.target.qualifier.clone(),
-            trace: invoke::trace(&request.headers),
+            trace: invoke::trace(request.headers()),
             payload,
             ..Invocation::default()
         };
@@ -150,7 +152,7 @@ impl Urls<'_> {
         let outcome = match self.invokes.run(&order).await {
             Ok(answer) => answer.outcome,
             // We did not check the signature, which may be good.
-            Err(InvokeError::UrlClosed) if url.is_public && request.headers.contains_key(AUTHORIZATION) => {
+            Err(InvokeError::UrlClosed) if url.is_public && request.headers().contains_key(AUTHORIZATION) => {
                 return Err(ApiError::unavailable("This URL's settings have just changed; retry."));
             }
             Err(error) => return Err(ApiError::not_run(error, || address.host.to_owned())),

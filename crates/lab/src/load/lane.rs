@@ -159,10 +159,10 @@ impl Lane {
         let mut request = Request::new(());
         *request.method_mut() = http::Method::POST;
         *request.uri_mut() = self.client.uri(endpoint, path);
-        signer.sign(&mut request, &body);
         if probe.report_to.is_some() {
             request.headers_mut().insert("x-amz-invocation-type", HeaderValue::from_static("Event"));
         }
+        signer.sign(&mut request, &body);
         request.map(|()| body.into())
     }
 
