@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: "Some events or code have fewer than three copies."
 
+      - alert: UpkeepFailing
+        expr: sum by (task) (rate(lanternfish_upkeep_failures_total[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The background task {{ $labels.task }} keeps failing, so a store is not being repaired or trimmed."
+
       - alert: EventBacklogGrowing
         expr: sum(lanternfish_events_queued) > 100000 and sum(deriv(lanternfish_events_queued[10m])) > 0
         for: 15m

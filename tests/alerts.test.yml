@@ -33,3 +33,13 @@ tests:
       - eval_time: 7m
         expr: count(ALERTS{alertname="EventsLost", alertstate="firing"})
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: repair that fails as a store restarts is no alert, and repair that keeps failing is
+    interval: 1m
+    input_series:
+      - {series: 'lanternfish_upkeep_failures_total{task="repair_events"}', values: 0 3x9 4+30x10}
+    promql_expr_test:
+      - {eval_time: 8m, expr: 'ALERTS{alertname="UpkeepFailing"}', exp_samples: []}
+      - eval_time: 18m
+        expr: count by (task) (ALERTS{alertname="UpkeepFailing", alertstate="firing"})
+        exp_samples: [{labels: '{task="repair_events"}', value: 1}]

@@ -5,13 +5,14 @@ import random
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import eventually, refused, run, skip_unless
-from harness.events import dead_letters, deploy, runs, send
+from harness import eventually, refused, run, skip_unless, zip_of
+from harness.events import arn, dead_letters, deploy, runs, send
 from urllib3.exceptions import HTTPError
 
 STORES = ["nats-0", "nats-1", "nats-2"]
@@ -132,14 +133,16 @@ def test_every_disk_is_damaged_in_turn_and_repaired(scene, damage):
     scene.release()
 
 
+def mount_small_disk(folder):
+    skip_unless(os.geteuid() == 0, "mounting a small disk takes root")
+    run("mount", "-t", "tmpfs", "-o", "size=48m", "small", folder)
+
+
 @contextmanager
 def small_disks(scene):
-    skip_unless(os.geteuid() == 0, "mounting a small disk takes root")
     try:
         for store in STORES:
-            scene.replace_disk(
-                store, lambda disk: run("mount", "-t", "tmpfs", "-o", "size=48m", "small", disk)
-            )
+            scene.replace_disk(store, mount_small_disk)
         yield
     finally:
         for store in STORES:
@@ -195,6 +198,72 @@ def test_a_dead_letter_does_not_keep_later_events_on_disk(scene):
     scene.kill("dispatcher-0", "dispatcher-1")
     scene.start("dispatcher-0")
     assert '{"fail": true}' in scene.tenant.cli("events", "show", dead).stdout
+
+
+def queue_the_largest_record(scene):
+    """Queues half a megabyte, and then a destination's record of a payload and a response of 1 MiB each.
+
+    Their numbers are four times as long when written out in full, which once made a record of 7.6 MiB.
+    """
+    numbers = b"[" + b",".join([b"1e15"] * 209_714) + b"]"
+    code = zip_of({"index.py": f"def handler(event, context): return {numbers}"})
+    client = scene.tenant.client
+    scene.tenant.deploy("source", code=code, MemorySize=512)
+    deploy(scene.tenant, "paused")
+    client.put_function_concurrency(FunctionName="paused", ReservedConcurrentExecutions=0)
+    destination = {"OnSuccess": {"Destination": arn(scene.tenant, "paused")}}
+    client.put_function_event_invoke_config(FunctionName="source", DestinationConfig=destination)
+    send(scene.tenant, {"pad": "x" * 500_000}, "paused")
+    client.invoke(FunctionName="source", InvocationType="Event", Payload=numbers)
+    eventually(lambda: scene.metric("dispatcher", 'lanternfish_event_attempts_total{result="succeeded"'))
+
+
+def test_the_largest_record_does_not_stop_trimming(scene):
+    queue_the_largest_record(scene)
+    scene.send(80, pad="x" * 1_000_000)
+    eventually(lambda: scene.metric("nats", "lanternfish_nats_stored_bytes") > 3 * 80e6)
+
+    scene.release()
+
+    eventually(lambda: 0 < scene.metric("nats", "lanternfish_nats_stored_bytes") < 3 * 60e6)
+
+
+def test_the_largest_record_does_not_stop_repair(scene):
+    # Batches are repaired in the order in which their writers started, to the second. This puts the
+    # dispatcher's record straight after the front-end's half megabyte.
+    with scene.down("dispatcher-0", "dispatcher-1"):
+        stopped = int(time.time())
+        eventually(lambda: int(time.time()) > stopped)
+    queue_the_largest_record(scene)
+
+    scene.replace_disk(STORES[0], shutil.rmtree)
+
+
+def test_a_repair_that_fails_is_logged_and_counted(scene):
+    scene.send(60, pad="x" * 1_000_000)
+
+    with scene.down(STORES[0]):
+        mount_small_disk(scene.disk(STORES[0]))
+    try:
+        eventually(
+            lambda: scene.metric("dispatcher", 'lanternfish_upkeep_failures_total{task="repair_events"')
+        )
+    finally:
+        subprocess.run(["umount", "--lazy", scene.disk(STORES[0])])
+
+    logs = "".join(log.read_text() for log in scene.cluster.dir.glob("logs/dispatcher-*.log"))
+    assert '"task":"repair_events","store":"nats-0"' in logs
+
+
+def test_a_new_dispatcher_does_not_call_an_empty_disk_whole(scene):
+    scene.send(20, pad="x" * 1_000_000)
+    with scene.down(STORES[0], "dispatcher-0", "dispatcher-1"):
+        shutil.rmtree(scene.disk(STORES[0]))
+
+    eventually(lambda: scene.metric("dispatcher", "lanternfish_event_replicas_whole") == 8 * 3)
+
+    blocks = scene.disk(STORES[0]).glob("jetstream/**/EVENTS_*/msgs/*.blk")
+    assert sum(block.stat().st_size for block in blocks) > 20e6
 
 
 def test_a_backlog_is_bounded_for_each_tenant(own_cluster):

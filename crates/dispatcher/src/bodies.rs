@@ -6,6 +6,7 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use anyhow::anyhow;
 use model::Event;
 use rand::seq::SliceRandom;
 use store::nats::events::{BatchId, Record};
@@ -74,12 +75,17 @@ pub async fn body(desk: &Desk, batch: BatchId) -> Option<Body> {
             break;
         }
         let Some(replica) = desk.replica(server) else { continue };
-        let Ok(records) = replica.fetch(position).await else { continue };
-        records.into_iter().for_each(|record| bodies.remember(record));
+        match replica.fetch(position).await {
+            Ok(records) => records.into_iter().for_each(|record| bodies.remember(record)),
+            Err(error) => {
+                replica.report_failure("read_events", error);
+                continue;
+            }
+        }
         if bodies.cached(batch).is_none()
-            && let Some(view) = desk.ledger.borrow_mut().view(server)
+            && desk.ledger.borrow_mut().view(server).is_some_and(|view| view.lost(batch, position))
         {
-            view.lost(batch, position);
+            replica.report_failure("read_events", anyhow!("the batch at {position} is gone or damaged"));
         }
     }
     bodies.cached(batch)

@@ -91,17 +91,18 @@ impl Desk {
 
     pub fn set_replica(&self, server: usize, replica: Option<Replica>) {
         match replica {
-            Some(_) => self.ledger.borrow_mut().connected(server),
+            Some(_) => self.ledger.borrow_mut().connected(server, Instant::now()),
             None => self.ledger.borrow_mut().disconnected(server),
         }
         self.replicas.borrow_mut()[server] = replica;
+        self.update_gauges();
     }
 
     async fn serve(self: Rc<Self>, servers: usize) {
         tracing::info!(shard = self.shard.index(), "taking a shard of the event queue");
         tokio::select! {
             () = self.start_events() => {}
-            () = self.report(servers) => {}
+            () = self.report() => {}
             () = dead_letters::answer_inquiries(&self) => {}
             _ = join_all((0..servers).map(|server| keeper::keep(&self, server))) => {}
         }
@@ -173,20 +174,20 @@ impl Desk {
         self.stir();
     }
 
-    async fn report(&self, servers: usize) {
+    async fn report(&self) {
         loop {
-            let Depth { queued, dead, .. } = self.ledger.borrow().depth();
-            let whole = |&server: &usize| {
-                let mut ledger = self.ledger.borrow_mut();
-                let view = ledger.view(server);
-                view.is_some_and(|view| view.history_read && view.missing(Instant::now()).next().is_none())
-            };
-            if self.is_working() {
-                self.set_gauges(queued, dead, (0..servers).filter(whole).count() as u64);
-            } else {
-                self.set_gauges(0, 0, 0);
-            }
+            self.update_gauges();
             tokio::time::sleep(IDLE_WAKE).await;
+        }
+    }
+
+    fn update_gauges(&self) {
+        let ledger = self.ledger.borrow();
+        let Depth { queued, dead, .. } = ledger.depth();
+        if self.is_working() {
+            self.set_gauges(queued, dead, ledger.whole_replicas(Instant::now()) as u64);
+        } else {
+            self.set_gauges(0, 0, 0);
         }
     }
 

@@ -6,9 +6,9 @@
 use std::cell::RefMut;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream};
-use store::nats::events::{BatchId, Entry, Purpose, Record, Replica};
+use store::nats::events::{BatchId, Entry, MessageSize, Purpose, Record, Replica};
 use tokio::time::{sleep, timeout};
 
 use crate::bodies::body;
@@ -17,12 +17,13 @@ use crate::ledger::{Part, View};
 
 /// Notes are gathered for this long, to spare the disk. Losing them only repeats runs.
 const NOTE_EVERY: Duration = Duration::from_millis(40);
-const MOST_NOTES: usize = 4096;
+/// With this many notes waiting, the next write does not wait for more.
+const FULL_NOTES: usize = 4096;
+/// The wait after a replica has refused notes.
+const NOTE_RETRY: Duration = Duration::from_millis(500);
 /// A replica that takes no notes is read afresh rather than have them pile up without end.
 const MOST_UNWRITTEN_NOTES: usize = 500_000;
 const TIDY_EVERY: Duration = Duration::from_secs(2);
-/// The most that is copied in one write. Small, because new events wait while a copy is synced.
-const COPY_WEIGHT: u64 = 1 << 20;
 const MOST_COPIES: usize = 512;
 /// How much is copied forward before a trim, so that compaction works on a nearly full disk.
 const COMPACTION_STEP: u64 = 8 << 20;
@@ -41,7 +42,7 @@ pub async fn keep(desk: &Desk, server: usize) {
         };
         desk.set_replica(server, None);
         if let Err(error) = ended {
-            tracing::warn!(server, shard = desk.shard.index(), "lost hold of an event log: {error:#}");
+            keeper.replica.report_failure("follow_events", error);
         }
         sleep(Duration::from_millis(250)).await;
     }
@@ -67,6 +68,9 @@ impl Keeper<'_> {
         };
         let news = async {
             loop {
+                if self.desk.ledger.borrow().must_catch_up(self.server) {
+                    self.catch_up().await?;
+                }
                 let next = self.view().news_read_to;
                 let last = match timeout(Duration::from_secs(1), news.next()).await {
                     Ok(Some(positions)) => positions.into_iter().max().unwrap_or(0),
@@ -83,13 +87,28 @@ impl Keeper<'_> {
         tokio::try_join!(history, news).map(|((), ())| ())
     }
 
+    /// Reads to the log's present end, which [`Ledger::whole_replicas`](crate::ledger::Ledger::whole_replicas)
+    /// waits for.
+    async fn catch_up(&self) -> Result<()> {
+        let (as_of, next) = (Instant::now(), self.view().news_read_to);
+        self.scan(next, self.replica.extent().await?.last, Part::News).await?;
+        self.desk.ledger.borrow_mut().caught_up(self.server, as_of, Instant::now());
+        Ok(())
+    }
+
     async fn scan(&self, mut next: u64, last: u64, part: Part) -> Result<()> {
         while next <= last {
             let entries = self.replica.read(next).await?;
             // An entry that the server can't read is stepped over, and repaired as a missing one.
             next = match entries.last() {
                 Some(entry) => entry.position + 1,
-                None => self.replica.extent().await?.first.max(next + 1),
+                None => {
+                    let first = self.replica.extent().await?.first;
+                    if first <= next {
+                        self.replica.report_failure("read_events", anyhow!("entry {next} is unreadable"));
+                    }
+                    first.max(next + 1)
+                }
             };
             for entry in entries.into_iter().filter(|entry| part == Part::News || entry.position <= last) {
                 self.enter(entry, part);
@@ -120,19 +139,22 @@ impl Keeper<'_> {
     async fn write(&self) -> Result<()> {
         let (mut tidy_at, mut repair_at, mut to_compact) = (Instant::now(), Instant::now(), 0_u64);
         loop {
-            let noted = self.write_notes().await.is_ok();
+            let noted = self.reported("note_events", self.write_notes().await).is_some();
             ensure!(self.view().notes.len() < MOST_UNWRITTEN_NOTES, "it takes no writes");
             let (now, mut copied) = (Instant::now(), 0);
             if noted && self.view().history_read && now >= repair_at {
                 let missing = self.view().missing(now).take(MOST_COPIES).collect();
-                match self.copy(Purpose::Add, missing).await {
-                    Ok(weight) => copied += weight,
-                    Err(_full) => repair_at = now + TIDY_EVERY,
+                match self.reported("repair_events", self.copy(Purpose::Add, missing).await) {
+                    Some(weight) => copied += weight,
+                    None => repair_at = now + TIDY_EVERY,
                 }
             }
             if noted && to_compact > 0 {
                 let oldest = self.view().oldest().take(MOST_COPIES).collect();
-                let weight = self.copy(Purpose::Drain, oldest).await.unwrap_or(0);
+                let weight = self.reported("compact_events", self.copy(Purpose::Drain, oldest).await);
+                // Without this a failure would be tried again only once another event had finished.
+                self.view().untidy |= weight.is_none();
+                let weight = weight.unwrap_or(0);
                 copied += weight;
                 to_compact = if weight == 0 { 0 } else { to_compact.saturating_sub(weight) };
                 if weight > 0 && to_compact == 0 {
@@ -143,14 +165,22 @@ impl Keeper<'_> {
                 to_compact = self.tidy().await?.min(COMPACTION_STEP);
                 tidy_at = Instant::now() + TIDY_EVERY;
             }
-            if !noted || (copied == 0 && self.view().notes.len() < MOST_NOTES) {
+            if !noted {
+                sleep(NOTE_RETRY).await;
+            } else if copied == 0 && self.view().notes.len() < FULL_NOTES {
                 sleep(NOTE_EVERY).await;
             }
         }
     }
 
+    /// Logs and counts a failure after which the work can go on.
+    fn reported<T>(&self, task: &'static str, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.replica.report_failure(task, error)).ok()
+    }
+
     async fn write_notes(&self) -> Result<()> {
-        let notes: Vec<_> = self.view().notes.iter().take(MOST_NOTES).cloned().collect();
+        let mut size = MessageSize::default();
+        let notes: Vec<_> = self.view().notes.iter().take_while(|note| size.try_add(note)).cloned().collect();
         if !notes.is_empty() {
             self.replica.append(Purpose::Drain, &notes).await?;
             self.view().notes.drain(..notes.len());
@@ -159,19 +189,20 @@ impl Keeper<'_> {
         Ok(())
     }
 
-    /// Appends copies of the first of these batches, and returns their weight.
+    /// Appends copies of as many of these batches as fit in one message, and returns their weight.
     async fn copy(&self, purpose: Purpose, batches: Vec<BatchId>) -> Result<u64> {
         let fetch = |batch| async move { (batch, body(self.desk, batch).await) };
         let mut bodies = stream::iter(batches).map(fetch).buffered(4);
-        let (mut copies, mut weight) = (Vec::new(), 0);
-        while weight < COPY_WEIGHT
-            && let Some((batch, body)) = bodies.next().await
-        {
+        let (mut copies, mut size, mut weight) = (Vec::new(), MessageSize::default(), 0);
+        while let Some((batch, body)) = bodies.next().await {
             let Some(body) = body else {
                 self.write_off_if_nowhere(batch);
                 continue;
             };
             if let Some(Record::Batch(batch, events)) = self.desk.ledger.borrow().copy(batch, &body) {
+                if !size.try_add(&events) {
+                    break;
+                }
                 weight += events.iter().map(|(.., event)| event.weight()).sum::<u64>();
                 copies.push(Record::Batch(batch, events));
             }
@@ -203,9 +234,8 @@ impl Keeper<'_> {
         }
         let garbage_before = self.view().garbage_before();
         let retired = self.desk.ledger.borrow().retired();
-        if let Err(error) = self.replica.append(Purpose::Drain, &retired).await {
-            tracing::warn!(server = self.server, "an event log takes no writes: {error:#}");
-        }
+        // A disk that is too full for this record must still be trimmed.
+        self.reported("trim_events", self.replica.append(Purpose::Drain, &retired).await);
         self.replica.trim(garbage_before).await?;
         let held = self.replica.extent().await?.bytes;
         Ok(held.saturating_sub(2 * self.desk.ledger.borrow().weight() + SLACK_BYTES))

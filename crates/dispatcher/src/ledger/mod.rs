@@ -17,6 +17,7 @@ use std::time::Instant;
 use model::{Event, RequestId, Target, TenantId};
 use retired::Retired;
 use store::nats::events::{BatchId, Depth, Progress, Record, Slot};
+use view::REPAIR_AFTER;
 pub use view::View;
 
 const CLEARED_AT_ONCE: usize = 4096;
@@ -36,6 +37,10 @@ pub struct Ledger {
     /// Those that were in doubt until a majority of the replicas had been read, and are yet to be scheduled.
     cleared: VecDeque<Slot>,
     to_schedule: Vec<Slot>,
+    /// When a replica last connected, perhaps with an old or empty disk.
+    last_connected: Option<Instant>,
+    /// When a replica was last read to its end after that.
+    last_caught_up: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -71,7 +76,8 @@ impl Ledger {
         Self { views: (0..servers).map(|_| None).collect(), ..Self::default() }
     }
 
-    pub fn connected(&mut self, server: usize) {
+    pub fn connected(&mut self, server: usize, now: Instant) {
+        self.last_connected = Some(now);
         let batches: BTreeSet<_> = self.events.keys().map(|slot| slot.batch).collect();
         self.views[server] = Some(View::lacking(batches));
     }
@@ -132,6 +138,35 @@ impl Ledger {
     pub fn unread(&self) -> impl Iterator<Item = usize> {
         (0..self.views.len())
             .filter(|&server| !self.views[server].as_ref().is_some_and(|view| view.history_read))
+    }
+
+    /// Whether a replica's history has been read, but not all that it held when a replica last connected.
+    pub fn must_catch_up(&self, server: usize) -> bool {
+        let is_behind = |view: &View| view.history_read && view.read_as_of < self.last_connected;
+        self.views[server].as_ref().is_some_and(is_behind)
+    }
+
+    /// All that the replica held at `as_of` has now been read.
+    pub fn caught_up(&mut self, server: usize, as_of: Instant, now: Instant) {
+        if let Some(view) = self.view(server) {
+            view.read_as_of = Some(as_of);
+            self.last_caught_up = Some(now);
+        }
+    }
+
+    /// How many replicas are known to hold every unfinished event. Operators replace a disk when all do.
+    ///
+    /// An event that a replaced disk held may now be on just one other, so no replica counts until each
+    /// connected one has been read to its end. Only a batch that was first seen after that, and is likely still
+    /// being written, may be absent.
+    pub fn whole_replicas(&self, now: Instant) -> usize {
+        let connected = || self.views.iter().flatten();
+        let is_read = |view: &View| view.history_read && view.read_as_of >= self.last_connected;
+        if !self.is_complete() || !connected().all(is_read) {
+            return 0;
+        }
+        let due_by = self.last_caught_up.map_or(now, |time| now.max(time + REPAIR_AFTER));
+        connected().filter(|view| view.missing(due_by).next().is_none()).count()
     }
 
     /// Events that have appeared, or whose time to run has changed. A long history comes a little at a

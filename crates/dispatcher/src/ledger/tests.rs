@@ -53,12 +53,16 @@ impl World {
     }
 
     fn connect(&mut self, server: usize) {
-        self.ledger.connected(server);
+        self.ledger.connected(server, self.now);
         for (position, record) in &self.logs[server] {
             self.ledger.read(server, *position, record, Part::History, self.now);
         }
         self.ledger.view(server).unwrap().news_read_to = self.ends[server];
         self.ledger.history_read(server);
+    }
+
+    fn catch_up(&mut self, servers: &[usize]) {
+        servers.iter().for_each(|&server| self.ledger.caught_up(server, self.now, self.now));
     }
 
     /// Writes notes, repairs, compacts and trims.
@@ -136,6 +140,42 @@ fn attempts_are_remembered_through_the_loss_of_every_disk_in_turn() {
     world.dispatcher_restarts(&[0, 1, 2]);
 
     assert_eq!(world.ledger.event(slot).unwrap().progress.attempts, 2);
+}
+
+#[test]
+fn an_empty_disk_is_not_whole_to_a_dispatcher_that_has_just_taken_over() {
+    let mut world = World::new();
+    world.accept(&[0, 1]);
+    world.dispatcher_restarts(&[2]);
+    world.catch_up(&[2]);
+    assert_eq!(world.ledger.whole_replicas(world.now), 0);
+
+    world.connect(0);
+    world.connect(1);
+    world.catch_up(&[0, 1, 2]);
+    assert_eq!(world.ledger.whole_replicas(world.now), 2);
+
+    world.keep(2);
+    assert_eq!(world.ledger.whole_replicas(world.now), 3);
+}
+
+#[test]
+fn a_replaced_disk_is_not_whole_until_the_others_have_been_read_to_their_ends() {
+    let mut world = World::new();
+    world.catch_up(&[0, 1, 2]);
+    world.now += Duration::from_secs(1);
+    world.connect(2);
+    world.catch_up(&[2]);
+    assert_eq!(world.ledger.whole_replicas(world.now), 0);
+
+    // The dispatcher was behind, and only now reads a batch whose other copy was on the replaced disk.
+    world.accept(&[0]);
+    world.catch_up(&[0, 1]);
+    assert_eq!(world.ledger.whole_replicas(world.now), 1);
+
+    (1..3).for_each(|server| world.keep(server));
+    world.accept(&[0, 1]);
+    assert_eq!(world.ledger.whole_replicas(world.now), 3, "a write in progress is no damage");
 }
 
 #[test]

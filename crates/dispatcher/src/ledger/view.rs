@@ -7,13 +7,15 @@ use model::Event;
 use store::nats::events::{BatchId, Progress, Record, Slot};
 
 /// A batch that one server has shown us is usually on its way to the others.
-const REPAIR_AFTER: Duration = Duration::from_secs(2);
+pub(super) const REPAIR_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct View {
     pub history_read: bool,
     /// The position after the last entry that was read as news.
     pub news_read_to: u64,
+    /// A time at which the replica held nothing that has not been read since.
+    pub(super) read_as_of: Option<Instant>,
     /// Those that have yet to be written to it.
     pub notes: VecDeque<Record>,
     /// Whether anything in the replica has become garbage since it was last trimmed.
@@ -60,12 +62,14 @@ impl View {
         if self.history_read { needed.min(self.news_read_to) } else { 0 }
     }
 
-    /// The copy turned out to be gone or damaged.
-    pub fn lost(&mut self, batch: BatchId, position: u64) {
-        if self.position(batch) == Some(position) {
+    /// The copy turned out to be gone or damaged. Returns whether it was still needed.
+    pub fn lost(&mut self, batch: BatchId, position: u64) -> bool {
+        let was_needed = self.position(batch) == Some(position);
+        if was_needed {
             self.forget(batch);
             self.lacking.insert(batch, None);
         }
+        was_needed
     }
 
     /// Some replica has shown us this batch, so this one should have it soon.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use model::{Node, NodeConfig, Role, Topology};
 use serde_json::{Value, json};
 
-use super::events::Shard;
+use super::events::{MAX_MESSAGE_BYTES, Shard};
 
 /// Workers run tenants' code, so they get the least: they fetch sealed code, and add to the logs whose
 /// IDs they have been given.
@@ -38,7 +38,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
         "server_name": config.node.name,
         "listen": config.node.address,
         "http": config.node.metrics,
-        "max_payload": 8 << 20,
+        "max_payload": MAX_MESSAGE_BYTES,
         "tls": {
             "ca_file": config.credentials_dir.join(wire::AUTHORITY_FILE),
             "cert_file": config.credentials_dir.join(wire::CERTIFICATE_FILE),

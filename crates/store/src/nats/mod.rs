@@ -8,6 +8,7 @@
 mod code;
 mod config;
 pub mod events;
+mod failures;
 mod logs;
 mod servers;
 mod session;
@@ -15,6 +16,7 @@ mod upkeep;
 mod warden;
 
 pub use code::CodeStore;
+pub use failures::report_failure;
 pub use logs::{LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, StoredLine};
 pub use session::Extent;
 pub use upkeep::start_upkeep;

@@ -56,7 +56,7 @@ impl Warden {
                 reopened = Instant::now();
             }
             if let Err(error) = self.adjust(server, reopen).await {
-                tracing::error!("can't look after the store's disk: {error:#}");
+                super::report_failure("watch_disk", &self.config.node.name, &error);
             }
         }
     }

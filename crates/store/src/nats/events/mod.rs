@@ -6,11 +6,14 @@
 //! learn of one another, and control reaches them, over the [`Bus`].
 
 mod bus;
+mod message;
 mod queue;
 mod record;
 mod replica;
 
 pub use bus::{Bus, Depth, Heartbeat, Inquiry, Responder};
+pub(super) use message::MAX_MESSAGE_BYTES;
+pub use message::{MAX_EVENT_BYTES, MessageSize};
 use model::TenantId;
 pub use queue::{AcceptError, EventQueue};
 pub use record::{BatchId, Failure, Progress, Record, Slot, Writer};

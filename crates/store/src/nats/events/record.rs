@@ -73,16 +73,15 @@ pub(super) fn encode(records: &[Record]) -> Bytes {
     message.into()
 }
 
-/// A damaged message holds nothing, and is repaired like a missing one. A sound one that we can't read
-/// is an error, lest it be trimmed away.
-pub(super) fn decode(message: &[u8]) -> Result<Vec<Record>> {
+/// Returns `None` for a damaged message, which is repaired like a missing one. An undamaged message that we
+/// can't decode is an error, so that it is not trimmed away.
+pub(super) fn decode(message: &[u8]) -> Result<Option<Vec<Record>>> {
     let sound = message.split_first_chunk().filter(|(sum, body)| **sum == crc32c::crc32c(body).to_le_bytes());
     let Some((&format, records)) = sound.and_then(|(_, body)| body.split_first()) else {
-        tracing::error!("a message in the event log is damaged");
-        return Ok(Vec::new());
+        return Ok(None);
     };
     ensure!(format == FORMAT, "the event log is in format {format}: upgrade this node");
-    postcard::from_bytes(records).context("decoding the event log")
+    postcard::from_bytes(records).map(Some).context("decoding the event log")
 }
 
 #[cfg(test)]
@@ -93,11 +92,11 @@ mod tests {
     fn no_flipped_bit_makes_a_false_record() {
         let records = [Record::Finished(Slot::default())];
         let message = encode(&records);
-        assert_eq!(decode(&message).unwrap(), records);
+        assert_eq!(decode(&message).unwrap().unwrap(), records);
         for bit in 0..message.len() * 8 {
             let mut damaged = message.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(decode(&damaged).unwrap(), []);
+            assert_eq!(decode(&damaged).unwrap(), None);
         }
     }
 }

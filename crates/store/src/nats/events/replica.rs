@@ -1,13 +1,15 @@
 //! One server's copy of one shard's log.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures::{Stream, StreamExt};
 use model::NodeConfig;
 use serde_json::json;
 
 use super::{Purpose, Record, Shard, record};
+use crate::nats::report_failure;
 use crate::nats::servers::{Servers, within};
 use crate::nats::session::{Extent, Session, Start, Stored};
 
@@ -29,7 +31,7 @@ impl Replicas {
 
     /// Waits for as long as the server is down.
     pub async fn open(&self, server: usize, shard: Shard) -> Replica {
-        Replica { session: self.0[server].session().await, shard }
+        Replica { session: self.0[server].session().await, store: self.0[server].name.clone(), shard }
     }
 }
 
@@ -38,6 +40,7 @@ impl Replicas {
 #[derive(Clone)]
 pub struct Replica {
     session: Session,
+    store: Arc<str>,
     shard: Shard,
 }
 
@@ -64,7 +67,7 @@ impl Replica {
         let (stream, subject) = (self.shard.stream(), self.shard.subjects());
         let messages = within(PATIENCE, self.session.read(&stream, &subject, Start::Sequence(from))).await?;
         let entry = |message: Stored| {
-            Ok(Entry { position: message.sequence, records: record::decode(&message.payload)? })
+            Ok(Entry { position: message.sequence, records: self.decode(&message.payload)? })
         };
         messages.into_iter().map(entry).collect()
     }
@@ -72,7 +75,14 @@ impl Replica {
     /// The records at a position: none if they are gone or damaged.
     pub async fn fetch(&self, position: u64) -> Result<Vec<Record>> {
         let message = within(PATIENCE, self.session.at(&self.shard.stream(), position)).await?;
-        message.map_or(Ok(Vec::new()), |message| record::decode(&message))
+        message.map_or(Ok(Vec::new()), |message| self.decode(&message))
+    }
+
+    fn decode(&self, message: &[u8]) -> Result<Vec<Record>> {
+        Ok(record::decode(message)?.unwrap_or_else(|| {
+            self.report_failure("read_events", anyhow!("a message is damaged"));
+            Vec::new()
+        }))
     }
 
     /// Returns their position once they are synced to disk.
@@ -87,6 +97,11 @@ impl Replica {
             within(PATIENCE, self.session.purge(&self.shard.stream(), json!({ "seq": position }))).await?;
         }
         Ok(())
+    }
+
+    /// Logs and counts a failure to read, repair or trim this replica.
+    pub fn report_failure(&self, task: &'static str, error: anyhow::Error) {
+        report_failure(task, &self.store, &error.context(format!("shard {}", self.shard.index())));
     }
 
     pub async fn closed(&self) {
