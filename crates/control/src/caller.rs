@@ -76,7 +76,7 @@ impl Caller {
         let mut extensions = 0..MOST_EXTENSIONS;
         loop {
             let before = epoch();
-            let confirmed = self.control.owners.confirm(partition, revision).await;
+            let confirmed = self.control.owners.confirm(partition, self.id, revision).await;
             if confirmed.is_ok() || epoch() == before || extensions.next().is_none() {
                 return confirmed;
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use lease::message::{Answer, PartitionStatus, Query, Ticket};
 use model::{Figures, PartitionId, PlacementId, Revision, Role, TenantId, Topology, VersionId};
-use tokio::sync::{broadcast, watch};
+use tokio::sync::broadcast;
 use tokio::time::timeout;
 
 /// Long enough for a partition to fail over.
@@ -23,8 +23,7 @@ pub struct Owners {
     statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
     counts: broadcast::Sender<(VersionId, u32)>,
     figures: broadcast::Sender<(Ticket, Arc<Figures>)>,
-    /// By partition.
-    applied: Arc<[watch::Sender<Revision>]>,
+    applied: broadcast::Sender<(PartitionId, TenantId, Revision)>,
 }
 
 impl Owners {
@@ -34,7 +33,7 @@ impl Owners {
             statuses: broadcast::Sender::new(256),
             counts: broadcast::Sender::new(4096),
             figures: broadcast::Sender::new(4096),
-            applied: (0..topology.partitions).map(|_| watch::Sender::default()).collect(),
+            applied: broadcast::Sender::new(4096),
         };
         for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
             let (owners, identity) = (owners.clone(), identity.clone());
@@ -46,14 +45,22 @@ impl Owners {
         owners
     }
 
-    /// Returns once every new lease in the partition reflects `revision`.
-    pub async fn confirm(&self, partition: PartitionId, revision: Revision) -> anyhow::Result<()> {
-        let applied = self.applied.get(usize::from(partition.0));
-        let mut applied = applied.context("the topology lacks the partition")?.subscribe();
+    /// Returns once every new lease of the tenant in the partition reflects `revision`.
+    pub async fn confirm(
+        &self,
+        partition: PartitionId,
+        tenant: TenantId,
+        revision: Revision,
+    ) -> anyhow::Result<()> {
+        let mut answers = self.applied.subscribe();
+        let is_ours = |(of, whose, applied)| (of, whose) == (partition, tenant) && applied >= revision;
         let keep_asking = async {
-            while *applied.borrow() < revision {
-                _ = self.queries.send(Query::Applied { partition, revision });
-                _ = timeout(ASK_AGAIN, applied.wait_for(|applied| *applied >= revision)).await;
+            loop {
+                _ = self.queries.send(Query::Applied { partition, tenant, revision });
+                let answer = async { while !answers.recv().await.is_ok_and(is_ours) {} };
+                if timeout(ASK_AGAIN, answer).await.is_ok() {
+                    return;
+                }
             }
         };
         let confirmed = timeout(CONFIRM_WITHIN, keep_asking).await;
@@ -123,10 +130,8 @@ impl Owners {
             tokio::select! {
                 query = queries.recv() => query.iter().for_each(|query| link.send(query)),
                 answer = answers.recv() => match answer {
-                    Ok(Answer::Applied { partition, revision }) => {
-                        if let Some(applied) = self.applied.get(usize::from(partition.0)) {
-                            applied.send_modify(|applied| *applied = revision.max(*applied));
-                        }
+                    Ok(Answer::Applied { partition, tenant, revision }) => {
+                        _ = self.applied.send((partition, tenant, revision));
                     }
                     Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),

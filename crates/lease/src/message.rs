@@ -299,10 +299,11 @@ pub enum Order {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Query {
-    /// Answered when every lease from now on will reflect this revision, and never by a node that does not
+    /// Answered when the tenant's every lease from now on will reflect this revision, and never by a node that does not
     /// own the partition (rule 9). It is forgotten when the link closes, and after a few seconds.
     Applied {
         partition: PartitionId,
+        tenant: TenantId,
         revision: Revision,
     },
     /// How many of this version's sandboxes are initialized? Only the partition's owner answers.
@@ -329,6 +330,7 @@ pub enum Answer {
     /// Holds for every earlier revision too.
     Applied {
         partition: PartitionId,
+        tenant: TenantId,
         revision: Revision,
     },
     Initialized {

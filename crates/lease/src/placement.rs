@@ -205,10 +205,10 @@ impl Placement {
         }
     }
 
-    /// The revision that every lease of this partition reflects from now on, whoever grants it (rule 9).
-    pub fn applied(&self, partition: PartitionId, now: Time) -> Option<Revision> {
+    /// The revision that every lease of this tenant reflects from now on, whoever grants it (rule 9).
+    pub fn applied(&self, partition: PartitionId, tenant: TenantId, now: Time) -> Option<Revision> {
         match self.partitions.get(usize::from(partition.0))? {
-            Standing::Owner(owner) => owner.applied(now),
+            Standing::Owner(owner) => owner.applied_for(tenant, now),
             Standing::Candidate(_) => None,
         }
     }

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, FunctionId, HostId, PartitionId, PlacementId, Revision, TenantId};
 
+/// Upper bounds on the JSON of a record's fixed fields with its key, of one function's entry, and of an ID alone.
+const RECORD_BYTES: usize = 256;
+const ENTRY_BYTES: usize = 60;
+const ID_BYTES: usize = 21;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cell {
     pub epoch: Epoch,
@@ -32,11 +37,20 @@ pub struct Allowances {
     pub reserved: BTreeMap<FunctionId, Bound>,
     /// Functions that have changed pool, and may still have runs in the one that they left.
     pub moving: BTreeSet<FunctionId>,
+    /// The longest timeout of the deleted functions that were dropped from `reserved`, and may still have runs.
+    #[serde(default)]
+    pub deleted_timeout_s: u32,
 }
 
 impl Allowances {
     pub fn longest_timeout_s(&self) -> u32 {
-        self.reserved.values().map(|bound| bound.timeout_s).fold(self.shared.timeout_s, u32::max)
+        let bounds = self.reserved.values().chain([&self.shared]);
+        bounds.map(|bound| bound.timeout_s).fold(self.deleted_timeout_s, u32::max)
+    }
+
+    /// An upper bound on the size of this record in etcd.
+    pub fn max_encoded_bytes(&self) -> usize {
+        RECORD_BYTES + self.reserved.len() * ENTRY_BYTES + self.moving.len() * ID_BYTES
     }
 }
 
@@ -82,14 +96,22 @@ pub struct CellWrite {
 
 impl CellWrite {
     /// etcd takes 128 operations in a transaction.
-    pub const MOST_TENANTS: usize = 120;
+    const MAX_TENANTS: usize = 120;
+    /// etcd takes 1.5 MiB in a transaction. A write that is just short of this size has room for the cell, and for
+    /// one more tenant with [`MAX_FUNCTIONS`](crate::limits::MAX_FUNCTIONS) entries, which take under 800 KiB.
+    const FULL_AT_BYTES: usize = 256 << 10;
 
     pub fn new(replaces: Revision, cell: Cell) -> Self {
         Self { replaces, cell, allowances: Vec::new(), homes: Vec::new() }
     }
 
+    /// Whether one more tenant might make the transaction too large for etcd.
     pub fn is_full(&self) -> bool {
-        self.allowances.len() + self.homes.len() >= Self::MOST_TENANTS
+        let records = self.allowances.iter().filter_map(|(_, record)| record.as_ref());
+        let left_behind = self.homes.iter().filter_map(|(_, home)| home.left_behind.as_ref());
+        let bytes = records.map(Allowances::max_encoded_bytes).sum::<usize>()
+            + left_behind.map(|left| RECORD_BYTES + left.runs.len() * ENTRY_BYTES).sum::<usize>();
+        self.allowances.len() + self.homes.len() >= Self::MAX_TENANTS || bytes >= Self::FULL_AT_BYTES
     }
 }
 

@@ -12,3 +12,5 @@ pub const LOG_TAIL_BYTES: usize = 4096;
 pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(900);
 /// How long an init may go on, for the next invoke's sake, whatever the function's timeout.
 pub const INIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// In one account. An owner's record of a tenant's limits has an entry for each, and must fit in one write to etcd.
+pub const MAX_FUNCTIONS: usize = 10_000;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use lease::message::*;
 use lease::{CallerId, Effect, Placement, PlacementConfig, Time};
-use model::{Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role};
+use model::{Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role, TenantId};
 use rustc_hash::FxHashMap;
 use store::Etcd;
 use tokio::task::spawn_local;
@@ -51,6 +51,7 @@ impl Links {
 /// A change that control is waiting to acknowledge.
 struct Unapplied {
     partition: PartitionId,
+    tenant: TenantId,
     revision: Revision,
     asked_at: Time,
     control: Sender<Answer>,
@@ -108,16 +109,22 @@ impl Node {
         self.acknowledge();
     }
 
-    pub fn await_applied(&self, partition: PartitionId, revision: Revision, control: Sender<Answer>) {
+    pub fn await_applied(
+        &self,
+        partition: PartitionId,
+        tenant: TenantId,
+        revision: Revision,
+        control: Sender<Answer>,
+    ) {
         let now = now();
-        if self.placement.borrow().applied(partition, now) >= Some(revision) {
-            return control.send(&Answer::Applied { partition, revision });
+        if self.placement.borrow().applied(partition, tenant, now) >= Some(revision) {
+            return control.send(&Answer::Applied { partition, tenant, revision });
         }
         let unapplied = &mut self.links.borrow_mut().unapplied;
         if unapplied.len() == MOST_QUERIES {
             unapplied.pop_front();
         }
-        unapplied.push_back(Unapplied { partition, revision, asked_at: now, control });
+        unapplied.push_back(Unapplied { partition, tenant, revision, asked_at: now, control });
     }
 
     pub fn initialized(&self, partition: PartitionId, version: model::VersionId) -> Option<u32> {
@@ -136,14 +143,11 @@ impl Node {
     /// owns is kept for a while, in case this one takes over.
     fn acknowledge(&self) {
         let (placement, now) = (self.placement.borrow(), now());
-        let mut applied = FxHashMap::default();
         self.links.borrow_mut().unapplied.retain(
-            |&Unapplied { partition, revision, asked_at, ref control }| {
-                let is_applied =
-                    *applied.entry(partition).or_insert_with(|| placement.applied(partition, now))
-                        >= Some(revision);
+            |&Unapplied { partition, tenant, revision, asked_at, ref control }| {
+                let is_applied = placement.applied(partition, tenant, now) >= Some(revision);
                 if is_applied {
-                    control.send(&Answer::Applied { partition, revision });
+                    control.send(&Answer::Applied { partition, tenant, revision });
                 }
                 !is_applied && now - asked_at < QUERY_LIFE
             },

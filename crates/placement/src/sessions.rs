@@ -94,7 +94,9 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
     let (sender, mut receiver) = wire::link(stream, LIMITS);
     while let Ok(query) = receiver.recv().await {
         match query {
-            Query::Applied { partition, revision } => node.await_applied(partition, revision, sender.clone()),
+            Query::Applied { partition, tenant, revision } => {
+                node.await_applied(partition, tenant, revision, sender.clone())
+            }
             Query::Initialized { partition, version } => {
                 if let Some(sandboxes) = node.initialized(partition, version) {
                     sender.send(&Answer::Initialized { version, sandboxes });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::{get, put};
-use model::{Account, Function, FunctionId, Qualifier, Version, VersionId};
+use model::{Account, Function, FunctionId, Qualifier, Version, VersionId, limits};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
@@ -18,8 +18,6 @@ use crate::Routes;
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Query};
-
-const MOST_FUNCTIONS: usize = 10_000;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -76,7 +74,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
         if account.functions.insert(named.name.clone(), Arc::new(function)).is_some() {
             return Err(Error::conflict(format!("Function already exist: {}", named.name)));
         }
-        within_quota(account.functions.len(), MOST_FUNCTIONS, "functions")?;
+        within_quota(account.functions.len(), limits::MAX_FUNCTIONS, "functions")?;
         created(describe(&version, named.arn()))
     };
     upload::store_and_edit([zip].into_iter().chain(merged), &named.caller, edit).await

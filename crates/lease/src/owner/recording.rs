@@ -3,9 +3,10 @@
 //! There is one write at a time, conditional on the cell's revision. It is repeated unchanged until the
 //! catalog shows that revision replaced: by the write if the epoch is still ours, or else by a successor.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use model::{Allowances, Cell, CellWrite, StoredCell, TenantId};
+use model::{Account, Allowances, Cell, CellWrite, Revision, StoredCell, TenantId};
 
 use super::Owner;
 use super::accounts::{needed, widened};
@@ -25,11 +26,19 @@ pub struct Recorder {
     roster_changed_at: Time,
     settled_at: Time,
     pub counted_down_at: Time,
+    /// The first tenant that the last write had no room for. The next write starts there, so tenants take turns.
+    resume_at: TenantId,
 }
 
 impl Recorder {
     pub fn new(now: Time) -> Self {
-        Self { in_flight: None, roster_changed_at: now, settled_at: now, counted_down_at: now }
+        Self {
+            in_flight: None,
+            roster_changed_at: now,
+            settled_at: now,
+            counted_down_at: now,
+            resume_at: TenantId::default(),
+        }
     }
 
     pub fn in_flight(&self) -> Option<&CellWrite> {
@@ -45,6 +54,13 @@ impl Recorder {
 }
 
 impl Owner {
+    /// The revision that every lease of this tenant reflects from now on (rule 9). A tenant whose configuration is in
+    /// force does not wait for the records of others.
+    pub fn applied_for(&self, tenant: TenantId, now: Time) -> Option<Revision> {
+        let for_all = self.applied(now)?;
+        Some(if self.accounts.unrecorded.contains_key(&tenant) { for_all } else { self.catalog.revision })
+    }
+
     pub(super) fn record(&mut self, turn: &mut Turn) {
         let write = match &self.recorder.in_flight {
             Some((_, sent_at)) if turn.now - *sent_at < WRITE_AGAIN_AFTER => return,
@@ -61,10 +77,7 @@ impl Owner {
     fn next_write(&mut self, turn: &Turn) -> Option<CellWrite> {
         let stored = self.catalog.cell(self.partition);
         let mut write = CellWrite::new(stored.revision, stored.cell.clone());
-        for &tenant in self.accounts.unrecorded.keys().take(CellWrite::MOST_TENANTS) {
-            let record = self.catalog.allowances.get(&tenant).cloned().unwrap_or_default();
-            write.allowances.push((tenant, Some(widened(&record, &self.catalog.accounts[&tenant]))));
-        }
+        self.widen(&mut write);
         if self.inheritance.is_settled() && turn.now - self.recorder.settled_at >= SETTLE_EVERY {
             self.settle(&mut write);
             if !write.is_full() {
@@ -77,6 +90,20 @@ impl Owner {
         self.move_tenants(&mut write, turn);
         (write.cell != stored.cell || !write.allowances.is_empty() || !write.homes.is_empty())
             .then_some(write)
+    }
+
+    /// Extends the record to cover the changes that are waiting for it.
+    fn widen(&mut self, write: &mut CellWrite) {
+        let (waiting, first) = (&self.accounts.unrecorded, std::mem::take(&mut self.recorder.resume_at));
+        for (&tenant, _) in waiting.range(first..).chain(waiting.range(..first)) {
+            if write.is_full() {
+                self.recorder.resume_at = tenant;
+                return;
+            }
+            let record = self.catalog.allowances.get(&tenant).cloned().unwrap_or_default();
+            let account = &self.catalog.accounts[&tenant];
+            write.allowances.push((tenant, Some(without_deleted(widened(&record, account), account))));
+        }
     }
 
     /// Drops from the record what no live run was granted under.
@@ -102,8 +129,12 @@ impl Owner {
                     .filter(|record| *record != Allowances::default()),
             )
         };
-        let room = CellWrite::MOST_TENANTS - write.allowances.len();
-        write.allowances.extend(ready.into_keys().take(room).map(shrunk));
+        for tenant in ready.into_keys() {
+            if write.is_full() {
+                return;
+            }
+            write.allowances.push(shrunk(tenant));
+        }
     }
 
     fn revise_roster(&mut self, cell: &mut Cell, turn: &Turn) {
@@ -122,4 +153,16 @@ impl Owner {
             cell.past_rosters.push(before);
         }
     }
+}
+
+/// Drops the entries of deleted functions, so that a record never has more entries than its account has functions.
+/// No successor grants a lease for a deleted function, so it needs to know only how long their runs may last.
+fn without_deleted(mut record: Allowances, account: &Account) -> Allowances {
+    let existing: BTreeSet<_> = account.functions.values().map(|function| function.id).collect();
+    let deleted = record.reserved.iter().filter(|(id, _)| !existing.contains(id));
+    record.deleted_timeout_s =
+        deleted.map(|(_, bound)| bound.timeout_s).fold(record.deleted_timeout_s, u32::max);
+    record.reserved.retain(|id, _| existing.contains(id));
+    record.moving.retain(|id| existing.contains(id));
+    record
 }

@@ -11,7 +11,7 @@ use model::*;
 #[derive(Clone, Debug, Default, Hash)]
 pub struct History {
     tenants: BTreeMap<TenantId, Vec<Configuration>>,
-    acknowledged: BTreeMap<PartitionId, Revision>,
+    acknowledged: BTreeMap<(PartitionId, TenantId), Revision>,
     ever_ordered: BTreeSet<HostId>,
 }
 
@@ -35,15 +35,25 @@ impl History {
         }
     }
 
-    pub(super) fn acknowledged(&mut self, partition: PartitionId, revision: Revision) -> bool {
-        let highest = self.acknowledged.entry(partition).or_default();
+    pub(super) fn acknowledged(
+        &mut self,
+        partition: PartitionId,
+        tenant: TenantId,
+        revision: Revision,
+    ) -> bool {
+        let highest = self.acknowledged.entry((partition, tenant)).or_default();
         let is_news = revision > *highest;
         *highest = revision.max(*highest);
         is_news
     }
 
     pub fn is_all_acknowledged(&self) -> bool {
-        self.tenants.values().filter_map(|all| all.last()).all(|last| self.is_acknowledged(last))
+        self.tenants.keys().all(|&tenant| self.has_acknowledged(tenant))
+    }
+
+    /// Whether the tenant's newest configuration has been acknowledged.
+    pub fn has_acknowledged(&self, tenant: TenantId) -> bool {
+        self.tenants[&tenant].last().is_none_or(|last| self.is_acknowledged(last))
     }
 
     pub(super) fn floor(&self, tenant: TenantId) -> usize {
@@ -81,6 +91,7 @@ impl History {
     }
 
     fn is_acknowledged(&self, configuration: &Configuration) -> bool {
-        self.acknowledged.get(&configuration.partition) >= Some(&configuration.revision)
+        self.acknowledged.get(&(configuration.partition, configuration.account.tenant.id))
+            >= Some(&configuration.revision)
     }
 }

@@ -13,7 +13,8 @@ use lease::Time;
 use lease::message::*;
 use lease::time::DRIFT;
 use model::{
-    Answer, Catalog, Ending, Epoch, HostId, InvokeError, PartitionId, Revision, VersionId, VersionNumber,
+    Answer, Catalog, Ending, Epoch, HostId, InvokeError, PartitionId, Revision, TenantId, VersionId,
+    VersionNumber,
 };
 
 use crate::world::{Name, Node};
@@ -105,8 +106,8 @@ impl Judge {
     }
 
     /// True if this is news.
-    pub fn acknowledged(&mut self, partition: PartitionId, revision: Revision) -> bool {
-        self.history.acknowledged(partition, revision)
+    pub fn acknowledged(&mut self, partition: PartitionId, tenant: TenantId, revision: Revision) -> bool {
+        self.history.acknowledged(partition, tenant, revision)
     }
 
     pub fn arrived(&mut self, name: Name, runs_for: Duration, timeout: Duration, now: Time) -> CallId {

@@ -93,9 +93,13 @@ impl World {
             self.carry_out(node, effect);
         }
         for partition in self.setup.partition_ids() {
-            if let Some(revision) = self.placements[&node].protocol.applied(partition, now)
-                && self.judge.acknowledged(partition, revision)
-            {
+            let mut newest = None;
+            for &tenant in self.etcd.catalog.accounts.keys() {
+                let applied = self.placements[&node].protocol.applied(partition, tenant, now);
+                newest = newest
+                    .max(applied.filter(|&revision| self.judge.acknowledged(partition, tenant, revision)));
+            }
+            if let Some(revision) = newest {
                 self.note(node, format_args!("acknowledges revision {revision} in partition{partition}"));
             }
         }

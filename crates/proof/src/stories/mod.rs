@@ -15,6 +15,8 @@ mod leasing;
 #[cfg(test)]
 mod moving;
 #[cfg(test)]
+mod recording;
+#[cfg(test)]
 mod succeeding;
 
 use std::time::Duration;

@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use lease::Time;
-use model::{Catalog, CellWrite, PartitionId, Revision, StoredCell};
+use model::{Allowances, Catalog, CellWrite, PartitionId, Revision, StoredCell};
 
 use super::{Event, Node, World};
+
+const MAX_REQUEST_BYTES: usize = 1536 << 10;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Etcd {
@@ -70,7 +72,9 @@ impl World {
     pub(super) fn land(&mut self, node: Node, number: u32) {
         let (partition, write) = self.etcd.writes.remove(&(node, number)).expect("it is on its way");
         let is_lost = self.luck.percent(self.setup.weather.late_message_percent);
-        if is_lost || self.etcd.catalog.cell(partition).revision != write.replaces {
+        let records = write.allowances.iter().filter_map(|(_, record)| record.as_ref());
+        let is_too_large = records.map(Allowances::max_encoded_bytes).sum::<usize>() > MAX_REQUEST_BYTES;
+        if is_lost || is_too_large || self.etcd.catalog.cell(partition).revision != write.replaces {
             return;
         }
         self.note_write(node, partition, &write);
