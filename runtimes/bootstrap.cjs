@@ -4,6 +4,13 @@
 // timers and callbacks between invokes, as Lambda's freezing does.
 "use strict";
 
+const addon = require("./addon.node");
+// V8 has sized its heap by now. While any of its flags differs from the default, it rejects the compiled code that
+// Node ships for its own modules, and loading `fetch` alone takes 45 ms longer.
+for (const flag of process.execArgv) {
+  if (flag.includes("-space-size=")) addon.setV8Flags(flag.replace(/\d+$/, "0"));
+}
+
 const fs = require("node:fs");
 const path = require("node:path");
 const { format } = require("node:util");

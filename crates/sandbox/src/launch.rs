@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::helper::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_API, RUNTIME_DIR};
 use crate::image::Image;
+use crate::warden::cpu_share;
 
 /// A version's unpacked zips. Their files must be readable by everyone.
 #[derive(Clone, Copy)]
@@ -39,13 +40,7 @@ impl Launch {
             Runtime::Python => {
                 (image.python.clone(), vec!["-SB".into(), format!("{RUNTIME_DIR}/bootstrap.pyc")])
             }
-            // V8's four helper threads would share one core, and each takes one of the machine's pids.
-            Runtime::Node => {
-                // It would otherwise trust only the authorities that were compiled into it.
-                let trust = if image.ca_bundle.is_some() { "--use-openssl-ca" } else { "--use-bundled-ca" };
-                let script = format!("{RUNTIME_DIR}/bootstrap.cjs");
-                (image.node.clone(), vec!["--v8-pool-size=1".into(), trust.into(), script])
-            }
+            Runtime::Node => (image.node.clone(), node_arguments(version, image)),
             Runtime::Provided => {
                 // A layer may bring the runtime, for a function that is only a script.
                 let is_layers =
@@ -69,6 +64,41 @@ impl Launch {
     }
 }
 
+fn node_arguments(version: &Version, image: &Image) -> Vec<String> {
+    /// What Node needs outside V8's heap.
+    const NATIVE_MB: u32 = 16;
+    // V8 sizes its heap by the machine's memory, so a sandbox would be killed before it collected its garbage.
+    // The young generation takes three semi-spaces.
+    let semi_space_mb = (version.memory_mb / 32).min(16);
+    let old_space_mb = version.memory_mb.saturating_sub(3 * semi_space_mb + NATIVE_MB);
+    // The command line overrides NODE_OPTIONS, so it leaves out what the tenant has set there.
+    let options = version.environment.get("NODE_OPTIONS").map(|value| value.0.replace('_', "-"));
+    let heap = [("--max-old-space-size", old_space_mb), ("--max-semi-space-size", semi_space_mb)]
+        .into_iter()
+        .filter(|(flag, _)| !options.as_ref().is_some_and(|options| options.contains(flag)))
+        .map(|(flag, mb)| format!("{flag}={mb}"));
+    // Node would otherwise trust only the authorities that were compiled into it.
+    let trust = if image.ca_bundle.is_some() { "--use-openssl-ca" } else { "--use-bundled-ca" };
+    // V8's four helper threads would share one core, and each takes one of the machine's pids.
+    heap.chain(["--v8-pool-size=1".into(), trust.into(), format!("{RUNTIME_DIR}/bootstrap.cjs")]).collect()
+}
+
+/// Without these, numerical libraries start a thread for each of the machine's cores.
+const THREAD_COUNT_VARIABLES: [&str; 6] = [
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "NUMEXPR_NUM_THREADS",
+    "NUMBA_NUM_THREADS",
+    "RAYON_NUM_THREADS",
+];
+
+/// Most of those libraries fall back on OpenMP's variable, so our defaults for the others follow the tenant's choice.
+fn thread_count(version: &Version) -> u32 {
+    let chosen = version.environment.get("OMP_NUM_THREADS").and_then(|value| value.0.parse().ok());
+    chosen.unwrap_or(cpu_share(version.memory_mb).ceil() as u32)
+}
+
 /// Where Lambda has programs look for what layers bring. Without layers nobody pays for looking.
 const LAYER_PATHS: [(&str, &str); 4] = [
     ("PATH", "/usr/bin:/opt/bin"),
@@ -86,6 +116,7 @@ fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<
         ("LD_LIBRARY_PATH", &format!("{CODE_DIR}/lib")),
         ("SSL_CERT_FILE", CA_BUNDLE),
     ];
+    let threads = thread_count(version).to_string();
     let chosen = version.environment.iter().map(|(name, value)| (name.as_str(), value.0.as_str()));
     let stream = format!("[{}]{:032x}", version.number, rand::random::<u128>());
     let reserved = [
@@ -105,6 +136,7 @@ fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<
     ];
     let all = defaults
         .into_iter()
+        .chain(THREAD_COUNT_VARIABLES.map(|name| (name, threads.as_str())))
         .chain(version.layers.iter().flat_map(|_| LAYER_PATHS))
         .chain(chosen)
         .chain(reserved);

@@ -49,6 +49,11 @@ struct Record {
     measured: Option<(Instant, Duration)>,
 }
 
+/// How many cores a sandbox with this much memory may keep busy.
+pub fn cpu_share(memory_mb: u32) -> f64 {
+    (f64::from(memory_mb) / MB_PER_CORE).max(1.0)
+}
+
 impl Warden {
     pub fn start() -> Self {
         let (sender, requests) = mpsc::channel();
@@ -61,7 +66,7 @@ impl Warden {
         // It has now been shown to work.
         cgroup.set_reusable(true);
         let shared = Arc::new(Shared { cgroup, state: BUSY.into() });
-        let cores = Some((f64::from(memory_mb) / MB_PER_CORE).max(1.0));
+        let cores = Some(cpu_share(memory_mb));
         let ward = Ward { shared, warden: self.0.clone() };
         ward.ask(Request::Admit(Record { shared: Arc::downgrade(&ward.shared), cores, measured: None }));
         ward

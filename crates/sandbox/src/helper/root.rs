@@ -87,6 +87,7 @@ fn add_our_files() -> anyhow::Result<()> {
 
 fn add_image(image: &Image) -> anyhow::Result<()> {
     fs::write(place("/var/runtime/bootstrap.pyc")?, &image.python_bootstrap)?;
+    fs::write(place("/var/runtime/addon.node")?, include_bytes!(concat!(env!("OUT_DIR"), "/addon.node")))?;
     let tools =
         image.tools.iter().filter_map(|tool| Some((tool, Path::new("/usr/bin").join(tool.file_name()?))));
     let copies = image.copies.iter().map(|path| (path, path.clone()));

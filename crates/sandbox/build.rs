@@ -1,0 +1,23 @@
+//! Compiles the native libraries that the runtimes load inside a sandbox. They need only libc's headers.
+
+use std::path::Path;
+
+/// Each library's file name in `OUT_DIR`, and its sources in `runtimes/`.
+const LIBRARIES: &[(&str, &[&str])] = &[("addon.node", &["node/addon.c"])];
+
+fn main() {
+    let runtimes = Path::new("../../runtimes");
+    let out_dir = std::env::var("OUT_DIR").expect("cargo sets OUT_DIR");
+    for (name, sources) in LIBRARIES {
+        let mut compiler = cc::Build::new().opt_level(2).debug(false).get_compiler().to_command();
+        compiler.args(["-std=gnu11", "-D_GNU_SOURCE", "-shared", "-fvisibility=hidden", "-s", "-o"]);
+        compiler.arg(Path::new(&out_dir).join(name));
+        for source in sources.iter().map(|source| runtimes.join(source)) {
+            println!("cargo::rerun-if-changed={}", source.display());
+            if source.extension().is_some_and(|extension| extension == "c") {
+                compiler.arg(source);
+            }
+        }
+        assert!(compiler.status().expect("running the C compiler").success(), "{name} did not compile");
+    }
+}
