@@ -24,8 +24,8 @@ The veth wins once a sandbox has made ten or twenty connections, but it needs al
 stampede, when we can least afford it. The user-mode stack needs another process for each sandbox, and lost on
 throughput.
 
-**What it costs us.** No UDP but DNS. A socket registered with `epoll` before `connect` is not the one that ends up
-connected. And the tenant holds a socket of the machine's own network, which shaped the rest:
+**What it costs us.** No UDP but DNS. The socket that the tenant made is not the one that ends up
+connected ([which matters to `epoll`](#sockets-that-join-an-epoll-set-before-they-connect)). And the tenant holds a socket of the machine's own network, which shaped the rest:
 
 - The usual way to supervise a call is to check it and tell the kernel to go on. Then a second thread can swap the
   address, or `dup2` the machine's socket over a harmless one, after the check. So init never says "go on". It takes its
@@ -57,3 +57,35 @@ last of these were only weighed on paper.
 It keeps no state, and the kernel counts. Two tenants share 16 slices on average. The price is that a tenant alone on a
 machine has 14,000 ports towards a destination where it had 28,000, and that it needs Linux 6.3. Forwarded DNS queries
 each hold a UDP port for up to two seconds, which the review had missed. They now come from the same slices.
+
+## Sockets that join an epoll set before they connect
+
+Init finds the socket's registrations and moves them to its replacement. An epoll set knows a member by its open file and
+its descriptor number together, so the handed-in socket was not a member. We had documented that as a limit, because
+Python, Node and Go connect first. Netty registers first, so every client built on it timed out.
+
+| Option | Verdict |
+|---|---|
+| Supervise `epoll_ctl` too | Every event loop would pay a round trip to init for each change. Not built |
+| Hand in a socket of the machine's network at `socket()` | Init doesn't yet know whether the socket is meant for the sandbox's own loopback. Not built |
+| Read `/proc/PID/fdinfo` of every descriptor at each `connect` | Three calls and some text for each descriptor. Kept only for kernels without `kcmp` |
+| **Ask `kcmp(KCMP_EPOLL_TFD)` about each descriptor, and read `fdinfo` only on a hit** | Chosen. An ordinary connect pays one short call for each slot in its descriptor table |
+
+The new registration has to be made under the tenant's descriptor number, which init may be using itself. So it is made on a
+thread that has an empty descriptor table of its own. It is made after `connect`, because an unconnected socket reports a
+hang-up. Nothing about access is decided from what is read, so a tenant that races it can only confuse its own sets. One
+difference remains: a one-shot registration that had already fired is armed again for errors, as the kernel does on any add.
+
+Netty 4.1.115's native transport made 0 of 50 requests before, and 50 of 50 after. With this and the route lookup below, a
+connect to a neighbouring namespace went from 0.24–0.29 ms to 0.31–0.45 ms, and to 0.85–1.2 ms in a process with 700 open
+descriptors (medians of 300 connects, on a busy 32-core virtual machine).
+
+## Which addresses are the machine's own
+
+Init asks the routing tables, as `ip route get` does. It used to try to `bind` the address, on the guess that only the
+machine's own addresses can be bound. That misses an IPv6 `local` route, whose addresses are delivered to the machine but
+can't be bound, and an IPv4 route through `lo`. It also refused everything when `ip_nonlocal_bind` was on.
+
+A network's own NAT64 prefix looks like any public IPv6 range, and leads to private IPv4 addresses. Guessing from an
+address's shape would refuse ordinary hosts: `2001:db8::9` would read as 0.0.0.9. So a worker learns the prefixes from
+DNS64 (RFC 7050) and from a setting, and applies the IPv4 rules to the embedded address.

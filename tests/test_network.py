@@ -13,12 +13,16 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from harness import ROOT, at_once, run, skip_unless, zip_of
+from harness import ROOT, at_once, run, sample_code, skip_unless, zip_of
 
 pytestmark = pytest.mark.xdist_group("network")
 
 MACHINE, PUBLIC, PUBLIC_V6, ALLOWED = "203.0.113.1", "203.0.113.80", "2001:db8::80", "10.20.0.5"
 FORBIDDEN = ["169.254.169.254", "10.9.0.5", "172.16.0.5", "192.168.0.5", "100.100.100.200", "fd00:ec2::254"]
+# One NAT64 prefix is in the cluster's settings, and the name server reveals the other.
+CONFIGURED_NAT64, DISCOVERED_NAT64, ISATAP = "2001:db8:64::", "2001:db8:46::", "2001:db8::5efe:"
+EMBEDDING = [CONFIGURED_NAT64, DISCOVERED_NAT64, ISATAP]
+EMBEDDED = ["169.254.169.254", "10.9.0.5", MACHINE]
 FIRST_PORT, PORTS = 40_000, 4096
 CALLER = zip_of({"index.py": (ROOT / "tests/functions/caller/index.py").read_bytes()})
 CLONE_NEWNET = 0x40000000
@@ -51,11 +55,14 @@ def cluster(module_cluster, tmp_path_factory):
     request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=pay.example -addext subjectAltName=DNS:pay.example"
     run("openssl", *request.split(), "-out", certificate, "-keyout", key)
     resolv_conf.write_text(f"nameserver {PUBLIC}\n")
+    # Building it may download a module, which can't be done from the new namespace.
+    sample_code("provided.al2023")
 
     with in_new_network():
         with in_new_network() as machine:
             run("ip", "link", "add", "internet", "type", "veth", "peer", "uplink", "netns", machine)
-            bring_up("internet", [PUBLIC, PUBLIC_V6, ALLOWED, *FORBIDDEN])
+            translated = [prefix + ip for prefix in EMBEDDING for ip in (PUBLIC, *EMBEDDED)]
+            bring_up("internet", [PUBLIC, PUBLIC_V6, ALLOWED, *FORBIDDEN, *translated])
             command = [sys.executable, ROOT / "tests/harness/internet.py", PUBLIC, certificate, key]
             internet = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         with internet, socket.create_server(("::", 80), family=socket.AF_INET6, dualstack_ipv6=True):
@@ -67,6 +74,7 @@ def cluster(module_cluster, tmp_path_factory):
             with_our_names = f'mount --bind {resolv_conf} /etc/resolv.conf && exec "$0" "$@"'
             yield module_cluster(
                 *("--workers", 1, "--set", 'reachable_networks=["10.20.0.0/16", "169.254.0.0/16"]'),
+                *("--set", f'nat64_prefixes=["{CONFIGURED_NAT64}/96"]'),
                 through=["unshare", "--mount", "sh", "-c", with_our_names],
                 env={"SSL_CERT_FILE": str(certificate)},
             )
@@ -115,6 +123,39 @@ def test_sockets_behave_as_they_do_anywhere(function):
 def test_metadata_private_ranges_and_the_machine_are_refused(host, function):
     socket.create_connection((host, 80)).close()
     assert function("connect", host, 80) == "EACCES"
+
+
+@pytest.mark.parametrize(
+    "route, host",
+    [
+        ("local 2001:db8:7::/48", "2001:db8:7::9"),
+        ("local 198.51.100.0/25", "198.51.100.9"),
+        ("198.51.100.128/25", "198.51.100.200"),
+    ],
+)
+def test_whatever_a_route_delivers_to_the_machine_is_refused(route, host, function):
+    run("ip", "route", "add", *route.split(), "dev", "lo")
+    assert function("connect", host, 80) == "EACCES"
+
+
+@pytest.mark.parametrize("prefix", EMBEDDING)
+def test_an_ipv6_address_that_stands_for_an_ipv4_one_is_judged_by_that(prefix, function):
+    assert function("fetch", f"http://[{prefix}{PUBLIC}]/") == "paid"
+    for ip in EMBEDDED:
+        socket.create_connection((prefix + ip, 80)).close()
+        assert function("connect", prefix + ip, 80) == "EACCES"
+
+
+@pytest.mark.parametrize("mode", ["level", "edge", "one shot"])
+@pytest.mark.parametrize("order", ["register first", "connect first", "blocking connect", "many descriptors"])
+def test_a_socket_stays_in_its_epoll_sets_when_it_connects(order, mode, function):
+    seen = function("fetch_with_epoll", order, mode, PUBLIC, 80)
+    repeats = mode == "level"
+    assert seen == {"connected": ["OUT", "OUT"], "repeats": repeats, "answer": "paid", "after removal": []}
+
+
+def test_a_refused_connection_is_reported_to_an_epoll_set(function):
+    assert function("refusal_with_epoll", PUBLIC) == "ECONNREFUSED"
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "127.9.9.9", "0.0.0.0", "::1", "::ffff:127.0.0.1"])

@@ -130,6 +130,9 @@ pub struct Settings {
     pub keep_alive_s: u32,
     /// Private networks that functions may connect to, such as `10.20.0.0/16`.
     pub reachable_networks: Vec<ipnet::IpNet>,
+    /// The network's NAT64 prefixes, besides those that its name servers reveal. An address in one is judged
+    /// by the IPv4 address that it stands for.
+    pub nat64_prefixes: Vec<ipnet::Ipv6Net>,
     /// The most memory that one worker's sandboxes may hold. Workers also evict when their machine runs short.
     pub worker_memory_mb: Option<u64>,
     /// The most disk that one worker uses for tenants' code.
@@ -167,6 +170,7 @@ impl Default for Settings {
             simulated_sandboxes: false,
             keep_alive_s: 600,
             reachable_networks: Vec::new(),
+            nat64_prefixes: Vec::new(),
             worker_memory_mb: None,
             code_cache_mb: 10_240,
             batch_window_us: 0,

@@ -218,6 +218,25 @@ pub fn read_memory(pid: Pid, address: u64, buffer: &mut [u8]) -> io::Result<()> 
     }
 }
 
+/// False if `pid`'s descriptor `set` is certainly not an epoll set with a member numbered `number`.
+/// It is one cheap call, where `/proc` would take several. A kernel built without `kcmp` rules nothing out.
+pub fn may_be_in_epoll_set(pid: Pid, set: RawFd, number: RawFd) -> bool {
+    const KCMP_EPOLL_TFD: libc::c_long = 7;
+    let (pid, slot) = (libc::c_long::from(pid.as_raw_pid()), [set, number, 0]);
+    // SAFETY: the kernel only reads `slot`, which has the layout of `kcmp_epoll_slot`.
+    let compared = check(unsafe {
+        libc::syscall(libc::SYS_kcmp, pid, pid, KCMP_EPOLL_TFD, libc::c_long::from(number), slot.as_ptr())
+    });
+    !compared
+        .is_err_and(|error| matches!(error.raw_os_error(), Some(libc::EBADF | libc::EINVAL | libc::ENOENT)))
+}
+
+/// Gives this thread an empty descriptor table of its own. It must not use any descriptor that was opened elsewhere.
+pub fn empty_descriptor_table() -> io::Result<()> {
+    // SAFETY: the table is unshared first, so no other thread loses a descriptor.
+    check(unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) }).map(drop)
+}
+
 /// `connect` or `bind`, with an address as the tenant wrote it.
 pub fn call_with_address(call: libc::c_long, socket: impl AsFd, address: &[u8]) -> io::Result<()> {
     assert!(call == libc::SYS_connect || call == libc::SYS_bind);

@@ -5,6 +5,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import select
 import socket
 import struct
 import subprocess
@@ -78,6 +79,43 @@ def connect_with_options(host, port):
         os.get_blocking(fd),
         os.get_inheritable(fd),
     ]
+
+
+def fetch_with_epoll(order, mode, host, port):
+    """Watches one socket from two epoll sets, and says what they reported."""
+    flags = {"level": 0, "edge": select.EPOLLET, "one shot": select.EPOLLONESHOT}[mode]
+    with contextlib.ExitStack() as opened:
+        for _ in range(700 if order == "many descriptors" else 0):
+            opened.enter_context(open("/dev/null"))
+        client, first, second = map(opened.enter_context, (socket.socket(), select.epoll(), select.epoll()))
+        client.setblocking(order == "blocking connect")
+
+        def events(watcher, timeout):
+            return [{select.EPOLLOUT: "OUT"}.get(mask, mask) for _, mask in watcher.poll(timeout)]
+
+        if order == "connect first":
+            client.connect_ex((host, port))
+        for watcher in (first, second):
+            watcher.register(client, select.EPOLLOUT | flags)
+        if order != "connect first":
+            client.connect_ex((host, port))
+        seen = {"connected": events(first, 5) + events(second, 5), "repeats": bool(events(first, 0))}
+        first.modify(client, select.EPOLLIN | flags)
+        client.send(b"GET / HTTP/1.0\r\n\r\n")
+        assert first.poll(5)
+        client.setblocking(True)
+        seen["answer"] = client.recv(4096, socket.MSG_WAITALL)[-4:].decode()
+        second.unregister(client)
+        return seen | {"after removal": events(second, 0)}
+
+
+def refusal_with_epoll(host):
+    with socket.socket() as client, select.epoll() as watcher:
+        client.setblocking(False)
+        watcher.register(client, select.EPOLLOUT | select.EPOLLET)
+        client.connect_ex((host, 1))
+        assert watcher.poll(5)
+        return errno.errorcode[client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)]
 
 
 def unconnected_outer_socket(host):

@@ -1,12 +1,15 @@
 //! Where a sandbox may connect to, and from.
 
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv6Net};
 use model::NodeConfig;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::ports::Ports;
+use super::{nat64, route};
 
 /// Closed whatever the operator allows: this machine, link-local addresses, clouds' metadata services,
 /// multicast, and IPv6 addresses that stand for IPv4 ones.
@@ -20,6 +23,7 @@ pub struct EgressPolicy {
     never: Vec<IpNet>,
     private: Vec<IpNet>,
     allowed: Vec<IpNet>,
+    nat64_prefixes: Vec<Ipv6Net>,
     /// The machine's own, to which init forwards queries.
     pub name_servers: Vec<SocketAddr>,
     pub source_ports: Option<Ports>,
@@ -31,6 +35,7 @@ impl EgressPolicy {
         let cluster = nodes.flat_map(|node| [Some(node.address), node.peer_address, Some(node.metrics)]);
         let mut policy = Self::around(cluster.flatten().map(|address| address.ip()));
         policy.allowed = config.settings.reachable_networks.clone();
+        policy.nat64_prefixes = [&config.settings.nat64_prefixes[..], &nat64::discover_prefixes()].concat();
         let resolv_conf = std::fs::read_to_string("/etc/resolv.conf").unwrap_or_default();
         let servers =
             resolv_conf.lines().filter_map(|line| line.strip_prefix("nameserver")?.trim().parse().ok());
@@ -50,16 +55,35 @@ impl EgressPolicy {
             never: IpNet::aggregate(&never),
             private: parse(PRIVATE),
             allowed: vec![],
+            nat64_prefixes: vec![],
             name_servers: vec![],
             source_ports: None,
         }
     }
 
-    /// The machine's own addresses can change, so the caller must rule those out as well.
-    pub fn permits(&self, ip: IpAddr) -> bool {
+    /// Fails with `EACCES` unless a sandbox may connect to `destination`. The machine's own addresses can change,
+    /// so they are looked up each time.
+    pub fn check(&self, destination: SocketAddr) -> io::Result<()> {
+        let embedded = nat64::embedded_addresses(destination.ip(), &self.nat64_prefixes);
+        // A machine behind NAT64 may have no IPv4 routes at all, which is no reason to refuse.
+        let is_open = |ip: IpAddr| {
+            self.permits(ip)
+                && route::leaves_machine((ip, destination.port()).into()).unwrap_or_else(is_unroutable)
+        };
+        let permitted = self.permits(destination.ip())
+            && embedded.into_iter().all(|ip| is_open(ip.into()))
+            && route::leaves_machine(destination)?;
+        if permitted { Ok(()) } else { Err(Errno::ACCESS.into()) }
+    }
+
+    fn permits(&self, ip: IpAddr) -> bool {
         let within = |networks: &[IpNet]| networks.iter().any(|network| network.contains(&ip.to_canonical()));
         !within(&self.never) && (!within(&self.private) || within(&self.allowed))
     }
+}
+
+fn is_unroutable(error: io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NetworkUnreachable | io::ErrorKind::HostUnreachable)
 }
 
 #[cfg(test)]

@@ -1,12 +1,15 @@
 //! The processes that the worker starts: the guard here, then the spawners, then each sandbox's init.
 
 mod egress;
+mod epoll;
 mod http;
 mod init;
 mod jail;
+mod nat64;
 mod network;
 mod ports;
 mod root;
+mod route;
 mod runtime_api;
 mod seccomp;
 mod spawners;

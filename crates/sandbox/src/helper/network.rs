@@ -19,7 +19,7 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
 
-use super::EgressPolicy;
+use super::{EgressPolicy, epoll};
 use crate::sys::{self, Intercepted};
 
 pub const NAME_SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 53)), 53);
@@ -114,8 +114,11 @@ impl Network {
             (Some(wanted), true) => {
                 let destination = self.check(wanted)?;
                 let outer = outer_twin(&socket, destination)?;
+                let registrations = caller.epoll_registrations(fd as RawFd, &socket)?;
                 self.calls.replace(call.id, fd as RawFd, &outer, caller.closes_on_exec(fd as RawFd)?)?;
-                self.connect(&outer, destination)
+                let connected = self.connect(&outer, destination);
+                // Before `connect`, the new socket would be reported as hung up.
+                epoll::transfer(&registrations, fd as RawFd, &socket, &outer).and(connected)
             }
         }
     }
@@ -143,11 +146,7 @@ impl Network {
         if wanted == NAME_SERVER {
             return Ok(*self.policy.name_servers.first().ok_or(Errno::CONNREFUSED)?);
         }
-        // Only the machine's own addresses can be bound.
-        let is_elsewhere =
-            |ip| UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable);
-        let ip = wanted.ip().to_canonical();
-        if self.policy.permits(ip) && is_elsewhere(ip) { Ok(wanted) } else { Err(Errno::ACCESS.into()) }
+        self.policy.check(wanted).map(|()| wanted)
     }
 }
 
@@ -159,6 +158,11 @@ impl Caller {
         let process = Pid::from_raw(self.number("status", "Tgid:", 10)?).ok_or(Errno::SRCH)?;
         let process = process::pidfd_open(process, PidfdFlags::empty())?;
         Ok(process::pidfd_getfd(process, fd, PidfdGetfdFlags::empty())?)
+    }
+
+    fn epoll_registrations(&self, fd: RawFd, socket: &OwnedFd) -> io::Result<Vec<epoll::Registration>> {
+        let table_size = self.number("status", "FDSize:", 10)?;
+        epoll::registrations(self.0, table_size, fd, socket, |set| self.descriptor(set))
     }
 
     fn closes_on_exec(&self, fd: RawFd) -> io::Result<bool> {

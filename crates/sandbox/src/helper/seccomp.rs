@@ -26,11 +26,15 @@ impl Filters {
     pub fn compile() -> Self {
         // With any of these, a socket that init has handed in could be turned on the machine's own network.
         let supervised = [SYS_connect, SYS_bind, SYS_listen];
-        let supervising = [SYS_process_vm_readv, SYS_pidfd_getfd];
+        let supervising = [SYS_process_vm_readv, SYS_pidfd_getfd, SYS_kcmp];
         let picking_ports = if_one_of(2, &[ports::IP_LOCAL_PORT_RANGE], allow(), socket_options());
+        // Init looks up each destination in the machine's routing tables.
+        let routing = if_one_of(2, &[NETLINK_ROUTE], allow(), fail(EPROTONOSUPPORT));
+        let routing = if_one_of(0, &[AF_NETLINK], routing, socket_kinds());
+        let init_rules = [(SYS_setsockopt, picking_ports), (SYS_socket, routing)];
         Self {
             tenant: program(&supervised.map(|call| (call, give(SECCOMP_RET_USER_NOTIF))), &[]),
-            init: program(&[(SYS_setsockopt, picking_ports)], &[&supervised[..], &supervising].concat()),
+            init: program(&init_rules, &[&supervised[..], &supervising].concat()),
         }
     }
 
@@ -94,19 +98,13 @@ fn checked_calls() -> Vec<(c_long, Code)> {
     let requests = [&requests[..], &[SIOCATMARK]].concat();
     // TCP Fast Open connects without `connect`. Out-of-band data is little used, and has had many bugs.
     let plain_send = |flags| if_any_bit(flags, MSG_FASTOPEN | MSG_OOB, fail(EOPNOTSUPP), allow());
-
-    let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], allow(), fail(EPROTONOSUPPORT));
-    let stream_or_datagram = if_any_bit(1, 0xc, fail(ESOCKTNOSUPPORT), tcp_or_udp);
-    // Node takes ENOSYS to mean that there are no interfaces to list, and throws on any other error.
-    let other_family = if_one_of(0, &[AF_NETLINK], fail(ENOSYS), fail(EAFNOSUPPORT));
-    let internet = if_one_of(0, &[AF_INET, AF_INET6], stream_or_datagram, other_family);
     vec![
         (SYS_clone, if_any_bit(0, namespaces, fail(EPERM), allow())),
         (SYS_madvise, if_one_of(2, &advice, allow(), fail(EINVAL))),
         (SYS_prctl, if_one_of(0, &controls, allow(), fail(EINVAL))),
         (SYS_fcntl, if_one_of(1, &commands, allow(), fail(EINVAL))),
         (SYS_ioctl, if_one_of(1, &requests, allow(), supervisor_requests())),
-        (SYS_socket, if_one_of(0, &[AF_UNIX], allow(), internet)),
+        (SYS_socket, socket_kinds()),
         (SYS_socketpair, if_one_of(0, &[AF_UNIX], allow(), fail(EAFNOSUPPORT))),
         (SYS_prlimit64, if_one_of(0, &[0], allow(), fail(EPERM))),
         // These would hand the worker pages of the tenant's choosing, and have had many bugs. On EINVAL libraries copy.
@@ -117,6 +115,16 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         (SYS_sendmsg, plain_send(2)),
         (SYS_sendmmsg, plain_send(3)),
     ]
+}
+
+/// Unix, TCP and UDP sockets.
+fn socket_kinds() -> Code {
+    let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], allow(), fail(EPROTONOSUPPORT));
+    let stream_or_datagram = if_any_bit(1, 0xc, fail(ESOCKTNOSUPPORT), tcp_or_udp);
+    // Node takes ENOSYS to mean that there are no interfaces to list, and throws on any other error.
+    let other_family = if_one_of(0, &[AF_NETLINK], fail(ENOSYS), fail(EAFNOSUPPORT));
+    let internet = if_one_of(0, &[AF_INET, AF_INET6], stream_or_datagram, other_family);
+    if_one_of(0, &[AF_UNIX], allow(), internet)
 }
 
 /// These need the listener, which only init has.
