@@ -26,7 +26,7 @@ use futures::StreamExt;
 use invoker::Invoker;
 use model::NodeConfig;
 use store::Mirror;
-use store::nats::events::{Bus, EventQueue, Heartbeat, Replicas, Shard};
+use store::nats::events::{BacklogLimits, Bus, EventQueue, Heartbeat, Replicas, Shard};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::MissedTickBehavior;
 
@@ -99,8 +99,7 @@ fn follow_claims(
 }
 
 fn announce(claims: &mut Claims, desks: &BTreeMap<Shard, Rc<Desk>>, services: &Services) {
-    // Front-ends enforce the limit on backlogs. Smaller ones are too far from it for them to need to know.
-    let large = (services.config.settings.event_backlog_mb << 20) / 16;
+    let large = BacklogLimits::new(&services.config.settings).reported_over();
     let backlogs = |shard| desks.get(&shard)?.ledger.borrow().backlogs_over(large);
     let claimed = Shard::all().filter(|&shard| claims.stance(shard) != Stance::Away);
     let shards = claimed.map(|shard| (shard, backlogs(shard))).collect();

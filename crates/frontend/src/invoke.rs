@@ -187,8 +187,11 @@ impl Invokes {
         let accepted_unix_ms = wire::unix_ms();
         let event = Event { id, target: target.clone(), accepted_unix_ms, trace, hops: 0, payload };
         self.events.accept(event).await.map_err(|error| match error {
-            AcceptError::BacklogFull => ApiError::throttled(error),
-            AcceptError::Busy | AcceptError::NotStored => ApiError::unavailable(error),
+            AcceptError::BacklogFull | AcceptError::ShareFull | AcceptError::RateExceeded => {
+                ApiError::throttled(error)
+            }
+            AcceptError::TooLarge => ApiError::too_large(limits::ASYNC_REQUEST_BYTES),
+            AcceptError::NotStored => ApiError::unavailable(error),
         })?;
         Ok(empty(StatusCode::ACCEPTED))
     }

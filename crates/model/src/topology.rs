@@ -152,15 +152,22 @@ pub struct Settings {
     /// The most that one tenant may have in queued events and dead letters. Each counts 1 KiB more
     /// than its payload.
     pub event_backlog_mb: u64,
+    /// The room for all tenants' queued events and dead letters, an eighth of it in each shard. A tenant may hold no
+    /// more than its shard has free, so keep this at 16 times `event_backlog_mb` or more.
+    pub event_store_mb: u64,
+    /// How fast one front-end or dispatcher writes one tenant's events to the stores, counted like the backlog.
+    pub event_write_mb_per_s: u64,
     /// How fast one tenant's events are started, so that a backlog can't crowd out other work.
     pub events_per_tenant_per_s: u32,
     /// The wait before an event's first retry. The second waits twice as long.
     pub event_retry_ms: u64,
     pub log_retention_hours: u32,
-    /// The disk that logs may take on each store. Beyond it the oldest go.
+    /// The disk that logs may take on each store. Beyond three quarters of it the largest logs are trimmed.
     pub log_store_mb: u64,
     /// One tenant's share of that. Beyond it that tenant's oldest go.
     pub log_quota_mb: u64,
+    /// How fast one worker stores one tenant's lines. Lines beyond it are dropped.
+    pub log_write_mb_per_s: u64,
 }
 
 impl Default for Settings {
@@ -180,11 +187,14 @@ impl Default for Settings {
             frontend_requires_tls: false,
             function_url_base: None,
             event_backlog_mb: 4096,
+            event_store_mb: 65_536,
+            event_write_mb_per_s: 64,
             events_per_tenant_per_s: 5000,
             event_retry_ms: 60_000,
             log_retention_hours: 7 * 24,
             log_store_mb: 4096,
             log_quota_mb: 256,
+            log_write_mb_per_s: 8,
         }
     }
 }

@@ -10,12 +10,11 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use lane::Lane;
-use model::TenantId;
+use model::{FairShare, TenantId};
 use store::nats::events::Slot;
 
-/// The memory that one shard's running events may take. A tenant starts another only while it holds
-/// less than is left, so there is always room for the next tenant.
-const RUNNING_BYTES: u64 = 512 << 20;
+/// The memory of one shard's running events. The guarantee is one large event, or about a hundred small ones.
+const RUNNING_BYTES: FairShare = FairShare { capacity: 512 << 20, guaranteed: 1 << 20 };
 const RUN_OVERHEAD_BYTES: u64 = 8 << 10;
 /// How far ahead of its pace a tenant may get. Timers are no finer than this.
 const BURST: Duration = Duration::from_millis(5);
@@ -108,7 +107,7 @@ impl Schedule {
         while let Some(id) = self.turns.pop_front() {
             let Some(tenant) = self.tenants.get_mut(&id) else { continue };
             tenant.has_turn = false;
-            let (turn, alarm) = if tenant.running_bytes + self.running_bytes >= RUNNING_BYTES {
+            let (turn, alarm) = if !RUNNING_BYTES.admits(tenant.running_bytes, self.running_bytes) {
                 (None, Some(now + RECHECK))
             } else if tenant.next_start > now + BURST {
                 (None, Some(tenant.next_start - BURST / 2))

@@ -104,3 +104,16 @@ fn large_events_that_never_end_leave_memory_for_others() {
 
     assert_eq!(day.a_second_passes(None), 100);
 }
+
+#[test]
+fn a_hundred_tenants_that_arrive_in_turn_leave_memory_for_the_next() {
+    let mut day = Day::with(Room::Shared(20_000));
+    for tenant in 100..200 {
+        day.queue(TenantId(tenant), "render", 300, 1 << 20);
+        day.a_second_passes(None);
+    }
+
+    day.queue(NEIGHBOUR, "thumbnail", 100, 1024);
+
+    assert_eq!(day.a_second_passes(None), 100);
+}

@@ -30,11 +30,11 @@ const REPAIRS_AT_ONCE: usize = 4;
 /// Runs in the background from now on.
 pub fn start_upkeep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
     let servers = Servers::connect(config)?;
-    let log_quota = config.settings.log_quota_mb << 20;
+    let log_limits = logs::quota::LogLimits::new(&config.settings);
     spawn(async move {
         let look_after = |server| {
             let chores = CodeChores { servers: &servers, mirror: &mirror, server };
-            futures::future::join(chores.forever(), logs::quota::enforce(server, log_quota))
+            futures::future::join(chores.forever(), logs::quota::enforce(server, log_limits))
         };
         join_all(servers.iter().map(look_after)).await;
     });

@@ -33,7 +33,7 @@ async fn with_doomed_connection(mut client: NodeConfig) -> NodeConfig {
     client
 }
 
-fn event(bytes: usize) -> Event {
+pub fn event(bytes: usize) -> Event {
     Event {
         id: RequestId::random(),
         target: Target { tenant: TenantId(1), function: "mail".into(), qualifier: None },

@@ -2,6 +2,7 @@
 
 mod code;
 mod cuts;
+mod events;
 mod harness;
 mod logs;
 mod slow;

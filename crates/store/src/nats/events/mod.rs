@@ -5,12 +5,15 @@
 //! reads each [`Replica`], notes there what became of the events, repairs it and trims it. Dispatchers
 //! learn of one another, and control reaches them, over the [`Bus`].
 
+mod backlog;
 mod bus;
+mod fair_queue;
 mod message;
 mod queue;
 mod record;
 mod replica;
 
+pub use backlog::BacklogLimits;
 pub use bus::{Bus, Depth, Heartbeat, Inquiry, Responder};
 pub(super) use message::MAX_MESSAGE_BYTES;
 pub use message::{MAX_EVENT_BYTES, MessageSize};

@@ -1,32 +1,31 @@
-//! The way into the queue. Events that arrive while one write is under way share the next.
+//! Adds events to the queue. Events that arrive while one write is under way share the next.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
 use model::{Event, NodeConfig, TenantId};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{BatchId, Bus, Progress, Purpose, Record, Shard, Writer, record};
+use super::backlog::{BacklogLimits, Backlogs};
+use super::fair_queue::{FairQueue, Position};
+use super::{BatchId, Bus, MAX_EVENT_BYTES, MessageSize, Progress, Purpose, Record, Shard, Writer, record};
 use crate::nats::servers::{Servers, spawn};
 use crate::nats::session::Session;
 
-const MOST_WAITING: usize = 8192;
-const BATCH_WEIGHT: u64 = 1 << 20;
 /// Each batch costs three syncs and three reads, so under load it pays to let a few events gather. One
 /// that comes after a quiet spell is written at once.
 const BATCH_EVERY: Duration = Duration::from_millis(4);
-const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
-const WRITE_PATIENCE: Duration = Duration::from_secs(4);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// One for a whole process, so that all its threads' events share batches.
 #[derive(Clone)]
 pub struct EventQueue {
-    shards: Arc<[Intake]>,
-    backlog_limit: u64,
+    shards: Arc<[Arc<Intake>]>,
+    limits: BacklogLimits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -36,17 +35,41 @@ pub enum AcceptError {
          or make room with `lanternfish events purge`"
     )]
     BacklogFull,
-    #[error("events are arriving faster than they can be stored; retry later")]
-    Busy,
+    #[error(
+        "the event store is filling up, and the account's queued events and dead letters have reached their share \
+         of it; let the queue drain, or make room with `lanternfish events purge`"
+    )]
+    ShareFull,
+    #[error("the account's events are arriving faster than its share of the stores can take them; slow down")]
+    RateExceeded,
+    #[error("the event is larger than {MAX_EVENT_BYTES} bytes")]
+    TooLarge,
     #[error("the event is not safely stored, as too many stores are down or full; retry later")]
     NotStored,
 }
 
+/// One shard's state.
 struct Intake {
-    waiting: mpsc::Sender<(Event, oneshot::Sender<bool>)>,
-    /// Each tenant's backlog as its dispatcher last told it, plus what we have taken since. So there is
-    /// a bound even while no dispatcher runs.
-    backlogs: Arc<Mutex<HashMap<TenantId, u64>>>,
+    waiting: Mutex<FairQueue<Pending>>,
+    arrived: Notify,
+    backlogs: Mutex<Backlogs>,
+}
+
+/// An event, and where to say whether it was stored.
+type Pending = (Event, oneshot::Sender<bool>);
+
+/// An event's share of the write queue. Dropping it withdraws the event, unless its write has begun.
+struct Admission<'a> {
+    intake: &'a Intake,
+    tenant: TenantId,
+    weight: u64,
+    position: Option<Position>,
+}
+
+impl Drop for Admission<'_> {
+    fn drop(&mut self) {
+        lock(&self.intake.waiting).release(self.tenant, self.weight, self.position);
+    }
 }
 
 impl EventQueue {
@@ -55,64 +78,82 @@ impl EventQueue {
         let servers = Servers::connect(config)?;
         let writer = Writer { started_unix_s: wire::unix_s() as u32, nonce: rand::random() };
         let intake = |shard| {
-            let (waiting, events) = mpsc::channel(MOST_WAITING);
-            spawn(write_batches(servers.clone(), shard, writer, events));
-            Intake { waiting, backlogs: Arc::default() }
+            let waiting = Mutex::new(FairQueue::new(config.settings.event_write_mb_per_s << 20));
+            let intake = Arc::new(Intake { waiting, arrived: Notify::new(), backlogs: Mutex::default() });
+            spawn(write_batches(servers.clone(), shard, writer, intake.clone()));
+            intake
         };
-        let shards: Arc<[Intake]> = Shard::all().map(intake).collect();
-        let backlogs = shards.iter().map(|intake| intake.backlogs.clone()).collect();
-        spawn(follow_backlogs(Bus { servers }, backlogs));
-        Ok(Self { shards, backlog_limit: config.settings.event_backlog_mb << 20 })
+        let shards: Arc<[_]> = Shard::all().map(intake).collect();
+        spawn(follow_backlogs(Bus { servers }, shards.clone()));
+        Ok(Self { shards, limits: BacklogLimits::new(&config.settings) })
     }
 
     /// Returns once a majority of the servers has synced the event to disk.
     pub async fn accept(&self, event: Event) -> Result<(), AcceptError> {
         let (tenant, weight) = (event.target.tenant, event.weight());
-        let backlogs = || self.shards[Shard::of(tenant).index()].backlogs.lock().expect("never poisoned");
-        match backlogs().entry(tenant).or_default() {
-            backlog if *backlog + weight > self.backlog_limit => return Err(AcceptError::BacklogFull),
-            backlog => *backlog += weight,
-        }
-        self.store(event).await.inspect_err(|_| {
-            backlogs().entry(tenant).and_modify(|backlog| *backlog = backlog.saturating_sub(weight));
-        })
+        let backlogs = &self.shards[Shard::of(tenant).index()].backlogs;
+        lock(backlogs).add(tenant, weight, self.limits)?;
+        self.store(event).await.inspect_err(|_| lock(backlogs).refund(tenant, weight))
     }
 
     /// Like [`accept`](Self::accept), but whatever the backlog: for what follows from an accepted event.
     pub async fn store(&self, event: Event) -> Result<(), AcceptError> {
+        if event.payload.len() > MAX_EVENT_BYTES {
+            return Err(AcceptError::TooLarge);
+        }
+        let (tenant, weight) = (event.target.tenant, event.weight());
+        let intake = &self.shards[Shard::of(tenant).index()];
+        let wait = lock(&intake.waiting).admit(tenant, weight, Instant::now().into_std());
+        let wait = wait.ok_or(AcceptError::RateExceeded)?;
+        let mut admission = Admission { intake, tenant, weight, position: None };
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
         let (confirm, confirmed) = oneshot::channel();
-        let intake = &self.shards[Shard::of(event.target.tenant).index()];
-        intake.waiting.try_send((event, confirm)).map_err(|_| AcceptError::Busy)?;
-        if confirmed.await == Ok(true) { Ok(()) } else { Err(AcceptError::NotStored) }
+        admission.position = Some(lock(&intake.waiting).push(tenant, weight, (event, confirm)));
+        intake.arrived.notify_one();
+        let stored = confirmed.await == Ok(true);
+        drop(admission);
+        if stored { Ok(()) } else { Err(AcceptError::NotStored) }
     }
 }
 
-async fn write_batches(
-    servers: Servers,
-    shard: Shard,
-    writer: Writer,
-    mut waiting: mpsc::Receiver<(Event, oneshot::Sender<bool>)>,
-) {
+impl Intake {
+    /// Takes waiting events in fair order while they fit, and says whether any were left.
+    fn take(&self, mut fits: impl FnMut(&Event) -> bool) -> (Vec<Pending>, bool) {
+        let mut waiting = lock(&self.waiting);
+        let taken = std::iter::from_fn(|| waiting.pop_if(|(event, _)| fits(event))).collect();
+        (taken, !waiting.is_empty())
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("never poisoned")
+}
+
+async fn write_batches(servers: Servers, shard: Shard, writer: Writer, intake: Arc<Intake>) {
     let mut id = BatchId { writer, number: 0 };
     let (accepted, refused) = (counter("accepted"), counter("not_stored"));
-    while let Some(first) = waiting.recv().await {
+    loop {
+        while lock(&intake.waiting).is_empty() {
+            intake.arrived.notified().await;
+        }
         let next_batch = Instant::now() + BATCH_EVERY;
         // An event on a minority would be refused and yet run, so don't write one knowingly.
-        let connected = timeout(CONNECT_PATIENCE, servers.majority_up()).await.is_ok();
-        let (mut events, mut confirms, mut weight) = (Vec::new(), Vec::new(), 0);
-        let mut next = Some(first);
-        while let Some((event, confirm)) = next {
-            weight += event.weight();
-            events.push((confirms.len() as u16, Progress::default(), event));
-            confirms.push(confirm);
-            next = if weight < BATCH_WEIGHT || !connected { waiting.try_recv().ok() } else { None };
+        let connected = timeout(CONNECT_TIMEOUT, servers.majority_up()).await.is_ok();
+        let mut size = MessageSize::default();
+        let (batch, has_more) = intake.take(|event| !connected || size.try_add(event));
+        let (events, confirms): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let mut stored = false;
+        // Batch numbers must have no gaps, so only a batch that is sent gets one.
+        if connected && !events.is_empty() {
+            let events = (0..).zip(events).map(|(index, event)| (index, Progress::default(), event));
+            stored = write(&servers, shard, Record::Batch(id, events.collect())).await;
+            id.number += 1;
         }
-        let stored = connected && write(&servers, shard, Record::Batch(id, events)).await;
-        // Numbers must have no gaps, so one that was never sent is used again.
-        id.number += u64::from(connected);
         if stored { &accepted } else { &refused }.increment(confirms.len() as u64);
         confirms.into_iter().for_each(|confirm| _ = confirm.send(stored));
-        if weight < BATCH_WEIGHT {
+        if !has_more {
             sleep_until(next_batch).await;
         }
     }
@@ -124,7 +165,7 @@ async fn write(servers: &Servers, shard: Shard, batch: Record) -> bool {
         let message = message.clone();
         async move { session.append(shard.subject(Purpose::Add), message).await.map(drop) }
     };
-    let written = servers.write(WRITE_PATIENCE, append).await;
+    let written = servers.write(WRITE_TIMEOUT, append).await;
     written.inspect_err(|error| tracing::warn!("can't store events: {error:#}")).is_ok()
 }
 
@@ -132,12 +173,12 @@ fn counter(result: &'static str) -> metrics::Counter {
     metrics::counter!("lanternfish_events_offered_total", "result" => result)
 }
 
-async fn follow_backlogs(bus: Bus, shards: Vec<Arc<Mutex<HashMap<TenantId, u64>>>>) {
+async fn follow_backlogs(bus: Bus, shards: Arc<[Arc<Intake>]>) {
     let mut heartbeats = bus.heartbeats();
     while let Some(heartbeat) = heartbeats.next().await {
         for (shard, backlogs) in heartbeat.shards {
-            if let (Some(known), Some(backlogs)) = (shards.get(shard.index()), backlogs) {
-                *known.lock().expect("never poisoned") = backlogs.into_iter().collect();
+            if let (Some(intake), Some(backlogs)) = (shards.get(shard.index()), backlogs) {
+                *lock(&intake.backlogs) = Backlogs::reported(backlogs);
             }
         }
     }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use model::{LogId, LogLine, NodeConfig};
+use model::{FairShare, LogId, LogLine, NodeConfig, TokenBucket};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use wire::unix_ms;
@@ -19,7 +19,9 @@ use crate::nats::servers::{Servers, spawn, within};
 const FLUSH_EVERY: Duration = Duration::from_millis(100);
 /// What may wait in a worker, for one tenant and for all. Lines beyond it are dropped.
 const TENANT_BYTES: usize = 8 << 20;
-const TOTAL_BYTES: usize = 64 << 20;
+const TOTAL_BYTES: FairShare = FairShare { capacity: 64 << 20, guaranteed: 256 << 10 };
+/// A tenant may print this much of its rate limit at once.
+const BURST: Duration = Duration::from_secs(2);
 pub(super) const BATCH_BYTES: usize = 256 << 10;
 const BATCHES_IN_FLIGHT: usize = 128;
 /// How long after its `sent_ms` a batch may still be stored.
@@ -31,14 +33,14 @@ pub struct LogSink(Arc<Mutex<Waiting>>);
 impl LogSink {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
-        let waiting = Arc::default();
+        let waiting = Arc::new(Mutex::new(Waiting::new(config.settings.log_write_mb_per_s << 20)));
         spawn(flush_forever(Servers::connect(config)?, Arc::downgrade(&waiting)));
         Ok(Self(waiting))
     }
 
     /// Never waits. A line that finds no room is counted, and the function's log says so.
     pub fn push(&self, log: LogId, function: &str, line: LogLine) {
-        lock(&self.0).push(log, function, line);
+        lock(&self.0).push(log, function, line, Instant::now());
     }
 
     /// Gives the lines that were pushed before this call a moment to be stored.
@@ -71,6 +73,9 @@ struct Waiting {
     tenants: HashMap<LogId, TenantLines>,
     /// Dropped once these lines are stored.
     flushes: Vec<oneshot::Sender<()>>,
+    bytes_per_s: u64,
+    /// Of the tenants that have printed lately.
+    rates: HashMap<LogId, TokenBucket>,
 }
 
 #[derive(Default)]
@@ -86,7 +91,11 @@ struct FunctionLines {
 }
 
 impl Waiting {
-    fn push(&mut self, log: LogId, function: &str, mut line: LogLine) {
+    fn new(bytes_per_s: u64) -> Self {
+        Self { bytes_per_s, ..Self::default() }
+    }
+
+    fn push(&mut self, log: LogId, function: &str, mut line: LogLine, now: Instant) {
         line.message.truncate(line.message.floor_char_boundary(BATCH_BYTES));
         let tenant = self.tenants.entry(log).or_default();
         let function = match tenant.functions.get_mut(function) {
@@ -94,7 +103,10 @@ impl Waiting {
             None => tenant.functions.entry(function.to_owned()).or_default(),
         };
         let bytes = weight(&line);
-        if tenant.bytes + bytes > TENANT_BYTES || self.bytes + bytes > TOTAL_BYTES {
+        let has_room = tenant.bytes + bytes <= TENANT_BYTES
+            && TOTAL_BYTES.admits(tenant.bytes as u64, self.bytes as u64);
+        let rate = self.rates.entry(log).or_insert_with(|| TokenBucket::new(self.bytes_per_s, BURST, now));
+        if !has_room || rate.reserve(bytes as u64, Duration::ZERO, now).is_none() {
             function.dropped += 1;
             metrics::counter!("lanternfish_log_lines_dropped_total").increment(1);
         } else {
@@ -104,13 +116,17 @@ impl Waiting {
         }
     }
 
-    /// Each function's batches, in order, with the start of their subject.
-    fn into_batches(self) -> Vec<(String, Vec<Vec<LogLine>>)> {
+    /// Removes each function's batches, in order, with the start of their subject. Quiet tenants come first.
+    fn take_batches(&mut self, now: Instant) -> impl Iterator<Item = (String, Vec<Vec<LogLine>>)> + use<> {
+        self.rates.retain(|_, rate| !rate.is_full(now));
+        self.bytes = 0;
+        let mut tenants: Vec<_> = self.tenants.drain().collect();
+        tenants.sort_unstable_by_key(|(_, lines)| lines.bytes);
         let of_tenant = |(log, lines): (LogId, TenantLines)| {
             let functions = lines.functions.into_iter();
             functions.map(move |(function, lines)| (format!("log.{log}.{function}"), lines.into_batches()))
         };
-        self.tenants.into_iter().flat_map(of_tenant).collect()
+        tenants.into_iter().flat_map(of_tenant)
     }
 }
 
@@ -152,15 +168,19 @@ async fn flush_forever(servers: Servers, waiting: Weak<Mutex<Waiting>>) {
     // Rising IDs keep one worker's batches in order within a millisecond.
     let ids = AtomicU64::new(rand::random::<u64>() >> 1);
     let (servers, ids) = (&servers, &ids);
-    while let Some(mut taken) = waiting.upgrade().map(|waiting| std::mem::take(&mut *lock(&waiting))) {
-        let flushes = std::mem::take(&mut taken.flushes);
+    let take = |waiting: Arc<Mutex<Waiting>>| {
+        let mut waiting = lock(&waiting);
+        (waiting.take_batches(Instant::now()), std::mem::take(&mut waiting.flushes))
+    };
+    while let Some((batches, flushes)) = waiting.upgrade().map(take) {
+        let batches: Vec<_> = batches.collect();
         let store_in_order = |(subject, batches): (String, Vec<_>)| async move {
             for lines in batches {
                 let id = ids.fetch_add(1, Ordering::Relaxed);
                 store(servers, &subject, Batch { sent_ms: 0, id, lines }).await;
             }
         };
-        stream::iter(taken.into_batches()).for_each_concurrent(BATCHES_IN_FLIGHT, store_in_order).await;
+        stream::iter(batches).for_each_concurrent(BATCHES_IN_FLIGHT, store_in_order).await;
         drop(flushes);
         tokio::time::sleep(FLUSH_EVERY).await;
     }
@@ -203,17 +223,29 @@ mod tests {
 
     #[test]
     fn a_flood_loses_only_its_own_lines_and_is_told_how_many() {
-        let mut waiting = Waiting::default();
+        let (mut waiting, now) = (Waiting::new(8 << 20), Instant::now());
         for _ in 0..100 {
-            waiting.push(LogId(1), "flood", line(&"x".repeat(200_000)));
+            waiting.push(LogId(1), "flood", line(&"x".repeat(200_000)), now);
         }
-        waiting.push(LogId(2), "quiet", line("hello"));
+        waiting.push(LogId(2), "quiet", line("hello"), now);
 
-        let logs: HashMap<_, _> = waiting.into_batches().into_iter().collect();
+        let logs: HashMap<_, _> = waiting.take_batches(now).collect();
 
         assert_eq!(logs["log.2.quiet"], [[line("hello")]]);
         let flood = logs["log.1.flood"].concat();
         let (notice, kept) = flood.split_last().unwrap();
         assert!(notice.message.contains(&format!(" {} lines were dropped", 100 - kept.len())));
+    }
+
+    #[test]
+    fn the_floods_of_twenty_tenants_leave_room_for_a_neighbour_whose_lines_go_first() {
+        let (mut waiting, now) = (Waiting::new(8 << 20), Instant::now());
+        for tenant in 100..120 {
+            (0..9000).for_each(|_| waiting.push(LogId(tenant), "flood", line(&"x".repeat(1000)), now));
+        }
+        let hello = line(&"hello".repeat(1000));
+        waiting.push(LogId(2), "quiet", hello.clone(), now);
+
+        assert_eq!(waiting.take_batches(now).next(), Some(("log.2.quiet".into(), vec![vec![hello]])));
     }
 }

@@ -1,0 +1,93 @@
+"""Each resource that events and logs share has a bound for one tenant, at which a neighbour is unharmed."""
+
+import time
+
+from botocore.exceptions import ClientError
+from harness import at_once, eventually, refused
+from harness.events import deploy, json_lines, runs, send
+
+SHARDS = 8
+
+
+def tenants_of_one_shard(cluster, count):
+    by_shard = {}
+    while True:
+        tenant = cluster.new_tenant()
+        account = int(tenant.connect("sts").get_caller_identity()["Account"])
+        if len(found := by_shard.setdefault(account % SHARDS, [])) == count - 1:
+            for each in [*found, tenant]:
+                deploy(each)
+            return [*found, tenant]
+        found.append(tenant)
+
+
+def sends_and_runs(tenant):
+    event = send(tenant)
+    eventually(lambda: event in [run["id"] for run in runs(tenant)])
+
+
+def printed(tenant):
+    return [line["message"] for line in json_lines(tenant, "logs", "sample")]
+
+
+def test_a_tenant_that_sends_too_fast_is_throttled_and_its_neighbour_is_not(own_cluster):
+    loud, neighbour = tenants_of_one_shard(own_cluster("--set", "event_write_mb_per_s=1"), 2)
+
+    def flood(_):
+        try:
+            send(loud, {"pad": "x" * 1_000_000})
+        except ClientError as error:
+            send(neighbour)
+            return error.response["Error"]
+
+    errors = [error for error in at_once(20, flood) if error]
+
+    assert {error["Code"] for error in errors} == {"TooManyRequestsException"}
+    assert "slow down" in errors[0]["Message"]
+    eventually(lambda: len(runs(neighbour)) == len(errors) and len(runs(loud)) == 20 - len(errors))
+
+
+def test_tenants_within_their_quotas_cannot_fill_a_shard_together(own_cluster):
+    *hoarders, neighbour = tenants_of_one_shard(own_cluster("--set", "event_store_mb=32"), 4)
+
+    for tenant in hoarders:
+        tenant.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
+        with refused(429, "TooManyRequestsException", "their share"):
+            for _ in range(100):
+                send(tenant, {"pad": "x" * 200_000})
+
+    sends_and_runs(neighbour)
+
+
+def test_tenants_within_their_quotas_cannot_push_out_a_neighbours_lines_together(own_cluster):
+    cluster = own_cluster("--set", "log_store_mb=32", "--set", "log_quota_mb=32")
+    quiet, *loud = (cluster.new_tenant() for _ in range(4))
+    for tenant in quiet, *loud:
+        tenant.deploy()
+        tenant.invoke(event={"print": "the first line"})
+        eventually(lambda tenant=tenant: "the first line" in printed(tenant))
+
+    # 45 MB in all, at a rate for which this small store's last quarter lasts between two rounds of trimming.
+    for _ in range(15):
+        for tenant in loud:
+            tenant.invoke(event={"print": "\n".join(["x" * 1000] * 1000)})
+        time.sleep(1)
+
+    assert "the first line" in printed(quiet)
+    eventually(lambda: any("oldest lines were deleted" in line for line in printed(loud[0])))
+
+
+def test_a_tenant_that_prints_too_fast_loses_its_own_lines_and_is_told(own_cluster):
+    cluster = own_cluster("--workers", 1, "--set", "log_write_mb_per_s=1")
+    quiet, loud = cluster.new_tenant(), cluster.new_tenant()
+    for tenant in quiet, loud:
+        tenant.deploy()
+
+    def is_told():
+        loud.invoke(event={"print": "\n".join(["x" * 1000] * 5000)})
+        quiet.invoke(event={"print": "still here"})
+        return any("faster than they could be stored" in line for line in printed(loud))
+
+    eventually(is_told)
+    eventually(lambda: "still here" in printed(quiet))
+    assert not any("dropped" in line for line in printed(quiet))
