@@ -1,5 +1,7 @@
 //! One invoke: what goes in, and the ways in which it can end.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +50,9 @@ pub struct Outcome {
     pub log_tail: Option<Bytes>,
     /// How long it waited on its worker for a sandbox to start, if it had to.
     pub cold_start_us: Option<u32>,
+    /// Set if the worker timed the run out: how long the handler had the payload. Zero means that the
+    /// sandbox was still initializing. The dispatcher uses it to decide whether an event has used an attempt.
+    pub timed_out_after_ms: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,7 +67,13 @@ pub enum Ending {
 
 impl Outcome {
     pub fn success(payload: Bytes) -> Self {
-        Self { ending: Ending::Success, payload, log_tail: None, cold_start_us: None }
+        Self {
+            ending: Ending::Success,
+            payload,
+            log_tail: None,
+            cold_start_us: None,
+            timed_out_after_ms: None,
+        }
     }
 
     pub fn function_error(error_type: &str, message: &str) -> Self {
@@ -74,6 +85,11 @@ impl Outcome {
         Self::function_error("Sandbox.Timedout", &message)
     }
 
+    /// Records how long the handler had before this timeout: zero if it never got the payload.
+    pub fn after(self, handler_time: Duration) -> Self {
+        Self { timed_out_after_ms: Some(handler_time.as_micros().div_ceil(1000) as u32), ..self }
+    }
+
     /// The run may or may not have started or finished.
     pub fn unknown(reason: &str) -> Self {
         let message = format!("{reason}. The function may have run; check its effects before you retry.");
@@ -82,7 +98,7 @@ impl Outcome {
 
     fn error(ending: Ending, error_type: &str, message: &str) -> Self {
         let body = serde_json::json!({ "errorType": error_type, "errorMessage": message });
-        Self { ending, payload: body.to_string().into(), log_tail: None, cold_start_us: None }
+        Self { ending, ..Self::success(body.to_string().into()) }
     }
 }
 

@@ -20,6 +20,8 @@ use crate::warden::Ward;
 const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
 const USUAL_DEATH: Duration = Duration::from_millis(100);
+/// If init is still alive this long after the channel closed, it was the function that closed it.
+pub(crate) const CLOSED_CHANNEL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Runs one version of one function, one invoke at a time. Dropping it kills it.
 pub struct Sandbox {
@@ -39,6 +41,8 @@ enum Failure {
     TimedOut,
     Exited(Option<ExitStatus>),
     Garbled(Garbled),
+    /// The function shut down the channel's socket.
+    ChannelClosed,
 }
 
 impl Sandbox {
@@ -50,7 +54,9 @@ impl Sandbox {
             return Outcome::unknown("The sandbox had already failed");
         }
         let began = crate::now();
-        let Some(allowed) = end.checked_sub(began) else { return Outcome::timed_out(id, self.timeout_s) };
+        let Some(allowed) = end.checked_sub(began) else {
+            return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
+        };
         self.in_step = false;
         self.ward.wake();
         self.log.begin(id, invocation.wants_log_tail);
@@ -66,7 +72,10 @@ impl Sandbox {
             Ok((Kind::Result, body)) => Outcome::success(body),
             Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
             Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
-            Err(Failure::Exited(None)) if crate::now() >= end => Outcome::timed_out(id, self.timeout_s),
+            Err(Failure::TimedOut) => Outcome::timed_out(id, self.timeout_s).after(allowed),
+            Err(Failure::Exited(None)) if crate::now() >= end => {
+                Outcome::timed_out(id, self.timeout_s).after(allowed)
+            }
             Err(failure) => self.explain(failure, Some(id)).await,
         };
         if self.in_step {
@@ -151,7 +160,10 @@ impl Sandbox {
             match self.channel.read(&mut bytes).await.map_err(|error| error.kind()) {
                 Ok(1..) => {}
                 Err(ErrorKind::InvalidData) => return Err(Failure::Garbled(Garbled::UnknownKind)),
-                _ => return Err(Failure::Exited(None)),
+                _ => {
+                    let init_ended = timeout(CLOSED_CHANNEL_TIMEOUT, self.init.ended()).await.is_ok();
+                    return Err(if init_ended { Failure::Exited(None) } else { Failure::ChannelClosed });
+                }
             }
             if let Some(reply) = Reply::parse(&bytes, token).map_err(Failure::Garbled)? {
                 break reply;
@@ -174,18 +186,20 @@ impl Sandbox {
     async fn explain(&mut self, failure: Failure, request: Option<RequestId>) -> Outcome {
         self.in_step = false;
         let (error_type, message) = match (failure, request) {
-            (Failure::TimedOut, Some(id)) => return Outcome::timed_out(id, self.timeout_s),
-            (Failure::TimedOut, None) => {
+            (Failure::TimedOut, _) => {
                 let seconds = limits::INIT_TIMEOUT.as_secs();
                 ("Sandbox.Timedout", format!("Init timed out after {seconds}.00 seconds"))
             }
             (Failure::Garbled(Garbled::TooLarge), _) => return channel::response_too_large(),
             (Failure::Garbled(garbled), _) => ("Runtime.InvalidResponse", garbled.to_string()),
+            (Failure::ChannelClosed, _) => {
+                ("Runtime.InvalidResponse", "The function shut down the runtime's file descriptor 3".into())
+            }
             (Failure::Exited(status), _) if self.ward.ran_out_of_memory().await => (
                 "Runtime.OutOfMemory",
                 format!("{} (the limit is {} MB)", exit_message(status), self.memory_mb),
             ),
-            // Init reports every exit of the runtime, so init was killed (or the tenant shut the channel).
+            // Init reports every exit of the runtime, so init was killed.
             (Failure::Exited(None), _) => return Outcome::unknown("The sandbox was killed"),
             (Failure::Exited(status), _) => ("Runtime.ExitError", exit_message(status)),
         };

@@ -55,7 +55,9 @@ impl<B: Backend> Worker<B> {
                 Stage::FetchingCode => Err(Failure::Refused(Refusal::CodeUnavailable)),
                 Stage::AwaitingTurn | Stage::Building => Err(Failure::Refused(Refusal::NoRoom)),
                 Stage::Init => served_within(left).await.unwrap_or_else(|_| {
-                    Err(Failure::Init(Outcome::timed_out(run.invocation.request_id, timeout_s)))
+                    Err(Failure::Init(
+                        Outcome::timed_out(run.invocation.request_id, timeout_s).after(Duration::ZERO),
+                    ))
                 }),
             }
         };

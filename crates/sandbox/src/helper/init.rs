@@ -40,14 +40,18 @@ struct Running {
 }
 
 pub(super) fn run(mould: &Mould, cgroup: &Cgroup, mut channel: &UnixStream, output: BorrowedFd) {
-    // There is nobody to tell of a failed write: the worker will see the channel close.
-    let _ = match build(mould, cgroup, channel, output) {
+    let reported = match build(mould, cgroup, channel, output) {
         Err(error) => channel.write_all(format!("{error:#}").as_bytes()),
         Ok(running) => running.serve().and_then(|status| match &running.api {
             Some((_, api)) => api.report_exit(status),
             None => channel::write_reply(channel, Kind::Exited, &status.to_le_bytes(), Token::NONE),
         }),
     };
+    // The function may have shut the channel down. Init outlives the worker's wait, so that the worker does
+    // not mistake that for a sandbox that was killed from outside, which would be the platform's failure.
+    if reported.is_err() {
+        std::thread::sleep(2 * crate::sandbox::CLOSED_CHANNEL_TIMEOUT);
+    }
 }
 
 /// Two stages, each of which ends in a receipt to the worker: the blank sandbox, and then one function's.

@@ -18,6 +18,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_failed_init_is_named_as_lambda_names_it,
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
+        shutting_down_the_channel_is_the_functions_error,
     ]
 }
 
@@ -177,6 +178,17 @@ async fn a_run_is_stopped_at_its_end_and_never_begun_after_it(bench: &Bench) {
     let spinning = sandbox.invoke(&invocation(json!(1)), sandbox::now() + Duration::from_millis(300)).await;
     assert_eq!(error_type(&spinning), "Sandbox.Timedout");
     assert!(!sandbox.is_usable());
+}
+
+async fn shutting_down_the_channel_is_the_functions_error(bench: &Bench) {
+    for then in ["return 1", "os._exit(0)", "time.sleep(60)"] {
+        let source = format!(
+            "import os, socket, time\ndef handler(e, c):\n socket.socket(fileno=os.dup(3)).shutdown(socket.SHUT_RDWR)\n {then}"
+        );
+        let outcome = invoke(&mut bench.start("app.py", &source).await, json!({})).await;
+        assert_eq!(outcome.ending, model::Ending::FunctionError, "{then}");
+        assert_eq!(error_type(&outcome), "Runtime.InvalidResponse", "{then}");
+    }
 }
 
 async fn a_runtime_that_exits_after_its_error_is_not_used_again(bench: &Bench) {
