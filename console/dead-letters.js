@@ -8,6 +8,9 @@ const CAUSES = {
   EventAgeExceeded: "Too old",
   FunctionGone: "Its function is gone",
   RecursiveLoop: "Its destinations loop",
+  Interrupted: "Interrupted too often",
+  InitTimedOut: "Its function never finished initializing",
+  DestinationFull: "It succeeded, but its destination's queue was full",
 };
 
 export function deadLetters(name, signal) {
@@ -43,8 +46,13 @@ export function deadLetters(name, signal) {
   };
   const change = async (verb, id) => {
     if (verb === "purge" && !confirm(`Delete event ${id} for good?`)) return;
-    await call("POST", `dead-letters/${verb}`, { body: JSON.stringify({ id }) });
-    show(detail);
+    const post = async (filter) =>
+      (await call("POST", `dead-letters/${verb}`, { body: JSON.stringify(filter) })).json();
+    let { skipped } = await post({ id });
+    if (skipped && confirm("Its function was deleted. Send it to a new function of the same name?")) {
+      ({ skipped } = await post({ id, to_new_function: true }));
+    }
+    show(detail, skipped > 0 && h("p.red", "The event was not sent, because its function was deleted."));
     await refresh();
   };
   const columns = {

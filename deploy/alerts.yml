@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.machine }} is down or not ready."
 
+      - alert: DispatcherCutOff
+        expr: lanternfish_dispatcher_standing_by == 1
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} reaches less of the cluster than another dispatcher, and has given up its shards."
+
       - alert: HostsSilent
         expr: max by (partition) (lanternfish_hosts_silent) > 0
         for: 2m

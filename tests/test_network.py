@@ -4,16 +4,15 @@ The cluster and these tests run in one network namespace, joined to another that
 here. So no packet leaves the two, and whatever a function can't reach is shown to be reachable without it.
 """
 
-import ctypes
 import os
 import socket
 import subprocess
 import sys
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from harness import ROOT, at_once, run, sample_code, skip_unless, zip_of
+from harness.netns import in_new_network
 
 pytestmark = pytest.mark.xdist_group("network")
 
@@ -25,19 +24,6 @@ EMBEDDING = [CONFIGURED_NAT64, DISCOVERED_NAT64, ISATAP]
 EMBEDDED = ["169.254.169.254", "10.9.0.5", MACHINE]
 FIRST_PORT, PORTS = 40_000, 4096
 CALLER = zip_of({"index.py": (ROOT / "tests/functions/caller/index.py").read_bytes()})
-CLONE_NEWNET = 0x40000000
-libc = ctypes.CDLL(None)
-
-
-@contextmanager
-def in_new_network():
-    """Moves this thread, and the programs that it starts."""
-    with open("/proc/thread-self/ns/net") as before:
-        assert libc.unshare(CLONE_NEWNET) == 0
-        try:
-            yield f"/proc/{os.getpid()}/fd/{before.fileno()}"
-        finally:
-            assert libc.setns(before.fileno(), CLONE_NEWNET) == 0
 
 
 def bring_up(link, addresses):

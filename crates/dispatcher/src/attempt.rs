@@ -1,24 +1,28 @@
 //! One try at running one event, and what follows from it.
 
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use model::{Answer, Cause, Ending, Event, EventPolicy, Invocation, InvokeError, PartitionId, Pass};
+use model::{Answer, Cause, Event, FunctionId, Invocation, InvokeError, Pass, Target};
 use store::nats::events::{Failure, Progress, Slot};
 use tokio::time::{sleep, timeout};
 use wire::unix_ms;
 
+use crate::Services;
 use crate::bodies::body;
 use crate::desk::Desk;
-use crate::policy::{self, Report};
+use crate::destination::{NO_FUNCTION, Report};
+use crate::policy::{self, Failed, Terms};
 use crate::schedule::End;
 
 /// A run that lasts this long is noted in the log, so that no other dispatcher starts the event again
 /// before the run must have ended.
 pub const LONG_RUN: Duration = Duration::from_millis(300);
-const TIMEOUT_MARGIN: Duration = Duration::from_secs(2);
-/// The wait after a failure of ours, which costs the event no attempt.
-const SETBACK: Duration = Duration::from_secs(1);
+/// Covers the wait for a lease, which is not part of an event's timeout.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
+const VET_TIMEOUT: Duration = Duration::from_secs(1);
+/// The wait after the stores failed to give an event or to take a record.
+const STORE_RETRY: Duration = Duration::from_secs(1);
 const ERROR_BYTES: usize = 512;
 
 pub async fn attempt(desk: &Desk, slot: Slot) -> End {
@@ -38,7 +42,7 @@ pub async fn attempt(desk: &Desk, slot: Slot) -> End {
             attempt.run().await
         }
         None => {
-            desk.run_at(slot, unix_ms() + SETBACK.as_millis() as u64);
+            desk.run_at(slot, unix_ms() + STORE_RETRY.as_millis() as u64);
             End::Done
         }
     };
@@ -56,20 +60,27 @@ struct Attempt<'a> {
 impl Attempt<'_> {
     async fn run(&self) -> End {
         let mirror = &self.desk.services.mirror;
-        let mut terms = policy::terms(&mirror.catalog(), &self.event);
+        // The owner checks this too, since our catalog may not yet know that the function was replaced.
+        let pass = Pass { function: self.progress.redriven_to.or(self.event.function_id), ..Pass::default() };
+        let mut terms = policy::terms(&mirror.catalog(), &self.event, &pass);
         if terms.is_none() {
             let Ok(catalog) = mirror.catch_up().await else { return End::Unavailable };
-            terms = policy::terms(&catalog, &self.event);
+            terms = policy::terms(&catalog, &self.event, &pass);
         }
         let Some(terms) = terms else {
-            return self.give_up(Cause::FunctionGone, &EventPolicy::default(), None).await;
+            return self.keep_as_dead_letter(self.progress.clone(), Cause::FunctionGone, None);
         };
         if let Some(cause) = policy::reason_not_to_run(&self.event, &self.progress, &terms.policy, unix_ms())
         {
-            return self.give_up(cause, &terms.policy, None).await;
+            return self.give_up(self.progress.clone(), cause, &terms, None).await;
         }
-        match self.invoke(terms.partition, terms.timeout).await {
-            Ok(answer) => self.settle(&answer, &terms.policy).await,
+        let has_destination = terms.policy.on_success.is_some() || terms.policy.on_failure.is_some();
+        if has_destination && self.desk.ledger.borrow().records.should_delay(&self.event, self.record_quota())
+        {
+            return count("throttled", End::Throttled);
+        }
+        match self.invoke(&terms, &pass).await {
+            Ok(answer) => self.settle(&answer, &terms).await,
             Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit) => {
                 count("throttled", End::Throttled)
             }
@@ -78,7 +89,7 @@ impl Attempt<'_> {
         }
     }
 
-    async fn invoke(&self, partition: PartitionId, run_timeout: Duration) -> Result<Answer, InvokeError> {
+    async fn invoke(&self, terms: &Terms, pass: &Pass) -> Result<Answer, InvokeError> {
         let Event { id, target, trace, payload, .. } = &self.event;
         let invocation = Invocation {
             request_id: *id,
@@ -87,69 +98,92 @@ impl Attempt<'_> {
             payload: payload.clone(),
             ..Invocation::default()
         };
-        let (invoker, pass) = (&self.desk.services.invoker, Pass::default());
+        let invoker = &self.desk.services.invoker;
         let mut answer =
-            pin!(invoker.invoke(partition, target, &pass, &invocation, Instant::now(), run_timeout));
+            pin!(invoker.invoke_event(terms.partition, target, pass, &invocation, terms.timeout));
         if let Ok(answer) = timeout(LONG_RUN, &mut answer).await {
             return answer;
         }
-        let ends_by = unix_ms() + (run_timeout + TIMEOUT_MARGIN).as_millis() as u64;
+        let ends_by = unix_ms() + (terms.timeout + TIMEOUT_MARGIN).as_millis() as u64;
         self.note(|progress| progress.not_before_unix_ms = ends_by);
         answer.await.inspect_err(|_| self.note(|progress| progress.not_before_unix_ms = 0))
     }
 
-    async fn settle(&self, answer: &Answer, policy: &EventPolicy) -> End {
-        let attempts = self.progress.attempts.saturating_add(1);
-        match answer.outcome.ending {
-            Ending::Success => {
-                self.pass_on(policy, Report { failure: None, attempts, answer: Some(answer) }).await;
-                self.desk.ledger.borrow_mut().finish(self.slot);
-                count("succeeded", End::Done)
+    async fn settle(&self, answer: &Answer, terms: &Terms) -> End {
+        let mut progress = self.progress.clone();
+        let Some(failed) = Failed::of(&answer.outcome, terms.timeout) else {
+            progress.attempts = progress.attempts.saturating_add(1);
+            if !self
+                .pass_on(terms, Report { failure: None, runs: progress.runs(), answer: Some(answer) })
+                .await
+            {
+                return self.keep_as_dead_letter(progress, Cause::DestinationFull, None);
             }
-            Ending::PlatformError => {
-                self.retry(self.progress.attempts, SETBACK);
-                count("interrupted", End::Done)
+            self.desk.ledger.borrow_mut().finish(self.slot);
+            return count("succeeded", End::Done);
+        };
+        match failed.count(&mut progress, &terms.policy, &self.desk.services.config.settings) {
+            Ok(wait) => {
+                let due = unix_ms() + wait.as_millis() as u64;
+                self.save(Progress { not_before_unix_ms: due, ..progress });
+                self.desk.run_at(self.slot, due);
+                count(if failed == Failed::Function { "failed" } else { "interrupted" }, End::Done)
             }
-            Ending::FunctionError => {
-                match policy::retry_wait(policy, attempts, &self.desk.services.config.settings) {
-                    Some(wait) => {
-                        self.retry(attempts, wait);
-                        count("failed", End::Done)
-                    }
-                    None => self.give_up(Cause::RetriesExhausted, policy, Some(answer)).await,
-                }
-            }
+            Err(cause) => self.give_up(progress, cause, terms, Some(answer)).await,
         }
     }
 
-    fn retry(&self, attempts: u8, wait: Duration) {
-        let due = unix_ms() + wait.as_millis() as u64;
-        self.note(|progress| (progress.attempts, progress.not_before_unix_ms) = (attempts, due));
-        self.desk.run_at(self.slot, due);
-    }
-
-    async fn give_up(&self, cause: Cause, policy: &EventPolicy, answer: Option<&Answer>) -> End {
-        let attempts = self.progress.attempts.saturating_add(answer.is_some().into());
+    async fn give_up(&self, progress: Progress, cause: Cause, terms: &Terms, answer: Option<&Answer>) -> End {
         if cause != Cause::RecursiveLoop {
-            self.pass_on(policy, Report { failure: Some(cause), attempts, answer }).await;
+            // If the record is refused, the dead letter still holds the event and its error.
+            self.pass_on(terms, Report { failure: Some(cause), runs: progress.runs(), answer }).await;
         }
+        self.keep_as_dead_letter(progress, cause, answer)
+    }
+
+    fn keep_as_dead_letter(&self, progress: Progress, cause: Cause, answer: Option<&Answer>) -> End {
         let start =
             |error: &[u8]| String::from_utf8_lossy(&error[..error.len().min(ERROR_BYTES)]).into_owned();
         let failure = Failure { cause, error: answer.map(|answer| start(&answer.outcome.payload)) };
-        self.note(|progress| (progress.attempts, progress.failure) = (attempts, Some(Box::new(failure))));
+        self.save(Progress { failure: Some(Box::new(failure)), ..progress });
         count("dead", End::Done)
     }
 
-    /// The destination's event is stored before this one is let go, so a crash can't lose it.
-    async fn pass_on(&self, policy: &EventPolicy, report: Report<'_>) {
+    /// Stores the record for the destination, if there is one, before this event is let go, so that a crash
+    /// can't lose it. Returns false if the tenant's quota has no room for it.
+    async fn pass_on(&self, terms: &Terms, report: Report<'_>) -> bool {
         let services = &self.desk.services;
-        let Some(event) = report.for_destination(&self.event, policy, &services.config.topology.region)
-        else {
-            return;
+        let region = &services.config.topology.region;
+        let Some(mut record) = report.for_destination(&self.event, &terms.policy, region) else {
+            return true;
         };
-        while services.queue.store(event.clone()).await.is_err() {
-            sleep(SETBACK).await;
+        if !self.desk.ledger.borrow_mut().records.reserve(&record, self.record_quota()) {
+            metrics::counter!("lanternfish_destination_records_refused_total").increment(1);
+            return false;
         }
+        record.function_id = Some(self.function_named(&record.target, terms).await.unwrap_or(NO_FUNCTION));
+        while services.queue.store(record.clone()).await.is_err() {
+            sleep(STORE_RETRY).await;
+        }
+        true
+    }
+
+    /// Asks the owner, as a front-end does. Our own catalog is a safe fallback: at worst it names a function that
+    /// has just been replaced, and the record becomes a dead letter.
+    async fn function_named(&self, target: &Target, terms: &Terms) -> Option<FunctionId> {
+        let Services { invoker, mirror, .. } = &*self.desk.services;
+        match timeout(VET_TIMEOUT, invoker.vet(terms.partition, target, &Pass::default())).await {
+            Ok(Ok(function)) => Some(function),
+            _ => policy::function_named(&mirror.catalog(), target),
+        }
+    }
+
+    fn record_quota(&self) -> u64 {
+        self.desk.services.config.settings.event_backlog_mb << 20
+    }
+
+    fn save(&self, new: Progress) {
+        self.note(|progress| *progress = Progress { revision: progress.revision, ..new });
     }
 
     fn note(&self, change: impl FnOnce(&mut Progress)) {

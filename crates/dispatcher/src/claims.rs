@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use store::nats::events::Shard;
+use store::nats::events::{Heartbeat, Shard};
 
 use crate::attempt::LONG_RUN;
+use crate::connectivity::Standby;
 
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A dispatcher that has not heard itself for this long stops, a little before the others give up on it.
@@ -17,8 +18,9 @@ const LISTENING: Duration = Duration::from_millis(500);
 
 pub struct Claims {
     me: String,
-    /// Every live dispatcher, this one included: when it was last heard, and what it claimed.
-    live: BTreeMap<String, (Instant, Vec<Shard>)>,
+    /// Every live dispatcher, this one included: when it was last heard, and what it said.
+    live: BTreeMap<String, (Instant, Heartbeat)>,
+    standby: Standby,
     listening_since: Option<Instant>,
     reviewed: Option<Instant>,
     stances: BTreeMap<Shard, Stance>,
@@ -34,7 +36,14 @@ pub enum Stance {
 
 impl Claims {
     pub fn new(me: String) -> Self {
-        Self { me, live: BTreeMap::new(), listening_since: None, reviewed: None, stances: BTreeMap::new() }
+        Self {
+            me,
+            live: BTreeMap::new(),
+            standby: Standby::default(),
+            listening_since: None,
+            reviewed: None,
+            stances: BTreeMap::new(),
+        }
     }
 
     pub fn stance(&self, shard: Shard) -> Stance {
@@ -45,11 +54,15 @@ impl Claims {
         self.listening_since.is_some_and(|since| now >= since + LISTENING)
     }
 
-    pub fn heard(&mut self, name: String, shards: Vec<Shard>, now: Instant) {
-        if name == self.me {
+    pub fn is_standing_by(&self) -> bool {
+        self.standby.is_on
+    }
+
+    pub fn heard(&mut self, heartbeat: Heartbeat, now: Instant) {
+        if heartbeat.name == self.me {
             self.listening_since.get_or_insert(now);
         }
-        self.live.insert(name, (now, shards));
+        self.live.insert(heartbeat.name.clone(), (now, heartbeat));
     }
 
     /// Gives everything up, and starts again as a newcomer.
@@ -66,14 +79,20 @@ impl Claims {
         }
         self.live.retain(|_, (heard, _)| now < *heard + SILENCE);
         if self.takes_part(now) {
+            let best = self.live.values().map(|(_, heartbeat)| heartbeat.connectivity).max();
+            self.standby.update(best > Some(self.live[&self.me].1.connectivity), now);
             self.stances = Shard::all().map(|shard| (shard, self.next_stance(shard, now))).collect();
         }
     }
 
-    /// Shards are dealt round the living in the order of their names. One is taken only once it has been let go.
+    /// Shards are dealt in the order of names to the live dispatchers that are not standing by, or to all if
+    /// all are. A shard is taken only once it has been let go.
     fn next_stance(&self, shard: Shard, now: Instant) -> Stance {
-        let mine = self.live.keys().nth(shard.index() % self.live.len()) == Some(&self.me);
-        let taken = self.live.iter().any(|(name, (_, shards))| *name != self.me && shards.contains(&shard));
+        let live = || self.live.values().map(|(_, heartbeat)| heartbeat);
+        let all_stand_by = live().all(|it| it.standing_by);
+        let active: Vec<_> = live().filter(|it| all_stand_by || !it.standing_by).collect();
+        let mine = active[shard.index() % active.len()].name == self.me;
+        let taken = live().any(|it| it.name != self.me && it.shards.iter().any(|(held, _)| *held == shard));
         match self.stance(shard) {
             Stance::Away if taken => Stance::Away,
             _ if mine => Stance::Holding,
@@ -91,9 +110,15 @@ mod tests {
     struct Pair {
         now: Instant,
         dispatchers: [Claims; 2],
+        connectivity: [u16; 2],
     }
 
     impl Pair {
+        fn new() -> Self {
+            let dispatchers = ["a", "b"].map(|me| Claims::new(me.into()));
+            Self { now: Instant::now(), dispatchers, connectivity: [1000; 2] }
+        }
+
         /// Lets some of them run for three seconds, and says how many shards each of those then holds.
         fn run(&mut self, running: &[usize]) -> Vec<usize> {
             let with = |claims: &Claims, wanted: fn(Stance) -> bool| -> Vec<_> {
@@ -107,9 +132,16 @@ mod tests {
                     let claims = &mut self.dispatchers[speaker];
                     claims.review(self.now);
                     held.push(with(claims, |stance| stance == Stance::Holding));
-                    let (name, claimed) = (claims.me.clone(), with(claims, |stance| stance != Stance::Away));
+                    let claimed = with(claims, |stance| stance != Stance::Away);
+                    let heartbeat = Heartbeat {
+                        name: claims.me.clone(),
+                        shards: claimed.into_iter().map(|shard| (shard, None)).collect(),
+                        depths: Vec::new(),
+                        connectivity: self.connectivity[speaker],
+                        standing_by: claims.is_standing_by(),
+                    };
                     for &hearer in running {
-                        self.dispatchers[hearer].heard(name.clone(), claimed.clone(), self.now);
+                        self.dispatchers[hearer].heard(heartbeat.clone(), self.now);
                     }
                 }
                 let all = held.concat();
@@ -121,11 +153,30 @@ mod tests {
 
     #[test]
     fn shards_follow_the_living_and_are_never_held_twice() {
-        let mut pair = Pair { now: Instant::now(), dispatchers: ["a", "b"].map(|me| Claims::new(me.into())) };
+        let mut pair = Pair::new();
 
         assert_eq!(pair.run(&[0]), [8]);
         assert_eq!(pair.run(&[0, 1]), [4, 4]);
         assert_eq!(pair.run(&[1]), [8], "the first is paused");
         assert_eq!(pair.run(&[0, 1]), [4, 4], "and wakes");
+    }
+
+    #[test]
+    fn shards_move_only_to_a_dispatcher_that_stays_better_connected() {
+        let mut pair = Pair::new();
+        let mut run_with = |connectivity, running: &[usize]| {
+            pair.connectivity = connectivity;
+            pair.run(running)
+        };
+        let both = &[0, 1];
+
+        assert_eq!(run_with([1000, 1000], both), [4, 4]);
+        assert_eq!(run_with([0, 1000], both), [4, 4], "one notices an outage before the other");
+        assert_eq!([(); 5].map(|()| run_with([0, 0], both)), [[4, 4]; 5], "both are cut off");
+        assert_eq!([(); 2].map(|()| run_with([0, 1000], both)), [[4, 4], [0, 8]]);
+        assert_eq!(run_with([1000, 1000], both), [0, 8], "a moment's recovery is not enough");
+        assert_eq!(run_with([500, 1000], both), [0, 8]);
+        assert_eq!(run_with([500, 1000], &[0]), [8], "the better one has died");
+        assert_eq!([(); 4].map(|()| run_with([1000, 1000], both))[3], [4, 4]);
     }
 }

@@ -6,13 +6,14 @@ use std::ops::Bound;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::{DeadLetter, DeadLetterAction, DeadLetterPage, RequestId};
+use model::{Catalog, Cause, DeadLetter, DeadLetterAction, DeadLetterPage, RequestId};
 use store::nats::events::{Inquiry, Progress, Purpose, Record, Responder, Slot};
 use wire::unix_ms;
 
 use crate::bodies::body;
 use crate::desk::Desk;
 use crate::ledger::Ledger;
+use crate::policy;
 
 const PAGE: usize = 1000;
 const INQUIRIES_AT_ONCE: usize = 8;
@@ -29,12 +30,14 @@ pub async fn answer_inquiries(desk: &Desk) {
 }
 
 async fn answer(desk: &Desk, inquiry: &Inquiry) -> Result<DeadLetterPage> {
+    // A redrive must know of a function that was created or deleted just before it.
+    let catalog = match inquiry.action {
+        DeadLetterAction::Redrive => desk.services.mirror.catch_up().await?,
+        _ => desk.services.mirror.catalog(),
+    };
     let (slots, mut page) = select(&desk.ledger.borrow(), inquiry)?;
     let names = desk.services.replicas.names();
     page.unread_stores = desk.ledger.borrow().unread().map(|server| names[server].clone()).collect();
-    let change_each = |change: &dyn Fn(&mut Ledger, Slot) -> Option<Record>| -> Vec<_> {
-        slots.iter().filter_map(|&slot| change(&mut desk.ledger.borrow_mut(), slot)).collect()
-    };
     let changes = match inquiry.action {
         DeadLetterAction::List => return Ok(page),
         DeadLetterAction::Show => {
@@ -44,8 +47,17 @@ async fn answer(desk: &Desk, inquiry: &Inquiry) -> Result<DeadLetterPage> {
             }
             return Ok(page);
         }
-        DeadLetterAction::Redrive => change_each(&|ledger, slot| ledger.progress(slot, start_afresh)),
-        DeadLetterAction::Purge => change_each(&|ledger, slot| Some(ledger.finish(slot))),
+        DeadLetterAction::Redrive => {
+            let (mut ledger, mut changes) = (desk.ledger.borrow_mut(), Vec::new());
+            let mut slots = slots.iter();
+            page.dead_letters.retain(|_| {
+                let change = slots.next().and_then(|&slot| redrive(&mut ledger, slot, &catalog, inquiry));
+                page.skipped += u64::from(change.is_none());
+                change.map(|change| changes.push(change)).is_some()
+            });
+            changes
+        }
+        DeadLetterAction::Purge => slots.iter().map(|&slot| desk.ledger.borrow_mut().finish(slot)).collect(),
     };
     desk.stir();
     save(desk, names.len(), &changes).await?;
@@ -68,7 +80,7 @@ fn select(ledger: &Ledger, inquiry: &Inquiry) -> Result<(Vec<Slot>, DeadLetterPa
             function: event.target.function.clone(),
             qualifier: event.target.qualifier.as_ref().map(ToString::to_string),
             accepted_unix_ms: event.accepted_unix_ms,
-            attempts: event.progress.attempts,
+            attempts: event.progress.runs(),
             cause: failure.cause,
             error: failure.error.clone(),
             payload: None,
@@ -78,7 +90,7 @@ fn select(ledger: &Ledger, inquiry: &Inquiry) -> Result<(Vec<Slot>, DeadLetterPa
     let (slots, dead_letters): (Vec<_>, Vec<_>) = with_id.filter_map(letter).take(PAGE).unzip();
     let next = dead_letters.get(PAGE - 1).map(|last| format!("{}.{}", last.accepted_unix_ms, last.id));
     let queued = backlog.events - backlog.dead.len() as u64;
-    Ok((slots, DeadLetterPage { dead_letters, next, queued, unread_stores: Vec::new() }))
+    Ok((slots, DeadLetterPage { dead_letters, next, queued, ..DeadLetterPage::default() }))
 }
 
 fn parse_token(token: &str) -> Option<(u64, RequestId)> {
@@ -86,8 +98,19 @@ fn parse_token(token: &str) -> Option<(u64, RequestId)> {
     Some((accepted_unix_ms.parse().ok()?, id.parse().ok()?))
 }
 
-fn start_afresh(progress: &mut Progress) {
-    *progress = Progress { revision: progress.revision, redriven_unix_ms: unix_ms(), ..Progress::default() };
+/// Queues a dead letter again, with fresh counts. Returns `None`, and changes nothing, if its function has been
+/// deleted, unless another has taken the name and the tenant has asked for that one.
+fn redrive(ledger: &mut Ledger, slot: Slot, catalog: &Catalog, inquiry: &Inquiry) -> Option<Record> {
+    let event = ledger.event(slot)?;
+    let current = policy::function_named(catalog, &event.target)?;
+    // For an event that was stored without a function ID, the cause is all that there is to go by.
+    let was_gone = event.progress.failure.as_ref().is_some_and(|it| it.cause == Cause::FunctionGone);
+    let is_replaced = event.progress.redriven_to.or(event.function_id).map_or(was_gone, |id| id != current);
+    if is_replaced && !inquiry.filter.to_new_function {
+        return None;
+    }
+    let fresh = Progress { redriven_unix_ms: unix_ms(), redriven_to: Some(current), ..Progress::default() };
+    ledger.progress(slot, |progress| *progress = Progress { revision: progress.revision, ..fresh })
 }
 
 async fn payload(desk: &Desk, slot: Slot) -> Option<String> {

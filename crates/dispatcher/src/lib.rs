@@ -9,14 +9,19 @@
 mod attempt;
 mod bodies;
 mod claims;
+mod connectivity;
 mod dead_letters;
 mod desk;
+mod destination;
 mod keeper;
 mod ledger;
 mod policy;
+mod record_quota;
 mod schedule;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Instant;
 
@@ -38,6 +43,7 @@ struct Services {
     replicas: Replicas,
     bus: Bus,
     queue: EventQueue,
+    reaches_etcd: Cell<bool>,
 }
 
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
@@ -48,8 +54,10 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         // Connections of its own, so that heartbeats never wait behind a log that is being read.
         bus: Bus::connect(&config)?,
         queue: EventQueue::connect(&config)?,
+        reaches_etcd: Cell::new(true),
         config,
     });
+    let mut etcd_probes = pin!(connectivity::probe_etcd(&services.mirror, &services.reaches_etcd));
     let mut claims = Claims::new(services.config.node.name.clone());
     let mut desks = BTreeMap::new();
     let mut heartbeats = services.bus.heartbeats();
@@ -66,11 +74,10 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
                 follow_claims(&claims, &mut desks, &services, now);
                 announce(&mut claims, &desks, &services);
                 metrics::gauge!(model::READY_GAUGE).set(u8::from(claims.takes_part(now)));
+                metrics::gauge!("lanternfish_dispatcher_standing_by").set(u8::from(claims.is_standing_by()));
             }
-            Some(heartbeat) = heartbeats.next() => {
-                let shards = heartbeat.shards.iter().map(|(shard, _)| *shard).collect();
-                claims.heard(heartbeat.name, shards, Instant::now());
-            }
+            Some(heartbeat) = heartbeats.next() => claims.heard(heartbeat, Instant::now()),
+            () = &mut etcd_probes => {}
         }
     }
     tracing::info!("stopping, once every run has ended and been noted");
@@ -105,7 +112,14 @@ fn announce(claims: &mut Claims, desks: &BTreeMap<Shard, Rc<Desk>>, services: &S
     let shards = claimed.map(|shard| (shard, backlogs(shard))).collect();
     let working = desks.values().filter(|desk| desk.is_working());
     let depths = working.map(|desk| (desk.shard, desk.ledger.borrow().depth())).collect();
-    if !services.bus.announce(&Heartbeat { name: services.config.node.name.clone(), shards, depths }) {
+    let heartbeat = Heartbeat {
+        name: services.config.node.name.clone(),
+        shards,
+        depths,
+        connectivity: connectivity::measure(&services.invoker, services.reaches_etcd.get()),
+        standing_by: claims.is_standing_by(),
+    };
+    if !services.bus.announce(&heartbeat) {
         claims.lapse();
     }
 }

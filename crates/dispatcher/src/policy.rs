@@ -1,20 +1,26 @@
-//! Lambda's rules for events: retries, ages and destinations.
+//! Lambda's rules for events: retries and ages. `journal/event-attempts.md` explains how tries are counted.
 
 use std::time::Duration;
 
 use model::{
-    Answer, Catalog, Cause, Ending, Event, EventPolicy, PartitionId, Qualifier, RequestId, Settings, Target,
-    TenantId, limits,
+    Catalog, Cause, Ending, Event, EventPolicy, FunctionId, Outcome, PartitionId, Pass, Qualifier, Settings,
+    Target, TenantId,
 };
-use serde_json::{Value, json};
 use store::nats::events::Progress;
-use wire::unix_ms;
 
 use crate::schedule::Room;
 
 const DEFAULT_RETRIES: u8 = 2;
 const DEFAULT_MAX_AGE_S: u32 = 6 * 3600;
-const MOST_HOPS: u8 = 16;
+const MAX_HOPS: u8 = 16;
+/// Far more than the failure of one machine can cause.
+const MAX_INTERRUPTIONS: u8 = 10;
+/// From this many interruptions on, an event is taken to have run, and the default age limit applies.
+const INTERRUPTIONS_BEFORE_AGE_LIMIT: u8 = 3;
+/// With the back-off, these last over an hour and a half, which is longer than any init may take.
+const MAX_INIT_TIMEOUTS: u8 = 100;
+/// A handler that timed out this close to its whole timeout has had its attempt.
+const TIMEOUT_TOLERANCE: Duration = Duration::from_millis(200);
 
 /// What the catalog says about running an event now.
 pub struct Terms {
@@ -23,10 +29,10 @@ pub struct Terms {
     pub policy: EventPolicy,
 }
 
-/// `None` if its function, version or alias does not exist.
-pub fn terms(catalog: &Catalog, event: &Event) -> Option<Terms> {
+/// `None` if its function, version or alias does not exist, even if another function has taken its name.
+pub fn terms(catalog: &Catalog, event: &Event, pass: &Pass) -> Option<Terms> {
     let account = catalog.accounts.get(&event.target.tenant)?;
-    let function = account.functions.get(&event.target.function)?;
+    let function = account.functions.get(&event.target.function).filter(|function| pass.admits(function))?;
     let qualifier = event.target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
     let version = function.resolve(qualifier, event.id.dice())?;
     let policy = |qualifier: String| function.event_policies.get(&qualifier);
@@ -36,6 +42,10 @@ pub fn terms(catalog: &Catalog, event: &Event) -> Option<Terms> {
         timeout: version.timeout(),
         policy: policy.cloned().unwrap_or_default(),
     })
+}
+
+pub fn function_named(catalog: &Catalog, target: &Target) -> Option<FunctionId> {
+    Some(catalog.accounts.get(&target.tenant)?.functions.get(&target.function)?.id)
 }
 
 pub fn room(catalog: &Catalog, tenant: TenantId, function: &str) -> Room {
@@ -58,88 +68,80 @@ pub fn reason_not_to_run(
     now_ms: u64,
 ) -> Option<Cause> {
     // Only the tenant can let an event expire that has never run.
-    let max_age_s = policy.max_age_s.or((progress.attempts > 0).then_some(DEFAULT_MAX_AGE_S));
+    let has_run = progress.attempts > 0 || progress.interruptions >= INTERRUPTIONS_BEFORE_AGE_LIMIT;
+    let max_age_s = policy.max_age_s.or(has_run.then_some(DEFAULT_MAX_AGE_S));
     let age_ms = now_ms.saturating_sub(event.accepted_unix_ms.max(progress.redriven_unix_ms));
     if max_age_s.is_some_and(|max_age_s| age_ms > u64::from(max_age_s) * 1000) {
         return Some(Cause::EventAgeExceeded);
     }
-    (event.hops > MOST_HOPS && progress.redriven_unix_ms == 0).then_some(Cause::RecursiveLoop)
+    (event.hops > MAX_HOPS && progress.redriven_unix_ms == 0).then_some(Cause::RecursiveLoop)
 }
 
-/// `None` once the retries are used up.
-pub fn retry_wait(policy: &EventPolicy, attempts: u8, settings: &Settings) -> Option<Duration> {
-    let wait = Duration::from_millis(settings.event_retry_ms * u64::from(attempts));
-    (attempts <= policy.retries.unwrap_or(DEFAULT_RETRIES)).then_some(wait)
+/// Why a try did not succeed. Each kind has a count and a bound of its own.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Failed {
+    /// The function threw, exited, failed its init, or used up its time. Only this counts as an attempt.
+    Function,
+    /// The handler began, or may have, but the platform cut it short or lost sight of it.
+    Interrupted,
+    /// The sandbox was still initializing at the timeout, so the handler never got the event.
+    InitTimedOut,
 }
 
-/// How an event ended.
-pub struct Report<'a> {
-    pub failure: Option<Cause>,
-    pub attempts: u8,
-    pub answer: Option<&'a Answer>,
-}
-
-impl Report<'_> {
-    /// An event that carries Lambda's invocation record, if the policy has a destination for it.
-    pub fn for_destination(&self, event: &Event, policy: &EventPolicy, region: &str) -> Option<Event> {
-        let destination =
-            if self.failure.is_some() { &policy.on_failure } else { &policy.on_success }.clone()?;
-        let Target { tenant, function, qualifier } = &event.target;
-        let qualifier = qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
-        let mut record = json!({
-            "version": "1.0",
-            "timestamp": format!("{:.3}", jiff::Timestamp::now()),
-            "requestContext": {
-                "requestId": event.id,
-                "functionArn": model::function_arn(region, *tenant, function, Some(qualifier)),
-                "condition": self.failure.map_or(json!("Success"), |cause| json!(cause)),
-                "approximateInvokeCount": self.attempts,
-            },
-            "requestPayload": as_json(&event.payload),
-        });
-        if let Some(Answer { version, outcome }) = self.answer {
-            record["responseContext"] = json!({ "statusCode": 200, "executedVersion": version.to_string() });
-            if outcome.ending != Ending::Success {
-                record["responseContext"]["functionError"] = json!("Unhandled");
-            }
-            record["responsePayload"] = as_json(&outcome.payload);
+impl Failed {
+    /// `None` for a success.
+    pub fn of(outcome: &Outcome, timeout: Duration) -> Option<Self> {
+        // A cold start is part of the timeout, but a slow one must not be what fails an event.
+        let cold_start = Duration::from_micros(outcome.cold_start_us.unwrap_or(0).into()).min(timeout / 3);
+        let was_cut_short =
+            |ms: u32| Duration::from_millis(ms.into()) + cold_start + TIMEOUT_TOLERANCE < timeout;
+        match (outcome.ending, outcome.timed_out_after_ms) {
+            (Ending::Success, _) => None,
+            (Ending::PlatformError, _) => Some(Self::Interrupted),
+            (Ending::FunctionError, Some(0)) => Some(Self::InitTimedOut),
+            (Ending::FunctionError, Some(ms)) if was_cut_short(ms) => Some(Self::Interrupted),
+            (Ending::FunctionError, _) => Some(Self::Function),
         }
-        Some(Event {
-            id: RequestId::random(),
-            target: Target {
-                tenant: *tenant,
-                function: destination.function,
-                qualifier: destination.qualifier,
-            },
-            accepted_unix_ms: unix_ms(),
-            trace: event.trace.clone(),
-            hops: event.hops.saturating_add(1),
-            payload: record.to_string().into(),
-        })
+    }
+
+    /// Counts the failure. Returns the wait before the next try, or why there will be none.
+    pub fn count(
+        self,
+        progress: &mut Progress,
+        policy: &EventPolicy,
+        settings: &Settings,
+    ) -> Result<Duration, Cause> {
+        let max_attempts = policy.retries.unwrap_or(DEFAULT_RETRIES).saturating_add(1);
+        let (count, max, cause) = match self {
+            Self::Function => (&mut progress.attempts, max_attempts, Cause::RetriesExhausted),
+            Self::Interrupted => (&mut progress.interruptions, MAX_INTERRUPTIONS, Cause::Interrupted),
+            Self::InitTimedOut => (&mut progress.init_timeouts, MAX_INIT_TIMEOUTS, Cause::InitTimedOut),
+        };
+        *count = count.saturating_add(1);
+        let retry = Duration::from_millis(settings.event_retry_ms);
+        match self {
+            _ if *count >= max => Err(cause),
+            Self::Function => Ok(retry * u32::from(*count)),
+            // Exponential back-off: by default from one second to one minute.
+            _ => Ok(retry.min(retry / 60 * (1 << (*count - 1).min(6)))),
+        }
     }
 }
 
-/// Records nest as destinations chain, so what would not be let in as an event is left out.
-fn as_json(payload: &[u8]) -> Value {
-    let value = match payload.len() {
-        0 => return Value::Null,
-        1..=limits::ASYNC_REQUEST_BYTES => serde_json::from_slice(payload).ok(),
-        bytes => return json!({ "omittedBytes": bytes }),
-    };
-    value.unwrap_or_else(|| String::from_utf8_lossy(payload).replace(char::is_control, " ").into())
-}
-
 #[cfg(test)]
-mod tests {
+pub mod tests {
+    use model::RequestId;
+
     use super::*;
 
     const A_YEAR_MS: u64 = 365 * 24 * 3600 * 1000;
 
-    fn event() -> Event {
+    pub fn event() -> Event {
         let target = Target { tenant: TenantId(1), function: "mail".into(), qualifier: None };
         Event {
             id: RequestId::random(),
             target,
+            function_id: None,
             accepted_unix_ms: 0,
             trace: None,
             hops: 0,
@@ -151,6 +153,8 @@ mod tests {
     fn an_event_that_never_ran_expires_only_if_its_tenant_says_so() {
         let (never_ran, ran) = (Progress::default(), Progress { attempts: 1, ..Progress::default() });
         let redriven = Progress { redriven_unix_ms: A_YEAR_MS, ..Progress::default() };
+        let [interrupted_once, interrupted_often] =
+            [1, 3].map(|interruptions| Progress { interruptions, ..Progress::default() });
         let (unset, a_minute) =
             (EventPolicy::default(), EventPolicy { max_age_s: Some(60), ..Default::default() });
         let after_a_year = |progress, policy| reason_not_to_run(&event(), progress, policy, A_YEAR_MS);
@@ -159,13 +163,54 @@ mod tests {
         assert_eq!(after_a_year(&never_ran, &a_minute), Some(Cause::EventAgeExceeded));
         assert_eq!(after_a_year(&ran, &unset), Some(Cause::EventAgeExceeded));
         assert_eq!(after_a_year(&redriven, &a_minute), None);
+        assert_eq!(after_a_year(&interrupted_once, &unset), None);
+        assert_eq!(after_a_year(&interrupted_often, &unset), Some(Cause::EventAgeExceeded));
+    }
+
+    /// The waits in seconds between tries that all fail in one way, and why they end.
+    fn waits(failed: Failed, retries: Option<u8>) -> (Vec<u64>, Cause) {
+        let (mut progress, mut waits) = (Progress::default(), Vec::new());
+        loop {
+            match failed.count(
+                &mut progress,
+                &EventPolicy { retries, ..Default::default() },
+                &Settings::default(),
+            ) {
+                Ok(wait) => waits.push(wait.as_secs()),
+                Err(cause) => return (waits, cause),
+            }
+        }
     }
 
     #[test]
     fn retries_wait_one_minute_and_then_two() {
-        let waits =
-            [1, 2, 3].map(|attempts| retry_wait(&EventPolicy::default(), attempts, &Settings::default()));
+        assert_eq!(waits(Failed::Function, None), (vec![60, 120], Cause::RetriesExhausted));
+    }
 
-        assert_eq!(waits, [Some(Duration::from_secs(60)), Some(Duration::from_secs(120)), None]);
+    #[test]
+    fn the_platforms_failures_back_off_and_end_even_with_zero_retries() {
+        assert_eq!(
+            waits(Failed::Interrupted, Some(0)),
+            (vec![1, 2, 4, 8, 16, 32, 60, 60, 60], Cause::Interrupted)
+        );
+        let (waits, cause) = waits(Failed::InitTimedOut, Some(0));
+        assert_eq!((waits.len(), cause), (99, Cause::InitTimedOut));
+    }
+
+    #[test]
+    fn a_timeout_is_an_attempt_only_if_the_handler_had_its_time() {
+        let timed_out = |cold_start_ms: u32, handler_ms| {
+            let outcome = Outcome::timed_out(RequestId::random(), 3).after(Duration::from_millis(handler_ms));
+            Failed::of(
+                &Outcome { cold_start_us: Some(cold_start_ms * 1000), ..outcome },
+                Duration::from_secs(3),
+            )
+        };
+
+        assert_eq!(timed_out(0, 2990), Some(Failed::Function));
+        assert_eq!(timed_out(500, 2500), Some(Failed::Function));
+        assert_eq!(timed_out(0, 2500), Some(Failed::Interrupted), "it reached its worker late");
+        assert_eq!(timed_out(2000, 1000), Some(Failed::Interrupted));
+        assert_eq!(timed_out(3000, 0), Some(Failed::InitTimedOut));
     }
 }

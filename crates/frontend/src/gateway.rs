@@ -143,7 +143,7 @@ impl Gateway {
         let _running = upload.connection.run_for(holder);
         match (route, caller) {
             (Route::Invoke { function }, Caller::Tenant(account)) => {
-                let sender = Sender { account, pass: Pass { key: Some(key), url: None } };
+                let sender = Sender { account, pass: Pass { key: Some(key), ..Pass::default() } };
                 let body = (body, upload.arrived());
                 self.invokes.receive(&self.directory, sender, function, request, request_id, body).await
             }
@@ -158,6 +158,7 @@ impl Gateway {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "boxing would add an allocation to every invoke")]
 pub enum Received {
     Invoke(Order),
     Answered(Response<Bytes>),

@@ -12,8 +12,8 @@ use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use invoker::Invoker;
 use metrics::Counter;
 use model::{
-    Account, Answer, ApiError, Ending, Event, Invocation, InvokeError, NodeConfig, Outcome, PartitionId,
-    Pass, Qualifier, RequestId, Target, Version, VersionNumber, limits,
+    Account, Answer, ApiError, Ending, Event, FunctionId, Invocation, InvokeError, NodeConfig, Outcome,
+    PartitionId, Pass, Qualifier, RequestId, Target, Version, VersionNumber, limits,
 };
 use serde::de::IgnoredAny;
 use sigv4::NormalizedRequest;
@@ -183,9 +183,10 @@ impl Invokes {
         if payload.len() > limits::ASYNC_REQUEST_BYTES {
             return Err(ApiError::too_large(limits::ASYNC_REQUEST_BYTES));
         }
-        self.vet(directory, sender, target, id).await?;
+        let function_id = Some(self.vet(directory, sender, target, id).await?);
         let accepted_unix_ms = wire::unix_ms();
-        let event = Event { id, target: target.clone(), accepted_unix_ms, trace, hops: 0, payload };
+        let event =
+            Event { id, target: target.clone(), function_id, accepted_unix_ms, trace, hops: 0, payload };
         self.events.accept(event).await.map_err(|error| match error {
             AcceptError::BacklogFull | AcceptError::ShareFull | AcceptError::RateExceeded => {
                 ApiError::throttled(error)
@@ -204,13 +205,13 @@ impl Invokes {
         Sender { account, pass }: &Sender,
         target: &Target,
         id: RequestId,
-    ) -> Result<(), ApiError> {
+    ) -> Result<FunctionId, ApiError> {
         let by_etcd = async {
             sleep(OWNERS_HEAD_START).await;
             let catalog = directory.caught_up().await?;
-            let version =
-                catalog.accounts.get(&target.tenant).and_then(|account| version(account, target, id));
-            Some(pass.check(target, &catalog).and(version.map(drop).ok_or(InvokeError::NotFound)))
+            let account = catalog.accounts.get(&target.tenant).filter(|it| version(it, target, id).is_some());
+            let function_id = account.map(|account| account.functions[&target.function].id);
+            Some(pass.check(target, &catalog).and(function_id.ok_or(InvokeError::NotFound)))
         };
         let verdict = tokio::select! {
             biased;

@@ -14,8 +14,10 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use lease::message::Denial;
-use lease::{Call, CallEvent, Step};
-use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target};
+use lease::{Call, CallEvent, Step, Time};
+use model::{
+    Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target,
+};
 use owners::Owners;
 use tokio::time::{Sleep, sleep};
 use wire::Identity;
@@ -40,7 +42,7 @@ impl Invoker {
     /// `timeout_hint` stands in for that timeout until the owner has spoken.
     ///
     /// Dropping the future leaks nothing. A run that has begun goes on.
-    pub async fn invoke(
+    pub fn invoke(
         &self,
         partition: PartitionId,
         target: &Target,
@@ -48,15 +50,47 @@ impl Invoker {
         invocation: &Invocation,
         arrived: Instant,
         timeout_hint: Duration,
-    ) -> Result<Answer, InvokeError> {
+    ) -> impl Future<Output = Result<Answer, InvokeError>> {
         let waited = arrived.elapsed();
+        let begin = move |now: Time| {
+            let arrived = Duration::from(now).saturating_sub(waited).into();
+            Call::begin(invocation.request_id, partition, arrived, timeout_hint, now)
+        };
+        self.drive(begin, target, pass, invocation)
+    }
+
+    /// Runs a queued event at most once. Its timeout starts when it is sent to a worker.
+    pub fn invoke_event(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+        invocation: &Invocation,
+        timeout_hint: Duration,
+    ) -> impl Future<Output = Result<Answer, InvokeError>> {
+        let begin = move |now| Call::begin_event(invocation.request_id, partition, timeout_hint, now);
+        self.drive(begin, target, pass, invocation)
+    }
+
+    /// The share of placement nodes that this thread has a link to, times the share of workers that answer it.
+    pub fn reachable_share(&self) -> f64 {
+        self.owners.linked_share() * self.workers.answering_share()
+    }
+
+    async fn drive(
+        &self,
+        begin: impl FnOnce(Time) -> (Call, Step),
+        target: &Target,
+        pass: &Pass,
+        invocation: &Invocation,
+    ) -> Result<Answer, InvokeError> {
         let mut now = wire::now();
-        let arrived = Duration::from(now).saturating_sub(waited).into();
-        let (call, mut step) = Call::begin(invocation.request_id, partition, arrived, timeout_hint, now);
+        let (call, mut step) = begin(now);
+        let arrived = call.arrived();
         let mut open = OpenCall { call, owners: &self.owners };
         let mut sent = now;
         // One timer for all steps: putting it off is nearly free, where setting another is not.
-        let mut alarm = pin!(sleep(timeout_hint));
+        let mut alarm = pin!(sleep(Duration::MAX));
         loop {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
             let event = match step {
@@ -88,16 +122,17 @@ impl Invoker {
         }
     }
 
-    /// The owner's word on whether the pass is good and the function exists. Waits for as long as there is none.
+    /// The owner's word on whether the pass is good and which function has the target's name.
+    /// Waits for as long as there is none.
     pub async fn vet(
         &self,
         mut partition: PartitionId,
         target: &Target,
         pass: &Pass,
-    ) -> Result<(), InvokeError> {
+    ) -> Result<FunctionId, InvokeError> {
         loop {
             match self.owners.vet(partition, target, pass).await {
-                Ok(()) => return Ok(()),
+                Ok(function) => return Ok(function),
                 Err(Denial::Because(error)) => return Err(error),
                 Err(Denial::Moved(home)) => partition = home,
                 Err(Denial::NotNow) => {}

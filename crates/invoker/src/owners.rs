@@ -9,7 +9,7 @@ use lease::message::*;
 use lease::time::PLACEMENT_LINK_SILENCE;
 use lease::{CallEvent, Reach, Warnings};
 use metrics::Histogram;
-use model::{Epoch, PartitionId, Pass, Role, Target, Topology};
+use model::{Epoch, FunctionId, PartitionId, Pass, Role, Target, Topology};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -27,6 +27,7 @@ type NodeIndex = usize;
 pub struct Owners {
     state: RefCell<State>,
     pub tallies: RefCell<Tallies>,
+    placement_nodes: usize,
     workers: usize,
     warm_lease_seconds: Histogram,
 }
@@ -44,7 +45,7 @@ struct Waiting {
     partition: PartitionId,
     request: Request,
     asked: Option<NodeIndex>,
-    answer: oneshot::Sender<CallEvent>,
+    answer: oneshot::Sender<Response>,
 }
 
 impl Owners {
@@ -53,6 +54,7 @@ impl Owners {
         let owners = Rc::new(Self {
             state: RefCell::default(),
             tallies: RefCell::default(),
+            placement_nodes: topology.with_role(Role::Placement).count(),
             workers: topology.with_role(Role::Worker).count(),
             warm_lease_seconds,
         });
@@ -77,7 +79,10 @@ impl Owners {
     ) -> CallEvent {
         let began = dice.is_multiple_of(TIMED_ONE_IN).then(Instant::now);
         let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice };
-        let event = self.ask(partition, |ticket| Request::Acquire(partition, acquire(ticket))).await;
+        let event = match self.ask(partition, |ticket| Request::Acquire(partition, acquire(ticket))).await {
+            Response::Granted(_, _, grant) => CallEvent::Granted(grant),
+            other => CallEvent::Denied(denial(other)),
+        };
         if let Some(began) = began
             && matches!(&event, CallEvent::Granted(grant) if grant.start.is_none())
         {
@@ -87,15 +92,24 @@ impl Owners {
     }
 
     /// Waits in the same way.
-    pub async fn vet(&self, partition: PartitionId, target: &Target, pass: &Pass) -> Result<(), Denial> {
+    pub async fn vet(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+    ) -> Result<FunctionId, Denial> {
         let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice: 0 };
         match self.ask(partition, |ticket| Request::Vet(partition, acquire(ticket))).await {
-            CallEvent::Denied(denial) => Err(denial),
-            _ => Ok(()),
+            Response::Vetted(_, function) => Ok(function),
+            other => Err(denial(other)),
         }
     }
 
-    async fn ask(&self, partition: PartitionId, request: impl FnOnce(Ticket) -> Request) -> CallEvent {
+    pub fn linked_share(&self) -> f64 {
+        self.state.borrow().links.len() as f64 / self.placement_nodes.max(1) as f64
+    }
+
+    async fn ask(&self, partition: PartitionId, request: impl FnOnce(Ticket) -> Request) -> Response {
         let (answer, answered) = oneshot::channel();
         let ticket = self.state.borrow_mut().enqueue(partition, request, answer);
         let mut question = Question { owners: self, partition, ticket, answered };
@@ -137,14 +151,14 @@ impl Owners {
             let mut state = self.state.borrow_mut();
             match response {
                 Response::Owns(partition, epoch) => state.follow(partition, epoch, node),
-                Response::Granted(partition, ticket, grant) => {
-                    let lease = grant.lease;
-                    if !state.answer(ticket, node, CallEvent::Granted(grant)) {
+                Response::Granted(partition, ticket, Grant { lease, .. }) => {
+                    if !state.answer(ticket, node, response) {
                         sender.send(&Request::Unused(partition, lease));
                     }
                 }
-                Response::Vetted(ticket) => _ = state.answer(ticket, node, CallEvent::Ready),
-                Response::Denied(ticket, denial) => _ = state.answer(ticket, node, CallEvent::Denied(denial)),
+                Response::Vetted(ticket, _) | Response::Denied(ticket, _) => {
+                    _ = state.answer(ticket, node, response)
+                }
                 Response::Watched(tenants) => self.tallies.borrow_mut().watch(tenants),
             }
         }
@@ -154,6 +168,10 @@ impl Owners {
             waiting.asked.take_if(|asked| *asked == node);
         }
     }
+}
+
+fn denial(response: Response) -> Denial {
+    if let Response::Denied(_, denial) = response { denial } else { Denial::NotNow }
 }
 
 impl State {
@@ -166,7 +184,7 @@ impl State {
         &mut self,
         partition: PartitionId,
         request: impl FnOnce(Ticket) -> Request,
-        answer: oneshot::Sender<CallEvent>,
+        answer: oneshot::Sender<Response>,
     ) -> Ticket {
         self.last_ticket += 1;
         let ticket = self.last_ticket;
@@ -189,11 +207,11 @@ impl State {
     }
 
     /// False if nobody is waiting for this node's answer any more.
-    fn answer(&mut self, ticket: Ticket, node: NodeIndex, event: CallEvent) -> bool {
+    fn answer(&mut self, ticket: Ticket, node: NodeIndex, response: Response) -> bool {
         let std::collections::hash_map::Entry::Occupied(waiting) = self.waiting.entry(ticket) else {
             return false;
         };
-        waiting.get().asked == Some(node) && waiting.remove().answer.send(event).is_ok()
+        waiting.get().asked == Some(node) && waiting.remove().answer.send(response).is_ok()
     }
 }
 
@@ -202,13 +220,13 @@ struct Question<'a> {
     owners: &'a Owners,
     partition: PartitionId,
     ticket: Ticket,
-    answered: oneshot::Receiver<CallEvent>,
+    answered: oneshot::Receiver<Response>,
 }
 
 impl Drop for Question<'_> {
     fn drop(&mut self) {
         match self.answered.try_recv() {
-            Ok(CallEvent::Granted(grant)) => self.owners.give_back(self.partition, grant.lease),
+            Ok(Response::Granted(_, _, grant)) => self.owners.give_back(self.partition, grant.lease),
             Err(oneshot::error::TryRecvError::Empty) => {
                 _ = self.owners.state.borrow_mut().waiting.remove(&self.ticket)
             }

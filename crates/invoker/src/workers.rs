@@ -44,6 +44,15 @@ impl Workers {
         self.workers.borrow_mut().entry(address).or_insert_with(|| self.dial(address)).clone()
     }
 
+    pub fn answering_share(&self) -> f64 {
+        let workers = self.workers.borrow();
+        let answers = |worker: &&Rc<Worker>| {
+            let state = worker.state.borrow();
+            state.link.is_some() && !state.reach.is_mute()
+        };
+        workers.values().filter(answers).count() as f64 / workers.len().max(1) as f64
+    }
+
     fn dial(&self, address: SocketAddr) -> Rc<Worker> {
         let owners = self.owners.clone();
         let (state, answered, doubted) = Default::default();

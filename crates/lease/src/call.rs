@@ -22,6 +22,11 @@ const SILENCE_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_SHORTFALLS: u32 = 3;
 /// How often an invoke that has lost its slot asks for another from a full pool. That is under a second.
 const MOST_PLEAS: u32 = 12;
+/// How long a queued event may look for a sandbox before it goes back into its queue.
+const EVENT_START_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long past an event's timeout the caller waits for the worker's answer. No client is waiting, and a late
+/// answer is better than an unknown outcome, which would make the event run again.
+const EVENT_ANSWER_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Hash)]
 pub struct Call {
@@ -29,6 +34,8 @@ pub struct Call {
     partition: PartitionId,
     arrived: Time,
     timeout: Duration,
+    /// A queued event's timeout counts from when it is sent to a worker, and not from `arrived`.
+    is_event: bool,
     grant: Option<Grant>,
     sent: bool,
     was_admitted: bool,
@@ -85,6 +92,7 @@ impl Call {
             partition,
             arrived,
             timeout,
+            is_event: false,
             grant: None,
             sent: false,
             was_admitted: false,
@@ -94,6 +102,19 @@ impl Call {
             lapsed_offers: 0,
             shortfalls: 0,
         };
+        let step = call.acquire(Duration::ZERO, now);
+        (call, step)
+    }
+
+    /// Like [`begin`](Self::begin), for a queued event. Time spent waiting for a lease, as in a failover, is not
+    /// taken from its handler.
+    pub fn begin_event(
+        request_id: RequestId,
+        partition: PartitionId,
+        timeout: Duration,
+        now: Time,
+    ) -> (Self, Step) {
+        let call = Self { is_event: true, ..Self::begin(request_id, partition, now, timeout, now).0 };
         let step = call.acquire(Duration::ZERO, now);
         (call, step)
     }
@@ -109,6 +130,12 @@ impl Call {
             }
             CallEvent::Ready if now < self.last_start() => {
                 self.sent = true;
+                if self.is_event {
+                    return Step::Send {
+                        budget: self.timeout,
+                        until: now + self.timeout + EVENT_ANSWER_GRACE,
+                    };
+                }
                 Step::Send {
                     budget: self.before_deadline(RETURN_TRIP) - now,
                     until: self.before_deadline(LAST_MOMENT),
@@ -158,6 +185,10 @@ impl Call {
     /// Whose owner to ask, and to give a lease back to.
     pub fn partition(&self) -> PartitionId {
         self.partition
+    }
+
+    pub fn arrived(&self) -> Time {
+        self.arrived
     }
 
     /// The lease in hand, while the step is `Offer` or `Send`.
@@ -218,7 +249,7 @@ impl Call {
     }
 
     fn last_start(&self) -> Time {
-        self.before_deadline(SHORTEST_BUDGET)
+        if self.is_event { self.arrived + EVENT_START_TIMEOUT } else { self.before_deadline(SHORTEST_BUDGET) }
     }
 
     fn before_deadline(&self, margin: Duration) -> Time {

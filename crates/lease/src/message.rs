@@ -106,7 +106,8 @@ pub enum Response {
     /// Callers follow the highest epoch that they hear of, so they find an owner without etcd.
     Owns(PartitionId, Epoch),
     Granted(PartitionId, Ticket, Grant),
-    Vetted(Ticket),
+    /// With the function that has the target's name.
+    Vetted(Ticket, FunctionId),
     Denied(Ticket, Denial),
     /// Send [`Request::Tallies`] for these tenants, for the next few seconds.
     Watched(Vec<TenantId>),

@@ -35,6 +35,10 @@ impl Reach {
         self.prompt_answers_owed == 0
     }
 
+    pub fn is_mute(&self) -> bool {
+        self.is_mute
+    }
+
     pub fn is_fresh(&self, now: Time) -> bool {
         self.heard_at.is_some_and(|at| now - at < FRESH)
     }

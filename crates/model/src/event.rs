@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Qualifier, RequestId, Target};
+use crate::{FunctionId, Qualifier, RequestId, Target};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
@@ -11,6 +11,9 @@ pub struct Event {
     pub id: RequestId,
     /// Resolved anew for every attempt.
     pub target: Target,
+    /// The function that had the target's name when the event was accepted. The event never runs on a later
+    /// function of that name. `None` only for an event that was stored before this field existed.
+    pub function_id: Option<FunctionId>,
     pub accepted_unix_ms: u64,
     pub trace: Option<String>,
     /// How many destinations lie between this event and the one that a client sent.
@@ -50,6 +53,12 @@ pub enum Cause {
     FunctionGone,
     /// Destinations led to one another in a circle.
     RecursiveLoop,
+    /// Too many of its runs were cut short, or ended with an unknown outcome.
+    Interrupted,
+    /// The function's init was still going on at the timeout, on every one of many tries.
+    InitTimedOut,
+    /// It succeeded, but the tenant's quota had no room for the record for its destination.
+    DestinationFull,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +84,9 @@ pub struct DeadLetterFilter {
     pub id: Option<RequestId>,
     /// The `next` of the page before.
     pub next: Option<String>,
+    /// For a redrive: send the dead letters of a deleted function to the function that now has its name.
+    #[serde(default)]
+    pub to_new_function: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,4 +107,7 @@ pub struct DeadLetterPage {
     pub queued: u64,
     /// Stores that could not be read. What only they hold is missing from this page.
     pub unread_stores: Vec<String>,
+    /// How many dead letters a redrive left alone, because their function has been deleted.
+    #[serde(default)]
+    pub skipped: u64,
 }

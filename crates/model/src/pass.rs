@@ -6,14 +6,16 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Catalog, FunctionUrl, InvokeError, Revision, Target};
+use crate::{Catalog, Function, FunctionId, FunctionUrl, InvokeError, Revision, Target};
 
-/// Empty for a queued event, which was checked when it was accepted.
+/// A queued event has no key or URL, as those were checked when it was accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pass {
     pub key: Option<Seen>,
     /// A function URL. With no key beside it, it was public.
     pub url: Option<Seen>,
+    /// The function that a queued event was accepted for.
+    pub function: Option<FunctionId>,
 }
 
 /// An ID that a front-end found in its catalog.
@@ -25,6 +27,11 @@ pub struct Seen {
 }
 
 impl Pass {
+    /// False if the invoke was meant for an earlier or later function of the same name.
+    pub fn admits(&self, function: &Function) -> bool {
+        self.function.is_none_or(|id| id == function.id)
+    }
+
     /// Looks nothing up unless `catalog` is newer than the front-end's, which is seldom. An older one could
     /// not tell a new key from a revoked one.
     pub fn check(&self, target: &Target, catalog: &Catalog) -> Result<(), InvokeError> {

@@ -32,7 +32,13 @@ enum Command {
     Show { id: RequestId },
     /// Queue them again, with the same IDs and a fresh set of attempts
     #[command(after_help = "Example:\n  lanternfish events redrive send-tickets")]
-    Redrive(Which),
+    Redrive {
+        #[command(flatten)]
+        which: Which,
+        /// Send the events of a deleted function to the function that now has its name
+        #[arg(long)]
+        to_new_function: bool,
+    },
     /// Delete them for good
     #[command(after_help = "Example:\n  lanternfish events purge --all")]
     Purge(Which),
@@ -48,14 +54,28 @@ struct Which {
     all: bool,
 }
 
+impl Which {
+    fn filter(self) -> DeadLetterFilter {
+        let id = self.id_or_function.as_ref().and_then(|text| text.parse().ok());
+        DeadLetterFilter {
+            id,
+            function: self.id_or_function.filter(|_| id.is_none()),
+            ..DeadLetterFilter::default()
+        }
+    }
+}
+
 impl Events {
     pub async fn run(self) -> Result<()> {
         let api = Api::from_environment()?;
         match self.command {
             Command::List { function } => list(&api, function, self.json).await,
             Command::Show { id } => show(&api.get(&format!("{PATH}/{id}")).await?, self.json),
-            Command::Redrive(which) => change(&api, which, ("redrive", "redriven"), self.json).await,
-            Command::Purge(which) => change(&api, which, ("purge", "purged"), self.json).await,
+            Command::Redrive { which, to_new_function } => {
+                let filter = DeadLetterFilter { to_new_function, ..which.filter() };
+                change(&api, filter, ("redrive", "redriven"), self.json).await
+            }
+            Command::Purge(which) => change(&api, which.filter(), ("purge", "purged"), self.json).await,
         }
     }
 }
@@ -101,21 +121,32 @@ fn show(letter: &DeadLetter, json: bool) -> Result<()> {
     Ok(())
 }
 
-async fn change(api: &Api, which: Which, (verb, done): (&str, &str), json: bool) -> Result<()> {
-    let id = which.id_or_function.as_ref().and_then(|text| text.parse().ok());
-    let mut filter =
-        DeadLetterFilter { id, function: which.id_or_function.filter(|_| id.is_none()), next: None };
-    let mut count = 0;
+async fn change(
+    api: &Api,
+    mut filter: DeadLetterFilter,
+    (verb, done): (&str, &str),
+    json: bool,
+) -> Result<()> {
+    let (mut count, mut skipped) = (0, 0);
     loop {
         let page: DeadLetterPage = api.call(Method::POST, &format!("{PATH}/{verb}"), &filter).await?;
         count += page.dead_letters.len();
+        skipped += page.skipped;
         filter.next = page.next;
         if filter.next.is_none() {
             break;
         }
     }
-    ensure!(count > 0 || id.is_none(), "no dead letter has that ID; see `lanternfish events list`");
+    ensure!(
+        count > 0 || skipped > 0 || filter.id.is_none(),
+        "no dead letter has that ID; see `lanternfish events list`"
+    );
     say!("{}", if json { serde_json::json!({ done: count }).to_string() } else { format!("{count} {done}") });
+    ensure!(
+        skipped == 0,
+        "{skipped} not redriven, because their function was deleted; to send them to a new function of the same name, \
+         create it and pass --to-new-function"
+    );
     Ok(())
 }
 

@@ -14,11 +14,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
-use model::{Event, RequestId, Target, TenantId};
+use model::{Event, FunctionId, RequestId, Target, TenantId};
 use retired::Retired;
 use store::nats::events::{BatchId, Depth, Progress, Record, Slot};
 use view::REPAIR_AFTER;
 pub use view::View;
+
+use crate::record_quota::RecordQuota;
 
 const CLEARED_AT_ONCE: usize = 4096;
 
@@ -27,6 +29,7 @@ pub struct Ledger {
     events: BTreeMap<Slot, Unfinished>,
     tenants: HashMap<TenantId, Backlog>,
     weight: u64,
+    pub records: RecordQuota,
     retired: Retired,
     /// Notes about a batch that no replica has shown us yet. `None` says that the event has finished.
     early: HashMap<BatchId, Vec<(Slot, Option<Progress>)>>,
@@ -47,6 +50,9 @@ pub struct Ledger {
 pub struct Unfinished {
     pub id: RequestId,
     pub target: Target,
+    pub function_id: Option<FunctionId>,
+    /// Whether it carries a record for a destination.
+    is_record: bool,
     pub accepted_unix_ms: u64,
     pub weight: u64,
     pub progress: Progress,
@@ -303,13 +309,27 @@ impl Ledger {
     }
 
     fn insert(&mut self, slot: Slot, event: &Event, in_doubt: bool) {
-        let Event { id, accepted_unix_ms, .. } = *event;
+        let Event { id, function_id, accepted_unix_ms, .. } = *event;
+        let is_record = event.hops > 0;
+        if is_record {
+            self.records.stored(event);
+        }
         let (target, weight, progress) = (event.target.clone(), event.weight(), Progress::default());
         let backlog = self.tenants.entry(target.tenant).or_default();
         backlog.events += 1;
         backlog.weight += weight;
         self.weight += weight;
-        let event = Unfinished { id, target, accepted_unix_ms, weight, progress, running: false, in_doubt };
+        let event = Unfinished {
+            id,
+            target,
+            function_id,
+            is_record,
+            accepted_unix_ms,
+            weight,
+            progress,
+            running: false,
+            in_doubt,
+        };
         self.events.insert(slot, event);
         if in_doubt { &mut self.in_doubt } else { &mut self.to_schedule }.push(slot);
     }
@@ -361,6 +381,9 @@ impl Ledger {
         backlog.events -= 1;
         backlog.weight -= event.weight;
         self.weight -= event.weight;
+        if event.is_record {
+            self.records.finished(event.target.tenant, event.weight);
+        }
         if backlog.events == 0 {
             self.tenants.remove(&event.target.tenant);
         }

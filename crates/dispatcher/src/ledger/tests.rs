@@ -90,6 +90,7 @@ fn bodies() -> [(u16, Event); 2] {
     let event = |id| Event {
         id,
         target: target.clone(),
+        function_id: None,
         accepted_unix_ms: 0,
         trace: None,
         hops: 0,

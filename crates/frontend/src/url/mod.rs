@@ -147,7 +147,10 @@ impl Urls<'_> {
             payload,
             ..Invocation::default()
         };
-        let sender = Sender { account: url.account.clone(), pass: Pass { key, url: Some(url.seen.clone()) } };
+        let sender = Sender {
+            account: url.account.clone(),
+            pass: Pass { key, url: Some(url.seen.clone()), function: None },
+        };
         let order = Order::new(sender, url.target.clone(), invocation, arrived);
         let outcome = match self.invokes.run(&order).await {
             Ok(answer) => answer.outcome,

@@ -134,7 +134,8 @@ impl Owner {
             });
         };
         pass.check(target, &self.catalog).map_err(Denial::Because)?;
-        let function = terms.account.functions.get(&target.function).ok_or(NOT_FOUND)?;
+        let function =
+            terms.account.functions.get(&target.function).filter(|it| pass.admits(it)).ok_or(NOT_FOUND)?;
         let version = function
             .resolve(target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST), *dice)
             .ok_or(NOT_FOUND)?;

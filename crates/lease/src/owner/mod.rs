@@ -161,8 +161,12 @@ impl Owner {
         self.gathering.is_none() && self.authority.has_proof(now)
     }
 
-    pub fn vet(&self, acquire: &Acquire, now: Time) -> Result<(), Denial> {
-        if self.is_serving(now) { self.resolve(acquire).map(drop) } else { Err(Denial::NotNow) }
+    pub fn vet(&self, acquire: &Acquire, now: Time) -> Result<model::FunctionId, Denial> {
+        if self.is_serving(now) {
+            self.resolve(acquire).map(|found| found.claim.function)
+        } else {
+            Err(Denial::NotNow)
+        }
     }
 
     pub fn announcement(&self) -> Response {

@@ -138,7 +138,7 @@ impl World {
                     self.send(port, Packet::Request(unused));
                 }
             }
-            Response::Vetted(_) | Response::Watched(_) => {}
+            Response::Vetted(..) | Response::Watched(_) => {}
             Response::Denied(ticket, denial) => {
                 self.judge.denied(ticket, port.peer);
                 self.answer(node, ticket, asked, CallEvent::Denied(denial));

@@ -8,7 +8,7 @@ use super::cast::*;
 impl World {
     /// At a front-end whose catalog is of this revision.
     fn try_key(&mut self, id: &str, at: Revision) -> Result<Ending, InvokeError> {
-        let pass = Pass { key: Some(Seen { id: id.into(), at }), url: None };
+        let pass = Pass { key: Some(Seen { id: id.into(), at }), ..Pass::default() };
         let call = self.invoke_with(pass, CALLER, CHECKOUT, ms(1));
         self.outcome(call)
     }

@@ -37,6 +37,7 @@ pub fn event(bytes: usize) -> Event {
     Event {
         id: RequestId::random(),
         target: Target { tenant: TenantId(1), function: "mail".into(), qualifier: None },
+        function_id: None,
         accepted_unix_ms: 0,
         trace: None,
         hops: 0,

@@ -30,6 +30,10 @@ pub struct Heartbeat {
     pub shards: Vec<(Shard, Option<Backlogs>)>,
     /// Of the shards that it works on.
     pub depths: Vec<(Shard, Depth)>,
+    /// How much of the cluster it can reach, in thousandths.
+    pub connectivity: u16,
+    /// It leaves the shards to dispatchers that can reach more.
+    pub standing_by: bool,
 }
 
 /// How many events a shard holds.

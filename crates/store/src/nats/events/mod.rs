@@ -8,6 +8,7 @@
 mod backlog;
 mod bus;
 mod fair_queue;
+mod format1;
 mod message;
 mod queue;
 mod record;

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use model::{Cause, Event};
+use model::{Cause, Event, FunctionId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,11 +50,24 @@ pub struct Progress {
     pub revision: u32,
     /// Runs that the function itself failed.
     pub attempts: u8,
+    /// Runs that began, or may have, and that the platform cut short or lost sight of.
+    pub interruptions: u8,
+    /// Tries that timed out while the sandbox was initializing, so that the handler never got the event.
+    pub init_timeouts: u8,
     pub not_before_unix_ms: u64,
     /// Its age counts from here, if this is later than its acceptance.
     pub redriven_unix_ms: u64,
+    /// Replaces the event's own function ID, after a redrive to a new function of the same name.
+    pub redriven_to: Option<FunctionId>,
     /// Makes it a dead letter.
     pub failure: Option<Box<Failure>>,
+}
+
+impl Progress {
+    /// How often the handler got the event, or may have.
+    pub fn runs(&self) -> u8 {
+        self.attempts.saturating_add(self.interruptions)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,7 +76,7 @@ pub struct Failure {
     pub error: Option<String>,
 }
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// A checksum, the format, and the records.
 pub(super) fn encode(records: &[Record]) -> Bytes {
@@ -80,6 +93,9 @@ pub(super) fn decode(message: &[u8]) -> Result<Option<Vec<Record>>> {
     let Some((&format, records)) = sound.and_then(|(_, body)| body.split_first()) else {
         return Ok(None);
     };
+    if format == 1 {
+        return super::format1::decode(records).map(Some).context("decoding the event log's first format");
+    }
     ensure!(format == FORMAT, "the event log is in format {format}: upgrade this node");
     postcard::from_bytes(records).map(Some).context("decoding the event log")
 }
@@ -87,6 +103,35 @@ pub(super) fn decode(message: &[u8]) -> Result<Option<Vec<Record>>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_message_in_the_first_format_still_loads() {
+        // One batch with one event, and a note that made the event a dead letter.
+        let batch =
+            [&[0, 1, 2, 3, 1, 0, 0, 0, 0, 0, 0, 16][..], &[9; 16], b"\x07\x04mail\x00\x05\x00\x01\x02{}"];
+        let note = b"\x01\x01\x02\x03\x00\x04\x03\x06\x07\x01\x02\x00";
+        let body = [&[1, 2][..], &batch.concat(), note].concat();
+        let message = [&crc32c::crc32c(&body).to_le_bytes()[..], &body].concat();
+
+        let records = decode(&message).unwrap().unwrap();
+
+        let [Record::Batch(_, events), Record::Progressed(_, progress)] = &records[..] else {
+            panic!("{records:?}")
+        };
+        let event = &events[0].2;
+        assert_eq!((&*event.target.function, event.function_id, event.hops), ("mail", None, 1));
+        assert_eq!((event.accepted_unix_ms, &event.payload[..]), (5, &b"{}"[..]));
+        let failure = Some(Box::new(Failure { cause: Cause::FunctionGone, error: None }));
+        let expected = Progress {
+            revision: 4,
+            attempts: 3,
+            not_before_unix_ms: 6,
+            redriven_unix_ms: 7,
+            failure,
+            ..Progress::default()
+        };
+        assert_eq!(*progress, expected);
+    }
 
     #[test]
     fn no_flipped_bit_makes_a_false_record() {

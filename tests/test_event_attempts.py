@@ -1,0 +1,279 @@
+"""Which failures use up an event's attempts, where an event may run, and what its destination gets."""
+
+import contextlib
+import json
+import os
+import re
+import time
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+from harness import eventually, refused, require, run, skip_unless, zip_of
+from harness.events import HANDLER, arn, dead_letters, deploy, runs, send
+from harness.links import dial
+from harness.netns import in_new_network
+
+
+def deploy_without_retries(tenant, at_import="", in_handler="pass", **settings):
+    code = HANDLER.replace("\ndef handler", f"{at_import}\ndef handler")
+    code = code.replace("    time.sleep", f"    {in_handler}\n    time.sleep")
+    tenant.deploy("mail", code=zip_of({"index.py": code}), **settings)
+    tenant.client.put_function_event_invoke_config(FunctionName="mail", MaximumRetryAttempts=0)
+
+
+def queued(tenant):
+    return tenant.http("GET", "/lanternfish/v1/dead-letters").json()["queued"]
+
+
+def reserve(tenant, name, count):
+    tenant.client.put_function_concurrency(FunctionName=name, ReservedConcurrentExecutions=count)
+
+
+def on_success(tenant, source, destination):
+    config = {"OnSuccess": {"Destination": arn(tenant, destination)}}
+    tenant.client.put_function_event_invoke_config(FunctionName=source, DestinationConfig=config)
+
+
+@pytest.mark.parametrize(
+    "misdeed",
+    [
+        "heap = b'x' * (event['sleep'] << 25)",
+        "import socket; event['sleep'] and socket.socket(fileno=os.dup(3)).shutdown(socket.SHUT_RDWR)",
+    ],
+    ids=["slow_to_die", "shuts_its_channel"],
+)
+def test_a_handler_cannot_pass_its_failure_off_as_the_platforms(tenant, misdeed):
+    deploy_without_retries(tenant, in_handler=misdeed, Timeout=6, MemorySize=3008)
+
+    send(tenant, {"sleep": 60})
+
+    [letter] = eventually(lambda: dead_letters(tenant))
+    assert (letter["cause"], letter["attempts"]) == ("RetriesExhausted", 1)
+    assert len(eventually(lambda: runs(tenant))) == 1
+
+
+def kill_sandbox_with(marker):
+    """Kills the pid 1 of a sandbox that has this file in its /tmp."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            is_init = re.search(r"^NSpid:.*\d\t1$", (process / "status").read_text(), re.M)
+            if is_init and (process / "root/tmp" / marker).exists():
+                os.kill(int(process.name), SIGKILL)
+
+
+def test_interruptions_use_no_attempts_but_end_in_a_dead_letter(own_cluster):
+    tenant = own_cluster("--set", "event_retry_ms=100").new_tenant()
+    deploy_without_retries(tenant, in_handler="open('/tmp/' + context.aws_request_id, 'w')")
+
+    event = send(tenant, {"sleep": 60})
+
+    [letter] = eventually(lambda: kill_sandbox_with(event) or dead_letters(tenant))
+    assert (letter["cause"], letter["attempts"]) == ("Interrupted", 10)
+    assert "OutcomeUnknown" in letter["error"]
+
+
+def test_waiting_for_an_owner_takes_no_time_from_the_handler(own_cluster):
+    cluster = own_cluster()
+    tenant = cluster.new_tenant()
+    deploy_without_retries(tenant, Timeout=5)
+    tenant.invoke("mail")
+
+    for node in cluster.nodes("placement"):
+        cluster.signal(node, SIGSTOP)
+    event = send(tenant, {"sleep": 4.2})
+    time.sleep(1.2)  # The length of the outage.
+    for node in cluster.nodes("placement"):
+        cluster.signal(node, SIGCONT)
+
+    eventually(lambda: event in {run["id"] for run in runs(tenant)} and not queued(tenant))
+    assert dead_letters(tenant) == []
+
+
+def test_an_event_outlasts_an_init_that_is_longer_than_the_timeout(tenant):
+    deploy_without_retries(tenant, at_import="time.sleep(3)", Timeout=1)
+
+    event = send(tenant)
+
+    eventually(lambda: runs(tenant) or dead_letters(tenant))
+    assert ([run["id"] for run in runs(tenant)], dead_letters(tenant)) == ([event], [])
+
+
+def test_numbers_are_exact_in_records_dead_letters_and_redrives(tenant):
+    payload = '{"order": 123456789012345678901234567890, "price": 934.6995495609191, "x": 1e+300}'
+    echo = "import json\ndef handler(event, context):\n print('ran', json.dumps(event))\n return event"
+    for name in "mail", "done":
+        tenant.deploy(name, code=zip_of({"index.py": echo}), Publish=True)
+    on_success(tenant, "mail", "done")
+    reserve(tenant, "mail", 0)
+    alias = {"FunctionName": "mail", "Name": "live"}
+    tenant.client.create_alias(**alias, FunctionVersion="1")
+    tenant.client.invoke(FunctionName="mail:live", InvocationType="Event", Payload=payload)
+    tenant.client.delete_alias(**alias)
+    [letter] = eventually(lambda: dead_letters(tenant))
+    assert payload in tenant.cli("events", "show", letter["id"]).stdout
+
+    tenant.client.create_alias(**alias, FunctionVersion="$LATEST")
+    reserve(tenant, "mail", 1)
+    tenant.cli("events", "redrive", letter["id"])
+
+    [record] = eventually(lambda: runs(tenant, "done"))
+    assert record["requestPayload"] == record["responsePayload"] == json.loads(payload)
+
+
+def replace(tenant, name):
+    tenant.client.delete_function(FunctionName=name)
+    deploy(tenant, name)
+
+
+def test_a_deleted_functions_events_reach_its_namesake_only_on_request(own_cluster):
+    cluster = own_cluster()
+    tenant = cluster.new_tenant()
+    for name in "mail", "source":
+        deploy(tenant, name)
+    reserve(tenant, "mail", 0)
+    on_success(tenant, "source", "mail")
+    send(tenant)
+    send(tenant, name="source")
+    eventually(lambda: cluster.metric("dispatcher", 'lanternfish_event_attempts_total{result="succeeded"}'))
+
+    for node in cluster.nodes("dispatcher"):
+        cluster.signal(node, SIGSTOP)
+    replace(tenant, "mail")
+    for node in cluster.nodes("dispatcher"):
+        cluster.signal(node, SIGCONT)
+
+    eventually(lambda: not queued(tenant))
+    assert [letter["cause"] for letter in dead_letters(tenant)] == ["FunctionGone"] * 2
+    refusal = tenant.cli("events", "redrive", "mail", check=False)
+    assert refusal.returncode != 0 and "--to-new-function" in refusal.stderr
+    assert (runs(tenant), len(dead_letters(tenant))) == ([], 2)
+
+    tenant.cli("events", "redrive", "mail", "--to-new-function")
+    eventually(lambda: len(runs(tenant)) == 2)
+
+
+def test_records_for_a_paused_destination_stay_within_the_quota_and_none_is_lost(own_cluster):
+    cluster = own_cluster("--set", "event_backlog_mb=2")
+    tenant, neighbour = cluster.new_tenant(), cluster.new_tenant()
+    tenant.deploy("source", code=zip_of({"index.py": "def handler(event, context): return 'x' * 300_000"}))
+    tenant.deploy("sink", code=zip_of({"index.py": "def handler(event, context): print('ran 1')"}))
+    deploy(neighbour)
+    on_success(tenant, "source", "sink")
+    for name in "source", "sink":
+        reserve(tenant, name, 0)
+    for _ in range(40):
+        send(tenant, name="source")
+
+    def tries(result):
+        return cluster.metric("dispatcher", f'lanternfish_event_attempts_total{{result="{result}"}}')
+
+    reserve(tenant, "source", 1)
+    eventually(lambda: tries("succeeded") >= 4)
+    throttled = tries("throttled")
+    eventually(lambda: tries("throttled") > throttled + 10)
+    assert tries("succeeded") == 4
+    with refused(429, "TooManyRequestsException"):
+        send(tenant, {"pad": "x" * 1_000_000}, "source")
+    send(neighbour)
+    eventually(lambda: runs(neighbour))
+
+    reserve(tenant, "sink", 1)
+    eventually(lambda: len(runs(tenant, "sink")) == 40)
+    assert dead_letters(tenant) == []
+
+
+def test_an_event_whose_record_exceeds_the_quota_becomes_a_dead_letter(own_cluster):
+    tenant = own_cluster("--set", "event_backlog_mb=1").new_tenant()
+    deploy(tenant, "first")
+    tenant.deploy("second", code=zip_of({"index.py": "def handler(event, context): return 'x' * 400_000"}))
+    deploy(tenant, "third")
+    on_success(tenant, "first", "second")
+    on_success(tenant, "second", "third")
+    for name in "second", "third":
+        reserve(tenant, name, 0)
+    for _ in range(5):
+        send(tenant, name="first")
+    eventually(lambda: len(runs(tenant, "first")) == 5)
+
+    reserve(tenant, "second", 5)
+
+    eventually(lambda: [letter["cause"] for letter in dead_letters(tenant)] == ["DestinationFull"] * 3)
+    eventually(lambda: queued(tenant) == 2)
+
+
+class Firewall:
+    """Drops the packets of some dispatchers, which are told apart by a group ID."""
+
+    GROUP = 4242
+
+    def __init__(self, cluster, dispatchers):
+        self.cluster, self.count = cluster, len(dispatchers)
+        for name in dispatchers:
+            cluster.cli("node", "stop", name)
+            cluster.cli("node", "start", name, group=self.GROUP)
+            cluster.until_ready(name)
+
+    @contextlib.contextmanager
+    def cut_from(self, role):
+        ports = []
+        for index in range(len(self.cluster.nodes(role))):
+            with dial(self.cluster, role, index=index) as connection:
+                ports.append(str(connection.getpeername()[1]))
+        rule = f"meta skgid {self.GROUP} tcp dport {{ {','.join(ports)} }} drop"
+        chain = f"chain out {{ type filter hook output priority 0; {rule}; }}"
+        run("nft", "-f", "-", input=f"table inet cut {{\n{chain}\n}}\n")
+        if role == "etcd":  # Only what they send is dropped, so an open watch delivers until it is given up.
+            eventually(
+                lambda: self.cluster.metric("dispatcher", "lanternfish_etcd_reachable") == 2 - self.count
+            )
+        yield
+        run("nft", "delete table inet cut")
+
+
+@pytest.fixture
+def isolated_cluster(own_cluster):
+    skip_unless(os.geteuid() == 0, "making network namespaces needs root")
+    require("nft")
+    with in_new_network():
+        run("ip", "link", "set", "lo", "up")
+        yield own_cluster()
+
+
+@pytest.mark.parametrize("role", ["etcd", "placement", "worker"])
+def test_a_dispatcher_that_is_cut_off_gives_up_its_shards_and_later_takes_them_back(isolated_cluster, role):
+    cluster = isolated_cluster
+    firewall = Firewall(cluster, ["dispatcher-0"])
+    # The first dispatcher holds the even shards.
+    tenant = cluster.new_tenant()
+    while int(tenant.connect("sts").get_caller_identity()["Account"]) % 2:
+        tenant = cluster.new_tenant()
+
+    with firewall.cut_from(role):
+        deploy(tenant)
+        sent = {send(tenant) for _ in range(10)}
+        eventually(lambda: {run["id"] for run in runs(tenant)} == sent)
+        assert cluster.metric("dispatcher", "lanternfish_dispatcher_standing_by") == 1
+
+    eventually(lambda: cluster.metric("dispatcher", "lanternfish_dispatcher_standing_by") == 0)
+
+
+def test_a_dispatcher_with_an_old_catalog_runs_no_event_on_a_new_function(isolated_cluster):
+    cluster = isolated_cluster
+    firewall = Firewall(cluster, ["dispatcher-0", "dispatcher-1"])
+    tenant = cluster.new_tenant()
+    deploy(tenant)
+    reserve(tenant, "mail", 0)
+    send(tenant)
+    eventually(lambda: cluster.metric("dispatcher", 'lanternfish_event_attempts_total{result="throttled"}'))
+
+    def refusals():
+        return cluster.metric("dispatcher", 'lanternfish_event_attempts_total{result="unavailable"}')
+
+    with firewall.cut_from("etcd"):
+        replace(tenant, "mail")
+        before = refusals()
+        eventually(lambda: refusals() > before + 3 or runs(tenant))
+        assert runs(tenant) == []
+
+    eventually(lambda: [letter["cause"] for letter in dead_letters(tenant)] == ["FunctionGone"])
