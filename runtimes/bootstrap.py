@@ -13,7 +13,7 @@ from _struct import Struct
 
 SimpleNamespace = type(sys.implementation)
 CHANNEL = 3
-READY, RESULT, ERROR, FATAL = range(4)
+READY, RESULT, ERROR, FATAL, EXITED, NOT_CLONEABLE = range(6)
 NO_TOKEN = bytes(8)
 EVENT_HEADER = Struct("<II8sQ36s")
 REPLY_HEADER = Struct("<II")
@@ -22,13 +22,26 @@ running = SimpleNamespace(request_id="")
 
 
 def main():
+    if template_mode := os.environ.pop("LANTERNFISH_TEMPLATE", None):
+        # This comes before the function's own folders are put on the path, where they could shadow it.
+        import lanternfish_template as template
     prepare_interpreter()
     # Asleep in `read`, this process would also be woken whenever the worker took a reply.
     channel = select.poll()
     channel.register(CHANNEL, select.POLLIN)
     read = open(CHANNEL, "rb", closefd=False).read
+    name = os.environ["_HANDLER"]
     try:
-        handler = load_handler(os.environ["_HANDLER"])
+        if template_mode == "after-import":
+            handler = load_handler(name)
+            run_hooks("BeforeSnapshotError", template.before_snapshot_hooks())
+            become_clone(template)
+            run_hooks("AfterRestoreError", template.after_restore_hooks())
+        else:
+            if template_mode:
+                template.preload_standard_modules(name)
+                become_clone(template)
+            handler = load_handler(name)
     except Exception as error:
         return reply(FATAL, report(error, ""), NO_TOKEN)
     reply(READY, b"", NO_TOKEN)
@@ -116,6 +129,23 @@ def load_handler(name):
     return handler
 
 
+def run_hooks(fault_name, hooks):
+    for function, arguments, keywords in hooks:
+        try:
+            function(*arguments, **keywords)
+        except Exception as error:
+            fault = Fault(fault_name, f"{type(error).__name__}: {error}")
+            raise fault.with_traceback(error.__traceback__) from None
+
+
+def become_clone(template):
+    """Makes this process a template, and returns in each of its clones."""
+    if reason := template.prepare(flush_output):
+        reply(NOT_CLONEABLE, reason, NO_TOKEN)
+        os._exit(0)
+    os.environ["AWS_LAMBDA_LOG_STREAM_NAME"] = LambdaContext.log_stream_name = template.serve()
+
+
 def decode(payload):
     try:
         text = payload.decode()
@@ -198,13 +228,17 @@ def report(error, request_id):
     return encode(body)
 
 
-def reply(kind, body, token):
-    # The worker takes what was printed before the reply to be this invoke's.
+def flush_output():
     for flush in FLUSHES:
         try:
             flush()
         except ValueError:
             pass  # The handler has closed it.
+
+
+def reply(kind, body, token):
+    # The worker takes what was printed before the reply to be this invoke's.
+    flush_output()
     message = REPLY_HEADER.pack(kind, len(body)) + body + token
     written = os.write(CHANNEL, message)
     while written < len(message):
@@ -239,6 +273,8 @@ class LoggingSetup:
 
 def prepare_interpreter():
     os.set_inheritable(CHANNEL, False)
+    # This file's folder goes last, for `snapshot_restore_py`.
+    sys.path.append(sys.path[0])
     sys.path[0] = os.environ["LAMBDA_TASK_ROOT"]
     sys.meta_path.insert(0, LoggingSetup)
     sys.stdout.reconfigure(line_buffering=True)

@@ -2,17 +2,23 @@
 
 use std::path::Path;
 
+/// What turns any runtime into a template.
+const TEMPLATE: &[&str] =
+    &["native/template.h", "native/internal.h", "native/template.c", "native/descriptors.c", "native/tmp.c"];
 /// Each library's file name in `OUT_DIR`, and its sources in `runtimes/`.
-const LIBRARIES: &[(&str, &[&str])] = &[("addon.node", &["node/addon.c"])];
+const LIBRARIES: &[(&str, &[&[&str]])] =
+    &[("addon.node", &[&["node/addon.c"]]), ("python.so", &[&["native/python.c"], TEMPLATE])];
 
 fn main() {
     let runtimes = Path::new("../../runtimes");
     let out_dir = std::env::var("OUT_DIR").expect("cargo sets OUT_DIR");
     for (name, sources) in LIBRARIES {
         let mut compiler = cc::Build::new().opt_level(2).debug(false).get_compiler().to_command();
+        // A symbol that was bound lazily would be bound again in every clone.
+        compiler.args(["-Wl,-z,now", "-Wno-unused-parameter"]);
         compiler.args(["-std=gnu11", "-D_GNU_SOURCE", "-shared", "-fvisibility=hidden", "-s", "-o"]);
         compiler.arg(Path::new(&out_dir).join(name));
-        for source in sources.iter().map(|source| runtimes.join(source)) {
+        for source in sources.concat().iter().map(|source| runtimes.join(source)) {
             println!("cargo::rerun-if-changed={}", source.display());
             if source.extension().is_some_and(|extension| extension == "c") {
                 compiler.arg(source);

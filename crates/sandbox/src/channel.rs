@@ -33,6 +33,8 @@ pub enum Kind {
     Fatal,
     /// The runtime has ended. The body is its wait status.
     Exited,
+    /// In place of `Ready`, from a template that can't be cloned safely. The body is the reason.
+    NotCloneable,
 }
 
 /// Where a reply lies in the bytes received.
@@ -57,7 +59,7 @@ impl Reply {
     /// `None` until the whole of it has arrived.
     pub fn parse(bytes: &[u8], token: Token) -> Result<Option<Self>, Garbled> {
         let Some(header) = bytes.first_chunk::<REPLY_HEADER_BYTES>() else { return Ok(None) };
-        let kinds = [Kind::Ready, Kind::Result, Kind::Error, Kind::Fatal, Kind::Exited];
+        let kinds = [Kind::Ready, Kind::Result, Kind::Error, Kind::Fatal, Kind::Exited, Kind::NotCloneable];
         let kind = *kinds.get(number_at(header, 0)).ok_or(Garbled::UnknownKind)?;
         let body_bytes = number_at(header, 4);
         if body_bytes > limits::RESPONSE_BYTES {

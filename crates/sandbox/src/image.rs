@@ -1,6 +1,6 @@
 //! Which of this machine's files a sandbox sees: the language runtimes, shared libraries and a few tools.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -12,14 +12,19 @@ const TOOLS: &str =
     "sh bash env cat curl cut date dirname echo grep head ls mkdir mktemp rm sed sleep tr uname";
 /// Data that libraries look for, wherever the machine has it.
 const DATA: [&str; 3] = ["/usr/share/zoneinfo", "/usr/share/nodejs", "/usr/lib/locale/C.utf8"];
+const PYTHON_MODULES: [(&str, &str); 3] = [
+    ("bootstrap", include_str!("../../../runtimes/bootstrap.py")),
+    ("lanternfish_template", include_str!("../../../runtimes/lanternfish_template.py")),
+    ("snapshot_restore_py", include_str!("../../../runtimes/snapshot_restore_py.py")),
+];
 const CA_BUNDLES: [&str; 3] =
     ["/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/ca-bundle.pem"];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
     pub python: Option<PathBuf>,
-    /// Our runtime, compiled by that Python.
-    pub python_bootstrap: Vec<u8>,
+    /// Our runtime's modules by name, compiled by that Python.
+    pub python_modules: BTreeMap<String, Vec<u8>>,
     pub node: Option<PathBuf>,
     /// Files and folders that appear at the same path as outside. Every sandbox pays for a copy of each mount.
     pub mounts: BTreeSet<PathBuf>,
@@ -44,8 +49,7 @@ impl Image {
         let script =
             "import os, sys; print(os.path.realpath(sys.executable)); print(os.path.dirname(os.__file__))";
         image.python = image.add_language(Command::new(python).args(["-ISc", script]));
-        image.python_bootstrap =
-            image.python.as_deref().map(compile_bootstrap).transpose()?.unwrap_or_default();
+        image.python_modules = image.python.as_deref().map(compile_modules).transpose()?.unwrap_or_default();
         image.node = image.add_language(Command::new("node").args(["-p", "process.execPath"]));
         image.add_libraries()?;
         Ok(image)
@@ -75,11 +79,14 @@ impl Image {
     }
 }
 
-fn compile_bootstrap(python: &Path) -> anyhow::Result<Vec<u8>> {
-    let script = "import importlib.util, marshal, sys; code = compile(sys.argv[1], 'bootstrap.py', 'exec'); \
-        print((importlib.util.MAGIC_NUMBER + bytes(12) + marshal.dumps(code)).hex())";
-    let source = include_str!("../../../runtimes/bootstrap.py");
-    Ok(hex::decode(output_of(Command::new(python).args(["-ISc", script, source]))?.trim())?)
+fn compile_modules(python: &Path) -> anyhow::Result<BTreeMap<String, Vec<u8>>> {
+    let script = "import importlib.util, marshal, sys\n\
+        for name, source in zip(sys.argv[1::2], sys.argv[2::2]): \
+        print((importlib.util.MAGIC_NUMBER + bytes(12) + marshal.dumps(compile(source, name + '.py', 'exec'))).hex())";
+    let arguments = PYTHON_MODULES.iter().flat_map(|(name, source)| [name, source]);
+    let compiled = output_of(Command::new(python).args(["-ISc", script]).args(arguments))?;
+    let modules = PYTHON_MODULES.iter().zip(compiled.lines());
+    modules.map(|((name, _), line)| Ok((name.to_string(), hex::decode(line)?))).collect()
 }
 
 fn find_tool(name: &str) -> Option<PathBuf> {

@@ -62,6 +62,22 @@ impl Launch {
             uses_runtime_api: version.runtime == Runtime::Provided,
         })
     }
+
+    /// Tells the runtime to become a template. `runtimes/README.md` has the protocol.
+    pub fn make_template(&mut self, version: &Version) {
+        let mut set = |name: &str, value: &str| self.environment.insert(name.into(), value.into());
+        set(TEMPLATE_VARIABLE, if version.snap_start { "after-import" } else { "before-import" });
+        if version.snap_start {
+            set("AWS_LAMBDA_INITIALIZATION_TYPE", "snap-start");
+        }
+    }
+}
+
+const TEMPLATE_VARIABLE: &str = "LANTERNFISH_TEMPLATE";
+
+/// A new one each time.
+pub fn log_stream_name(version: &Version) -> String {
+    format!("[{}]{:032x}", version.number, rand::random::<u128>())
 }
 
 fn node_arguments(version: &Version, image: &Image) -> Vec<String> {
@@ -118,7 +134,8 @@ fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<
     ];
     let threads = thread_count(version).to_string();
     let chosen = version.environment.iter().map(|(name, value)| (name.as_str(), value.0.as_str()));
-    let stream = format!("[{}]{:032x}", version.number, rand::random::<u128>());
+    let chosen = chosen.filter(|(name, _)| *name != TEMPLATE_VARIABLE);
+    let stream = log_stream_name(version);
     let reserved = [
         ("_HANDLER", version.handler.as_str()),
         ("AWS_REGION", region),

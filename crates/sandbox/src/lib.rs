@@ -9,6 +9,8 @@
 //!             └─ runtime  the tenant's code
 //! ```
 //!
+//! A sandbox may also be a clone of a [`Template`], which has a tree of its own beneath its init.
+//!
 //! The worker's memory holds many tenants' payloads, so the guard is a fresh execution of the program and not
 //! a fork. A spawner, of which every init is a fork, is never told anything about a function.
 
@@ -24,6 +26,7 @@ mod output;
 mod sandbox;
 mod socket;
 mod sys;
+mod template;
 mod warden;
 
 use std::time::Duration;
@@ -36,6 +39,7 @@ pub use output::{Output, OutputSink};
 use rustix::time::{ClockId, clock_gettime};
 pub use sandbox::Sandbox;
 pub use sys::shorten_time_slice;
+pub use template::{Template, TemplateError};
 
 /// The clock of every deadline here: `CLOCK_BOOTTIME`, which goes on while the machine is suspended.
 pub fn now() -> Duration {

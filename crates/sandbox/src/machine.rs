@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream as BlockingStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -20,10 +20,11 @@ use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
-use crate::helper::{self, EgressPolicy, Setup, Spawners};
+use crate::helper::{self, EgressPolicy, Order, Setup, Spawners};
 use crate::image::Image;
 use crate::launch::{Folders, Launch};
 use crate::output::Log;
+use crate::template::Cgroups;
 use crate::warden::Warden;
 use crate::{OutputSink, Sandbox, inlet, message, sys};
 
@@ -133,17 +134,57 @@ impl Machine {
     /// Builds the part of a sandbox that doesn't depend on the function: cgroups, namespaces and filters.
     pub async fn prepare(&self, tenant: TenantId) -> anyhow::Result<Blank> {
         let inner = self.0.clone();
-        let turn = self.0.builders.acquire().await?;
-        let Ordered { cgroup, channel, output } =
-            tokio::task::spawn_blocking(move || inner.order(tenant)).await??;
-        drop(turn);
+        let ordered = self.build_cgroups(move || inner.order(tenant)).await?;
+        self.await_blank(tenant, ordered, false).await
+    }
 
+    /// A template's blank keeps some privileges that no other has, so it is never a spare.
+    /// Its clone spawner will take orders on `far_spawner`.
+    pub(crate) async fn prepare_template(
+        &self,
+        tenant: TenantId,
+        far_spawner: OwnedFd,
+    ) -> anyhow::Result<(Blank, Cgroups)> {
+        let inner = self.0.clone();
+        let order = move || {
+            let (tenant_cgroup, _) = inner.tenant_cgroup(tenant, || None)?;
+            let cgroups = Cgroups::create(&tenant_cgroup)?;
+            let template = Some(Cgroup::clone(&cgroups.template));
+            let order = Order { cgroup: Cgroup::clone(&cgroups.helpers), template };
+            Ok((inner.send_order(&order, cgroups.template.clone())?, cgroups))
+        };
+        let (ordered, cgroups) = self.build_cgroups(order).await?;
+        let blank = self.await_blank(tenant, ordered, true).await?;
+        message::send(&blank.channel, &(), &[far_spawner.as_fd()]).context("the blank sandbox is dead")?;
+        Ok((blank, cgroups))
+    }
+
+    /// Runs work that waits for the kernel's cgroup lock, off the event loop and a few at a time.
+    pub(crate) async fn build_cgroups<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let _permit = self.0.builders.acquire().await?;
+        tokio::task::spawn_blocking(work).await?
+    }
+
+    pub(crate) fn warden(&self) -> &Warden {
+        &self.0.warden
+    }
+
+    async fn await_blank(
+        &self,
+        tenant: TenantId,
+        ordered: Ordered,
+        is_template: bool,
+    ) -> anyhow::Result<Blank> {
+        let Ordered { cgroup, channel, output } = ordered;
         channel.set_nonblocking(true)?;
         let channel = UnixStream::from_std(channel)?;
         let pidfd = receipt(&channel).await?.context("the sandbox did not name its init")?;
         inlet::refuse_descriptors(&channel);
-        let init = Init(sys::watch(pidfd)?);
-        Ok(Blank { machine: self.clone(), tenant, init, channel, output, cgroup })
+        let init = Arc::new(Init::new(pidfd)?);
+        Ok(Blank { machine: self.clone(), tenant, is_template, init, channel, output, cgroup })
     }
 
     /// Builds a blank ahead, unless `most` are waiting already. [`prepare`](Self::prepare) gives one to a tenant
@@ -197,6 +238,16 @@ fn state_dir(data_dir: &Path) -> PathBuf {
 impl Inner {
     /// Takes a spare, or else asks a spawner for an init. It blocks.
     fn order(&self, tenant: TenantId) -> anyhow::Result<Ordered> {
+        let (cgroup, spare) = self.tenant_cgroup(tenant, || self.take_spare())?;
+        spare.map_or_else(|| self.order_in(&cgroup), Ok)
+    }
+
+    /// A tenant that has no cgroup yet gets that of a spare, and the spare with it, or else a new one.
+    fn tenant_cgroup(
+        &self,
+        tenant: TenantId,
+        take_spare: impl FnOnce() -> Option<Spare>,
+    ) -> anyhow::Result<(Arc<OwnedCgroup>, Option<Ordered>)> {
         let mut tenants = self.tenants.lock().expect("no builder panics");
         // Dead entries are swept only when the map would otherwise grow.
         if tenants.len() == tenants.capacity() {
@@ -204,21 +255,25 @@ impl Inner {
         }
         let (cgroup, spare) = match tenants.get(&tenant).and_then(Weak::upgrade) {
             Some(cgroup) => (cgroup, None),
-            None => match self.take_spare() {
+            None => match take_spare() {
                 Some(spare) => (spare.tenant_cgroup, Some(spare.sandbox)),
                 None => (self.cgroup.add_tenant()?, None),
             },
         };
         tenants.insert(tenant, Arc::downgrade(&cgroup));
-        drop(tenants);
-        spare.map_or_else(|| self.order_in(&cgroup), Ok)
+        Ok((cgroup, spare))
     }
 
     fn order_in(&self, tenant: &Arc<OwnedCgroup>) -> anyhow::Result<Ordered> {
         let cgroup = tenant.add_sandbox()?;
+        self.send_order(&Order { cgroup: Cgroup::clone(&cgroup), template: None }, cgroup)
+    }
+
+    /// `cgroup` is the one that the runtime will be in.
+    fn send_order(&self, order: &Order, cgroup: Arc<OwnedCgroup>) -> anyhow::Result<Ordered> {
         let (channel, far_channel) = BlockingStream::pair()?;
         let (output, far_output) = Log::pair()?;
-        self.spawners.order(&cgroup, far_channel.as_fd(), far_output.as_fd()).context("asking a spawner")?;
+        self.spawners.order(order, far_channel.as_fd(), far_output.as_fd()).context("asking a spawner")?;
         Ok(Ordered { cgroup, channel, output })
     }
 
@@ -241,7 +296,8 @@ impl Inner {
 pub struct Blank {
     machine: Machine,
     tenant: TenantId,
-    init: Init,
+    is_template: bool,
+    init: Arc<Init>,
     channel: UnixStream,
     output: BlockingStream,
     cgroup: Arc<OwnedCgroup>,
@@ -250,21 +306,39 @@ pub struct Blank {
 impl Blank {
     /// As [`Machine::start`].
     pub async fn start(
-        mut self,
+        self,
         version: &Version,
         folders: Folders<'_>,
         sink: OutputSink,
     ) -> Result<Sandbox, StartError> {
+        let mut sandbox = self.launch(version, folders, sink, 1.0).await?;
+        sandbox.await_init().await.map_err(StartError::Init)?;
+        Ok(sandbox)
+    }
+
+    pub(crate) fn init(&self) -> Arc<Init> {
+        self.init.clone()
+    }
+
+    /// Starts the runtime, and does not wait for it.
+    pub(crate) async fn launch(
+        mut self,
+        version: &Version,
+        folders: Folders<'_>,
+        sink: OutputSink,
+        min_cores: f64,
+    ) -> anyhow::Result<Sandbox> {
         assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
         let machine = &self.machine.0;
-        let launch = Launch::new(version, folders, &machine.image, &machine.region)?;
+        let mut launch = Launch::new(version, folders, &machine.image, &machine.region)?;
+        if self.is_template {
+            launch.make_template(version);
+        }
         self.channel.write_all(&message::encode(&launch)).await.context("the blank sandbox is dead")?;
         receipt(&self.channel).await?;
 
-        let ward = machine.warden.admit(self.cgroup, version.memory_mb);
-        let mut sandbox = Sandbox::new(version, self.init, self.channel, self.output, sink, ward)?;
-        sandbox.await_init().await.map_err(StartError::Init)?;
-        Ok(sandbox)
+        let ward = machine.warden.admit(self.cgroup, version.memory_mb, min_cores);
+        Sandbox::new(version, self.init, self.channel, self.output, sink, ward)
     }
 }
 
@@ -272,6 +346,10 @@ impl Blank {
 pub(crate) struct Init(AsyncFd<OwnedFd>);
 
 impl Init {
+    pub fn new(pidfd: OwnedFd) -> io::Result<Self> {
+        sys::watch(pidfd).map(Self)
+    }
+
     pub fn kill(&self) {
         // This fails only if it is dead already.
         let _ = rustix::process::pidfd_send_signal(&self.0, rustix::process::Signal::KILL);
@@ -283,6 +361,12 @@ impl Init {
     }
 }
 
+impl AsFd for Init {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 impl Drop for Init {
     fn drop(&mut self) {
         self.kill();
@@ -290,7 +374,7 @@ impl Drop for Init {
 }
 
 /// Waits for init to say that it has done a step. Tenant code runs only after the last, so can't forge one.
-async fn receipt(channel: &UnixStream) -> anyhow::Result<Option<OwnedFd>> {
+pub(crate) async fn receipt(channel: &UnixStream) -> anyhow::Result<Option<OwnedFd>> {
     let read = channel.async_io(Interest::READABLE, || read_receipt(channel));
     tokio::time::timeout(limits::INIT_TIMEOUT, read).await.context("building a sandbox")??
 }

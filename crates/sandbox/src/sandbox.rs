@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -12,12 +13,15 @@ use tokio::net::UnixStream;
 use tokio::time::timeout;
 
 use crate::channel::{self, Garbled, Kind, Reply, Token};
-use crate::machine::Init;
+use crate::machine::{Init, StartError};
 use crate::output::{Log, OutputSink};
 use crate::socket::Socket;
+use crate::template::{Membership, TemplateError};
 use crate::warden::Ward;
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
+/// A template's reason why it can't be cloned is cut to this length.
+const MAX_REASON_BYTES: usize = 300;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
 const USUAL_DEATH: Duration = Duration::from_millis(100);
 /// If init is still alive this long after the channel closed, it was the function that closed it.
@@ -25,7 +29,11 @@ pub(crate) const CLOSED_CHANNEL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Runs one version of one function, one invoke at a time. Dropping it kills it.
 pub struct Sandbox {
-    init: Init,
+    init: Arc<Init>,
+    /// Only a clone has one.
+    membership: Option<Membership>,
+    /// How long a `SnapStart` clone took to start, until its first invoke has reported that.
+    restore_duration: Option<Duration>,
     channel: Socket,
     log: Rc<Log>,
     ward: Ward,
@@ -87,6 +95,7 @@ impl Sandbox {
         if invocation.wants_log_tail {
             outcome.log_tail = Some(self.tail(id, &printed, crate::now() - began));
         }
+        self.restore_duration = None;
         outcome
     }
 
@@ -113,12 +122,13 @@ impl Sandbox {
     /// Returns when all of its processes are dead.
     pub async fn destroy(self) {
         self.init.kill();
+        drop(self.membership);
         self.init.ended().await;
     }
 
     pub(crate) fn new(
         version: &Version,
-        init: Init,
+        init: Arc<Init>,
         channel: UnixStream,
         output: std::os::unix::net::UnixStream,
         sink: OutputSink,
@@ -126,6 +136,8 @@ impl Sandbox {
     ) -> anyhow::Result<Self> {
         Ok(Self {
             init,
+            membership: None,
+            restore_duration: None,
             channel: Socket::new(channel)?,
             log: Log::follow(output, sink)?,
             ward,
@@ -136,19 +148,49 @@ impl Sandbox {
         })
     }
 
+    pub(crate) fn set_membership(&mut self, membership: Membership) {
+        self.membership = Some(membership);
+    }
+
+    pub(crate) fn set_restore_duration(&mut self, duration: Duration) {
+        self.restore_duration = Some(duration);
+    }
+
+    pub(crate) fn ward(&self) -> &Ward {
+        &self.ward
+    }
+
     pub(crate) async fn await_init(&mut self) -> Result<(), Outcome> {
-        let exchange = self.read_reply(Token::NONE);
-        let mut outcome =
-            match timeout(limits::INIT_TIMEOUT, exchange).await.unwrap_or(Err(Failure::TimedOut)) {
-                Ok((Kind::Ready, _)) if self.in_step => {
-                    self.log.catch_up();
-                    self.ward.rest();
-                    return Ok(());
-                }
-                Ok((Kind::Fatal, body)) => reported_error(body),
-                Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), None).await,
-                Err(failure) => self.explain(failure, None).await,
-            };
+        let reply = self.read_first_reply().await;
+        self.end_init(reply).await
+    }
+
+    pub(crate) async fn await_template_init(&mut self) -> Result<(), TemplateError> {
+        match self.read_first_reply().await {
+            Ok((Kind::NotCloneable, reason)) => {
+                self.log.catch_up();
+                let reason = String::from_utf8_lossy(&reason[..reason.len().min(MAX_REASON_BYTES)]);
+                Err(TemplateError::NotCloneable(reason.replace(char::is_control, " ")))
+            }
+            reply => Ok(self.end_init(reply).await.map_err(StartError::Init)?),
+        }
+    }
+
+    async fn read_first_reply(&mut self) -> Result<(Kind, Bytes), Failure> {
+        timeout(limits::INIT_TIMEOUT, self.read_reply(Token::NONE)).await.unwrap_or(Err(Failure::TimedOut))
+    }
+
+    async fn end_init(&mut self, reply: Result<(Kind, Bytes), Failure>) -> Result<(), Outcome> {
+        let mut outcome = match reply {
+            Ok((Kind::Ready, _)) if self.in_step => {
+                self.log.catch_up();
+                self.ward.rest();
+                return Ok(());
+            }
+            Ok((Kind::Fatal, body)) => reported_error(body),
+            Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), None).await,
+            Err(failure) => self.explain(failure, None).await,
+        };
         outcome.log_tail = Some(self.log.end().into());
         Err(outcome)
     }
@@ -209,10 +251,14 @@ impl Sandbox {
 
     fn tail(&self, id: RequestId, printed: &[u8], took: Duration) -> Bytes {
         let start = format!("START RequestId: {id} Version: {}\n", self.version);
+        let restore = self
+            .restore_duration
+            .map(|took| format!("Restore Duration: {:.2} ms\t", took.as_secs_f64() * 1e3));
         let end = format!(
-            "END RequestId: {id}\nREPORT RequestId: {id}\tDuration: {:.2} ms\tMemory Size: {} MB\t\n",
+            "END RequestId: {id}\nREPORT RequestId: {id}\tDuration: {:.2} ms\tMemory Size: {} MB\t{}\n",
             took.as_secs_f64() * 1e3,
             self.memory_mb,
+            restore.unwrap_or_default(),
         );
         let whole = Bytes::from([start.as_bytes(), printed, end.as_bytes()].concat());
         whole.slice(whole.len().saturating_sub(limits::LOG_TAIL_BYTES)..)

@@ -207,6 +207,32 @@ impl Intercepted {
     }
 }
 
+/// Waits for one byte on a socket that has `SO_PASSCRED`, and returns its sender's pid. That is zero if the sender is
+/// outside this pid namespace, which `rustix` can't represent, and `None` if the other end has closed.
+pub fn receive_sender(socket: impl AsFd) -> io::Result<Option<i32>> {
+    /// The kernel puts credentials first, so it finds no room for any descriptors and closes them.
+    #[repr(C)]
+    struct Control(libc::cmsghdr, libc::ucred);
+    // SAFETY: the structures are all integers and pointers, and the kernel writes only within the lengths given.
+    unsafe {
+        let (mut byte, mut control, mut message): (u8, Control, libc::msghdr) = zeroed();
+        let mut buffer = libc::iovec { iov_base: (&raw mut byte).cast(), iov_len: 1 };
+        (message.msg_iov, message.msg_iovlen) = (&raw mut buffer, 1);
+        (message.msg_control, message.msg_controllen) = ((&raw mut control).cast(), size_of::<Control>());
+        match check(libc::recvmsg(socket.as_fd().as_raw_fd(), &mut message, 0)) {
+            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => Ok(None),
+            length => Ok((length? == 1).then_some(control.1.pid)),
+        }
+    }
+}
+
+/// The pid, in this process's namespace, of the live process that a pidfd refers to.
+pub fn pid_of(pidfd: RawFd) -> io::Result<u32> {
+    let info = std::fs::read_to_string(format!("/proc/self/fdinfo/{pidfd}"))?;
+    let pid = info.lines().find_map(|line| line.strip_prefix("Pid:")?.trim().parse().ok());
+    Ok(pid.ok_or(rustix::io::Errno::SRCH)?)
+}
+
 /// Copies from another process.
 pub fn read_memory(pid: Pid, address: u64, buffer: &mut [u8]) -> io::Result<()> {
     let ours = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };

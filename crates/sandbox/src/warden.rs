@@ -62,11 +62,12 @@ impl Warden {
         Self(sender)
     }
 
-    pub fn admit(&self, cgroup: Arc<OwnedCgroup>, memory_mb: u32) -> Ward {
+    /// The sandbox's CPU cap follows its memory, but is at least `min_cores`.
+    pub fn admit(&self, cgroup: Arc<OwnedCgroup>, memory_mb: u32, min_cores: f64) -> Ward {
         // It has now been shown to work.
         cgroup.set_reusable(true);
         let shared = Arc::new(Shared { cgroup, state: BUSY.into() });
-        let cores = Some(cpu_share(memory_mb));
+        let cores = Some(cpu_share(memory_mb).max(min_cores));
         let ward = Ward { shared, warden: self.0.clone() };
         ward.ask(Request::Admit(Record { shared: Arc::downgrade(&ward.shared), cores, measured: None }));
         ward

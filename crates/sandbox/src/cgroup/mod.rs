@@ -1,10 +1,12 @@
 //! Control groups, three deep: the worker's, a tenant's, a sandbox's. Siblings have equal weights, so CPU is
-//! shared among tenants first and among a tenant's sandboxes second.
+//! shared among tenants first and among a tenant's sandboxes second. A template and its clones are one level deeper,
+//! in a cgroup of their own that counts as one of the tenant's sandboxes.
 //!
 //! Limits use version 1 or 2, wherever the machine has put each controller. Freezing always uses version 2,
 //! because a process frozen by version 1 can't be killed.
 
 mod janitor;
+mod loan;
 mod tree;
 
 use std::fs::{self, File};
@@ -13,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+pub use loan::Loan;
 use serde::{Deserialize, Serialize};
 pub use tree::{OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
 
@@ -59,6 +62,32 @@ impl Cgroup {
         write(&self.memory, main, bytes)?;
         let mut present = others.iter().filter(|(file, _)| self.memory.join(file).exists());
         present.try_for_each(|(file, value)| write(&self.memory, file, value))
+    }
+
+    pub fn raise_memory_limit(&self, bytes: u64) -> anyhow::Result<()> {
+        self.lift_swap_limit()?;
+        self.limit_memory(bytes)
+    }
+
+    /// Makes a cgroup that has no limit use no more than this, for now. The kernel first drops caches. If that is not
+    /// enough, version 2 kills processes, and with version 1 this returns false.
+    pub fn shrink_to(&self, bytes: u64) -> anyhow::Result<bool> {
+        if self.memory_bytes()? <= bytes {
+            return Ok(true);
+        }
+        let (file, unlimited) =
+            if self.memory == self.unified { ("memory.max", "max") } else { ("memory.limit_in_bytes", "-1") };
+        match write(&self.memory, file, bytes) {
+            Err(error) if is_busy(&error) => Ok(false),
+            limited => limited.and_then(|()| write(&self.memory, file, unlimited)).map(|()| true),
+        }
+    }
+
+    /// Gives it sixteen times the CPU of a sibling, when both want it.
+    pub fn raise_cpu_weight(&self) -> anyhow::Result<()> {
+        let (file, default) =
+            if self.cpu == self.unified { ("cpu.weight", 100) } else { ("cpu.shares", 1024) };
+        write(&self.cpu, file, 16 * default)
     }
 
     pub fn limit_cpu(&self, cores: f64) -> anyhow::Result<()> {
@@ -123,11 +152,14 @@ impl Cgroup {
     fn refresh(&self) -> anyhow::Result<()> {
         self.ensure_empty()?;
         ensure!(self.oom_kills()? == 0 && self.memory_bytes()? <= MOST_LEFT_BEHIND, "it has been used hard");
-        // Version 1 would refuse to raise the limit on memory above this one.
-        if self.memory.join("memory.memsw.limit_in_bytes").exists() {
-            write(&self.memory, "memory.memsw.limit_in_bytes", -1)?;
-        }
+        self.lift_swap_limit()?;
         self.set_frozen(false)
+    }
+
+    /// Version 1 would refuse to raise the limit on memory above this one.
+    fn lift_swap_limit(&self) -> anyhow::Result<()> {
+        const FILE: &str = "memory.memsw.limit_in_bytes";
+        if self.memory.join(FILE).exists() { write(&self.memory, FILE, -1) } else { Ok(()) }
     }
 
     fn child(&self, name: &str) -> Self {
@@ -151,6 +183,10 @@ fn write(dir: &Path, file: &str, value: impl ToString) -> anyhow::Result<()> {
     let written =
         File::options().write(true).open(&path).and_then(|mut file| file.write_all(value.as_bytes()));
     written.with_context(|| format!("writing {value} to {}", path.display()))
+}
+
+fn is_busy(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::ResourceBusy)
 }
 
 fn read(dir: &Path, file: &str) -> anyhow::Result<String> {

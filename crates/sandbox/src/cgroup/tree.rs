@@ -12,7 +12,7 @@ use std::{fs, io, thread};
 use anyhow::{Context, bail, ensure};
 
 use super::janitor::{Janitor, Refresh};
-use super::{Cgroup, read, read_number, write};
+use super::{Cgroup, is_busy, read, read_number, write};
 
 /// Processes and threads together.
 const PIDS_PER_SANDBOX: u64 = 256;
@@ -81,6 +81,13 @@ impl OwnedCgroup {
         Ok(tenant)
     }
 
+    /// For a template and its clones. It is never a vacated one, which would have a sandbox's limits.
+    pub fn add_family(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
+        let family = self.create_child()?;
+        family.delegate()?;
+        Ok(family)
+    }
+
     pub fn add_sandbox(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
         self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)
     }
@@ -91,14 +98,19 @@ impl OwnedCgroup {
     }
 
     fn add_child(self: &Arc<Self>, pids: u64, refresh: Refresh) -> anyhow::Result<Arc<Self>> {
-        static MADE: AtomicU64 = AtomicU64::new(0);
-        let own = |cgroup| Self::new(cgroup, self.janitor.clone(), Some(self.clone()));
         if let Some(vacant) = self.janitor.reclaim(self, refresh) {
-            return Ok(own(vacant));
+            return Ok(Self::new(vacant, self.janitor.clone(), Some(self.clone())));
         }
-        let child = own(self.child(&MADE.fetch_add(1, Ordering::Relaxed).to_string()));
-        child.create()?;
+        let child = self.create_child()?;
         write(&child.pids, "pids.max", pids)?;
+        Ok(child)
+    }
+
+    fn create_child(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
+        static MADE: AtomicU64 = AtomicU64::new(0);
+        let name = MADE.fetch_add(1, Ordering::Relaxed).to_string();
+        let child = Self::new(self.child(&name), self.janitor.clone(), Some(self.clone()));
+        child.create()?;
         Ok(child)
     }
 
@@ -179,8 +191,7 @@ impl Cgroup {
     fn vacate_and_delegate(&self) -> anyhow::Result<()> {
         let (leaf, began) = (self.unified.join(PROCESSES_LEAF), Instant::now());
         while let Err(error) = self.delegate() {
-            let busy = error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::ResourceBusy);
-            ensure!(busy && began.elapsed() < PATIENCE, error);
+            ensure!(is_busy(&error) && began.elapsed() < PATIENCE, error);
             fs::create_dir_all(&leaf)?;
             for pid in read(&self.unified, "cgroup.procs")?.lines() {
                 // It may have exited. If it is still here, so will the error be.

@@ -17,12 +17,14 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{CWD, Gid, Uid};
 use rustix::mount::{self, MountFlags, MoveMountFlags, OpenTreeFlags};
 use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, WaitOptions};
-use rustix::thread::{self, CapabilitiesSecureBits, ThreadNameSpaceType, UnshareFlags};
+use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
 
+use super::calls::{Calls, Router};
+use super::clone_init::Inheritance;
 use super::network::Network;
 use super::root::{CODE_DIR, LAYERS_DIR};
 use super::runtime_api::RuntimeApi;
-use super::{Mould, jail};
+use super::{Mould, Order, clone_spawner, jail};
 use crate::cgroup::Cgroup;
 use crate::channel::{self, Kind, Token};
 use crate::launch::Launch;
@@ -32,21 +34,31 @@ use crate::{message, sys};
 /// them, and it is far above those of accounts and containers.
 const FIRST_USER: u32 = 0x7000_0000;
 
-struct Running {
-    runtime: Pid,
-    children: File,
-    network: Arc<Network>,
-    api: Option<(TcpListener, Arc<RuntimeApi>)>,
+pub(super) struct Running {
+    pub runtime: Pid,
+    pub children: File,
+    pub network: Arc<Network>,
+    pub calls: Calls,
+    pub api: Option<(TcpListener, Arc<RuntimeApi>)>,
 }
 
-pub(super) fn run(mould: &Mould, cgroup: &Cgroup, mut channel: &UnixStream, output: BorrowedFd) {
-    let reported = match build(mould, cgroup, channel, output) {
+pub(super) fn run(mould: &Mould, order: &Order, channel: &UnixStream, output: BorrowedFd) {
+    serve_and_report(&build(mould, order, channel, output), channel);
+}
+
+/// Serves the runtime until it ends, and tells the worker how it ended or why the sandbox could not be built.
+pub(super) fn serve_and_report(built: &anyhow::Result<Running>, mut channel: &UnixStream) {
+    let reported = match built {
         Err(error) => channel.write_all(format!("{error:#}").as_bytes()),
         Ok(running) => running.serve().and_then(|status| match &running.api {
             Some((_, api)) => api.report_exit(status),
             None => channel::write_reply(channel, Kind::Exited, &status.to_le_bytes(), Token::NONE),
         }),
     };
+    // Clones outlive their template, and need its init until the worker kills it.
+    if let Ok(running @ Running { calls: Calls::Routed(_), .. }) = built {
+        while running.serve().is_ok() {}
+    }
     // The function may have shut the channel down. Init outlives the worker's wait, so that the worker does
     // not mistake that for a sandbox that was killed from outside, which would be the platform's failure.
     if reported.is_err() {
@@ -57,7 +69,7 @@ pub(super) fn run(mould: &Mould, cgroup: &Cgroup, mut channel: &UnixStream, outp
 /// Two stages, each of which ends in a receipt to the worker: the blank sandbox, and then one function's.
 fn build(
     mould: &Mould,
-    cgroup: &Cgroup,
+    Order { cgroup, template }: &Order,
     channel: &UnixStream,
     output: BorrowedFd,
 ) -> anyhow::Result<Running> {
@@ -75,9 +87,11 @@ fn build(
     // The runtime's process shuts itself in, and hands out the sockets that init is to serve for it.
     let (jail, far_jail) = UnixStream::pair()?;
     let keep = [mould.root.as_raw_fd(), far_jail.as_raw_fd(), channel.as_raw_fd()];
-    let runtime = sys::fork(UnshareFlags::empty(), None, &keep, || jail::run(mould, &far_jail, channel))
+    let template_cgroup = template.as_ref().map(Cgroup::open_unified).transpose()?;
+    let shut_in = || jail::run(mould, template.as_ref(), &far_jail, channel);
+    let runtime = sys::fork(UnshareFlags::empty(), template_cgroup.as_ref(), &keep, shut_in)
         .context("starting the runtime's process")?;
-    drop(far_jail);
+    drop((far_jail, template_cgroup));
     // This also hides init from the sandbox's /proc.
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     let (built, []) = message::receive::<Result<(), String>, 0>(&jail)?;
@@ -88,11 +102,26 @@ fn build(
     message::send_bytes(channel, &[0], &[this.as_fd()])?;
 
     // The sandbox is now blank, and may wait here for a long time.
+    let clone_orders = template.as_ref().map(|_| message::receive::<(), 1>(channel)).transpose()?;
     let (launch, []) = message::receive::<Launch, 0>(channel)?;
     let network = Network::new(calls, name_server.into(), mould.setup.egress.clone(), launch.tenant)?;
-    cgroup.limit_memory(u64::from(launch.memory_mb) << 20)?;
+    for cgroup in std::iter::once(cgroup).chain(template) {
+        cgroup.limit_memory(u64::from(launch.memory_mb) << 20)?;
+    }
     move_in(runtime, &launch)?;
-    jail::drop_capabilities()?;
+    let calls = match clone_orders {
+        None => Calls::Own,
+        Some(((), [orders])) => {
+            let ((router, registry), (requests, far_requests)) = (Router::new()?, message::packet_pair()?);
+            let (intercepted, registry, requests) =
+                (network.calls().0.as_fd(), registry.as_fd(), requests.as_fd());
+            let inheritance = Inheritance { mould, launch: &launch, intercepted, registry, requests };
+            clone_spawner::start(runtime, orders, &inheritance).context("starting the clone spawner")?;
+            message::send(&jail, &(), &[far_requests.as_fd()])?;
+            Calls::Routed(router)
+        }
+    };
+    jail::keep_capabilities(CapabilitySet::empty())?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
     let api = match launch.uses_runtime_api {
         true => Some((api_listener.into(), RuntimeApi::new(channel.try_clone()?, &launch.function_arn))),
@@ -101,7 +130,7 @@ fn build(
     // The second must come before any tenant code runs, which this message to the runtime's process starts.
     message::send_bytes(channel, &[0], &[])?;
     message::send(&jail, &launch, &[])?;
-    Ok(Running { runtime, children, network, api })
+    Ok(Running { runtime, children, network, calls, api })
 }
 
 /// Being root is not enough: the root of a user namespace, as in an unprivileged container, has only a few.
@@ -134,6 +163,10 @@ fn move_in(runtime: Pid, launch: &Launch) -> anyhow::Result<()> {
         mount::move_mount(layers, "", CWD, LAYERS_DIR, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
             .context("mounting the layers")?;
     }
+    mount_tmp(launch)
+}
+
+pub(super) fn mount_tmp(launch: &Launch) -> anyhow::Result<()> {
     // To tmpfs, a size of zero means no limit.
     let options = CString::new(format!("size={}m,nr_inodes=64k", launch.tmp_mb.max(1)))?;
     mount::mount("tmp", "/tmp", "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, &*options)
@@ -151,28 +184,41 @@ fn read_only_tree(folder: &Path) -> anyhow::Result<OwnedFd> {
 impl Running {
     /// Returns the runtime's wait status. Init's own exit then kills all that the runtime left behind.
     fn serve(&self) -> std::io::Result<i32> {
-        let mut sources = vec![self.children.as_fd(), self.network.calls(), self.network.name_server()];
+        let mut sources =
+            vec![self.children.as_fd(), self.calls.source(&self.network), self.network.name_server()];
         sources.extend(self.api.as_ref().map(|(listener, _)| listener.as_fd()));
+        if let Calls::Routed(router) = &self.calls {
+            sources.push(router.registry());
+        }
         let mut sources: Vec<_> = sources.iter().map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
         loop {
             rustix::io::retry_on_intr(|| poll(&mut sources, None))?;
             let ready = |index: usize| sources[index].revents().contains(PollFlags::IN);
             if ready(0) {
                 (&self.children).read_exact(&mut [0; size_of::<libc::signalfd_siginfo>()])?;
-                while let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
-                    if pid == self.runtime {
-                        return Ok(status.as_raw());
-                    }
+                // One signal may stand for several children, and a template's init must reap them all.
+                let ended = std::iter::from_fn(|| process::wait(WaitOptions::NOHANG).ok().flatten());
+                if let Some((_, status)) = ended.filter(|(pid, _)| *pid == self.runtime).last() {
+                    return Ok(status.as_raw());
                 }
             }
             if ready(1) {
-                self.network.take_call();
+                self.calls.take(&self.network);
             }
             if ready(2) {
                 self.network.take_query();
             }
             if let Some((listener, api)) = self.api.as_ref().filter(|_| ready(3)) {
                 api.accept(listener);
+            }
+            if let Calls::Routed(router) = &self.calls
+                && ready(3)
+            {
+                router.take_registrations();
+            }
+            // A source that has hung up would wake this loop for ever, so one that never does takes its place.
+            for source in sources.iter_mut().filter(|source| source.revents().contains(PollFlags::HUP)) {
+                *source = PollFd::new(&self.children, PollFlags::empty());
             }
         }
     }

@@ -18,12 +18,17 @@ use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, Uns
 use super::network::NAME_SERVER;
 use super::root::{CODE_DIR, HOST_NAME, USER};
 use super::{Mould, RUNTIME_API};
+use crate::cgroup::Cgroup;
 use crate::channel::{self, Kind, Token};
 use crate::launch::Launch;
 use crate::{message, sys};
 
 /// Where our own runtimes find the channel.
 const CHANNEL_FD: RawFd = 3;
+/// Where a template finds the requests for clones.
+const REQUESTS_FD: RawFd = 4;
+/// What `setns` needs. They apply only to the namespaces of the template's clones.
+const TEMPLATE_CAPABILITIES: CapabilitySet = CapabilitySet::SYS_ADMIN.union(CapabilitySet::SYS_CHROOT);
 
 const LIMITS: [(Resource, u64); 6] = [
     (Resource::Nofile, 1024),
@@ -35,8 +40,9 @@ const LIMITS: [(Resource, u64); 6] = [
     (Resource::Rtprio, 0),
 ];
 
-pub(super) fn run(mould: &Mould, init: &UnixStream, channel: &UnixStream) {
-    let shut = shut_in(mould).map_err(|error| format!("{error:#}"));
+/// `template` is the cgroup to join, if the runtime is to be a template.
+pub(super) fn run(mould: &Mould, template: Option<&Cgroup>, init: &UnixStream, channel: &UnixStream) {
+    let shut = shut_in(mould, template).map_err(|error| format!("{error:#}"));
     // Init notices silence.
     let _ = message::send(init, &shut.as_ref().map(drop), &[]);
     let Ok(fds) = shut else { return };
@@ -44,9 +50,15 @@ pub(super) fn run(mould: &Mould, init: &UnixStream, channel: &UnixStream) {
         return;
     }
     drop(fds);
+    let Ok(requests) = template.map(|_| message::receive::<(), 1>(init)).transpose() else { return };
     let Ok((launch, [])) = message::receive::<Launch, 0>(init) else { return };
 
-    let (Err(error) | Ok(error)) = execute(&launch, channel);
+    // The channel may have one of the numbers that are about to be replaced.
+    let Ok(channel) = rustix::io::fcntl_dupfd_cloexec(channel, REQUESTS_FD + 1).map(UnixStream::from) else {
+        return;
+    };
+    let (Err(error) | Ok(error)) =
+        execute(&launch, &channel, requests.as_ref().map(|((), [requests])| requests));
     let hint = match error.kind() {
         ErrorKind::NotFound => " The zip needs an executable named bootstrap, built for Linux, at its top.",
         ErrorKind::PermissionDenied => " Run `chmod +x bootstrap` before you zip it.",
@@ -58,7 +70,8 @@ pub(super) fn run(mould: &Mould, init: &UnixStream, channel: &UnixStream) {
 }
 
 /// Returns what init is to serve: intercepted system calls, the name server and the Runtime API.
-fn shut_in(mould: &Mould) -> anyhow::Result<[OwnedFd; 3]> {
+fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd; 3]> {
+    template.map_or(Ok(()), Cgroup::join_legacy)?;
     // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
     process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
     let proc = File::open("/proc/self")?;
@@ -68,9 +81,7 @@ fn shut_in(mould: &Mould) -> anyhow::Result<[OwnedFd; 3]> {
     thread::move_into_link_name_space(mould.root.as_fd(), Some(LinkNameSpaceType::Mount))?;
     let namespaces = UnshareFlags::NEWNS | UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS;
     sys::unshare(namespaces | UnshareFlags::NEWCGROUP).context("making namespaces")?;
-    let flags = MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
-    rustix::mount::mount("proc", "/proc", "proc", flags, c"subset=pid,hidepid=ptraceable")
-        .context("mounting /proc")?;
+    mount_proc()?;
     rustix::system::sethostname(HOST_NAME.as_bytes())?;
     sys::bring_up_loopback().context("bringing up the loopback interface")?;
     let name_server = UdpSocket::bind(NAME_SERVER)?;
@@ -82,9 +93,16 @@ fn shut_in(mould: &Mould) -> anyhow::Result<[OwnedFd; 3]> {
         process::setrlimit(resource, Rlimit { current: limit, maximum: limit })?;
     }
     sys::reset_signals();
-    drop_capabilities().context("dropping capabilities")?;
-    let calls = mould.filters.install_for_tenant().context("filtering system calls")?;
+    let kept = template.map_or(CapabilitySet::empty(), |_| TEMPLATE_CAPABILITIES);
+    keep_capabilities(kept).context("dropping capabilities")?;
+    let calls = mould.filters.install_for_tenant(template.is_some()).context("filtering system calls")?;
     Ok([calls, name_server.into(), api.into()])
+}
+
+pub fn mount_proc() -> anyhow::Result<()> {
+    let flags = MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+    rustix::mount::mount("proc", "/proc", "proc", flags, c"subset=pid,hidepid=ptraceable")
+        .context("mounting /proc")
 }
 
 /// Maps nobody but the caller, who appears as `user` and `group`. `proc` is its folder in a writable `/proc`.
@@ -96,21 +114,26 @@ pub fn enter_user_namespace(proc: &File, others: UnshareFlags, user: u32, group:
     write_at(proc, "uid_map", &format!("{user} {outer_user} 1"))
 }
 
-/// For good: no program that is run afterwards can bring any back.
-pub fn drop_capabilities() -> io::Result<()> {
+/// Drops all the others for good. A program that is run afterwards has those that were kept, and can gain none.
+pub fn keep_capabilities(kept: CapabilitySet) -> io::Result<()> {
+    if !kept.is_empty() {
+        thread::set_capabilities(None, CapabilitySets { inheritable: kept, ..thread::capabilities(None)? })?;
+        kept.iter()
+            .try_for_each(|capability| thread::configure_capability_in_ambient_set(capability, true))?;
+    }
     for capability in (0..u64::BITS).map(|bit| CapabilitySet::from_bits_retain(1 << bit)) {
         match thread::remove_capability_from_bounding_set(capability) {
             Err(rustix::io::Errno::INVAL) => break,
             result => result?,
         }
     }
-    let none = CapabilitySet::empty();
-    thread::set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none })?;
+    thread::set_capabilities(None, CapabilitySets { effective: kept, permitted: kept, inheritable: kept })?;
     Ok(thread::set_no_new_privs(true)?)
 }
 
 /// Returns only if it fails.
-fn execute(launch: &Launch, channel: &UnixStream) -> io::Result<io::Error> {
+fn execute(launch: &Launch, channel: &UnixStream, requests: Option<&OwnedFd>) -> io::Result<io::Error> {
+    requests.map_or(Ok(()), |requests| sys::pass_on_as(requests, REQUESTS_FD))?;
     if !launch.uses_runtime_api {
         sys::pass_on_as(channel, CHANNEL_FD)?;
     }

@@ -1,5 +1,8 @@
 //! The processes that the worker starts: the guard here, then the spawners, then each sandbox's init.
 
+mod calls;
+mod clone_init;
+mod clone_spawner;
 mod egress;
 mod epoll;
 mod http;
@@ -25,6 +28,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+pub use clone_init::FAILED_CHECK;
 pub use egress::EgressPolicy;
 pub use init::can_give_out_user_ids;
 pub use root::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_DIR};
@@ -35,7 +39,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{self, PidfdFlags, Signal, WaitOptions};
 use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
-pub(crate) use spawners::Spawners;
+pub(crate) use spawners::{Order, Spawners};
 
 use crate::cgroup::Cgroup;
 use crate::image::Image;

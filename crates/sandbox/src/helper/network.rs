@@ -59,17 +59,15 @@ impl Network {
         Ok(Arc::new(Self { calls: Intercepted(calls), name_server, inner_namespace, policy, tenant }))
     }
 
-    pub fn calls(&self) -> BorrowedFd<'_> {
-        self.calls.0.as_fd()
+    pub fn calls(&self) -> &Intercepted {
+        &self.calls
     }
 
     pub fn name_server(&self) -> BorrowedFd<'_> {
         self.name_server.as_fd()
     }
 
-    pub fn take_call(self: &Arc<Self>) {
-        // The caller may have been killed meanwhile.
-        let Ok(call) = self.calls.next() else { return };
+    pub fn start_call(self: &Arc<Self>, call: libc::seccomp_notif) {
         let this = self.clone();
         if let Err(error) = thread::Builder::new().spawn(move || this.calls.answer(call.id, this.make(&call)))
         {

@@ -86,7 +86,11 @@ fn add_our_files() -> anyhow::Result<()> {
 }
 
 fn add_image(image: &Image) -> anyhow::Result<()> {
-    fs::write(place("/var/runtime/bootstrap.pyc")?, &image.python_bootstrap)?;
+    for (name, bytecode) in &image.python_modules {
+        fs::write(place(format!("{RUNTIME_DIR}/{name}.pyc"))?, bytecode)?;
+    }
+    let python_module = include_bytes!(concat!(env!("OUT_DIR"), "/python.so"));
+    fs::write(place("/var/runtime/_lanternfish_template.so")?, python_module)?;
     fs::write(place("/var/runtime/addon.node")?, include_bytes!(concat!(env!("OUT_DIR"), "/addon.node")))?;
     let tools =
         image.tools.iter().filter_map(|tool| Some((tool, Path::new("/usr/bin").join(tool.file_name()?))));

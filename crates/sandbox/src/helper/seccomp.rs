@@ -19,6 +19,8 @@ const ARCHITECTURE: u32 = 0xc000_00b7;
 
 pub struct Filters {
     tenant: Code,
+    /// Clones inherit it. Without capabilities they can do nothing with what it adds to the tenant's.
+    template: Code,
     pub init: Code,
 }
 
@@ -32,17 +34,21 @@ impl Filters {
         let routing = if_one_of(2, &[NETLINK_ROUTE], allow(), fail(EPROTONOSUPPORT));
         let routing = if_one_of(0, &[AF_NETLINK], routing, socket_kinds());
         let init_rules = [(SYS_setsockopt, picking_ports), (SYS_socket, routing)];
+        let intercepted = supervised.map(|call| (call, give(SECCOMP_RET_USER_NOTIF)));
+        let entering = if_one_of(1, &[CLONE_NEWPID, CLONE_NEWNS, CLONE_NEWNET], allow(), fail(EPERM));
         Self {
-            tenant: program(&supervised.map(|call| (call, give(SECCOMP_RET_USER_NOTIF))), &[]),
+            tenant: program(&intercepted, &[]),
+            template: program(&[&intercepted[..], &[(SYS_setns, entering)]].concat(), &[SYS_capset]),
             init: program(&init_rules, &[&supervised[..], &supervising].concat()),
         }
     }
 
     /// Returns the descriptor on which the supervised calls arrive.
-    pub fn install_for_tenant(&self) -> io::Result<OwnedFd> {
+    pub fn install_for_tenant(&self, is_template: bool) -> io::Result<OwnedFd> {
         // Without the second flag, a signal would make the caller repeat a call that init had already made.
         let flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-        Ok(sys::install_filter(&self.tenant, flags)?.expect("a listener was asked for"))
+        let filter = if is_template { &self.template } else { &self.tenant };
+        Ok(sys::install_filter(filter, flags)?.expect("a listener was asked for"))
     }
 }
 

@@ -13,12 +13,21 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Signal, WaitOptions};
 use rustix::thread::UnshareFlags;
+use serde::{Deserialize, Serialize};
 
 use super::{Mould, init};
 use crate::cgroup::Cgroup;
 use crate::{message, sys};
 
 pub(super) const COUNT: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    /// Init's, and an ordinary runtime's too.
+    pub cgroup: Cgroup,
+    /// Makes the runtime a template, in this cgroup.
+    pub template: Option<Cgroup>,
+}
 
 /// The worker's ends of their sockets.
 pub struct Spawners {
@@ -33,10 +42,10 @@ impl Spawners {
         Self { _lifeline: lifeline, orders, next: AtomicUsize::new(0) }
     }
 
-    /// Asks for an init in this cgroup, which will answer on `channel`. It may block.
-    pub fn order(&self, cgroup: &Cgroup, channel: BorrowedFd, output: BorrowedFd) -> io::Result<()> {
+    /// Asks for an init, which will answer on `channel`. It may block.
+    pub fn order(&self, order: &Order, channel: BorrowedFd, output: BorrowedFd) -> io::Result<()> {
         let spawner = &self.orders[self.next.fetch_add(1, Ordering::Relaxed) % COUNT];
-        message::send(spawner, cgroup, &[channel, output])
+        message::send(spawner, order, &[channel, output])
     }
 }
 
@@ -62,17 +71,17 @@ pub(super) fn keep(mould: &Mould, orders: &[OwnedFd], guard: &OwnedFd) {
 /// A spawner only forks. All else that waits for a kernel lock happens in its children.
 fn take_orders(mould: &Mould, orders: &OwnedFd) {
     sys::set_ignored(libc::SIGCHLD, true);
-    while let Ok((cgroup, [channel, output])) = message::receive(orders) {
+    while let Ok((order, [channel, output])) = message::receive(orders) {
         let mut channel = UnixStream::from(channel);
-        if let Err(error) = spawn(mould, &cgroup, &channel, output.as_fd()) {
+        if let Err(error) = spawn(mould, &order, &channel, output.as_fd()) {
             // The worker may have lost interest.
             let _ = channel.write_all(format!("starting a sandbox's init: {error}").as_bytes());
         }
     }
 }
 
-fn spawn(mould: &Mould, cgroup: &Cgroup, channel: &UnixStream, output: BorrowedFd) -> io::Result<()> {
+fn spawn(mould: &Mould, order: &Order, channel: &UnixStream, output: BorrowedFd) -> io::Result<()> {
     let keep = [mould.root.as_raw_fd(), channel.as_raw_fd(), output.as_raw_fd()];
-    let init = || init::run(mould, cgroup, channel, output);
-    sys::fork(UnshareFlags::NEWPID, Some(&cgroup.open_unified()?), &keep, init).map(drop)
+    let init = || init::run(mould, order, channel, output);
+    sys::fork(UnshareFlags::NEWPID, Some(&order.cgroup.open_unified()?), &keep, init).map(drop)
 }

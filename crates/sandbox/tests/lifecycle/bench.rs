@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use model::{Ending, Invocation, Node, NodeConfig, Outcome, RequestId, Role, Runtime, Topology, Version};
-use sandbox::{Machine, Output, Sandbox, StartError};
+use sandbox::{Folders, Machine, Output, OutputSink, Sandbox, StartError, Template, TemplateError};
 use serde_json::Value;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -20,6 +20,10 @@ pub struct Bench {
     pub dir: PathBuf,
     pub printed: Rc<RefCell<Vec<Line>>>,
     pub memory_mb: Cell<u32>,
+    /// If set, `start` makes a template and returns a clone of it.
+    pub clones_with_snap_start: Cell<Option<bool>>,
+    /// Names and contents, to go beside the handler's file.
+    pub other_files: RefCell<Vec<(&'static str, &'static str)>>,
 }
 
 impl Bench {
@@ -31,7 +35,14 @@ impl Bench {
 
     pub fn run_in(dir: &Path, test: impl AsyncFnOnce(&Bench)) {
         let machine = Machine::open(&config(dir)).unwrap();
-        let bench = Self { machine, dir: dir.into(), printed: Rc::default(), memory_mb: 128.into() };
+        let bench = Self {
+            machine,
+            dir: dir.into(),
+            printed: Rc::default(),
+            memory_mb: 128.into(),
+            clones_with_snap_start: None.into(),
+            other_files: RefCell::default(),
+        };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         tokio::task::LocalSet::new().block_on(&runtime, test(&bench));
     }
@@ -47,8 +58,51 @@ impl Bench {
         }
     }
 
-    /// The handler is `app.handler`, and the file's name decides the runtime.
+    pub async fn snap_start(&self, file: &str, source: &str) -> Result<Template, TemplateError> {
+        self.template(file, source, true).await
+    }
+
+    pub async fn template(
+        &self,
+        file: &str,
+        source: &str,
+        snap_start: bool,
+    ) -> Result<Template, TemplateError> {
+        let (version, code) = self.deploy(file, source);
+        let folders = Folders { code: &code, layers: None };
+        self.machine.build_template(&Version { snap_start, ..version }, folders, self.sink()).await
+    }
+
+    pub async fn clone_of(&self, template: &Template) -> Sandbox {
+        template
+            .start_clone(self.sink())
+            .await
+            .unwrap_or_else(|error| panic!("{error:?}: {:?}", self.printed))
+    }
+
+    pub fn sink(&self) -> OutputSink {
+        let printed = self.printed.clone();
+        Rc::new(move |output: Output| {
+            if let Output::Line { request_id, text } = output {
+                printed.borrow_mut().push((request_id, text.into()));
+            }
+        })
+    }
+
     async fn try_start(&self, file: &str, source: &str) -> Result<Sandbox, StartError> {
+        if let Some(snap_start) = self.clones_with_snap_start.get().filter(|_| file.ends_with(".py")) {
+            return match self.template(file, source, snap_start).await {
+                Ok(template) => template.start_clone(self.sink()).await,
+                Err(TemplateError::Start(error)) => Err(error),
+                Err(error) => panic!("{error}"),
+            };
+        }
+        let (version, code) = self.deploy(file, source);
+        self.machine.start(&version, Folders { code: &code, layers: None }, self.sink()).await
+    }
+
+    /// The handler is `app.handler`, and the file's name decides the runtime.
+    fn deploy(&self, file: &str, source: &str) -> (Version, PathBuf) {
         let code = self.dir.join(RequestId::random().to_string());
         fs::create_dir(&code).unwrap();
         // A copy, because a program can't be run while another test's forked child holds it open for writing.
@@ -57,6 +111,7 @@ impl Bench {
         for path in [code.join(file), code.clone()] {
             fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
         }
+        self.other_files.borrow().iter().for_each(|(name, text)| fs::write(code.join(name), text).unwrap());
         let runtime = match file.rsplit('.').next() {
             Some("py") => Runtime::Python,
             Some("js" | "mjs") => Runtime::Node,
@@ -72,13 +127,7 @@ impl Bench {
             tmp_mb: 16,
             ..Version::default()
         };
-        let printed = self.printed.clone();
-        let sink = Rc::new(move |output: Output| {
-            if let Output::Line { request_id, text } = output {
-                printed.borrow_mut().push((request_id, text.into()));
-            }
-        });
-        self.machine.start(&version, sandbox::Folders { code: &code, layers: None }, sink).await
+        (version, code)
     }
 }
 

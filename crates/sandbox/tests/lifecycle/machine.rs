@@ -33,17 +33,17 @@ const LEAVES_A_CHILD: &str = "import subprocess
 def handler(name, context):
     subprocess.Popen([name, '600'], executable='sleep', start_new_session=True)";
 
-fn unique_name() -> String {
+pub fn unique_name() -> String {
     model::RequestId::random().to_string()
 }
 
-fn process_named(name: &str) -> Option<PathBuf> {
+pub fn process_named(name: &str) -> Option<PathBuf> {
     let mut processes = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
     processes
         .find(|process| fs::read(process.join("cmdline")).is_ok_and(|line| line.starts_with(name.as_bytes())))
 }
 
-async fn cgroup_of(name: &str) -> PathBuf {
+pub async fn cgroup_of(name: &str) -> PathBuf {
     eventually("the child runs", || process_named(name).is_some()).await;
     let memberships = fs::read_to_string(process_named(name).unwrap().join("cgroup")).unwrap();
     let path = memberships.lines().find_map(|line| line.strip_prefix("0::/")).unwrap();
@@ -58,7 +58,7 @@ async fn with_a_child(bench: &Bench, name: &str) -> (sandbox::Sandbox, PathBuf) 
     (sandbox, cgroup_of(name).await)
 }
 
-fn is_frozen(cgroup: &Path) -> bool {
+pub fn is_frozen(cgroup: &Path) -> bool {
     fs::read_to_string(cgroup.join("cgroup.events")).unwrap().contains("frozen 1")
 }
 

@@ -1,12 +1,27 @@
 //! Real sandboxes from start to end, without a cluster. The attacks on them are in `tests/hostile`.
 
 mod bench;
+mod hostile_templates;
 mod machine;
 mod runtimes;
+mod templates;
 
 use libtest_mimic::Arguments;
 
 macro_rules! trials {
+    // Each test runs again in both kinds of clone, for the runtimes that have them.
+    (in_every_kind_of_sandbox: $($test:path),* $(,)?) => {
+        [(None, ""), (Some(false), " in a clone"), (Some(true), " with SnapStart")]
+            .into_iter()
+            .flat_map(|(clones, suffix)| [$(libtest_mimic::Trial::test(stringify!($test).to_owned() + suffix, move || {
+                $crate::bench::Bench::run(async |bench| {
+                    bench.clones_with_snap_start.set(clones);
+                    $test(bench).await
+                });
+                Ok(())
+            })),*])
+            .collect()
+    };
     ($($test:path),* $(,)?) => {
         vec![$(libtest_mimic::Trial::test(stringify!($test), || {
             $crate::bench::Bench::run($test);
@@ -19,6 +34,7 @@ pub(crate) use trials;
 fn main() {
     sandbox::enter_if_helper();
     machine::enter_if_worker();
-    let trials = runtimes::trials().into_iter().chain(machine::trials()).collect();
+    let trials = [runtimes::trials(), machine::trials(), templates::trials(), hostile_templates::trials()];
+    let trials = trials.into_iter().flatten().collect();
     libtest_mimic::run(&Arguments::from_args(), trials).exit();
 }

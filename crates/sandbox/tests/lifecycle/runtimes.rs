@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::bench::{Bench, PATIENCE, error_type, invocation, invoke, result};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
-    crate::trials![
+    crate::trials![in_every_kind_of_sandbox:
         every_kind_of_handler_echoes_small_and_large_events,
         a_node_handlers_first_answer_is_the_one_that_counts,
         handlers_see_their_context,

@@ -1,0 +1,126 @@
+//! A template and its clones, as one unit. It lives until the template and all of the clones have been dropped.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use crate::cgroup::OwnedCgroup;
+use crate::machine::Init;
+
+/// A clone's kernel structures are allocated before it joins its own cgroup, so the template is charged for them. This
+/// much is allowed for each, and more for its page tables in proportion to the function's memory.
+const OVERHEAD_BYTES_PER_CLONE: u64 = 1 << 20;
+const MEMORY_PER_PAGE_TABLE_BYTE: u64 = 256;
+/// A killed clone that takes longer than this to end is probably being held back by the template.
+const CLONE_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Cgroups {
+    /// Holds the other two, and one for each clone.
+    pub family: Arc<OwnedCgroup>,
+    /// The template's init and the clone spawner. Clones depend on that init, so it is never frozen.
+    pub helpers: Arc<OwnedCgroup>,
+    pub template: Arc<OwnedCgroup>,
+}
+
+impl Cgroups {
+    pub fn create(tenant: &Arc<OwnedCgroup>) -> anyhow::Result<Self> {
+        let family = tenant.add_family()?;
+        let (helpers, template) = (family.add_sandbox()?, family.add_sandbox()?);
+        // Every start and every connection waits for these, so they must not queue behind hundreds of busy clones.
+        helpers.raise_cpu_weight()?;
+        template.raise_cpu_weight()?;
+        Ok(Self { family, helpers, template })
+    }
+}
+
+pub(super) struct Family {
+    /// The template's. Its pid namespace contains those of the clones, so they all die with it.
+    pub init: Arc<Init>,
+    pub cgroups: Cgroups,
+    memory_bytes: u64,
+    clones: AtomicU64,
+    /// For how many clones the limits of the template and its helpers have room.
+    room_for_clones: Mutex<u64>,
+}
+
+impl Family {
+    pub fn new(init: Arc<Init>, cgroups: Cgroups, memory_mb: u32) -> Arc<Self> {
+        let memory_bytes = u64::from(memory_mb) << 20;
+        Arc::new(Self { init, cgroups, memory_bytes, clones: 0.into(), room_for_clones: 0.into() })
+    }
+
+    /// Makes a cgroup for one more clone. It blocks.
+    pub fn add_cgroup(&self) -> anyhow::Result<Arc<OwnedCgroup>> {
+        let mut room = self.room_for_clones.lock().expect("no builder panics");
+        let clones = self.clones.load(Relaxed);
+        if clones > *room {
+            let wanted = clones.next_power_of_two().max(4);
+            self.cgroups.helpers.raise_memory_limit(self.template_limit(wanted))?;
+            self.cgroups.template.raise_memory_limit(self.template_limit(wanted))?;
+            *room = wanted;
+        }
+        drop(room);
+        let cgroup = self.cgroups.family.add_sandbox()?;
+        cgroup.limit_memory(self.memory_bytes)?;
+        Ok(cgroup)
+    }
+
+    /// Kills the template's processes, and leaves the clones alone.
+    pub fn kill_template(&self) {
+        let cgroup = self.cgroups.template.clone();
+        // Without a runtime the worker is stopping, which kills everything.
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn_blocking(move || cgroup.kill());
+        }
+    }
+
+    fn template_limit(&self, clones: u64) -> u64 {
+        self.memory_bytes
+            + clones * (OVERHEAD_BYTES_PER_CLONE + self.memory_bytes / MEMORY_PER_PAGE_TABLE_BYTE)
+    }
+
+    /// A clone can leave memory behind by handing a descriptor to the template or a sibling. No live sandbox's limit
+    /// covers that memory, so the family as a whole is held to the sum of its limits. It blocks.
+    fn enforce_memory_limit(&self) {
+        let room = *self.room_for_clones.lock().expect("no builder panics");
+        let limit = 2 * self.template_limit(room) + self.clones.load(Relaxed) * self.memory_bytes;
+        match self.cgroups.family.shrink_to(limit) {
+            Ok(true) => {}
+            Ok(false) => self.init.kill(),
+            Err(error) => tracing::warn!("can't limit the memory of a template's clones: {error:#}"),
+        }
+    }
+}
+
+/// One clone's place in its family. Dropping it kills the clone.
+pub(crate) struct Membership {
+    family: Arc<Family>,
+    init: Arc<Init>,
+}
+
+impl Membership {
+    pub(super) fn new(family: Arc<Family>, init: Arc<Init>) -> Self {
+        family.clones.fetch_add(1, Relaxed);
+        Self { family, init }
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.init.kill();
+        let (family, init) = (self.family.clone(), self.init.clone());
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        runtime.spawn(async move {
+            // A pid namespace ends only when all of its processes have been reaped, even the template's children.
+            if timeout(CLONE_EXIT_TIMEOUT, init.ended()).await.is_err() {
+                family.kill_template();
+                init.ended().await;
+            }
+            family.clones.fetch_sub(1, Relaxed);
+            tokio::task::spawn_blocking(move || family.enforce_memory_limit());
+        });
+    }
+}

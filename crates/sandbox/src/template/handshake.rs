@@ -1,0 +1,119 @@
+//! The worker's part in making one clone: it lends the clone its cgroups, and checks that they were used properly.
+//!
+//! The other part is [the clone's init](crate::helper). The template can stop or kill that process, so every
+//! timeout is enforced here.
+
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream as BlockingStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use tokio::net::UnixStream;
+use tokio::time::{sleep, timeout};
+
+use super::family::{Family, Membership};
+use crate::cgroup::{Loan, OwnedCgroup};
+use crate::helper::FAILED_CHECK;
+use crate::machine::{Init, Machine, receipt};
+use crate::output::Log;
+use crate::{inlet, message, sys};
+
+/// How long tenant code may hold the cgroup files. An ordinary clone needs less than a millisecond of CPU.
+const LOAN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A process that the worker is starting holds copies of the worker's descriptors for a moment.
+const RETURN_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a failed clone may take to die before its whole family is killed.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A clone that has passed every check. It waits for the name of its log stream.
+pub(super) struct Checked {
+    pub init: Arc<Init>,
+    pub membership: Membership,
+    pub channel: UnixStream,
+    pub output: BlockingStream,
+    pub cgroup: Arc<OwnedCgroup>,
+}
+
+/// This must be run to its end, or a hostile template could keep what it was lent.
+pub(super) async fn make_clone(
+    machine: &Machine,
+    family: &Arc<Family>,
+    spawner: &OwnedFd,
+) -> anyhow::Result<Checked> {
+    let (channel, far_channel) = UnixStream::pair()?;
+    let far_channel = far_channel.into_std()?;
+    far_channel.set_nonblocking(false)?;
+    let (output, far_output) = Log::pair()?;
+    message::send_bytes(spawner, &[0], &[far_channel.as_fd(), far_output.as_fd()])
+        .context("the template has ended")?;
+    drop((far_channel, far_output));
+
+    let builder = family.clone();
+    let build = machine.build_cgroups(move || {
+        let cgroup = builder.add_cgroup()?;
+        Ok((cgroup.lend()?, cgroup))
+    });
+    let (((loan, files), cgroup), init) = tokio::try_join!(build, receipt(&channel))?;
+    let init = Arc::new(Init::new(init.context("the clone's init did not name itself")?)?);
+    let membership = Membership::new(family.clone(), init.clone());
+
+    let lent = message::send_bytes(&channel, &[0], &files.iter().map(AsFd::as_fd).collect::<Vec<_>>());
+    drop(files);
+    let checked = async {
+        lent.context("the clone's init has ended")?;
+        check(&channel, &init, &cgroup, &loan).await
+    };
+    if let Err(error) = checked.await {
+        drop((membership, channel));
+        clean_up(family, cgroup, &loan).await;
+        return Err(error);
+    }
+    inlet::refuse_descriptors(&channel);
+    Ok(Checked { init, membership, channel, output, cgroup })
+}
+
+async fn check(
+    channel: &UnixStream,
+    init: &Init,
+    cgroup: &Arc<OwnedCgroup>,
+    loan: &Loan,
+) -> anyhow::Result<()> {
+    let clone = receipt(channel).await?.context("the clone's init did not name the clone")?;
+    timeout(LOAN_TIMEOUT, receipt(channel)).await.context("waiting for a clone to enter its sandbox")??;
+    if timeout(RETURN_TIMEOUT, until_returned(loan)).await.is_err() && !loan.is_returned() {
+        bail!("{FAILED_CHECK}it kept the files of its cgroups open");
+    }
+    let (cgroup, pidfds): (_, [RawFd; 2]) = (cgroup.clone(), [init.as_fd().as_raw_fd(), clone.as_raw_fd()]);
+    let is_alone = move || cgroup.holds_only(&[sys::pid_of(pidfds[0])?, sys::pid_of(pidfds[1])?]);
+    ensure!(
+        tokio::task::spawn_blocking(is_alone).await??,
+        "{FAILED_CHECK}it is not alone in its own cgroups"
+    );
+    Ok(())
+}
+
+/// After a failure, the siblings are spared if killing the clone and the template brings back all that was lent.
+async fn clean_up(family: &Family, cgroup: Arc<OwnedCgroup>, loan: &Loan) {
+    family.kill_template();
+    let until_empty = async {
+        until_returned(loan).await;
+        loop {
+            let cgroup = cgroup.clone();
+            let emptied = move || cgroup.kill().and_then(|()| cgroup.holds_only(&[]));
+            if let Ok(Ok(true)) = tokio::task::spawn_blocking(emptied).await {
+                return;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    if timeout(CLEANUP_TIMEOUT, until_empty).await.is_err() {
+        family.init.kill();
+    }
+}
+
+async fn until_returned(loan: &Loan) {
+    while !loan.is_returned() {
+        sleep(Duration::from_millis(2)).await;
+    }
+}

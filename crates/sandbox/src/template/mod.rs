@@ -1,0 +1,161 @@
+//! Templates, as the worker sees them: a runtime that is initialized once, and of which new sandboxes are forks.
+//!
+//! ```text
+//! init                 the template's pid 1; forwards each clone's intercepted calls to that clone's init
+//! ├─ template          the tenant's code; forks into the namespaces that it is sent
+//! └─ clone spawner
+//!    └─ clone's init   pid 1 of one clone; builds its namespaces, makes its connections
+//!       └─ clone       a fork of the template
+//! ```
+
+mod family;
+mod handshake;
+
+use std::cell::{Cell, RefCell};
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use family::Family;
+pub(crate) use family::{Cgroups, Membership};
+use model::{Runtime, Version};
+use tokio::sync::Semaphore;
+
+use crate::helper::FAILED_CHECK;
+use crate::launch::{self, Folders};
+use crate::machine::Machine;
+use crate::{OutputSink, Sandbox, StartError, message};
+
+/// A template forks one clone at a time. Until a clone has moved out, it counts towards the template's limit on pids.
+const MAX_CONCURRENT_HANDSHAKES: usize = 16;
+/// The template uses up to one core, and its newest clones run in its cgroup for a moment.
+const MIN_CPU_CAP_CORES: f64 = 2.0;
+
+/// Makes sandboxes of one function version. It is frozen while it is idle. Dropping it kills it, but not its clones.
+pub struct Template(Rc<Inner>);
+
+struct Inner {
+    machine: Machine,
+    version: Version,
+    process: RefCell<Sandbox>,
+    family: Arc<Family>,
+    /// The clone spawner's socket. It never blocks.
+    spawner: OwnedFd,
+    handshakes: Arc<Semaphore>,
+    /// A handshake has failed, so the template can't be trusted with another.
+    has_failed: Cell<bool>,
+    failed_check: RefCell<Option<String>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TemplateError {
+    #[error(transparent)]
+    Start(#[from] StartError),
+    /// The function may still work in ordinary sandboxes. The reason is a phrase, which tenant code may have written.
+    #[error("the function can't be cloned safely: {0}")]
+    NotCloneable(String),
+}
+
+impl Machine {
+    /// With `SnapStart` the template imports the handler. Without, it runs no tenant code, and each clone imports it.
+    /// Dropping the future kills the template.
+    pub async fn build_template(
+        &self,
+        version: &Version,
+        folders: Folders<'_>,
+        sink: OutputSink,
+    ) -> Result<Template, TemplateError> {
+        if version.runtime != Runtime::Python {
+            return Err(TemplateError::NotCloneable(format!("{} has no templates", version.runtime.name())));
+        }
+        let launch = async {
+            let (spawner, far_spawner) = message::packet_pair()?;
+            rustix::io::ioctl_fionbio(&spawner, true)?;
+            let (blank, cgroups) = self.prepare_template(version.tenant, far_spawner).await?;
+            let family = Family::new(blank.init(), cgroups, version.memory_mb);
+            Ok((blank.launch(version, folders, sink, MIN_CPU_CAP_CORES).await?, family, spawner))
+        };
+        let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
+        process.await_template_init().await?;
+        Ok(Template(Rc::new(Inner {
+            machine: self.clone(),
+            version: version.clone(),
+            process: process.into(),
+            family,
+            spawner,
+            handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES).into(),
+            has_failed: false.into(),
+            failed_check: None.into(),
+        })))
+    }
+}
+
+impl Template {
+    /// Returns once the clone is ready for an invoke. Many may be under way, and dropping the future kills that clone.
+    /// After [`StartError::Platform`], an ordinary start may still succeed.
+    pub async fn start_clone(&self, sink: OutputSink) -> Result<Sandbox, StartError> {
+        let began = crate::now();
+        let permit = self.0.handshakes.clone().acquire_owned().await.expect("it is never closed");
+        if !self.is_usable() {
+            return Err(anyhow!("the template has ended").into());
+        }
+        let inner = self.0.clone();
+        let handshake = tokio::task::spawn_local(async move {
+            inner.process.borrow().ward().wake();
+            let checked = handshake::make_clone(&inner.machine, &inner.family, &inner.spawner).await;
+            if let Err(error) = &checked {
+                inner.retire(error);
+            }
+            drop(permit);
+            if inner.handshakes.available_permits() == MAX_CONCURRENT_HANDSHAKES {
+                inner.process.borrow().ward().rest();
+            }
+            checked
+        });
+        let clone = handshake.await.context("the worker is stopping")??;
+
+        let version = &self.0.version;
+        message::send(&clone.channel, &launch::log_stream_name(version), &[])
+            .context("the clone has ended")?;
+        let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
+        let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, sink, ward)?;
+        sandbox.set_membership(clone.membership);
+        sandbox.await_init().await.map_err(StartError::Init)?;
+        if version.snap_start {
+            sandbox.set_restore_duration(crate::now() - began);
+        }
+        Ok(sandbox)
+    }
+
+    /// False once it has died, or has failed to make a clone.
+    pub fn is_usable(&self) -> bool {
+        !self.0.has_failed.get() && self.0.process.borrow_mut().is_usable()
+    }
+
+    /// Why it can't be cloned safely, if one of its clones has failed a check. A new template would do no better.
+    pub fn not_cloneable_reason(&self) -> Option<String> {
+        self.0.failed_check.borrow().clone()
+    }
+
+    /// Includes the pages that clones share with it, and which they keep in use after it has been dropped.
+    pub fn memory_bytes(&self) -> u64 {
+        self.0.process.borrow().memory_bytes() + self.0.family.cgroups.helpers.memory_bytes().unwrap_or(0)
+    }
+}
+
+impl Inner {
+    fn retire(&self, error: &anyhow::Error) {
+        self.has_failed.set(true);
+        self.family.kill_template();
+        if error.to_string().starts_with(FAILED_CHECK) {
+            self.failed_check.borrow_mut().get_or_insert_with(|| error.to_string());
+        }
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.family.kill_template();
+    }
+}

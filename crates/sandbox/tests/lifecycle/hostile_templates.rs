@@ -1,0 +1,122 @@
+//! A template runs the tenant's code, so it may cheat at every step of making a clone.
+
+use model::Ending;
+use sandbox::{StartError, Template};
+use serde_json::json;
+
+use crate::bench::{Bench, PATIENCE, eventually, invoke, result};
+
+const SOURCE: &str = include_str!("../../../../tests/functions/hostile/template.py");
+
+pub fn trials() -> Vec<libtest_mimic::Trial> {
+    crate::trials![
+        a_clone_that_cheats_is_refused_and_its_siblings_are_spared,
+        a_clone_that_stalls_does_not_interrupt_a_busy_sibling,
+        a_template_that_never_forks_is_given_up,
+        a_family_that_keeps_a_cgroup_file_is_killed,
+        a_templates_capabilities_reach_nothing_but_its_clones,
+        a_template_cannot_keep_a_killed_clone_from_ending,
+        memory_that_dead_clones_left_with_the_template_is_limited,
+    ]
+}
+
+async fn cheating(bench: &Bench, cheat: &str, honest_clones: u32) -> Template {
+    let source =
+        format!("import os; os.environ.update(CHEAT={cheat:?}, HONEST_CLONES='{honest_clones}')\n{SOURCE}");
+    bench.snap_start("app.py", &source).await.unwrap()
+}
+
+async fn assert_next_clone_fails(bench: &Bench, template: &Template) {
+    let started = template.start_clone(bench.sink()).await;
+    assert!(matches!(started, Err(StartError::Platform(_))) && !template.is_usable());
+}
+
+async fn a_clone_that_cheats_is_refused_and_its_siblings_are_spared(bench: &Bench) {
+    for (cheat, reason) in [
+        ("keeps capabilities", "kept its capabilities"),
+        ("stays in the session", "stayed in the template's session"),
+        ("stays in the network", "did not enter its namespaces"),
+        ("claims to be init", "not in its own pid namespace"),
+        ("claims to be another", "kept its capabilities"),
+        ("joins no cgroup", "not alone in its own cgroups"),
+        ("skips one cgroup", "not alone in its own cgroups"),
+        ("moves itself in", "not alone in its own cgroups"),
+        ("hides a copy", "kept the files of its cgroups open"),
+    ] {
+        let template = cheating(bench, cheat, 1).await;
+        let mut sibling = bench.clone_of(&template).await;
+        assert_next_clone_fails(bench, &template).await;
+        let found = template.not_cloneable_reason();
+        assert!(found.as_ref().is_some_and(|found| found.contains(reason)), "{cheat}: {found:?}");
+        result(&invoke(&mut sibling, json!({})).await);
+    }
+    let template = cheating(bench, "forks in its own namespace", 0).await;
+    assert_next_clone_fails(bench, &template).await;
+    assert!(template.not_cloneable_reason().unwrap().contains("not in its own pid namespace"));
+}
+
+async fn a_clone_that_stalls_does_not_interrupt_a_busy_sibling(bench: &Bench) {
+    let template = cheating(bench, "stalls", 1).await;
+    let mut sibling = bench.clone_of(&template).await;
+    let (outcome, ()) =
+        tokio::join!(invoke(&mut sibling, json!({"nap": 4})), assert_next_clone_fails(bench, &template));
+    result(&outcome);
+    // An overloaded machine would look the same, so another template may be tried.
+    assert_eq!(template.not_cloneable_reason(), None);
+    result(&invoke(&mut sibling, json!({})).await);
+}
+
+async fn a_template_that_never_forks_is_given_up(bench: &Bench) {
+    assert_next_clone_fails(bench, &cheating(bench, "never forks", 0).await).await;
+}
+
+async fn a_family_that_keeps_a_cgroup_file_is_killed(bench: &Bench) {
+    // The sibling shares the socket, so the file stays open when the clone and the template are killed.
+    let attack = async |cheat| {
+        let template = cheating(bench, cheat, 1).await;
+        let mut sibling = bench.clone_of(&template).await;
+        assert_next_clone_fails(bench, &template).await;
+        eventually("the sibling is dead", || !sibling.is_usable()).await;
+    };
+    tokio::join!(attack("hides a copy in a socket"), attack("stalls with a copy in a socket"));
+}
+
+async fn a_templates_capabilities_reach_nothing_but_its_clones(bench: &Bench) {
+    let mut clone = bench.clone_of(&cheating(bench, "attacks", 0).await).await;
+    let expected = json!({
+        "type": "snap-start",
+        "helpers found": true,
+        "entering the helpers' namespaces": ["EPERM"],
+        "entering its own mounts again": "EPERM",
+        "entering a user namespace": "EPERM",
+        "entering any kind of namespace": "EPERM",
+        "mounting": "EPERM",
+        "unmounting": "EPERM",
+        "changing root": "EPERM",
+        "making namespaces": "EPERM",
+        "naming the host": "EPERM",
+        "gaining capabilities": "EPERM",
+    });
+    assert_eq!(result(&invoke(&mut clone, json!({})).await), expected);
+}
+
+async fn a_template_cannot_keep_a_killed_clone_from_ending(bench: &Bench) {
+    let template = cheating(bench, "leaves a zombie", 0).await;
+    let clone = bench.clone_of(&template).await;
+    tokio::time::timeout(PATIENCE, clone.destroy()).await.unwrap();
+    eventually("the template was killed for it", || !template.is_usable()).await;
+}
+
+async fn memory_that_dead_clones_left_with_the_template_is_limited(bench: &Bench) {
+    let template = cheating(bench, "none", 0).await;
+    for _ in 0..10 {
+        let Ok(mut clone) = template.start_clone(bench.sink()).await else { break };
+        let outcome = invoke(&mut clone, json!({"leave_mb": 100})).await;
+        clone.destroy().await;
+        if outcome.ending != Ending::Success {
+            break;
+        }
+    }
+    eventually("the template is dead", || !template.is_usable()).await;
+    eventually("the memory is free", || bench.machine.memory().sandboxes < 100 << 20).await;
+}

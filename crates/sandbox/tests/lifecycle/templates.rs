@@ -1,0 +1,256 @@
+//! Clones share what their template had at the start, and nothing afterwards.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use model::Invocation;
+use sandbox::{StartError, TemplateError};
+use serde_json::{Value, json};
+
+use crate::bench::{Bench, PATIENCE, error_type, eventually, invocation, invoke, result};
+use crate::machine::{cgroup_of, is_frozen, process_named, unique_name};
+
+pub fn trials() -> Vec<libtest_mimic::Trial> {
+    crate::trials![
+        only_with_snap_start_do_clones_share_one_import,
+        a_template_without_snap_start_never_runs_a_module_that_shadows_a_standard_one,
+        hooks_run_in_lambdas_order_and_their_errors_are_named,
+        the_first_invoke_of_a_clone_reports_its_restore_duration,
+        clones_do_not_repeat_one_anothers_random_values,
+        each_clone_has_its_own_copy_of_files_and_descriptors,
+        each_clone_has_its_own_processes_and_loopback,
+        a_template_that_cannot_be_cloned_says_why,
+        clones_outlive_their_template_and_then_nothing_is_left,
+        an_idle_template_is_frozen_while_its_clones_still_connect,
+        a_start_that_is_abandoned_does_no_harm,
+        a_small_template_has_hundreds_of_clones,
+    ]
+}
+
+/// Runs the event as Python, after `setup` has run at import.
+fn evaluating(setup: &str) -> String {
+    format!("{setup}\ndef handler(event, context): return eval(event)")
+}
+
+async fn eval(sandbox: &mut sandbox::Sandbox, expression: &str) -> Value {
+    result(&invoke(sandbox, json!(expression)).await)
+}
+
+async fn only_with_snap_start_do_clones_share_one_import(bench: &Bench) {
+    let source = evaluating("import os, uuid\nID, SEEN = uuid.uuid4().hex, []\nprint('imported', end='')");
+    for (snap_start, imports, kind) in [(true, 1, "snap-start"), (false, 3, "on-demand")] {
+        let template = bench.template("app.py", &source, snap_start).await.unwrap();
+        let mut ids = HashSet::new();
+        for _ in 0..3 {
+            let mut clone = bench.clone_of(&template).await;
+            ids.insert(eval(&mut clone, "ID").await);
+            assert_eq!(eval(&mut clone, "SEEN.append(1) or SEEN").await, json!([1]));
+            assert_eq!(eval(&mut clone, "os.environ['AWS_LAMBDA_INITIALIZATION_TYPE']").await, kind);
+        }
+        assert_eq!((ids.len(), bench.printed.take().len()), (imports, imports));
+    }
+}
+
+async fn a_template_without_snap_start_never_runs_a_module_that_shadows_a_standard_one(bench: &Bench) {
+    let source = "import json\ndef handler(event, context): return json.NAME";
+    bench.other_files.borrow_mut().push(("json.py", "print('imported'); NAME = 'mine'"));
+    let template = bench.template("app.py", source, false).await.unwrap();
+    assert_eq!(bench.printed.take(), []);
+    assert_eq!(eval(&mut bench.clone_of(&template).await, "").await, "mine");
+}
+
+async fn hooks_run_in_lambdas_order_and_their_errors_are_named(bench: &Bench) {
+    let hooks =
+        "from snapshot_restore_py import register_before_snapshot as before, register_after_restore as after";
+    let source = format!("{hooks}\nRAN = []\nfor n in 1, 2: before(RAN.append, -n); after(RAN.append, n)");
+    let template = bench.snap_start("app.py", &evaluating(&source)).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(eval(&mut bench.clone_of(&template).await, "RAN").await, json!([-2, -1, 1, 2]));
+    }
+    assert_eq!(eval(&mut bench.start("app.py", &evaluating(&source)).await, "RAN").await, json!([]));
+
+    for (setup, expected) in
+        [("before(int, 'x')", "Runtime.BeforeSnapshotError"), ("1 / 0", "ZeroDivisionError")]
+    {
+        let built = bench.snap_start("app.py", &evaluating(&format!("{hooks}\n{setup}"))).await;
+        let Err(TemplateError::Start(StartError::Init(outcome))) = built else { panic!("{setup}") };
+        assert_eq!(error_type(&outcome), expected);
+    }
+    let template =
+        bench.snap_start("app.py", &evaluating(&format!("{hooks}\nafter(int, 'x')"))).await.unwrap();
+    let Err(StartError::Init(outcome)) = template.start_clone(bench.sink()).await else { panic!() };
+    assert_eq!(error_type(&outcome), "Runtime.AfterRestoreError");
+    assert!(template.is_usable());
+}
+
+async fn the_first_invoke_of_a_clone_reports_its_restore_duration(bench: &Bench) {
+    let mut clone = bench.clone_of(&bench.snap_start("app.py", &evaluating("")).await.unwrap()).await;
+    for is_first in [true, false] {
+        let sent = Invocation { wants_log_tail: true, ..invocation(json!("1")) };
+        let tail = clone.invoke(&sent, sandbox::now() + PATIENCE).await.log_tail.unwrap();
+        assert_eq!(String::from_utf8_lossy(&tail).contains("MB\tRestore Duration: "), is_first);
+    }
+}
+
+async fn clones_do_not_repeat_one_anothers_random_values(bench: &Bench) {
+    let source = "import os, random, secrets, ssl, tempfile, uuid
+def draw():
+    return [random.random(), uuid.uuid4().hex, uuid.uuid1().node, secrets.token_hex(), ssl.RAND_bytes(16).hex(),
+        tempfile.mktemp(), os.environ['AWS_LAMBDA_LOG_STREAM_NAME']]
+draw()";
+    let template = bench.snap_start("app.py", &evaluating(source)).await.unwrap();
+    let mut seen = HashSet::new();
+    for _ in 0..20 {
+        let mut clone = bench.clone_of(&template).await;
+        let values = eval(&mut clone, "draw()").await.as_array().unwrap().clone();
+        assert_eq!(eval(&mut clone, "context.log_stream_name").await, values[6]);
+        for value in values {
+            assert!(seen.insert(value.clone()), "{value} was repeated");
+        }
+    }
+}
+
+async fn each_clone_has_its_own_copy_of_files_and_descriptors(bench: &Bench) {
+    let setup = "import asyncio, os, pathlib
+os.makedirs('/tmp/a/b'); os.chdir('/tmp/a'); os.symlink('b/log', 'link')
+log = open('b/log', 'w', buffering=1); log.write('import\\n'); os.chmod('b/log', 0o640)
+code = open(__file__, 'rb', buffering=0); code.read(7)
+reader, writer = os.pipe(); os.write(writer, b'x')
+output, loop = os.dup(1), asyncio.new_event_loop()";
+    let template = bench.snap_start("app.py", &evaluating(setup)).await.unwrap();
+    let mut clones = [bench.clone_of(&template).await, bench.clone_of(&template).await];
+    for clone in &mut clones {
+        assert_eq!(
+            eval(clone, "log.write('invoke\\n') and pathlib.Path('link').read_text()").await,
+            "import\ninvoke\n"
+        );
+        assert_eq!(eval(clone, "os.stat('/tmp/a/b/log').st_mode & 0o777").await, 0o640);
+        assert_eq!(eval(clone, "code.read(7).decode()").await, "asyncio");
+        assert_eq!(
+            eval(clone, "[os.read(reader, 9).decode(), os.write(writer, b'left')]").await,
+            json!(["x", 4])
+        );
+        // A thread wakes the loop through its pair of sockets and its epoll set.
+        assert_eq!(eval(clone, "loop.run_until_complete(asyncio.to_thread(int, '7'))").await, 7);
+        eval(clone, "os.write(output, b'printed')").await;
+        assert!(matches!(&bench.printed.take()[..], [(Some(_), line)] if line == "printed"));
+    }
+}
+
+async fn each_clone_has_its_own_processes_and_loopback(bench: &Bench) {
+    let setup = "import os, signal, socket
+kept = []
+def serve_and_connect():
+    kept.extend([socket.create_server(('127.0.0.1', 8000)), socket.create_server('/tmp/door', family=socket.AF_UNIX)])
+    socket.create_connection(('127.0.0.1', 8000)); socket.socket(socket.AF_UNIX).connect('/tmp/door')";
+    let template = bench.snap_start("app.py", &evaluating(setup)).await.unwrap();
+    let (mut first, mut second) = (bench.clone_of(&template).await, bench.clone_of(&template).await);
+    for clone in [&mut first, &mut second] {
+        eval(clone, "serve_and_connect()").await;
+        assert_eq!(
+            eval(clone, "[int(p) for p in os.listdir('/proc') if p.isdigit()] == [os.getpid()]").await,
+            true
+        );
+    }
+    let killed = invoke(&mut first, json!("os.kill(0, signal.SIGKILL)")).await;
+    assert_eq!(error_type(&killed), "Runtime.ExitError");
+    assert_eq!(
+        error_type(&invoke(&mut second, json!("os.kill(-1, signal.SIGKILL)")).await),
+        "ProcessLookupError"
+    );
+    bench.clone_of(&template).await;
+}
+
+async fn a_template_that_cannot_be_cloned_says_why(bench: &Bench) {
+    let imports =
+        "import ctypes, mmap, os, socket, subprocess, tempfile, threading, time; libc = ctypes.CDLL(None)";
+    for (setup, expected) in [
+        ("threading.Thread(target=time.sleep, args=[600], name='poller').start()", "still running (poller)"),
+        (
+            "libc.pthread_create(ctypes.byref(ctypes.c_long()), None, libc.pause, None)",
+            "native library started a thread",
+        ),
+        ("child = subprocess.Popen(['sleep', '600'])", "a process that is still running (/usr/bin/sleep)"),
+        ("server = socket.create_server(('127.0.0.1', 0))", "a socket open"),
+        (
+            "os.dup2(socket.create_server(('127.0.0.1', 8000)).detach(), 9); os.closerange(5, 9)\n\
+             client = socket.create_connection(('127.0.0.1', 8000))",
+            "a connection open (to 127.0.0.1, port 8000)",
+        ),
+        ("shared = mmap.mmap(-1, 4096)", "shared memory"),
+        ("file = tempfile.TemporaryFile()", "can't be reopened"),
+        ("os.mkfifo('/tmp/queue')", "can't be copied (queue)"),
+    ] {
+        let built = bench.snap_start("app.py", &evaluating(&format!("{imports}\n{setup}"))).await;
+        let Err(TemplateError::NotCloneable(reason)) = built else {
+            panic!("{setup}: {:?}", built.map(drop))
+        };
+        assert!(reason.contains(expected), "{reason}");
+    }
+    let garbage = "import socket\ncycle = [socket.socket()]; cycle.append(cycle); del cycle";
+    bench.snap_start("app.py", &evaluating(garbage)).await.unwrap();
+}
+
+const CONNECTS: &str = "import socket, subprocess
+def connect():
+    with socket.create_server(('127.0.0.1', 0)) as server: socket.create_connection(server.getsockname())
+def leave_child(name): subprocess.Popen([name, '600'], executable='sleep')";
+
+async fn clones_outlive_their_template_and_then_nothing_is_left(bench: &Bench) {
+    let (template, name) = (bench.snap_start("app.py", &evaluating(CONNECTS)).await.unwrap(), unique_name());
+    let mut clone = bench.clone_of(&template).await;
+    eval(&mut clone, &format!("leave_child({name:?})")).await;
+    let family = cgroup_of(&name).await.parent().unwrap().to_owned();
+    let populated = || {
+        let events =
+            std::fs::read_dir(&family).unwrap().flatten().map(|child| child.path().join("cgroup.events"));
+        events.flat_map(std::fs::read_to_string).filter(|events| events.contains("populated 1")).count()
+    };
+    assert_eq!(populated(), 3);
+
+    drop(template);
+    eventually("the template is dead", || populated() == 2).await;
+    eval(&mut clone, "connect()").await;
+    drop(clone);
+    eventually("all is gone", || process_named(&name).is_none() && !family.exists()).await;
+}
+
+async fn an_idle_template_is_frozen_while_its_clones_still_connect(bench: &Bench) {
+    let (template, name) = (bench.snap_start("app.py", &evaluating(CONNECTS)).await.unwrap(), unique_name());
+    assert!((1 << 20..128 << 20).contains(&template.memory_bytes()));
+    let mut clone = bench.clone_of(&template).await;
+    eval(&mut clone, &format!("leave_child({name:?})")).await;
+    let family = cgroup_of(&name).await.parent().unwrap().to_owned();
+    let children = || std::fs::read_dir(&family).unwrap().flatten().map(|child| child.path());
+    let frozen = || children().filter(|child| child.is_dir() && is_frozen(child)).count();
+
+    eventually("the template and the clone are frozen", || frozen() == 2).await;
+    eval(&mut clone, "connect()").await;
+    eval(&mut bench.clone_of(&template).await, "connect()").await;
+
+    bench.machine.kill_all_at(Some(sandbox::now()));
+    eventually("both are dead", || !template.is_usable() && !clone.is_usable()).await;
+}
+
+async fn a_start_that_is_abandoned_does_no_harm(bench: &Bench) {
+    let template = bench.snap_start("app.py", &evaluating("")).await.unwrap();
+    for milliseconds in (0..8).cycle().take(40) {
+        let _ = tokio::time::timeout(Duration::from_millis(milliseconds), template.start_clone(bench.sink()))
+            .await;
+    }
+    assert_eq!(eval(&mut bench.clone_of(&template).await, "1").await, 1);
+}
+
+/// The template is charged for part of each clone, and has a limit on pids.
+async fn a_small_template_has_hundreds_of_clones(bench: &Bench) {
+    bench.memory_mb.set(128);
+    let template = bench.snap_start("app.py", &evaluating("HOARD = b'x' * (100 << 20)")).await.unwrap();
+    let mut clones = Vec::new();
+    for _ in 0..100 {
+        let start = || bench.clone_of(&template);
+        clones.extend(<[_; 3]>::from(tokio::join!(start(), start(), start())));
+    }
+    for clone in &mut clones {
+        assert_eq!(eval(clone, "len(HOARD) >> 20").await, 100);
+    }
+}

@@ -1,0 +1,201 @@
+// A fork shares its parent's open files, with their offsets and contents. So the template records what each of its
+// descriptors is, and a clone makes a new one like it under the same number. A connection can't be made again.
+#include <arpa/inet.h>
+#include <dirent.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include "internal.h"
+
+// The sandbox's limit on open files.
+#define MAX_FILES 1024
+
+struct file {
+  enum { OUTPUT, DUPLICATE, PATH, EPOLL, EVENTFD, PIPE, SOCKET } kind;
+  int fd, flags, close_on_exec;
+  struct stat status;
+  // The other end of a pipe or a pair of sockets, or what a duplicate is a copy of.
+  struct file *other;
+  char *path;
+  // A path's offset, an eventfd's count, or a socket's type.
+  unsigned long long number;
+  // What a pipe holds. libuv keeps a byte in one as a lock.
+  char unread[64];
+  int unread_length;
+};
+
+struct watch {
+  int epoll, fd;
+  struct epoll_event event;
+};
+
+static struct file files[MAX_FILES], *files_end = files;
+static struct watch watches[MAX_FILES], *watches_end;
+static struct stat output_status;
+
+// The library is loaded before the tenant's code can redirect its output.
+__attribute__((constructor)) static void remember_output(void) { fstat(STDERR_FILENO, &output_status); }
+
+static bool is_same_inode(const struct stat *one, const struct stat *other) {
+  return one->st_dev == other->st_dev && one->st_ino == other->st_ino;
+}
+
+static const char *record_fdinfo(struct file *file) {
+  char line[256];
+  snprintf(line, sizeof line, "/proc/self/fdinfo/%d", file->fd);
+  FILE *info = fopen(line, "re");
+  MUST(info);
+  while (watches_end < watches + MAX_FILES && fgets(line, sizeof line, info)) {
+    int fd;
+    unsigned events;
+    unsigned long long data;
+    sscanf(line, "eventfd-count: %llx", &file->number);
+    if (sscanf(line, "tfd: %d events: %x data: %llx", &fd, &events, &data) == 3)
+      *watches_end++ = (struct watch){file->fd, fd, {events, {.u64 = data}}};
+  }
+  fclose(info);
+  return watches_end < watches + MAX_FILES ? NULL : "it is watching too many descriptors";
+}
+
+static const char *record_socket(struct file *file) {
+  struct sockaddr_storage peer = {0};
+  socklen_t length = sizeof peer;
+  if (getpeername(file->fd, (struct sockaddr *)&peer, &length)) return "it has a socket open";
+  if (peer.ss_family != AF_UNIX) {
+    struct sockaddr_in *v4 = (void *)&peer;
+    struct sockaddr_in6 *v6 = (void *)&peer;
+    char address[INET6_ADDRSTRLEN] = "";
+    inet_ntop(peer.ss_family, peer.ss_family == AF_INET ? (void *)&v4->sin_addr : &v6->sin6_addr, address, sizeof address);
+    return refusal("it has a connection open (to %s, port %d)", address, ntohs(v4->sin_port));
+  }
+  int type, unread;
+  length = sizeof type;
+  MUST(!getsockopt(file->fd, SOL_SOCKET, SO_TYPE, &type, &length));
+  file->number = type;
+  return ioctl(file->fd, FIONREAD, &unread) || unread ? "it has a socket open, with unread data" : NULL;
+}
+
+static const char *record(int fd) {
+  char link[32], name[PATH_MAX] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  struct stat status;
+  MUST(readlink(link, name, sizeof name - 1) > 0 && !fstat(fd, &status));
+  // The sandbox's only devices are null, zero and the random ones, which keep no state.
+  if (S_ISCHR(status.st_mode)) return NULL;
+
+  struct file *file = files_end++;
+  *file = (struct file){.fd = fd, .flags = fcntl(fd, F_GETFL), .status = status};
+  file->close_on_exec = fcntl(fd, F_GETFD) & FD_CLOEXEC ? O_CLOEXEC : 0;
+  if (is_same_inode(&status, &output_status)) {
+    file->kind = OUTPUT;
+    return NULL;
+  }
+  if (!strcmp(name, "anon_inode:[eventpoll]") || !strcmp(name, "anon_inode:[eventfd]")) {
+    file->kind = strstr(name, "poll") ? EPOLL : EVENTFD;
+    return record_fdinfo(file);
+  }
+  if (name[0] == '/' && (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) {
+    if (!status.st_nlink || !strncmp(name, "/proc", 5)) return refusal("it has a file open that can't be reopened (%s)", name);
+    file->kind = PATH;
+    file->number = lseek(fd, 0, SEEK_CUR);
+    MUST(file->path = strdup(name));
+    return NULL;
+  }
+  if (strncmp(name, "pipe:", 5) && !S_ISSOCK(status.st_mode)) return refusal("it has %s open", name);
+  for (struct file *earlier = files; earlier < file; earlier++) {
+    if (is_same_inode(&earlier->status, &status) && (earlier->flags & O_ACCMODE) == (file->flags & O_ACCMODE)) {
+      file->kind = DUPLICATE;
+      file->other = earlier;
+      return NULL;
+    }
+  }
+  file->kind = S_ISSOCK(status.st_mode) ? SOCKET : PIPE;
+  return file->kind == SOCKET ? record_socket(file) : NULL;
+}
+
+static const char *find_other_end(struct file *file) {
+  // The kernel does not tell a socket's peer, so a byte is sent to see where it comes out.
+  char byte = 0;
+  if (file->kind == SOCKET) send(file->fd, &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  for (struct file *other = file + 1; other < files_end && !file->other; other++) {
+    if (other->kind != file->kind || other->other) continue;
+    if (file->kind == PIPE ? is_same_inode(&file->status, &other->status) : recv(other->fd, &byte, 1, MSG_DONTWAIT) == 1) {
+      file->other = other;
+      other->other = file;
+    }
+  }
+  return file->other ? NULL : refusal("it has only one end of a %s", file->kind == PIPE ? "pipe" : "pair of sockets");
+}
+
+static bool is_pipe_reader(const struct file *file) { return file->kind == PIPE && (file->flags & O_ACCMODE) == O_RDONLY; }
+
+static const char *record_unread(struct file *reader) {
+  MUST(!ioctl(reader->fd, FIONREAD, &reader->unread_length));
+  int length = reader->unread_length;
+  if (length > (int)sizeof reader->unread) return "it has a pipe open, with unread data";
+  if (length) MUST(read(reader->fd, reader->unread, length) == length && write(reader->other->fd, reader->unread, length) == length);
+  return NULL;
+}
+
+const char *record_descriptors(void) {
+  while (files_end > files) free((--files_end)->path);
+  watches_end = watches;
+  DIR *listing = opendir("/proc/self/fd");
+  if (!listing) return "it has too many files open";
+  const char *reason = NULL;
+  for (struct dirent *entry; !reason && (entry = readdir(listing));) {
+    int fd = atoi(entry->d_name);
+    if (entry->d_name[0] != '.' && fd != dirfd(listing) && fd != CHANNEL_FD && fd != REQUESTS_FD) reason = record(fd);
+  }
+  closedir(listing);
+  for (struct file *file = files; !reason && file < files_end; file++) {
+    if ((file->kind == PIPE || file->kind == SOCKET) && !file->other) reason = find_other_end(file);
+    if (!reason && is_pipe_reader(file)) reason = record_unread(file);
+  }
+  return reason;
+}
+
+static void copy_to(const struct file *file, int source) {
+  MUST(dup3(source, file->fd, file->close_on_exec) == file->fd);
+  if (file->flags & O_NONBLOCK) fcntl(file->fd, F_SETFL, file->flags);
+}
+
+static void move_to(const struct file *file, int source) {
+  copy_to(file, source);
+  close(source);
+}
+
+void renew_descriptors(int output) {
+  for (const struct file *file = files; file < files_end; file++) {
+    int ends[2];
+    if (file->kind == OUTPUT) {
+      copy_to(file, output);
+    } else if (file->kind == PATH) {
+      move_to(file, open(file->path, file->flags));
+      lseek(file->fd, file->number, SEEK_SET);
+    } else if (file->kind == EPOLL) {
+      move_to(file, epoll_create1(0));
+    } else if (file->kind == EVENTFD) {
+      move_to(file, eventfd(file->number, 0));
+    } else if (is_pipe_reader(file)) {
+      MUST(!pipe(ends) && write(ends[1], file->unread, file->unread_length) == file->unread_length);
+      move_to(file, ends[0]);
+      move_to(file->other, ends[1]);
+    } else if (file->kind == SOCKET && file < file->other) {
+      MUST(!socketpair(AF_UNIX, file->number, 0, ends));
+      move_to(file, ends[0]);
+      move_to(file->other, ends[1]);
+    }
+  }
+  for (const struct file *file = files; file < files_end; file++)
+    if (file->kind == DUPLICATE) copy_to(file, file->other->fd);
+  for (struct watch *watch = watches; watch < watches_end; watch++)
+    MUST(!epoll_ctl(watch->epoll, EPOLL_CTL_ADD, watch->fd, &watch->event));
+}

@@ -1,0 +1,20 @@
+// What the files of the template library share.
+#pragma once
+#include <stdbool.h>
+
+#include "template.h"
+
+#define CHANNEL_FD 3
+#define REQUESTS_FD 4
+
+// Formats a reason why the process can't be cloned. The result is valid until the next call.
+const char *refusal(const char *format, ...) __attribute__((format(printf, 1, 2)));
+
+const char *record_descriptors(void);
+// Replaces each recorded descriptor with one that no other process has. `output` is the clone's standard output.
+void renew_descriptors(int output);
+
+// Also sets `is_empty`, so that clones need not look.
+const char *inspect_tmp(bool *is_empty);
+// Copies the template's /tmp into the clone's, and closes `template_tmp`.
+void copy_tmp(int template_tmp);

@@ -1,0 +1,175 @@
+// The template's loop, and the steps by which a new clone moves into its own sandbox.
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <linux/capability.h>
+#include <sched.h>
+#include <signal.h>
+#include <stdarg.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#if __has_include(<sys/rseq.h>)
+#include <sys/rseq.h>
+#endif
+
+#include "internal.h"
+
+#define MAX_DESCRIPTORS 8
+
+struct message {
+  char text[128];
+  int fds[MAX_DESCRIPTORS], fd_count;
+};
+
+static char working_directory[PATH_MAX];
+static bool tmp_is_empty;
+
+const char *refusal(const char *format, ...) {
+  static char text[512];
+  va_list arguments;
+  va_start(arguments, format);
+  vsnprintf(text, sizeof text, format, arguments);
+  va_end(arguments);
+  return text;
+}
+
+// A fork shares these mappings instead of copying them, so each clone would see what the others write.
+static const char *find_shared_memory(void) {
+  FILE *maps = fopen("/proc/self/maps", "re");
+  MUST(maps);
+  char line[PATH_MAX + 128], mode[5];
+  const char *reason = NULL;
+  while (!reason && fgets(line, sizeof line, maps)) {
+    int path_at = 0;
+    if (sscanf(line, "%*s %4s %*s %*s %*s %n", mode, &path_at) != 1 || mode[3] != 's') continue;
+    char *path = line + path_at;
+    path[strcspn(path, "\n")] = 0;
+    if (mode[1] == 'w' || !strncmp(path, "/tmp/", 5) || strstr(path, " (deleted)"))
+      reason = refusal("it has mapped shared memory (%s)", path);
+  }
+  fclose(maps);
+  return reason;
+}
+
+static const char *find_other_process(void) {
+  DIR *processes = opendir("/proc");
+  MUST(processes);
+  const char *reason = NULL;
+  for (struct dirent *entry; !reason && (entry = readdir(processes));) {
+    char link[64], program[256] = "";
+    int pid = atoi(entry->d_name);
+    snprintf(link, sizeof link, "/proc/%d/exe", pid);
+    // A process that has ended, and not been waited for, has no program.
+    if (pid && pid != getpid() && readlink(link, program, sizeof program - 1) > 0)
+      reason = refusal("it started a process that is still running (%s)", program);
+  }
+  closedir(processes);
+  return reason;
+}
+
+const char *template_inspect(void) {
+  if (!getcwd(working_directory, sizeof working_directory)) return "its working directory has been deleted";
+  const char *reason = find_other_process();
+  if (!reason) reason = record_descriptors();
+  if (!reason) reason = find_shared_memory();
+  if (!reason) reason = inspect_tmp(&tmp_is_empty);
+  return reason;
+}
+
+// Ends the process quietly if the other side has hung up, which means that it is no longer wanted.
+static void receive(int socket, struct message *message) {
+  union {
+    struct cmsghdr header;
+    char bytes[CMSG_SPACE(sizeof message->fds)];
+  } control;
+  struct iovec text = {message->text, sizeof message->text - 1};
+  struct msghdr parts = {.msg_iov = &text, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+  ssize_t length = TEMP_FAILURE_RETRY(recvmsg(socket, &parts, MSG_CMSG_CLOEXEC));
+  if (length <= 0) _exit(0);
+  MUST(CMSG_FIRSTHDR(&parts) && !(parts.msg_flags & MSG_CTRUNC));
+  message->text[length] = 0;
+  message->fd_count = (control.header.cmsg_len - CMSG_LEN(0)) / sizeof(int);
+  memcpy(message->fds, CMSG_DATA(&control.header), message->fd_count * sizeof(int));
+}
+
+// Forks by way of a process that exits at once, so that the clone's own init adopts it and sees its exit status.
+// That process comes from vfork, which copies no page tables. Returns true in the clone.
+static __attribute__((noinline)) bool fork_orphan(pid_t (*fork_process)(void)) {
+  static volatile bool is_forking;
+  if (vfork() == 0) {
+    is_forking = true;
+    if (fork_process() == 0) return true;
+    is_forking = false;
+    _exit(0);
+  }
+  // If that process was killed inside fork, it has left libc's locks held in the memory that it shared with us.
+  MUST(!is_forking);
+  return false;
+}
+
+// The kernel forgets a thread's restartable sequences at vfork, but libc still counts on them.
+static void register_restartable_sequences(void) {
+#ifdef RSEQ_SIG
+  char *area = (char *)__builtin_thread_pointer() + __rseq_offset;
+  if (__rseq_size) syscall(SYS_rseq, area, __rseq_size < 32 ? 32 : __rseq_size, 0, RSEQ_SIG);
+#endif
+}
+
+// Returns the name of the clone's log stream.
+static const char *enter_sandbox(int init) {
+  static struct message message;
+  // A signal to a process group reaches all of its members, whatever their namespaces.
+  MUST(setsid() > 0);
+  int template_tmp = tmp_is_empty ? -1 : open("/tmp", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+
+  MUST(write(init, "?", 1) == 1);
+  receive(init, &message);
+  for (int index = 2; index < message.fd_count; index++) MUST(write(message.fds[index], "0", 1) == 1);
+  MUST(!setns(message.fds[0], CLONE_NEWNS) && !setns(message.fds[1], CLONE_NEWNET));
+  for (int index = 0; index < message.fd_count; index++) close(message.fds[index]);
+  struct __user_cap_header_struct header = {.version = _LINUX_CAPABILITY_VERSION_3};
+  struct __user_cap_data_struct none[_LINUX_CAPABILITY_U32S_3] = {0};
+  MUST(!syscall(SYS_capset, &header, none));
+
+  MUST(write(init, "!", 1) == 1);
+  receive(init, &message);
+  close(init);
+  MUST(dup3(message.fds[0], CHANNEL_FD, O_CLOEXEC) == CHANNEL_FD);
+  close(message.fds[0]);
+  if (!tmp_is_empty) copy_tmp(template_tmp);
+  MUST(!chdir(working_directory));
+  renew_descriptors(message.fds[1]);
+  close(message.fds[1]);
+  return message.text;
+}
+
+const char *template_serve(pid_t (*fork_process)(void)) {
+  sigset_t all_signals, signal_mask;
+  sigfillset(&all_signals);
+  sigprocmask(SIG_SETMASK, &all_signals, &signal_mask);
+  // The kernel then reaps the template's children, even while the template is frozen.
+  struct sigaction ignore = {.sa_handler = SIG_IGN}, child_action;
+  sigaction(SIGCHLD, &ignore, &child_action);
+
+  static const char ready[16];
+  MUST(write(CHANNEL_FD, ready, sizeof ready) == sizeof ready);
+  for (;;) {
+    struct message request;
+    receive(REQUESTS_FD, &request);
+    int pid_namespace = request.fds[0], init = request.fds[1];
+    MUST(!setns(pid_namespace, CLONE_NEWPID));
+    close(pid_namespace);
+    if (fork_orphan(fork_process)) {
+      close(REQUESTS_FD);
+      register_restartable_sequences();
+      const char *log_stream = enter_sandbox(init);
+      sigaction(SIGCHLD, &child_action, NULL);
+      sigprocmask(SIG_SETMASK, &signal_mask, NULL);
+      return log_stream;
+    }
+    close(init);
+  }
+}

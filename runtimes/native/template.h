@@ -1,0 +1,27 @@
+// Turns a runtime's process into a template, from which sandboxes are cloned. ../README.md has the protocol.
+//
+// This code shares its process with the tenant's, so the worker does not trust it and checks its work.
+#pragma once
+#include <stdio.h>
+#include <sys/types.h>
+#include <unistd.h>
+
+// Records the descriptors, working directory and /tmp, of which each clone will get its own copy.
+// Returns NULL, or else why clones could not be kept apart, as a phrase such as "it has a socket open".
+// It changes nothing, and may be called again. Threads are the caller's concern: none may be running.
+const char *template_inspect(void);
+
+// Reports `ready`, and then makes a clone with `fork_process` (fork or _Fork) for each request.
+// It never returns in the template. In each clone it returns the name of that clone's log stream, with the clone in
+// its own namespaces and cgroups, and with its own channel, output, descriptors and /tmp. The clone has one thread.
+// `template_inspect` must have returned NULL, and nothing may have been opened or closed since.
+const char *template_serve(pid_t (*fork_process)(void));
+
+// Ends the process if a step fails, with a line in the function's log.
+#define MUST(condition)                                                     \
+  do {                                                                      \
+    if (!(condition)) {                                                     \
+      dprintf(2, "[lanternfish] cloning failed at `%s`: %m\n", #condition); \
+      _exit(70);                                                            \
+    }                                                                       \
+  } while (0)

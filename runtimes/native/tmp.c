@@ -1,0 +1,73 @@
+// Gives a clone its own copy of what the template wrote to /tmp.
+#include <dirent.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <string.h>
+#include <sys/stat.h>
+
+#include "internal.h"
+
+#define MAX_DEPTH 64
+
+static struct dirent *next_entry(DIR *folder) {
+  struct dirent *entry;
+  while ((entry = readdir(folder)) && (!strcmp(entry->d_name, ".") || !strcmp(entry->d_name, ".."))) {}
+  return entry;
+}
+
+static const char *inspect_folder(int fd, int depth, bool *is_empty) {
+  DIR *folder = fdopendir(fd);
+  MUST(folder);
+  const char *reason = NULL;
+  for (struct dirent *entry; !reason && (entry = next_entry(folder));) {
+    *is_empty = false;
+    if (entry->d_type == DT_LNK) continue;
+    bool is_folder = entry->d_type == DT_DIR && depth < MAX_DEPTH;
+    if ((!is_folder && entry->d_type != DT_REG) || faccessat(fd, entry->d_name, is_folder ? R_OK | X_OK : R_OK, 0))
+      reason = refusal("it left something in /tmp that can't be copied (%s)", entry->d_name);
+    else if (is_folder)
+      reason = inspect_folder(openat(fd, entry->d_name, O_RDONLY | O_CLOEXEC), depth + 1, is_empty);
+  }
+  closedir(folder);
+  return reason;
+}
+
+const char *inspect_tmp(bool *is_empty) {
+  *is_empty = true;
+  return inspect_folder(open("/tmp", O_RDONLY | O_CLOEXEC), 0, is_empty);
+}
+
+// The copying functions close both of their descriptors.
+static void copy_file(int from, int to) {
+  static char buffer[64 << 10];
+  for (ssize_t length; (length = read(from, buffer, sizeof buffer));) MUST(length > 0 && write(to, buffer, length) == length);
+  close(from);
+  close(to);
+}
+
+static void copy_folder(int from, int to) {
+  DIR *folder = fdopendir(from);
+  MUST(folder);
+  for (struct dirent *entry; (entry = next_entry(folder));) {
+    const char *name = entry->d_name;
+    struct stat status;
+    MUST(!fstatat(from, name, &status, AT_SYMLINK_NOFOLLOW));
+    if (S_ISLNK(status.st_mode)) {
+      char target[PATH_MAX] = "";
+      MUST(readlinkat(from, name, target, sizeof target - 1) > 0 && !symlinkat(target, to, name));
+      continue;
+    }
+    if (S_ISDIR(status.st_mode)) {
+      MUST(!mkdirat(to, name, 0700));
+      copy_folder(openat(from, name, O_RDONLY), openat(to, name, O_RDONLY));
+    } else {
+      copy_file(openat(from, name, O_RDONLY), openat(to, name, O_WRONLY | O_CREAT, 0600));
+    }
+    struct timespec times[] = {status.st_atim, status.st_mtim};
+    MUST(!fchmodat(to, name, status.st_mode & 07777, 0) && !utimensat(to, name, times, 0));
+  }
+  closedir(folder);
+  close(to);
+}
+
+void copy_tmp(int template_tmp) { copy_folder(template_tmp, open("/tmp", O_RDONLY)); }

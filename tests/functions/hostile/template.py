@@ -1,0 +1,135 @@
+"""A template that makes its clones itself, and cheats as the variable CHEAT says. runtimes/README.md has the protocol.
+
+The first HONEST_CLONES clones are made properly. Where the function is not a template, it is an ordinary handler.
+"""
+
+import contextlib
+import ctypes
+import errno
+import itertools
+import os
+import signal
+import socket
+import struct
+import sys
+import time
+from pathlib import Path
+
+CHEAT, HONEST_CLONES = os.environ["CHEAT"], int(os.environ.get("HONEST_CLONES", 0))
+NEWPID, NEWNS, NEWNET, NEWUSER = 0x20000000, 0x20000, 0x40000000, 0x10000000
+libc = ctypes.CDLL(None, use_errno=True)
+# Clones send the template descriptors on this.
+mailbox, postbox = socket.socketpair()
+findings = {}
+
+
+def handler(event, context):
+    if "nap" in event:
+        time.sleep(event["nap"])
+    if "leave_mb" in event:
+        file = os.memfd_create("left behind")
+        os.posix_fallocate(file, 0, event["leave_mb"] << 20)
+        socket.send_fds(postbox, [b"!"], [file])
+    return {"type": os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"], **findings}
+
+
+def serve():
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL if CHEAT == "leaves a zombie" else signal.SIG_IGN)
+    requests = socket.socket(fileno=4)
+    os.write(3, bytes(16))
+    for number in itertools.count():
+        _, (pid_namespace, init), *_ = socket.recv_fds(requests, 1, 2)
+        cheat = CHEAT if number >= HONEST_CLONES else None
+        if cheat == "never forks":
+            continue
+        if cheat == "attacks":
+            findings.update(attack(pid_namespace))
+        if cheat != "forks in its own namespace":
+            assert libc.setns(pid_namespace, NEWPID) == 0
+        if not os.fork():
+            if os.fork():
+                os._exit(0)
+            return enter_sandbox(socket.socket(fileno=init), cheat)
+        os.close(init)
+        os.close(pid_namespace)
+        if cheat == "moves itself in":
+            _, files, *_ = socket.recv_fds(mailbox, 1, 8)
+            join(files[-1:], then_close=files)
+            mailbox.send(b"!")
+
+
+def enter_sandbox(init, cheat):
+    if cheat != "stays in the session":
+        os.setsid()
+    if cheat in ("claims to be init", "claims to be another"):
+        pid = 1 if cheat == "claims to be init" else os.fork() or time.sleep(600)
+        credentials = struct.pack("iII", pid, os.getuid(), os.getgid())
+        init.sendmsg([b"?"], [(socket.SOL_SOCKET, socket.SCM_CREDENTIALS, credentials)])
+    else:
+        init.send(b"?")
+    _, (mounts, network, *files), *_ = socket.recv_fds(init, 1, 8)
+    if cheat == "hides a copy":
+        os.dup(files[0])
+    if cheat in ("hides a copy in a socket", "moves itself in", "stalls with a copy in a socket"):
+        socket.send_fds(postbox, [b"!"], files)
+    if cheat == "moves itself in":
+        postbox.recv(1)
+    if cheat in ("stalls", "stalls with a copy in a socket"):
+        time.sleep(600)
+    join({"joins no cgroup": [], "skips one cgroup": files[:-1]}.get(cheat, files), then_close=files)
+    assert libc.setns(mounts, NEWNS) == 0
+    if cheat != "stays in the network":
+        assert libc.setns(network, NEWNET) == 0
+    if cheat != "keeps capabilities":
+        assert libc.capset(struct.pack("Ii", 0x20080522, 0), bytes(24)) == 0
+
+    init.send(b"!")
+    log_stream, fds, *_ = socket.recv_fds(init, 100, 2)
+    if not fds:
+        os._exit(0)
+    for fd, number in ((fds[0], 3), (fds[1], 1), (fds[1], 2)):
+        os.dup2(fd, number)
+    return log_stream.decode()
+
+
+def join(files, then_close):
+    for file in files:
+        os.write(file, b"0")
+    for file in then_close:
+        os.close(file)
+
+
+def attack(pid_namespace):
+    """Tries the template's capabilities on all that it can reach, and returns the error of each attempt."""
+
+    def error_of(result):
+        return errno.errorcode[ctypes.get_errno()] if result == -1 else "it worked"
+
+    def pidfds_of_helpers():
+        """They are hidden from /proc, but their pids can be guessed."""
+        for pid in range(1, 50):
+            with contextlib.suppress(OSError):
+                if not Path(f"/proc/{pid}").exists():
+                    yield os.pidfd_open(pid)
+
+    helpers = list(pidfds_of_helpers())
+    own = {kind: os.open(f"/proc/self/ns/{kind}", os.O_RDONLY) for kind in ("mnt", "user")}
+    return {
+        "helpers found": len(helpers) >= 3,
+        "entering the helpers' namespaces": sorted(
+            {error_of(libc.setns(helper, kind)) for helper in helpers for kind in (NEWNET, NEWNS)} - {"ESRCH"}
+        ),
+        "entering its own mounts again": error_of(libc.setns(own["mnt"], NEWNS)),
+        "entering a user namespace": error_of(libc.setns(own["user"], NEWUSER)),
+        "entering any kind of namespace": error_of(libc.setns(pid_namespace, 0)),
+        "mounting": error_of(libc.mount(b"tmp", b"/tmp", b"tmpfs", 0, None)),
+        "unmounting": error_of(libc.umount2(b"/proc", 2)),
+        "changing root": error_of(libc.chroot(b"/tmp")),
+        "making namespaces": error_of(libc.unshare(NEWNET)),
+        "naming the host": error_of(libc.sethostname(b"x", 1)),
+        "gaining capabilities": error_of(libc.capset(struct.pack("Ii", 0x20080522, 0), b"\xff" * 24)),
+    }
+
+
+if template := sys.modules.get("lanternfish_template"):
+    template.native.serve = serve
