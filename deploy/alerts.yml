@@ -34,6 +34,13 @@ groups:
         annotations:
           summary: "No node reaches an etcd majority. Invokes go on, but nothing can be changed or fail over."
 
+      - alert: EtcdFull
+        expr: max(lanternfish_etcd_full) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "etcd is full and has not recovered by itself. Nothing can be changed or fail over."
+
       - alert: EventsRefused
         expr: sum(rate(lanternfish_events_offered_total{result="not_stored"}[2m])) > 0
         for: 1m
@@ -121,11 +128,24 @@ groups:
           summary: "Under 10% of {{ $labels.machine }}'s disk is free."
 
       - alert: EtcdFilling
-        expr: etcd_mvcc_db_total_size_in_bytes{job="lanternfish"} / etcd_server_quota_backend_bytes > 0.75
+        expr: etcd_mvcc_db_total_size_in_use_in_bytes{job="lanternfish"} / etcd_server_quota_backend_bytes > 0.75
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has used three quarters of its quota."
+
+      - alert: EtcdWasFull
+        expr: sum(increase(lanternfish_etcd_recoveries_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "etcd was full within the last hour, and recovered by itself."
+
+      - alert: CatalogFilling
+        expr: max(lanternfish_catalog_bytes / lanternfish_catalog_limit_bytes) > 0.7
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Tenants' configuration takes over 70% of catalog_mb, so the largest tenants will soon be refused."
 
       - alert: LogsDropped
         expr: sum(rate(lanternfish_log_lines_dropped_total[5m])) > 0

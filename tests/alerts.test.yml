@@ -43,3 +43,27 @@ tests:
       - eval_time: 18m
         expr: count by (task) (ALERTS{alertname="UpkeepFailing", alertstate="firing"})
         exp_samples: [{labels: '{task="repair_events"}', value: 1}]
+
+  - name: a full etcd pages only if it does not recover by itself
+    interval: 1m
+    input_series:
+      - {series: 'lanternfish_etcd_full{node="control-0"}', values: 0 0 1 0x7 1x10}
+      - {series: 'lanternfish_etcd_recoveries_total{node="control-0"}', values: 0 0 0 1x18}
+    promql_expr_test:
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{alertname=~"Etcd.*", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="EtcdWasFull"}', value: 1}]
+      - eval_time: 18m
+        expr: count(ALERTS{alertname="EtcdFull", alertstate="firing"})
+        exp_samples: [{labels: '{}', value: 1}]
+
+  - name: code that cannot be repaired, and a catalog that is filling, raise tickets
+    interval: 1m
+    input_series:
+      - {series: 'lanternfish_upkeep_failures_total{task="repair_code"}', values: 0+60x10}
+      - {series: 'lanternfish_catalog_bytes{node="control-0"}', values: 800x10}
+      - {series: 'lanternfish_catalog_limit_bytes{node="control-0"}', values: 1000x10}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count(ALERTS{alertname=~"UpkeepFailing|CatalogFilling", alertstate="firing"})
+        exp_samples: [{labels: '{}', value: 2}]

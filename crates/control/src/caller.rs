@@ -5,16 +5,18 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use axum::extract::FromRequestParts;
+use axum::http::Method;
 use axum::http::request::Parts;
-use model::{Account, Catalog, PartitionId, Principal, Revision, Tenant, TenantId};
-use store::Change;
+use model::{Account, Catalog, Code, PartitionId, Principal, Revision, Tenant, TenantId};
+use tokio::sync::OwnedMutexGuard;
 
 use crate::Control;
 use crate::error::{Error, Result, unavailable};
 use crate::keys::{check_unrevoked, signing_key};
+use crate::quotas::{Enforcement, Metered, Quotas};
 
-/// A tenant's calls in progress on one node. More get 429.
-const MOST_CALLS: usize = 64;
+/// A tenant's calls in progress on one node. More get 429, except deletions, which have as many places again.
+const MAX_CALLS: usize = 64;
 /// How often the wait for an owner's confirmation may start again. In all it must stay
 /// within the 45 s that a front-end waits.
 const MOST_EXTENSIONS: u32 = 3;
@@ -26,6 +28,23 @@ pub struct Caller {
     pub desk: Arc<Desk>,
     /// The key that signed the call, if that was the tenant's.
     signed_with: Option<String>,
+    enforcement: Enforcement,
+    upload_turn: tokio::sync::Mutex<Option<OwnedMutexGuard<()>>>,
+}
+
+/// A change that has been worked out, the account as it would leave it, and the answer to give.
+pub struct Plan<T> {
+    pub metered: Metered,
+    pub account: Account,
+    answer: T,
+}
+
+/// A change that etcd has, and that the tenant's owner may not have yet.
+pub struct Saved<T> {
+    revision: Revision,
+    /// `None` if the tenant has ever been moved, since it may have changed hands between our reading and our writing.
+    settled_in: Option<PartitionId>,
+    answer: T,
 }
 
 impl Caller {
@@ -37,29 +56,67 @@ impl Caller {
     /// Saves what `edit` makes of the account, and returns once new invokes see it (rule 9).
     /// `edit` runs again if another node changes the account first.
     pub async fn edit<T>(&self, edit: impl Fn(&mut Account) -> Result<T>) -> Result<T> {
-        let plan = |catalog: &Catalog| {
-            let old = self.account_in(catalog)?;
-            let mut new = Account::clone(old);
-            let answer = edit(&mut new)?;
-            let settled_in = new.moved.is_none().then_some(new.tenant.partition);
-            Ok((Change::account(catalog.revision, old, &new), (settled_in, answer)))
-        };
-        let (revision, (settled_in, answer)) = {
-            let _turn = self.desk.writing.lock().await;
-            self.control.transact(plan).await?
-        };
-        self.confirm(settled_in, revision)
-            .await
-            .map_err(|cause| unavailable("The change is saved, but invokes may not see it yet", &cause))?;
-        Ok(answer)
+        self.confirm(self.save(&[], edit).await?).await
     }
 
-    /// A tenant that has ever been moved may have changed hands between our reading and our writing.
-    async fn confirm(&self, settled_in: Option<PartitionId>, revision: Revision) -> anyhow::Result<()> {
-        match settled_in {
-            Some(partition) => self.confirm_in(partition, revision).await,
-            None => self.confirm_all().await,
+    /// The first half of [`Self::edit`]. `uploads` are the zips that were stored for it.
+    pub async fn save<T>(
+        &self,
+        uploads: &[Code],
+        edit: impl Fn(&mut Account) -> Result<T>,
+    ) -> Result<Saved<T>> {
+        let plan = |catalog: &Catalog| {
+            let Plan { metered, account, answer } = self.plan(catalog, uploads, &edit)?;
+            let settled_in = account.moved.is_none().then_some(account.tenant.partition);
+            Ok((metered.change, (metered.delay, settled_in, answer)))
+        };
+        let _turn = self.desk.writing.lock().await;
+        let (revision, (delay, settled_in, answer)) = self.control.transact(plan).await?;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
         }
+        Ok(Saved { revision, settled_in, answer })
+    }
+
+    /// Works out a change within the tenant's quotas, and commits nothing.
+    pub fn plan<T>(
+        &self,
+        catalog: &Catalog,
+        uploads: &[Code],
+        edit: impl Fn(&mut Account) -> Result<T>,
+    ) -> Result<Plan<T>> {
+        let old = self.account_in(catalog)?;
+        if self.enforcement == Enforcement::Refuse {
+            Quotas::check_rates(&old.tenant.usage, !uploads.is_empty())?;
+        }
+        let mut account = Account::clone(old);
+        let answer = edit(&mut account)?;
+        let metered = self.control.quotas.meter(catalog, (old, &mut account), uploads, self.enforcement)?;
+        Ok(Plan { metered, account, answer })
+    }
+
+    /// The second half of [`Self::edit`].
+    pub async fn confirm<T>(&self, saved: Saved<T>) -> Result<T> {
+        let confirmed = match saved.settled_in {
+            Some(partition) => self.confirm_in(partition, saved.revision).await,
+            None => self.confirm_all().await,
+        };
+        confirmed
+            .map_err(|cause| unavailable("The change is saved, but invokes may not see it yet", &cause))?;
+        Ok(saved.answer)
+    }
+
+    /// Waits until no other call of the tenant's is uploading to this node. This call then keeps the turn until it ends, or
+    /// until [`Self::end_upload`].
+    pub async fn begin_upload(&self) {
+        let mut turn = self.upload_turn.lock().await;
+        if turn.is_none() {
+            *turn = Some(self.desk.uploading.clone().lock_owned().await);
+        }
+    }
+
+    pub async fn end_upload(&self) {
+        self.upload_turn.lock().await.take();
     }
 
     /// Returns once the tenant's owner has all that was saved before this call.
@@ -83,7 +140,7 @@ impl Caller {
         }
     }
 
-    /// Only for the fields that never change, as it may be out of date. It needs etcd only if the tenant is new.
+    /// It may be out of date, which matters only to the fields that can change. It needs etcd only if the tenant is new.
     pub async fn tenant(&self) -> Result<Tenant> {
         match self.control.mirror.catalog().accounts.get(&self.id) {
             Some(account) => Ok(account.tenant.clone()),
@@ -102,11 +159,15 @@ impl Caller {
     }
 
     /// Fails with 429 if the tenant has too many calls in progress.
-    pub fn admit(control: &Arc<Control>, id: TenantId) -> Result<Self> {
-        let caller = Self::for_operator(control, id);
+    pub fn admit(control: &Arc<Control>, id: TenantId, method: &Method) -> Result<Self> {
+        let (enforcement, max_calls) = match *method {
+            Method::DELETE => (Enforcement::SlowDown, 2 * MAX_CALLS),
+            _ => (Enforcement::Refuse, MAX_CALLS),
+        };
+        let caller = Self { enforcement, ..Self::for_operator(control, id) };
         // Less the reference in `Desks`.
-        if Arc::strong_count(&caller.desk) - 1 > MOST_CALLS {
-            return Err(Error::throttled("Rate Exceeded."));
+        if Arc::strong_count(&caller.desk) - 1 > max_calls {
+            return Err(Error::throttled("Rate Exceeded: too many management calls at once."));
         }
         Ok(caller)
     }
@@ -114,7 +175,14 @@ impl Caller {
     /// Never throttled, or whoever floods with a tenant's key could keep the operator from stopping them.
     pub fn for_operator(control: &Arc<Control>, id: TenantId) -> Self {
         let mut desks = control.desks.0.lock().expect("nothing panics while it holds this");
-        Self { control: control.clone(), id, desk: desks.entry(id).or_default().clone(), signed_with: None }
+        Self {
+            control: control.clone(),
+            id,
+            desk: desks.entry(id).or_default().clone(),
+            signed_with: None,
+            enforcement: Enforcement::Exempt,
+            upload_turn: None.into(),
+        }
     }
 }
 
@@ -125,7 +193,7 @@ impl FromRequestParts<Arc<Control>> for Caller {
         match principal(parts)? {
             Principal::Tenant(id) => {
                 let signed_with = signing_key(&parts.headers).map(str::to_owned);
-                Ok(Self { signed_with, ..Self::admit(control, id)? })
+                Ok(Self { signed_with, ..Self::admit(control, id, &parts.method)? })
             }
             Principal::Operator => Err(Error::forbidden(
                 "An operator's key has no functions. Make a tenant with `lanternfish tenant create`.",
@@ -169,5 +237,5 @@ pub struct Desk {
     writing: tokio::sync::Mutex<()>,
     pub reading_figures: tokio::sync::Mutex<()>,
     pub reading_logs: tokio::sync::Mutex<()>,
-    pub uploading: Arc<tokio::sync::Mutex<()>>,
+    uploading: Arc<tokio::sync::Mutex<()>>,
 }

@@ -35,7 +35,7 @@ pub fn routes() -> Routes {
 /// Whose key signed this. It makes do with the last snapshot, so that one can sign in while etcd is down.
 async fn account(State(control): State<Arc<Control>>, request: Parts) -> Result<Json<Value>> {
     let Principal::Tenant(id) = principal(&request)? else { return Ok(Json(json!({ "operator": true }))) };
-    let caller = Caller::admit(&control, id)?;
+    let caller = Caller::admit(&control, id, &request.method)?;
     let account = match control.mirror.catalog().accounts.get(&id) {
         Some(account) => account.clone(),
         None => caller.account().await?,

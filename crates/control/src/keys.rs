@@ -97,10 +97,10 @@ async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
     revoked.map(|_| StatusCode::NO_CONTENT)
 }
 
-/// Changes nothing, but makes every other change to the account that is under way start again, and so check its key.
+/// Counts against the tenant's rate of changes. It also makes every other change to the account that is under way start
+/// again, and so check its key.
 fn touch(tenant: &Caller, catalog: &Catalog) -> Result<Change> {
-    let account = tenant.account_in(catalog)?;
-    Ok(Change::account(catalog.revision, account, account))
+    Ok(tenant.plan(catalog, &[], |_| Ok(()))?.metered.change)
 }
 
 /// Makes the key in `operator.json` an operator's key, once. So a new file is the way back in for
@@ -184,7 +184,7 @@ impl FromRequestParts<Arc<Control>> for Holder {
         };
         let tenant = match principal {
             Principal::Tenant(id) if name.is_some() => Some(Caller::for_operator(control, id)),
-            Principal::Tenant(id) => Some(Caller::admit(control, id)?),
+            Principal::Tenant(id) => Some(Caller::admit(control, id, &parts.method)?),
             Principal::Operator => None,
         };
         let signed_with = signing_key(&parts.headers).unwrap_or_default().to_owned();

@@ -13,6 +13,7 @@ mod lambda;
 mod logs;
 mod operator;
 mod owners;
+mod quotas;
 mod request;
 mod sts;
 
@@ -43,9 +44,11 @@ const UPLOADS_AT_ONCE: usize = 8;
 
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let identity = wire::Identity::load(&config)?;
+    let code = CodeStore::connect(&config)?;
     let control = Arc::new(Control {
+        quotas: Arc::new(quotas::Quotas::new(config.settings.clone(), code.watch_room())),
         owners: owners::Owners::link(&config.topology, &identity),
-        code: CodeStore::connect(&config)?,
+        code,
         logs: LogReader::connect(&config)?,
         dispatchers: Bus::connect(&config)?,
         etcd: Etcd::connect(&config).await?,
@@ -57,6 +60,9 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         topology: config.topology.clone(),
     });
     store::nats::start_upkeep(&config, control.mirror.clone())?;
+    tokio::task::spawn_local(control.quotas.clone().measure_catalog(control.mirror.clone()));
+    // This comes before our first write, which a full etcd would refuse.
+    tokio::task::spawn_local(control.etcd.clone().manage_space());
     keys::enter_operator_key(&control, &config.credentials_dir).await?;
 
     let routes = Router::new()
@@ -71,6 +77,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         .method_not_allowed_fallback(error::unsupported)
         .layer(middleware::from_fn_with_state(control.clone(), keys::refuse_revoked))
         .layer(middleware::from_fn(observe))
+        .layer(middleware::from_fn(run_to_completion))
         .with_state(control);
     let listener = FrontEnds(wire::Listener::bind(&identity, config.node.address)?, config.node.address);
     metrics::gauge!(model::READY_GAUGE).set(1);
@@ -88,6 +95,7 @@ struct Control {
     logs: LogReader,
     dispatchers: Bus,
     owners: owners::Owners,
+    quotas: Arc<quotas::Quotas>,
     desks: caller::Desks,
     uploads: Arc<Semaphore>,
     /// New tenants are dealt round the partitions.
@@ -144,6 +152,13 @@ fn url_base(config: &NodeConfig) -> String {
         let port = config.topology.addresses(Role::Frontend).first().map_or(80, |address| address.port());
         format!("http://localhost:{port}")
     })
+}
+
+/// A call goes on when its client hangs up. Otherwise a tenant could have zips stored, or threads kept busy, by calls that
+/// end before any quota counts them.
+async fn run_to_completion(request: Request, next: Next) -> Result<Response> {
+    let call = tokio::spawn(next.run(request));
+    call.await.map_err(|cause| unavailable("The call failed, and may have taken effect", &cause.into()))
 }
 
 async fn observe(request: Request, next: Next) -> Response {

@@ -43,13 +43,15 @@ const NOT_FORWARDED: [HeaderName; 7] = [
     header::UPGRADE,
 ];
 
+type IsDeletion = bool;
 type Channel = SendRequest<Full<Bytes>>;
 
 pub(crate) struct Proxy {
     controls: Vec<Rc<Control>>,
     next: Cell<usize>,
     calls: Semaphore,
-    turns: RefCell<FxHashMap<Principal, Weak<Semaphore>>>,
+    /// Deletions have a queue of their own, so that a tenant can revoke a key that is flooding it with other calls.
+    turns: RefCell<FxHashMap<(Principal, IsDeletion), Weak<Semaphore>>>,
 }
 
 struct Control {
@@ -92,7 +94,7 @@ impl Proxy {
         headers.insert(KEY_HEADER, key.try_into().expect("it came in a header"));
         headers.insert(REQUEST_ID, header_of(request_id));
 
-        let turns = self.turns_of(principal);
+        let turns = self.turns_of(principal, request.method() == Method::DELETE);
         let turn = async { (turns.acquire().await, self.calls.acquire().await) };
         let _turn = timeout(LONGEST_WAIT, turn)
             .await
@@ -124,9 +126,9 @@ impl Proxy {
         }
     }
 
-    fn turns_of(&self, principal: Principal) -> Rc<Semaphore> {
+    fn turns_of(&self, principal: Principal, is_deletion: IsDeletion) -> Rc<Semaphore> {
         let mut all = self.turns.borrow_mut();
-        if let Some(turns) = all.get(&principal).and_then(Weak::upgrade) {
+        if let Some(turns) = all.get(&(principal, is_deletion)).and_then(Weak::upgrade) {
             return turns;
         }
         if all.len() == all.capacity() {
@@ -134,7 +136,7 @@ impl Proxy {
         }
         let most = if principal == Principal::Operator { MOST_CALLS / 2 } else { MOST_CALLS_PER_TENANT };
         let turns = Rc::new(Semaphore::new(most));
-        all.insert(principal, Rc::downgrade(&turns));
+        all.insert((principal, is_deletion), Rc::downgrade(&turns));
         turns
     }
 

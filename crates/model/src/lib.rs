@@ -20,6 +20,7 @@ mod tenant;
 mod time;
 mod topology;
 mod url;
+mod usage;
 
 pub use arn::*;
 pub use catalog::*;
@@ -38,3 +39,4 @@ pub use tenant::*;
 pub use time::*;
 pub use topology::*;
 pub use url::*;
+pub use usage::*;

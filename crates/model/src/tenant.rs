@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CodeKey, LogId, PartitionId, TenantId};
+use crate::{CodeKey, LogId, PartitionId, QuotaUsage, TenantId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tenant {
@@ -19,6 +19,8 @@ pub struct Tenant {
     /// The keys of its zips are derived from this, which no worker is given.
     pub code_secret: CodeKey,
     pub log: LogId,
+    #[serde(default)]
+    pub usage: QuotaUsage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

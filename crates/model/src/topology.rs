@@ -149,6 +149,22 @@ pub struct Settings {
     /// Such as `https://example.net`, with `*.lambda-url.example.net` leading to the front-ends.
     /// By default function URLs are under `localhost`, which works only on the front-end's own machine.
     pub function_url_base: Option<String>,
+    /// The size at which etcd refuses writes. Its history is compacted early from half of this.
+    pub etcd_quota_mb: u64,
+    /// The configuration of all tenants together, which every node but the workers and stores holds in memory.
+    pub catalog_mb: u64,
+    /// One tenant's share of that.
+    pub catalog_quota_mb: u64,
+    /// One tenant's rate of changes. This and the next two allow a burst of 15 minutes' worth.
+    pub changes_per_tenant_per_s: u64,
+    /// How fast one tenant's changes may write to etcd.
+    pub change_kb_per_tenant_per_s: u64,
+    /// How fast one tenant may write to the code store.
+    pub upload_kb_per_tenant_per_s: u64,
+    /// The zips that one tenant's functions and layers may use. Twice this may be stored, with those that await deletion.
+    pub code_quota_mb: u64,
+    /// How long a zip must go unused before it is deleted. It must exceed the time of any upload, start or backup.
+    pub unused_code_retention_s: u64,
     /// The most that one tenant may have in queued events and dead letters. Each counts 1 KiB more
     /// than its payload.
     pub event_backlog_mb: u64,
@@ -186,6 +202,14 @@ impl Default for Settings {
             frontend_thread_connections: 20_000,
             frontend_requires_tls: false,
             function_url_base: None,
+            etcd_quota_mb: 8192,
+            catalog_mb: 1024,
+            catalog_quota_mb: 64,
+            changes_per_tenant_per_s: 50,
+            change_kb_per_tenant_per_s: 256,
+            upload_kb_per_tenant_per_s: 10_240,
+            code_quota_mb: 75 << 10,
+            unused_code_retention_s: 3600,
             event_backlog_mb: 4096,
             event_store_mb: 65_536,
             event_write_mb_per_s: 64,

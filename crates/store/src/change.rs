@@ -93,6 +93,19 @@ impl Change {
         self.put(Key::HostMove(host), &partition);
     }
 
+    /// Replaces the tenant's record in a change that [`Self::account`] made.
+    pub fn set_tenant(&mut self, tenant: &Tenant) {
+        self.guard = (Key::Tenant(tenant.id).to_string(), encode(tenant));
+    }
+
+    /// The size of each record that this change writes, with its key. The guard is left out.
+    pub fn record_sizes(&self) -> impl Iterator<Item = u64> {
+        self.writes.iter().filter_map(|write| match write {
+            Write::Put(key, value) => Some((key.len() + value.len()) as u64),
+            Write::Delete(_) | Write::DeleteBeneath(_) => None,
+        })
+    }
+
     fn guarded_by(key: Key, value: &impl Serialize, seen: Revision) -> Self {
         Self { guard: (key.to_string(), encode(value)), seen, also_if: Vec::new(), writes: Vec::new() }
     }

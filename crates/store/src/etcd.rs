@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use etcd_client::{
-    Certificate, Client, ConnectOptions, GetOptions, GetResponse, Identity, KvClient, ResponseHeader,
-    TlsOptions, WatchClient,
+    Certificate, Client, ConnectOptions, GetOptions, GetResponse, Identity, KvClient, MaintenanceClient,
+    ResponseHeader, TlsOptions, WatchClient,
 };
 use futures::stream::{FuturesUnordered, StreamExt};
 use model::{NodeConfig, Revision, Role};
@@ -108,6 +108,11 @@ impl Etcd {
 
     pub(crate) fn watcher(&self, member: usize) -> WatchClient {
         self.members[member].line().client.watch_client().max_decoding_message_size(usize::MAX)
+    }
+
+    /// A client for each member, with the member's address.
+    pub(crate) fn maintenance(&self) -> impl Iterator<Item = (SocketAddr, MaintenanceClient)> {
+        self.members.iter().map(|member| (member.address, member.line().client.maintenance_client()))
     }
 
     /// Stops preferring a member that answers reads but failed at something else.

@@ -7,6 +7,7 @@
 pub mod backup;
 mod change;
 mod etcd;
+mod etcd_space;
 pub mod gate;
 mod layout;
 mod mirror;

@@ -11,12 +11,9 @@ use super::Reply;
 use super::named::Named;
 use crate::Routes;
 use crate::caller::Caller;
-use crate::error::{Error, Result, within_quota};
+use crate::error::{Error, Result};
+use crate::quotas::zip_bytes;
 use crate::request::{Body, in_range};
-
-const CODE_STORAGE_BYTES: u64 = 75 << 30;
-/// Every front-end and placement node holds them all in memory.
-const MOST_VERSIONS: usize = 50_000;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -31,13 +28,13 @@ async fn settings(caller: Caller) -> Reply {
     let account = caller.account().await?;
     Ok(Json(json!({
         "AccountLimit": {
-            "TotalCodeSize": CODE_STORAGE_BYTES,
+            "TotalCodeSize": caller.control.quotas.code_quota_bytes(),
             "CodeSizeUnzipped": limits::UNZIPPED_BYTES,
             "CodeSizeZipped": limits::ZIP_BYTES,
             "ConcurrentExecutions": account.tenant.concurrency,
             "UnreservedConcurrentExecutions": account.unreserved_concurrency(),
         },
-        "AccountUsage": { "TotalCodeSize": code_bytes(&account), "FunctionCount": account.functions.len() },
+        "AccountUsage": { "TotalCodeSize": zip_bytes(&account.zips()), "FunctionCount": account.functions.len() },
     })))
 }
 
@@ -82,23 +79,4 @@ async fn read_reservation(named: Named) -> Reply {
         Some(reserved) => json!({ "ReservedConcurrentExecutions": reserved }),
         None => json!({}),
     }))
-}
-
-pub fn check_versions(account: &Account) -> Result<()> {
-    let versions = account.functions.values().map(|function| function.published.len()).sum();
-    within_quota(versions, MOST_VERSIONS, "versions in an account")
-}
-
-pub fn check_code_storage(account: &Account) -> Result<()> {
-    check_versions(account)?;
-    if code_bytes(account) > CODE_STORAGE_BYTES {
-        let message = "Code storage limit exceeded; delete old versions";
-        return Err(Error::new(StatusCode::BAD_REQUEST, "CodeStorageExceededException", message));
-    }
-    Ok(())
-}
-
-/// A zip is stored, and counted, once however many versions use it.
-fn code_bytes(account: &Account) -> u64 {
-    account.zips().iter().map(|code| code.zip_bytes).sum()
 }

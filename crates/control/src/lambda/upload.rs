@@ -8,10 +8,11 @@ use model::{Account, Code, Tenant, limits};
 use package::Package;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::caller::Caller;
 use crate::error::{Error, Result, unavailable};
+use crate::quotas::Quotas;
 use crate::request;
 
 /// Lambda's: the largest zip in base64, and some room.
@@ -38,6 +39,7 @@ pub async fn receive<T: DeserializeOwned + Send + 'static>(
     let turn = Turn::wait(caller).await;
     let body = request::read(body, REQUEST_BYTES).await?;
     let tenant = caller.tenant().await?;
+    Quotas::check_rates(&tenant.usage, true)?;
     let check = move || {
         let mut request = request::parse(&body)?;
         drop(body);
@@ -49,20 +51,18 @@ pub async fn receive<T: DeserializeOwned + Send + 'static>(
 
 /// The right to hold a zip in memory and to use a thread.
 struct Turn {
-    _of_the_tenant: OwnedMutexGuard<()>,
     _of_this_node: OwnedSemaphorePermit,
 }
 
 impl Turn {
     async fn wait(caller: &Caller) -> Self {
+        caller.begin_upload().await;
         Self {
-            _of_the_tenant: caller.desk.uploading.clone().lock_owned().await,
             _of_this_node: caller.control.uploads.clone().acquire_owned().await.expect("it is never closed"),
         }
     }
 
     async fn spend<T: Send + 'static>(self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        // The thread has the turn, because it goes on even if the client hangs up.
         let thread = tokio::task::spawn_blocking(move || {
             let _turn = self;
             work()
@@ -122,13 +122,22 @@ pub async fn store_and_edit<T>(
     caller: &Caller,
     edit: impl Fn(&mut Account) -> Result<T>,
 ) -> Result<T> {
-    let edit = |account: &mut Account| {
-        let answer = edit(account)?;
-        super::account::check_code_storage(account).map(|()| answer)
+    let zips: Vec<_> = zips.into_iter().collect();
+    let uploads: Vec<_> = zips.iter().map(|zip| zip.code).collect();
+    let rehearsed = caller.plan(&*caller.control.catalog().await?, &uploads, &edit)?.account;
+    caller.control.quotas.check_disks(&rehearsed, &uploads)?;
+    let store_and_save = async {
+        for zip in zips {
+            zip.store(caller).await?;
+        }
+        caller.save(&uploads, edit).await
     };
-    edit(&mut Account::clone(&*caller.account().await?))?;
-    for zip in zips {
-        zip.store(caller).await?;
+    let saved = store_and_save.await;
+    if saved.is_err() {
+        // The zips may be on disk all the same, so they count as the tenant's unused code. If that fails too, the cause has
+        // been logged, and the caller is told of the first failure.
+        _ = Caller::for_operator(&caller.control, caller.id).save(&uploads, |_| Ok(())).await;
     }
-    caller.edit(edit).await
+    caller.end_upload().await;
+    caller.confirm(saved?).await
 }

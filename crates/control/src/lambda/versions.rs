@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::configuration::{describe, sha256};
 use super::named::Named;
-use super::{Created, Reply, account, check_revision_id, created, new_revision_id};
+use super::{Created, Reply, check_revision_id, created, new_revision_id};
 use crate::Routes;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Query, no_longer_than};
@@ -40,7 +40,6 @@ async fn create(named: Named, Body(request): Body<Publish>) -> Created {
             )));
         }
         let version = publish(function, request.description.as_deref())?;
-        account::check_versions(account)?;
         created(describe(&version, named.arn_of(version.number)))
     };
     named.caller.edit(edit).await

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::{get, put};
 use model::api::{CreatedTenant, NewTenant, TenantSummary};
-use model::{Account, Catalog, CodeKey, LogId, PartitionId, Principal, Tenant, TenantId};
+use model::{Account, Catalog, CodeKey, LogId, PartitionId, Principal, QuotaUsage, Tenant, TenantId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use store::Change;
@@ -47,6 +47,7 @@ async fn create(
         concurrency: in_range("concurrency", new.concurrency, 0..=MOST_CONCURRENCY)?,
         code_secret: CodeKey(rand::random()),
         log: LogId(rand::random()),
+        usage: QuotaUsage::default(),
     };
     while tenant.id == TenantId::default() || control.mirror.catalog().accounts.contains_key(&tenant.id) {
         tenant.id = TenantId(rand::random_range(100_000_000_000..1_000_000_000_000));

@@ -58,7 +58,7 @@ impl Launch {
             ("strict-reconfig-check", "false".into()),
             ("auto-compaction-mode", "periodic".into()),
             ("auto-compaction-retention", "5m".into()),
-            ("quota-backend-bytes", (8u64 << 30).to_string().into()),
+            ("quota-backend-bytes", (config.settings.etcd_quota_mb << 20).to_string().into()),
             ("log-level", "warn".into()),
         ];
         let flag = |(name, value): &(&str, OsString)| {

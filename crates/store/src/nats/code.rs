@@ -9,6 +9,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{Code, NodeConfig};
 use tokio::task::spawn_blocking;
 
+use super::room::CodeRoom;
 use super::servers::{Servers, spawn, within};
 use super::session::Session;
 use crate::parcel::{self, Opener, Parcel};
@@ -26,6 +27,11 @@ impl CodeStore {
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         metrics::counter!(FETCHED_BYTES).increment(0);
         Ok(Self { servers: Servers::connect(config)? })
+    }
+
+    /// Starts following how much more code the stores' disks can take. Only control nodes may.
+    pub fn watch_room(&self) -> CodeRoom {
+        CodeRoom::listen(&self.servers)
     }
 
     /// Returns once a majority of the servers has synced the zip to disk. It must be the one that `code` describes.

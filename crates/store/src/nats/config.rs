@@ -6,6 +6,7 @@ use model::{Node, NodeConfig, Role, Topology};
 use serde_json::{Value, json};
 
 use super::events::{MAX_MESSAGE_BYTES, Shard};
+use super::room;
 
 /// Workers run tenants' code, so they get the least: they fetch sealed code, and add to the logs whose
 /// IDs they have been given.
@@ -49,7 +50,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
         "accounts": {
             "store": {
                 "jetstream": admits != Admits::Nothing,
-                "users": ([Role::Control, Role::Frontend, Role::Dispatcher].map(user)),
+                "users": ([Role::Control, Role::Frontend, Role::Dispatcher, Role::Nats].map(user)),
                 "exports": FOR_WORKERS.map(|subject| json!({ "service": subject })),
                 "mappings": {
                     "event.*.new": unless_full("event.{{wildcard(1)}}.new"),
@@ -93,13 +94,15 @@ fn worker_users(topology: &Topology) -> Vec<Value> {
 fn permissions(role: Role, inboxes: &str) -> Value {
     let publish: &[&str] = match role {
         Role::Worker => &FOR_WORKERS,
+        Role::Nats => &[room::SUBJECT],
         Role::Control => &["$JS.API.>", "code.>", "log.>", "dispatcher.inquiry.*"],
         Role::Dispatcher => &["$JS.API.>", "event.>", "dispatcher.heartbeat", "inbox.control.>"],
         _ => &["$JS.API.STREAM.CREATE.*", "event.*.new"],
     };
     let subscribe: &[&str] = match role {
         Role::Dispatcher => &["stored.>", "dispatcher.>"],
-        Role::Frontend | Role::Control => &["dispatcher.heartbeat"],
+        Role::Control => &["dispatcher.heartbeat", room::SUBJECT],
+        Role::Frontend => &["dispatcher.heartbeat"],
         _ => &[],
     };
     json!({

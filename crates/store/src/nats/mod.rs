@@ -6,18 +6,22 @@
 //! an old or empty disk could cast. `journal/replication.md` has the measurements behind this.
 
 mod code;
+mod code_upkeep;
 mod config;
 pub mod events;
 mod failures;
 mod logs;
+mod room;
 mod servers;
 mod session;
 mod upkeep;
 mod warden;
 
 pub use code::CodeStore;
+pub use code_upkeep::unused_code_lifetime;
 pub use failures::report_failure;
 pub use logs::{LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, StoredLine};
+pub use room::CodeRoom;
 pub use session::Extent;
 pub use upkeep::start_upkeep;
 pub use warden::Warden;

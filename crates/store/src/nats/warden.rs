@@ -17,11 +17,14 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::config::{Admits, server_config};
+use super::room::Publisher;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const REOPEN_EVERY: Duration = Duration::from_secs(3);
 /// A disk counts as full with less than this free, or less than a sixteenth of a small one.
 const RESERVE_BYTES: u64 = 128 << 20;
+/// Code may not use the last of a disk: this many reserves are left for events and logs.
+const RESERVES_KEPT_FROM_CODE: u64 = 3;
 
 pub struct Warden {
     config: NodeConfig,
@@ -46,6 +49,7 @@ impl Warden {
 
     pub async fn watch(mut self, server: Pid) {
         let mut reopened = Instant::now();
+        let publisher = Publisher::connect(&self.config).expect("it is given one server");
         loop {
             sleep(LOOK_EVERY).await;
             // Until it answers it may not be listening for signals, and ours would kill it.
@@ -55,7 +59,8 @@ impl Warden {
             if reopen {
                 reopened = Instant::now();
             }
-            if let Err(error) = self.adjust(server, reopen).await {
+            let adjusted = self.adjust(server, reopen).await;
+            if let Err(error) = adjusted.and(self.publish_room(&publisher).await) {
                 super::report_failure("watch_disk", &self.config.node.name, &error);
             }
         }
@@ -80,12 +85,20 @@ impl Warden {
         Ok(kill_process(server, Signal::HUP)?)
     }
 
+    async fn publish_room(&self, publisher: &Publisher) -> Result<()> {
+        let (free, reserve) = self.free_and_reserve()?;
+        publisher.publish(free.saturating_sub(RESERVES_KEPT_FROM_CODE * reserve)).await
+    }
+
+    fn free_and_reserve(&self) -> Result<(u64, u64)> {
+        let disk = statvfs(&self.config.data_dir)?;
+        Ok((disk.f_bavail * disk.f_frsize, RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 16)))
+    }
+
     /// A ballast file is held while there is room and dropped when there is none, so that even a disk
     /// that filled in an instant has room for the few writes that draining takes.
     fn weigh_disk(&self) -> Result<Admits> {
-        let disk = statvfs(&self.config.data_dir)?;
-        let (free, reserve) =
-            (disk.f_bavail * disk.f_frsize, RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 16));
+        let (free, reserve) = self.free_and_reserve()?;
         let ballast = self.config.data_dir.join("ballast");
         let has_ballast = ballast.exists();
         if free < if has_ballast { reserve } else { 2 * reserve } {

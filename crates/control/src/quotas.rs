@@ -1,0 +1,231 @@
+//! One tenant's share of etcd, of the catalog and of the code store. `docs/limits.md` lists the bounds.
+//!
+//! Every change to an account is measured here before it is committed, and what it uses is written with it, as the
+//! tenant's [`QuotaUsage`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use model::{Account, Catalog, Code, QuotaUsage, RateUsage, Settings};
+use store::nats::{CodeRoom, unused_code_lifetime};
+use store::{Change, Mirror};
+use wire::unix_ms;
+
+use crate::error::{Error, Result, within_quota};
+
+/// In one account. Every node that mirrors the catalog holds them all in memory.
+const MAX_VERSIONS: usize = 50_000;
+/// A function with its aliases, URLs and policies is one record, and etcd takes 1.5 MiB in a transaction.
+const MAX_RECORD_BYTES: u64 = 1 << 20;
+/// What any change writes besides its records: the tenant's own record, and etcd's bookkeeping.
+const BYTES_PER_CHANGE: u64 = 1024;
+/// Mirrors and owners work through a whole account at each change, so a change counts once more for each this many versions.
+const VERSIONS_PER_EXTRA_CHANGE: usize = 1000;
+/// A tenant may hold no more than the catalog's free space divided by this, so the largest tenants are stopped first.
+const FREE_CATALOG_DIVISOR: u64 = 4;
+const CATALOG_MEASURE_INTERVAL: Duration = Duration::from_secs(1);
+/// A deletion holds one of a front-end's connections to control while it is slowed down.
+const MAX_DELETION_DELAY: Duration = Duration::from_secs(1);
+
+pub struct Quotas {
+    settings: Settings,
+    code_room: CodeRoom,
+    /// Of all tenants together, as of a moment ago.
+    catalog_bytes: AtomicU64,
+}
+
+/// How the quotas apply to a call.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Enforcement {
+    Refuse,
+    /// For deletions and revocations, which a tenant must always be able to make.
+    SlowDown,
+    /// For an operator's calls.
+    Exempt,
+}
+
+/// A change that the quotas allow.
+pub struct Metered {
+    pub change: Change,
+    /// How long the tenant's next change must wait.
+    pub delay: Duration,
+}
+
+impl Quotas {
+    pub fn new(settings: Settings, code_room: CodeRoom) -> Self {
+        Self { settings, code_room, catalog_bytes: AtomicU64::new(0) }
+    }
+
+    /// Keeps the size of the whole catalog up to date, until it is dropped.
+    pub async fn measure_catalog(self: Arc<Self>, mirror: Mirror) {
+        metrics::gauge!("lanternfish_catalog_limit_bytes").set((self.settings.catalog_mb << 20) as f64);
+        let mut catalogs = mirror.subscribe();
+        loop {
+            let catalog = catalogs.borrow_and_update().clone();
+            let bytes =
+                catalog.accounts.values().filter_map(|account| account.tenant.usage.catalog_bytes).sum();
+            self.catalog_bytes.store(bytes, Ordering::Relaxed);
+            metrics::gauge!("lanternfish_catalog_bytes").set(bytes as f64);
+            tokio::time::sleep(CATALOG_MEASURE_INTERVAL).await;
+            if catalogs.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    pub fn code_quota_bytes(&self) -> u64 {
+        self.settings.code_quota_mb << 20
+    }
+
+    /// Fails with 429 if the tenant has used up a rate. It needs no change to look at, so a flood is refused cheaply.
+    pub fn check_rates(usage: &QuotaUsage, is_upload: bool) -> Result<()> {
+        let check = |rate: RateUsage, quota, what| match rate.retry_after(unix_ms()) {
+            None => Ok(()),
+            Some(wait) => {
+                let message = format!("Rate Exceeded: {what}. Retry in {} s.", wait.as_secs() + 1);
+                Err(refusal(quota, Error::throttled(message)))
+            }
+        };
+        check(usage.changes, "changes", "the account has made too many changes")?;
+        check(usage.change_bytes, "change_bytes", "the account's changes have written too much data")?;
+        if is_upload {
+            check(usage.upload_bytes, "upload_bytes", "the account has uploaded too much code")?;
+        }
+        Ok(())
+    }
+
+    /// Makes the change from `old` to `new`, for which `uploads` are stored, and adds what it uses to `new`.
+    pub fn meter(
+        &self,
+        catalog: &Catalog,
+        (old, new): (&Account, &mut Account),
+        uploads: &[Code],
+        enforcement: Enforcement,
+    ) -> Result<Metered> {
+        let now = unix_ms();
+        let mut change = Change::account(catalog.revision, old, new);
+        let bytes_written =
+            |from, to| Change::account(catalog.revision, from, to).record_sizes().sum::<u64>();
+        let (written, replaced) = (change.record_sizes().sum::<u64>(), bytes_written(new, old));
+        let empty = Account::default();
+        let mut usage = old.tenant.usage.clone();
+        let stored_before = usage.catalog_bytes.unwrap_or_else(|| bytes_written(&empty, old));
+        let stored = (stored_before + written).saturating_sub(replaced);
+        usage.catalog_bytes = Some(stored);
+
+        let (mut dropped, kept) = (old.zips(), new.zips());
+        dropped.extend(uploads);
+        usage.unused_code.add(
+            zip_bytes(dropped.difference(&kept)),
+            unused_code_lifetime(&self.settings),
+            now,
+        );
+
+        let published = new.functions.values().map(|function| function.published.len()).sum();
+        if enforcement == Enforcement::Refuse {
+            if written > replaced {
+                within_quota(published, MAX_VERSIONS, "versions in an account")?;
+                self.check_catalog(stored, &change)?;
+            }
+            if !uploads.is_empty() {
+                self.check_code(zip_bytes(&kept), usage.unused_code.bytes(now))?;
+            }
+        }
+
+        // The partition's owner may rewrite its record of the tenant's limits because of this change.
+        let record = catalog.allowances.get(&new.tenant.id).map_or(0, |record| record.max_encoded_bytes());
+        let changes = 1 + (published + new.functions.len()) / VERSIONS_PER_EXTRA_CHANGE;
+        let spend = |rate: &mut RateUsage, amount: u64, per_s: u64| {
+            let cost = Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64);
+            let is_slowed = enforcement == Enforcement::SlowDown && rate.retry_after(now).is_some();
+            rate.spend(cost, now);
+            if is_slowed { cost.min(MAX_DELETION_DELAY) } else { Duration::ZERO }
+        };
+        let settings = &self.settings;
+        let bytes = BYTES_PER_CHANGE + written + record as u64;
+        let for_changes = spend(&mut usage.changes, changes as u64, settings.changes_per_tenant_per_s);
+        let for_bytes = spend(&mut usage.change_bytes, bytes, settings.change_kb_per_tenant_per_s << 10);
+        if !uploads.is_empty() {
+            spend(&mut usage.upload_bytes, zip_bytes(uploads), settings.upload_kb_per_tenant_per_s << 10);
+        }
+
+        new.tenant.usage = usage;
+        change.set_tenant(&new.tenant);
+        Ok(Metered { change, delay: for_changes.max(for_bytes) })
+    }
+
+    /// Quotas may add up to more than the stores' disks, so a tenant may also hold no more code than they have room left
+    /// for. One tenant stops at half of the room, and a tenant with less code can still deploy.
+    pub fn check_disks(&self, account_after: &Account, uploads: &[Code]) -> Result<()> {
+        let Some(room) = self.code_room.bytes() else { return Ok(()) };
+        let Some(room_after) = room.checked_sub(zip_bytes(uploads)) else {
+            let message = "The code store is full and nothing was changed; retry later";
+            return Err(refusal("code_disk", Error::unavailable(message)));
+        };
+        let held = zip_bytes(&account_after.zips()) + account_after.tenant.usage.unused_code.bytes(unix_ms());
+        if held > room_after {
+            let reason =
+                format!("the account would hold {held} bytes, which is more than its share of the free disk");
+            return Err(refusal("code_disk", self.code_storage_exceeded(&reason)));
+        }
+        Ok(())
+    }
+
+    fn check_catalog(&self, stored: u64, change: &Change) -> Result<()> {
+        if change.record_sizes().any(|bytes| bytes > MAX_RECORD_BYTES) {
+            let message = format!(
+                "A function's aliases, URLs, tags and event settings may take {MAX_RECORD_BYTES} bytes in all; delete some first"
+            );
+            return Err(refusal("record_bytes", Error::invalid(message)));
+        }
+        let free =
+            (self.settings.catalog_mb << 20).saturating_sub(self.catalog_bytes.load(Ordering::Relaxed));
+        let limit = (self.settings.catalog_quota_mb << 20).min(free / FREE_CATALOG_DIVISOR);
+        if stored > limit {
+            let message = format!(
+                "The account's configuration would take {stored} bytes, and its limit is {limit}; \
+                 delete old versions or functions first"
+            );
+            return Err(refusal("catalog_bytes", Error::invalid(message)));
+        }
+        Ok(())
+    }
+
+    /// Unused code has room beyond the quota, so that a tenant who deletes old versions can upload again at once.
+    fn check_code(&self, used: u64, unused: u64) -> Result<()> {
+        let quota = self.code_quota_bytes();
+        let reason = if used > quota {
+            format!("the account would use {used} of {quota} bytes")
+        } else if used + unused > 2 * quota {
+            format!(
+                "the account would hold {} bytes with the code that awaits deletion, and may hold {}",
+                used + unused,
+                2 * quota
+            )
+        } else {
+            return Ok(());
+        };
+        Err(refusal("code_bytes", self.code_storage_exceeded(&reason)))
+    }
+
+    fn code_storage_exceeded(&self, reason: &str) -> Error {
+        let minutes = unused_code_lifetime(&self.settings).as_secs().div_ceil(60);
+        let message = format!(
+            "Code storage limit exceeded: {reason}. Delete old versions. Code that is replaced or deleted stays on disk \
+             for about {minutes} min."
+        );
+        Error::new(StatusCode::BAD_REQUEST, "CodeStorageExceededException", message)
+    }
+}
+
+pub fn zip_bytes<'a>(zips: impl IntoIterator<Item = &'a Code>) -> u64 {
+    zips.into_iter().map(|code| code.zip_bytes).sum()
+}
+
+/// Counts a refusal under the name of its quota.
+fn refusal(quota: &'static str, error: Error) -> Error {
+    metrics::counter!("lanternfish_quota_refusals_total", "quota" => quota).increment(1);
+    error
+}
