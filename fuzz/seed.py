@@ -47,6 +47,7 @@ SEEDS = {
         b"OPTIONS / HTTP/1.1\r\n" + URL + b"Origin: a\r\nAccess-Control-Request-Method: PUT\r\n\r\n",
         b'{"statusCode": 201, "headers": {"Content-Length": 7, "a": "b"}, "cookies": ["c"], '
         b'"body": "eA==", "isBase64Encoded": true}',
+        b'{"statusCode": 201, "headers": {"a": ["b", "c"]}}' + bytes(8) + b"streamed",
     ],
     "zip": [archive(zipfile.ZIP_STORED), archive(zipfile.ZIP_DEFLATED)],
 }

@@ -1,6 +1,7 @@
 """Clients that are slow, greedy or both. Each attack is shown to hit its bound, and a neighbour is served."""
 
 import contextlib
+import http.client
 import json
 import select
 import signal
@@ -9,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import INVOKE, Http2, dial, eventually
+from harness import INVOKE, SAMPLE, Http2, dial, eventually, returning
 
 ELSEWHERE = "127.0.0.77"
 MB = 1 << 20
@@ -165,6 +166,47 @@ def test_a_flood_of_refused_requests_is_read_slowly(small):
     assert served.result()
     assert b"Rate Exceeded" not in heard, "so few were read at a time that they never filled their share"
     assert time.monotonic() - began > 0.5, "a thread gives 10,000 refusals a second, after a first few"
+
+
+def test_a_handlers_own_4xx_does_not_get_its_connection_read_slowly(small):
+    tenant = small.new_tenant()
+    tenant.deploy(code=returning({"statusCode": 404}))
+    host = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"].split("/")[2]
+    proxy = http.client.HTTPConnection(small.endpoints[0].removeprefix("http://"))
+
+    def status(body):
+        proxy.request("POST", "/", body, {"Host": host})
+        with proxy.getresponse() as response:
+            return response.status
+
+    assert {status(b"") for _ in range(100)} == {404}
+    with refused_requests(small, connections=50):
+        began = time.monotonic()
+        assert status(b"x" * MB) == 404
+        # Among the flooders it would get only 4 KiB in each turn, until their flood ends.
+        assert time.monotonic() - began < 15
+
+
+@contextlib.contextmanager
+def refused_requests(cluster, connections):
+    """Keeps the front-end's rate limit on refusals used up, for at most 30 s."""
+    flood, ends = [dial(cluster.endpoints[0], ELSEWHERE) for _ in range(connections)], time.monotonic() + 30
+
+    def keep_sending(connection):
+        while time.monotonic() < ends:
+            connection.sendall(b"GET /x HTTP/1.1\r\n\r\n" * 200)
+            heard = b""
+            while heard.count(b'"Type"') < 200:
+                heard += connection.recv(MB) or pytest.fail("the server hung up")
+
+    before = cluster.metric("frontend", "lanternfish_frontend_errors_total")
+    with ThreadPoolExecutor(connections) as pool:
+        pool.map(keep_sending, flood)
+        eventually(lambda: cluster.metric("frontend", "lanternfish_frontend_errors_total") > before + 15_000)
+        try:
+            yield
+        finally:
+            ends = 0
 
 
 def test_one_tenants_large_payloads_leave_room_for_anothers(small):

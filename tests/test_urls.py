@@ -5,6 +5,7 @@ import http.client
 import json
 
 import pytest
+import urllib3
 from harness import SAMPLE, browse, eventually, refused, zip_of
 
 # Answers with the event, unless it is told what to return.
@@ -86,6 +87,65 @@ def test_a_cookie_cannot_be_set_for_other_functions_urls(url):
     assert cookies == ["a=1", "b=2; Path=/domain; Secure", "domain=3"]
 
 
+def test_a_handler_cannot_send_headers_that_reach_beyond_its_own_host(url):
+    headers = {"Clear-Site-Data": '"cookies"', "Set-Cookie2": "a=1", "X-Accel-Redirect": "/", "X-Kept": "1"}
+
+    response = response_to(url, {"statusCode": 200, "headers": headers})
+
+    assert [name for name in headers if name in response.headers] == ["X-Kept"]
+
+
+def test_a_returned_string_is_sent_without_its_quotes(url):
+    assert response_to(url, 'say "héllo"\n').data.decode() == 'say "héllo"\n'
+
+
+def test_a_custom_runtimes_streamed_answer_is_split_into_its_head_and_body(tenant, client):
+    bootstrap = b"""#!/bin/bash
+api=http://$AWS_LAMBDA_RUNTIME_API/2018-06-01/runtime/invocation
+while id=$(curl -s -o /dev/null -w '%header{Lambda-Runtime-Aws-Request-Id}' $api/next); do
+    curl -s --data-binary @answer -H 'Transfer-Encoding: chunked' $api/$id/response \\
+        -H 'Lambda-Runtime-Function-Response-Mode: streaming'
+done"""
+    prelude = {"statusCode": 201, "headers": {"X-Row": ["1", "2"]}, "cookies": ["a=1; Domain=localhost"]}
+    body = b"hello\xff" + bytes(9)
+    code = zip_of({"bootstrap": bootstrap, "answer": json.dumps(prelude).encode() + bytes(8) + body})
+    tenant.deploy(runtime="provided.al2023", code=code)
+
+    response = browse("GET", client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"])
+
+    assert (response.status, response.data) == (201, body)
+    assert (response.headers.getlist("X-Row"), response.headers["Set-Cookie"]) == (["1", "2"], "a=1")
+
+
+def test_a_caller_cannot_forge_its_address(url):
+    event = browse("GET", url, headers={"X-Forwarded-For": "1.2.3.4"}).json()
+    assert event["headers"]["x-forwarded-for"] == "127.0.0.1"
+
+
+def test_forwarding_headers_come_only_from_the_front_end_or_a_trusted_proxy(own_cluster):
+    cluster = own_cluster("--workers", 1, '--set=frontend_trusted_proxies=["127.0.0.77/32"]')
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=MIRROR)
+    host = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"].split("/")[2]
+    port = host.split(":")[1]
+    claimed = {"x-forwarded-for": "1.2.3.4", "x-forwarded-proto": "https", "x-forwarded-host": "evil"}
+    claimed |= {"x_forwarded_for": "1.2.3.4", "forwarded": "for=1.2.3.4"}
+
+    def seen(source, scheme="http"):
+        authority = cluster.credentials("frontend") / "ca.pem"
+        pool = urllib3.PoolManager(ca_certs=authority, source_address=(source, 0))
+        event = pool.request("GET", f"{scheme}://127.0.0.1:{port}", headers=claimed | {"Host": host}).json()
+        return {name: value for name, value in event["headers"].items() if "forwarded" in name}
+
+    ours = {"x-forwarded-for": "127.0.0.5", "x-forwarded-proto": "http", "x-forwarded-port": port}
+    assert seen("127.0.0.5") == ours
+    assert seen("127.0.0.5", "https") == ours | {"x-forwarded-proto": "https"}
+    assert seen("127.0.0.77") == claimed | {
+        "x-forwarded-for": "1.2.3.4, 127.0.0.77",
+        "x-forwarded-port": port,
+    }
+
+
 def test_a_failure_is_a_502_that_tells_strangers_nothing(url):
     for response in [
         browse("GET", url + "crash"),
@@ -146,7 +206,7 @@ def test_an_alias_has_a_url_of_its_own_that_goes_with_it(client, url):
         client.create_function_url_config(**live, AuthType="NONE")
     client.update_function_code(**SAMPLE, ZipFile=zip_of({"index.py": "handler = lambda *_: 'new'"}))
 
-    assert (browse("GET", url).json(), browse("GET", live_url).json()["version"]) == ("new", "2.0")
+    assert (browse("GET", url).data, browse("GET", live_url).json()["version"]) == (b"new", "2.0")
     listed = client.list_function_url_configs(**SAMPLE)["FunctionUrlConfigs"]
     assert [config["FunctionUrl"] for config in listed] == [url, live_url]
 

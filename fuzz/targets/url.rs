@@ -3,6 +3,7 @@
 #![no_main]
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use frontend::url::forwarding::Peer;
 use frontend::url::{Address, cors, event};
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING, UPGRADE};
 use model::{Cors, RequestId};
@@ -23,7 +24,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     assert!(!answer.headers().contains_key("access-control-allow-origin"));
 
     let Some(address) = Address::of(&head) else { return };
-    let described = event::describe(&head, address, [192, 0, 2, 1].into(), RequestId::default(), None);
+    let peer = Peer { address: [192, 0, 2, 1].into(), uses_tls: false, is_trusted_proxy: false };
+    let described = event::describe(&head, address, peer, RequestId::default(), None);
     let payload = event::with_body(described, head.headers().get(CONTENT_TYPE).cloned(), body);
     let event: Value = serde_json::from_slice(&payload).unwrap();
     let text = event["body"].as_str().unwrap_or_default();
@@ -33,4 +35,5 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let context = &event["requestContext"];
     assert!(context["authorizer"].is_null() && context["http"]["sourceIp"] == "192.0.2.1");
+    assert_eq!(event["headers"]["x-forwarded-for"], "192.0.2.1");
 });

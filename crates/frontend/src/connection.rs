@@ -31,8 +31,9 @@ const NOTICE: Duration = Duration::from_secs(1);
 pub struct Connection {
     pub peer: IpAddr,
     pub conduct: Rc<Conduct>,
-    /// Its bytes are encrypted, or never leave this machine.
-    pub is_private: Cell<bool>,
+    pub uses_tls: Cell<bool>,
+    /// Both of its ends are on this machine.
+    pub is_local: Cell<bool>,
     /// The node is stopping.
     pub is_leaving: Cell<bool>,
     /// Who last proved a request on it.
@@ -48,6 +49,11 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Whether its bytes are encrypted, or never leave this machine.
+    pub fn is_private(&self) -> bool {
+        self.uses_tls.get() || self.is_local.get()
+    }
+
     pub fn holder(&self) -> Holder {
         self.holder.get()
     }
@@ -144,7 +150,8 @@ impl Connections {
         let connection = Rc::new(Connection {
             peer,
             conduct: Conduct::new(&self.debt, &self.pressure),
-            is_private: Cell::new(false),
+            uses_tls: Cell::new(false),
+            is_local: Cell::new(false),
             is_leaving: Cell::new(false),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
 use invoker::Invoker;
+use ipnet::IpNet;
 use model::{ApiError, NodeConfig, Pass, RequestId};
 use sigv4::NormalizedRequest;
 use store::Mirror;
@@ -31,6 +32,7 @@ pub const REQUEST_ID: HeaderName = HeaderName::from_static("x-amzn-requestid");
 pub struct Gateway {
     pub tls: TlsAcceptor,
     requires_tls: bool,
+    trusted_proxies: Vec<IpNet>,
     budget: Rc<Budget>,
     directory: Directory,
     keys: Keys,
@@ -44,6 +46,7 @@ impl Gateway {
         Ok(Self {
             tls: crate::tls::acceptor(config)?,
             requires_tls: config.settings.frontend_requires_tls,
+            trusted_proxies: config.settings.frontend_trusted_proxies.clone(),
             budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
@@ -125,11 +128,12 @@ impl Gateway {
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
         upload.queued_for = upload.connection.conduct.intake.admit().ok_or_else(error::overloaded)?;
-        if self.requires_tls && !upload.connection.is_private.get() {
+        if self.requires_tls && !upload.connection.is_private() {
             return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
         }
         if let Route::Url(address) = route {
-            let urls = Urls { directory: &self.directory, keys: &self.keys, invokes: &self.invokes };
+            let Self { directory, keys, invokes, trusted_proxies, .. } = self;
+            let urls = Urls { directory, keys, invokes, trusted_proxies };
             return Box::pin(urls.serve(address, request, request_id, upload)).await.map(Received::Answered);
         }
         if let Route::Console { file } = route {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
+use http::StatusCode;
 use http::header::{CONNECTION, HeaderValue};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -23,6 +24,7 @@ use crate::cork::Corked;
 use crate::gateway::Gateway;
 use crate::handshakes::Handshakes;
 use crate::pacing::Paced;
+use crate::url::FromHandler;
 
 const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 8192;
@@ -86,7 +88,7 @@ async fn greet(
 ) -> io::Result<()> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
-    connection.is_private.set(socket.local_addr()?.ip() == connection.peer);
+    connection.is_local.set(socket.local_addr()?.ip() == connection.peer);
     let mut first = [0];
     timeout(GREETING_TIMEOUT, socket.peek(&mut first)).await??;
     let socket = Paced::new(socket, connection.conduct.clone());
@@ -97,7 +99,7 @@ async fn greet(
     Box::pin(async {
         let handshake = handshakes.run(connection.peer, gateway.tls.accept(socket));
         let socket = timeout(GREETING_TIMEOUT, handshake).await??;
-        connection.is_private.set(true);
+        connection.uses_tls.set(true);
         converse(socket, http, gateway, connection).await
     })
     .await
@@ -113,7 +115,9 @@ async fn converse(
         let (is_http1, connection) = (request.version() < http::Version::HTTP_2, connection.clone());
         let verdict = connection.conduct.begin();
         gateway.clone().serve(connection.clone(), request).map_ok(move |mut response| {
-            verdict.answered(response.status());
+            // A handler's own 4xx is the result of an invoke that ran, and not a refusal.
+            let is_from_handler = response.extensions().get::<FromHandler>().is_some();
+            verdict.answered(if is_from_handler { StatusCode::OK } else { response.status() });
             if is_http1 && connection.is_leaving.get() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

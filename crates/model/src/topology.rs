@@ -146,6 +146,8 @@ pub struct Settings {
     pub frontend_thread_connections: usize,
     /// Refuse plain HTTP from other machines. TLS is served either way, on the same port.
     pub frontend_requires_tls: bool,
+    /// The networks of load balancers whose `X-Forwarded-` headers are passed on to function URLs' handlers.
+    pub frontend_trusted_proxies: Vec<ipnet::IpNet>,
     /// Such as `https://example.net`, with `*.lambda-url.example.net` leading to the front-ends.
     /// By default function URLs are under `localhost`, which works only on the front-end's own machine.
     pub function_url_base: Option<String>,
@@ -201,6 +203,7 @@ impl Default for Settings {
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,
             frontend_requires_tls: false,
+            frontend_trusted_proxies: Vec::new(),
             function_url_base: None,
             etcd_quota_mb: 8192,
             catalog_mb: 1024,

@@ -1,7 +1,6 @@
 //! Lambda's payload format 2.0: an HTTP request as an event, and a result as an HTTP response.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
@@ -15,10 +14,11 @@ use serde_json::{Value, json};
 use sigv4::NormalizedRequest;
 
 use super::Address;
+use super::forwarding::{self, Peer};
 use crate::invoke::JSON;
 
-/// They frame the answer or steer the connection, which are ours.
-const WITHHELD: [&str; 8] = [
+/// These frame the response or control the connection, which is the front-end's job.
+const CONNECTION_HEADERS: [&str; 8] = [
     "connection",
     "content-length",
     "keep-alive",
@@ -28,13 +28,18 @@ const WITHHELD: [&str; 8] = [
     "transfer-encoding",
     "upgrade",
 ];
+/// Browsers apply these to the whole registered domain, which every tenant's URLs share.
+const SITE_WIDE_HEADERS: [&str; 4] =
+    ["clear-site-data", "sec-session-registration", "secure-session-registration", "set-cookie2"];
 const HEADER_BYTES: usize = 16 << 10;
+/// In a streamed result, this separates the JSON prelude from the body. No JSON text can contain it.
+const PRELUDE_END: [u8; 8] = [0; 8];
 
 /// All of the event but the body. `signer` is `None` for a public URL.
 pub fn describe(
     request: &NormalizedRequest,
     address: Address,
-    peer: IpAddr,
+    peer: Peer,
     id: RequestId,
     signer: Option<TenantId>,
 ) -> Value {
@@ -46,6 +51,7 @@ pub fn describe(
         .filter(|(name, _)| *name != COOKIE && (signer.is_none() || *name != AUTHORIZATION));
     let mut headers = joined(shown.map(|(name, value)| (name.to_string(), text(value))));
     headers.entry("host".into()).or_insert_with(|| address.host.into());
+    forwarding::set_headers(&mut headers, peer, address.host);
     let (path, query) = (request.path(), request.raw_query());
     let now = jiff::Timestamp::now();
     let mut event = json!({
@@ -62,7 +68,7 @@ pub fn describe(
                 "method": request.method().as_str(),
                 "path": percent_decode_str(path).decode_utf8_lossy(),
                 "protocol": format!("{:?}", request.version()),
-                "sourceIp": peer,
+                "sourceIp": peer.address,
                 "userAgent": headers.get("user-agent").map_or("", String::as_str),
             },
             "requestId": id,
@@ -110,7 +116,7 @@ pub fn with_body(mut event: Value, content_type: Option<HeaderValue>, body: &[u8
 #[serde(rename_all = "camelCase")]
 struct Described<'a> {
     #[serde(borrow)]
-    status_code: &'a RawValue,
+    status_code: Option<&'a RawValue>,
     #[serde(borrow)]
     headers: Option<&'a RawValue>,
     #[serde(borrow)]
@@ -121,33 +127,64 @@ struct Described<'a> {
     is_base64_encoded: Option<&'a RawValue>,
 }
 
-/// A result with a `statusCode` describes the response, and any other is its body.
-/// `None` if it describes one that can't be sent.
+/// The HTTP response for a function's result, or `None` if it describes one that can't be sent.
+///
+/// A result with a `statusCode` describes the response. A custom runtime that streams sends such a description
+/// as a prelude, and then the raw body. Any other result is the body, and a string loses its quotes.
 pub fn response(result: Bytes) -> Option<Response<Bytes>> {
-    let is_object = result.trim_ascii_start().starts_with(b"{");
-    let Some(described) = serde_json::from_slice::<Described>(&result).ok().filter(|_| is_object) else {
-        return Response::builder().header(CONTENT_TYPE, JSON).body(result).ok();
+    if let Some(end) = memchr::memmem::find(&result, &PRELUDE_END)
+        && let Some(prelude) = Described::parse(&result[..end])
+    {
+        let body = result.slice(end + PRELUDE_END.len()..);
+        return prelude.into_response(body, HeaderValue::from_static("application/octet-stream"));
+    }
+    let Some(described) = Described::parse(&result).filter(|described| described.status_code.is_some())
+    else {
+        let body = serde_json::from_slice::<String>(&result).map_or(result, Bytes::from);
+        return Response::builder().header(CONTENT_TYPE, JSON).body(body).ok();
     };
     let body = described.body.map(plain).unwrap_or_default();
-    let mut response = Response::new(match described.is_base64_encoded.map(RawValue::get) {
+    let body = match described.is_base64_encoded.map(RawValue::get) {
         Some("true") => BASE64_STANDARD.decode(body).ok()?.into(),
         _ => Bytes::from(body),
-    });
-    let status: StatusCode = plain(described.status_code).parse().ok()?;
-    *response.status_mut() = Some(status).filter(|status| (200..600).contains(&status.as_u16()))?;
+    };
+    described.into_response(body, JSON)
+}
 
-    let headers: BTreeMap<String, &RawValue> = small(described.headers)?;
-    let cookies: Vec<&RawValue> = small(described.cookies)?;
-    let cookies = cookies.into_iter().map(|cookie| (SET_COOKIE.to_string(), cookie));
-    for (name, value) in headers.into_iter().chain(cookies) {
-        let name = HeaderName::try_from(name).ok()?;
-        if !WITHHELD.contains(&name.as_str()) {
-            let value = if name == SET_COOKIE { without_domain(&plain(value)) } else { plain(value) };
-            response.headers_mut().try_append(name, value.try_into().ok()?).ok()?;
-        }
+impl<'a> Described<'a> {
+    fn parse(json: &'a [u8]) -> Option<Self> {
+        // serde would also accept an array of the fields.
+        json.trim_ascii_start().starts_with(b"{").then(|| serde_json::from_slice(json).ok())?
     }
-    response.headers_mut().try_entry(CONTENT_TYPE).ok()?.or_try_insert(JSON).ok()?;
-    Some(response)
+
+    fn into_response(self, body: Bytes, default_type: HeaderValue) -> Option<Response<Bytes>> {
+        let mut response = Response::new(body);
+        if let Some(status) = self.status_code {
+            let status: StatusCode = plain(status).parse().ok()?;
+            *response.status_mut() = Some(status).filter(|status| (200..600).contains(&status.as_u16()))?;
+        }
+        let headers: BTreeMap<String, &RawValue> = small(self.headers)?;
+        let cookies: Vec<&RawValue> = small(self.cookies)?;
+        let cookies = cookies.into_iter().map(|cookie| (SET_COOKIE.to_string(), cookie));
+        for (name, value) in headers.into_iter().chain(cookies) {
+            let name = HeaderName::try_from(name).ok()?;
+            if is_withheld(name.as_str()) {
+                continue;
+            }
+            // Rust's runtime writes a repeated header as an array.
+            for value in serde_json::from_str(value.get()).unwrap_or_else(|_| vec![plain(value)]) {
+                let value = if name == SET_COOKIE { without_domain(&value) } else { value };
+                response.headers_mut().try_append(&name, value.try_into().ok()?).ok()?;
+            }
+        }
+        response.headers_mut().try_entry(CONTENT_TYPE).ok()?.or_try_insert(default_type).ok()?;
+        Some(response)
+    }
+}
+
+fn is_withheld(name: &str) -> bool {
+    // An nginx in front of the cluster would obey `X-Accel-Redirect`, and serve its internal locations.
+    CONNECTION_HEADERS.contains(&name) || SITE_WIDE_HEADERS.contains(&name) || name.starts_with("x-accel-")
 }
 
 /// Every tenant's URLs share a parent domain. A cookie that names no domain goes back only to its own host.

@@ -2,21 +2,25 @@
 
 pub mod cors;
 pub mod event;
+pub mod forwarding;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::{Response, StatusCode};
+use ipnet::IpNet;
 use model::{
     Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, InvokeError, Pass, Qualifier,
     RequestId, Seen, Target, limits,
 };
 use sigv4::NormalizedRequest;
 
+use self::forwarding::Peer;
 use crate::auth::{Caller, Keys};
 use crate::body::Upload;
 use crate::budget::{Holder, Standing};
+use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error;
 use crate::invoke::{self, Invokes, Order, Sender, off_thread_if_large};
@@ -66,7 +70,12 @@ pub(crate) struct Urls<'a> {
     pub directory: &'a Directory,
     pub keys: &'a Keys,
     pub invokes: &'a Invokes,
+    pub trusted_proxies: &'a [IpNet],
 }
+
+/// Marks a response whose status was chosen by the function.
+#[derive(Clone)]
+pub(crate) struct FromHandler;
 
 impl Urls<'_> {
     pub async fn serve(
@@ -132,7 +141,7 @@ impl Urls<'_> {
 
         let arrived = upload.arrived();
         let signer = key.as_ref().map(|_| tenant);
-        let event = event::describe(request, address, upload.connection.peer, request_id, signer);
+        let event = event::describe(request, address, self.peer(upload.connection), request_id, signer);
         let content_type = request.headers().get(http::header::CONTENT_TYPE).cloned();
         let payload =
             off_thread_if_large(body, move |body| event::with_body(event, content_type, &body)).await;
@@ -164,7 +173,15 @@ impl Urls<'_> {
             Ending::Success => off_thread_if_large(outcome.payload, event::response).await.ok().flatten(),
             Ending::FunctionError | Ending::PlatformError => None,
         };
-        Ok(response.unwrap_or_else(failed))
+        let mut response = response.unwrap_or_else(failed);
+        response.extensions_mut().insert(FromHandler);
+        Ok(response)
+    }
+
+    fn peer(&self, connection: &Connection) -> Peer {
+        let address = connection.peer.to_canonical();
+        let is_trusted_proxy = self.trusted_proxies.iter().any(|network| network.contains(&address));
+        Peer { address, uses_tls: connection.uses_tls.get(), is_trusted_proxy }
     }
 }
 
