@@ -74,3 +74,15 @@ def test_a_disk_that_etcd_would_die_of_holds_up_no_restart(own_cluster):
 
 def until_gate_says(cluster, name, words):
     eventually(lambda: words in (cluster.dir / f"logs/{name}.log").read_text())
+
+
+def test_a_folder_that_others_could_read_is_made_private(own_cluster):
+    cluster = own_cluster("--workers", 1)
+    folders = [cluster.dir, cluster.dir / "data", cluster.dir / "logs"]
+    assert [folder.stat().st_mode & 0o777 for folder in folders] == [0o700] * 3
+
+    # A machine of a larger cluster never runs `up`: its folder is copied there, and its nodes are started.
+    for folder in folders:
+        folder.chmod(0o755)
+    cluster.cli("node", "restart", "control-0")
+    assert [folder.stat().st_mode & 0o777 for folder in folders] == [0o700] * 3

@@ -1,8 +1,8 @@
 //! Files that are never seen half written, and errors that name them.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -39,9 +39,27 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&read(path)?).with_context(|| format!("reading {}", path.display()))
 }
 
+/// Creates a folder that only its owner can enter, or takes everyone else's access to it away if it exists.
 pub fn create_private_folder(path: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    created.with_context(|| format!("creating {}", path.display()))
+    let create = || -> Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let mode = fs::metadata(path)?.permissions().mode();
+        if mode & 0o077 != 0 {
+            fs::set_permissions(path, Permissions::from_mode(mode & !0o077))?;
+        }
+        Ok(())
+    };
+    create().with_context(|| format!("making {} a private folder", path.display()))
+}
+
+/// The same for a folder that the user named. One that is shared, like `/tmp`, or that belongs to someone else
+/// is left as it is, so what goes in it must be private by itself.
+pub fn make_private_unless_shared(path: &Path) -> Result<()> {
+    const STICKY: u32 = 0o1000;
+    let user = rustix::process::geteuid().as_raw();
+    let is_shared =
+        fs::metadata(path).is_ok_and(|folder| folder.mode() & STICKY != 0 || folder.uid() != user);
+    if is_shared { Ok(()) } else { create_private_folder(path) }
 }
 
 /// Waits until no other command holds `path`, and holds it until the file is dropped.

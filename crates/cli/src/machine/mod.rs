@@ -40,6 +40,7 @@ impl Machine {
     pub fn create(dir: &Path, name: &str, topology: &Topology, settings: &Settings) -> Result<Self> {
         let (topology, settings) = (topology.clone(), settings.clone());
         let machine = Self { dir: std::path::absolute(dir)?, name: name.into(), settings, topology };
+        files::make_private_unless_shared(dir)?;
         files::write_json(&dir.join(DESCRIPTION_FILE), &machine)?;
         Ok(machine)
     }
@@ -51,6 +52,12 @@ impl Machine {
             dir.display()
         );
         Ok(Self { dir: std::path::absolute(dir)?, ..files::read_json(&dir.join(DESCRIPTION_FILE))? })
+    }
+
+    /// Keeps other users of the machine from tenants' code and data, however the folder was made or copied.
+    pub fn make_private(&self) -> Result<()> {
+        files::make_private_unless_shared(&self.dir)?;
+        files::create_private_folder(&self.dir.join("data"))
     }
 
     pub fn is_in(dir: &Path) -> bool {

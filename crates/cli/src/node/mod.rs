@@ -19,6 +19,7 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
     let node = machine.node(name)?;
     let config = machine.config(node);
     telemetry::start_logging();
+    machine.make_private()?;
     std::fs::create_dir_all(&config.data_dir)
         .with_context(|| format!("creating {}", config.data_dir.display()))?;
     let most_files = getrlimit(Resource::Nofile).maximum;

@@ -68,6 +68,7 @@ impl Plan {
         let settings = file.settings.clone().try_into().context("in the settings")?;
         let previous = dir.join(TOPOLOGY_FILE).exists().then(|| Self::read(dir)).transpose()?;
         let topology = layout::lay_out(file, previous.as_ref().map(|plan| &plan.topology), ports)?;
+        files::make_private_unless_shared(dir)?;
         if previous.is_none() {
             Secrets::create(dir)?;
         }
