@@ -8,6 +8,7 @@ import signal
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import INVOKE, SAMPLE, Http2, dial, eventually, returning
@@ -90,6 +91,38 @@ def test_a_flood_of_connections_pushes_out_only_its_own(small):
     eventually(lambda: sum(not is_closed(connection) for connection in flood) < CONNECTIONS, within=15)
     assert waiting.finish(waiting.start(neighbour.sign("POST", INVOKE))).status == 200
     assert is_served(neighbour)
+
+
+def test_one_tenants_slow_invokes_cannot_occupy_every_connection(small):
+    greedy, neighbour = small.new_tenant(concurrency=2 * CONNECTIONS), neighbour_in(small)
+    greedy.deploy(Timeout=120)
+    request, clients = greedy.sign("POST", INVOKE, b'{"sleep_ms": 100000}'), []
+
+    with contextlib.suppress(ConnectionError):
+        for _ in range(CONNECTIONS + 10):
+            clients.append(Http2(dial(small.endpoints[0], ELSEWHERE)))
+            invoke = clients[-1].start(request)
+            clients[-1].sync()
+
+    with ThreadPoolExecutor() as pool:
+        assert all(pool.map(is_served, [neighbour] * 4))
+    assert (clients[-1].finish(invoke).status, b"connections" in invoke.body) == (429, True)
+
+
+def test_requests_that_arrive_during_a_pause_are_served_after_it(small):
+    [frontend], request = small.nodes("frontend"), b"GET /console/region HTTP/1.1\r\nHost: x\r\n\r\n"
+    new, used = dial(small.endpoints[0]), dial(small.endpoints[0])
+    used.sendall(request)
+    assert used.recv(MB).endswith(b"local-1")
+
+    small.signal(frontend, signal.SIGSTOP)
+    eventually(lambda: Path(f"/proc/{frontend['pid']}/stat").read_text().split()[2] == "T")
+    time.sleep(21)  # Both connections' idle timeouts pass.
+    for connection in new, used:
+        connection.sendall(request)
+    small.signal(frontend, signal.SIGCONT)
+
+    assert [connection.recv(12) for connection in (new, used)] == [b"HTTP/1.1 200"] * 2
 
 
 def client_hello():

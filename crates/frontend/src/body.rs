@@ -12,8 +12,8 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use model::ApiError;
 use sigv4::BodyHash;
 
-use crate::budget::{Charge, Standing};
-use crate::connection::Connection;
+use crate::budget::{Charge, Holder, Standing};
+use crate::connection::{Connection, Running};
 use crate::error;
 
 /// What a request costs beyond its body: its task, its headers, and its place in the invoker.
@@ -36,7 +36,18 @@ pub struct Upload<'a> {
     pub queued_for: Duration,
 }
 
-impl Upload<'_> {
+impl<'a> Upload<'a> {
+    /// Charges the request to the tenant that it has proved to be for, unless that tenant is over a quota.
+    pub fn admit(&mut self, holder: Holder) -> Result<Running<'a>, ApiError> {
+        if self.charge.hand_to(holder) > Standing::Fair {
+            return Err(error::over_budget());
+        }
+        if !self.connection.has_room_for(holder) {
+            return Err(error::too_many_connections());
+        }
+        Ok(self.connection.run_for(holder))
+    }
+
     /// Reads the whole body, and hashes it as it comes.
     pub async fn read(&mut self, limit: usize) -> Result<(Bytes, BodyHash), ApiError> {
         if self.incoming.size_hint().lower() > limit as u64 {

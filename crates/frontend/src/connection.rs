@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::budget::Holder;
+use crate::busy::{BusyConnections, RunningRequests};
 use crate::intake::Pressure;
 use crate::pacing::{Conduct, Debt};
+use crate::timers::sleep_and_read;
 
 /// How long a connection may take to show a good signature.
 const STRANGER_PATIENCE: Duration = Duration::from_secs(20);
@@ -40,7 +42,7 @@ pub struct Connection {
     holder: Cell<Holder>,
     last_served: Cell<Instant>,
     /// Requests that have been let in and have no answer yet.
-    running: Cell<u32>,
+    running: RunningRequests,
     moved_bytes: Cell<usize>,
     is_fresh: Cell<bool>,
     closed: Cell<bool>,
@@ -61,8 +63,13 @@ impl Connection {
     /// Keeps the connection open until the guard is dropped.
     pub fn run_for(&self, holder: Holder) -> Running<'_> {
         self.holder.set(holder);
-        self.running.update(|count| count + 1);
-        Running(self)
+        self.running.begin(holder);
+        Running(self, holder)
+    }
+
+    /// Whether the holder's quota of busy connections lets it start a request on this one.
+    pub fn has_room_for(&self, holder: Holder) -> bool {
+        self.running.has_room_for(holder)
     }
 
     /// True for the connection's first request only.
@@ -94,8 +101,8 @@ impl Connection {
                 Holder::Known(_) => IDLE_PATIENCE,
             };
             match self.last_served.get() + patience {
-                deadline if deadline > Instant::now() => sleep_until(deadline).await,
-                _ if self.running.get() > 0 => sleep(patience).await,
+                deadline if deadline > Instant::now() => sleep_and_read(deadline - Instant::now()).await,
+                _ if !self.running.is_empty() => sleep(patience).await,
                 _ => return,
             }
         }
@@ -105,8 +112,8 @@ impl Connection {
     pub async fn stalled(&self) {
         loop {
             self.moved_bytes.set(0);
-            sleep(PROGRESS_PERIOD).await;
-            let is_quiet = self.running.get() == 0 && self.last_served.get().elapsed() >= PROGRESS_PERIOD;
+            sleep_and_read(PROGRESS_PERIOD).await;
+            let is_quiet = self.running.is_empty() && self.last_served.get().elapsed() >= PROGRESS_PERIOD;
             if is_quiet && self.moved_bytes.get() < LEAST_PROGRESS_BYTES {
                 return;
             }
@@ -114,11 +121,11 @@ impl Connection {
     }
 }
 
-pub struct Running<'a>(&'a Connection);
+pub struct Running<'a>(&'a Connection, Holder);
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
-        self.0.running.update(|count| count - 1);
+        self.0.running.end(self.1);
         self.0.last_served.set(Instant::now());
     }
 }
@@ -129,13 +136,15 @@ pub struct Connections {
     all: Vec<Rc<Connection>>,
     capacity: usize,
     sweep_at: usize,
+    busy: Rc<BusyConnections>,
     debt: Debt,
     pressure: Rc<Pressure>,
 }
 
 impl Connections {
     pub fn new(capacity: usize) -> Self {
-        Self { all: Vec::new(), capacity, sweep_at: 0, debt: Debt::default(), pressure: Rc::default() }
+        let busy = BusyConnections::new(capacity);
+        Self { all: Vec::new(), capacity, sweep_at: 0, busy, debt: Debt::default(), pressure: Rc::default() }
     }
 
     /// Makes room for a newcomer, unless every connection awaits an answer.
@@ -155,7 +164,7 @@ impl Connections {
             is_leaving: Cell::new(false),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),
-            running: Cell::new(0),
+            running: RunningRequests::new(&self.busy),
             moved_bytes: Cell::new(0),
             is_fresh: Cell::new(true),
             closed: Cell::new(false),
@@ -196,7 +205,7 @@ impl Connections {
     fn evict(&self, count: usize) {
         let mut held = FxHashMap::<Holder, usize>::default();
         self.all.iter().for_each(|connection| *held.entry(connection.holder()).or_default() += 1);
-        let mut idle: Vec<_> = self.all.iter().filter(|connection| connection.running.get() == 0).collect();
+        let mut idle: Vec<_> = self.all.iter().filter(|connection| connection.running.is_empty()).collect();
         idle.sort_by_cached_key(|connection| {
             (Reverse(held[&connection.holder()]), connection.last_served.get())
         });

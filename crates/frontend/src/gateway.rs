@@ -140,11 +140,7 @@ impl Gateway {
             return crate::console::serve(file, &self.keys.region).map(Received::Answered);
         }
         let (caller, key, body) = self.keys.authenticate(&self.directory, request, route, upload).await?;
-        let holder = Holder::Known(caller.principal());
-        if upload.charge.hand_to(holder) > Standing::Fair {
-            return Err(error::over_budget());
-        }
-        let _running = upload.connection.run_for(holder);
+        let _running = upload.admit(Holder::Known(caller.principal()))?;
         match (route, caller) {
             (Route::Invoke { function }, Caller::Tenant(account)) => {
                 let sender = Sender { account, pass: Pass { key: Some(key), ..Pass::default() } };

@@ -9,6 +9,7 @@
 mod auth;
 mod body;
 mod budget;
+mod busy;
 mod connection;
 mod console;
 mod cork;
@@ -22,6 +23,7 @@ mod pacing;
 pub mod proxy;
 pub mod route;
 mod server;
+mod timers;
 mod tls;
 pub mod url;
 

@@ -17,13 +17,13 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
 
 use crate::connection::{Connection, Connections};
 use crate::cork::Corked;
 use crate::gateway::Gateway;
 use crate::handshakes::Handshakes;
 use crate::pacing::Paced;
+use crate::timers::read_timeout;
 use crate::url::FromHandler;
 
 const MAX_HEADER_BYTES: usize = 32 << 10;
@@ -90,7 +90,7 @@ async fn greet(
     socket.set_nodelay(true)?;
     connection.is_local.set(socket.local_addr()?.ip() == connection.peer);
     let mut first = [0];
-    timeout(GREETING_TIMEOUT, socket.peek(&mut first)).await??;
+    read_timeout(GREETING_TIMEOUT, socket.peek(&mut first)).await?;
     let socket = Paced::new(socket, connection.conduct.clone());
     if first != [TLS_HANDSHAKE_RECORD] {
         return converse(socket, http, gateway, connection).await;
@@ -98,7 +98,7 @@ async fn greet(
     // Boxed, so that plain connections don't carry room for TLS.
     Box::pin(async {
         let handshake = handshakes.run(connection.peer, gateway.tls.accept(socket));
-        let socket = timeout(GREETING_TIMEOUT, handshake).await??;
+        let socket = read_timeout(GREETING_TIMEOUT, handshake).await?;
         connection.uses_tls.set(true);
         converse(socket, http, gateway, connection).await
     })

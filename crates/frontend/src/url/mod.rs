@@ -19,7 +19,7 @@ use sigv4::NormalizedRequest;
 use self::forwarding::Peer;
 use crate::auth::{Caller, Keys};
 use crate::body::Upload;
-use crate::budget::{Holder, Standing};
+use crate::budget::Holder;
 use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error;
@@ -133,11 +133,7 @@ impl Urls<'_> {
                 }
             }
         };
-        let holder = Holder::Known(model::Principal::Tenant(tenant));
-        if upload.charge.hand_to(holder) > Standing::Fair {
-            return Err(error::over_budget());
-        }
-        let _running = upload.connection.run_for(holder);
+        let _running = upload.admit(Holder::Known(model::Principal::Tenant(tenant)))?;
 
         let arrived = upload.arrived();
         let signer = key.as_ref().map(|_| tenant);
