@@ -7,7 +7,7 @@ import subprocess
 import tarfile
 
 import pytest
-from harness import BINARY, ROOT, Caller, browse, eventually, run, zip_of
+from harness import BINARY, ROOT, Caller, browse, events, eventually, run, zip_of
 
 
 @pytest.fixture
@@ -39,17 +39,23 @@ def test_three_commands_lead_from_an_empty_folder_to_an_answer(cli, language):
     assert cli("deploy")["version"] == "1", "nothing has changed"
 
 
-def test_deploy_packs_python_dependencies_and_leaves_secrets_out(cli, folder, tmp_path):
-    cli("init")
-    wheel = tmp_path / "prices-1-py3-none-any.whl"
+def write_wheel(folder, name, source="", requires=()):
+    needs = "".join(f"\nRequires-Dist: {requirement}" for requirement in requires)
     metadata = {
-        "METADATA": "Metadata-Version: 2.1\nName: prices\nVersion: 1",
+        "METADATA": f"Metadata-Version: 2.1\nName: {name}\nVersion: 1{needs}",
         "WHEEL": "Wheel-Version: 1.0",
         "RECORD": "",
     }
+    wheel = folder / f"{name}-1-py3-none-any.whl"
     wheel.write_bytes(
-        zip_of({"prices.py": "SEAT = 90"} | {f"prices-1.dist-info/{k}": v for k, v in metadata.items()})
+        zip_of({f"{name}.py": source} | {f"{name}-1.dist-info/{k}": v for k, v in metadata.items()})
     )
+    return wheel
+
+
+def test_deploy_packs_python_dependencies_and_leaves_secrets_out(cli, folder, tmp_path):
+    cli("init")
+    wheel = write_wheel(tmp_path, "prices", "SEAT = 90")
     files = {"requirements.txt": str(wheel), ".env": "", "notes.md": "", ".lanternfishignore": "*.md\n*.txt"}
     for name, text in files.items():
         (folder / name).write_text(text)
@@ -60,6 +66,108 @@ def test_deploy_packs_python_dependencies_and_leaves_secrets_out(cli, folder, tm
     seat, packed = cli("invoke")["result"]
     assert (seat, set(packed) - {"__pycache__"}) == (90, {"handler.py", "prices-1.dist-info", "prices.py"})
     assert cli("deploy")["version"] == "1"
+
+
+def test_deploy_evaluates_markers_for_the_runtimes_python(cli, folder, tmp_path):
+    cli("init")
+    write_wheel(tmp_path, "client", requires=["backport; python_full_version < '3.11.1'"])
+    for name in "backport", "newer":
+        write_wheel(tmp_path, name)
+    requirements = ["--no-index", f"--find-links {tmp_path}", "client", "newer; python_version > '3.11'"]
+    (folder / "requirements.txt").write_text("\n".join(requirements))
+    answer_with(folder, "sorted(__import__('glob').glob('*.py'))")
+
+    cli("deploy")
+
+    assert cli("invoke")["result"] == ["backport.py", "client.py", "handler.py"]
+
+
+@pytest.mark.parametrize("is_in_repository", [False, True])
+def test_deploy_leaves_out_what_git_ignores(tenant, cli, folder, is_in_repository):
+    cli("init")
+    answer_with(folder, "sorted(set(__import__('os').listdir()) - {'__pycache__'})")
+    (folder / "dist").mkdir()
+    for name in "secrets.json", "dist/page.html", ".env":
+        (folder / name).write_text("")
+    if is_in_repository:
+        (folder.parent / ".git").mkdir()
+    gitignore = (folder.parent if is_in_repository else folder) / ".gitignore"
+    gitignore.write_text("secrets.json\ndist/\n!.env\n")
+
+    said = tenant.cli("deploy", cwd=folder).stderr
+
+    assert cli("invoke")["result"] == ["handler.py"]
+    assert "dist, secrets.json." in said
+    (folder / ".lanternfishignore").write_text("!dist")
+    cli("deploy")
+    assert cli("invoke")["result"] == ["dist", "handler.py"]
+    gitignore.write_text("handler.py")
+    assert "`!handler.py`" in tenant.cli("deploy", cwd=folder, check=False).stderr
+
+
+def test_deploy_keeps_variables_that_were_set_elsewhere(tenant, cli, folder):
+    cli("init")
+    answer_with(folder, "[__import__('os').environ.get(name) for name in ('SECRET', 'GREETING')]")
+    settings = folder / "lanternfish.toml"
+    settings.write_text(settings.read_text().replace("# GREETING", "GREETING"))
+    cli("deploy")
+    variables = {"SECRET": "hunter2", "GREETING": "Bye"}
+    tenant.client.update_function_configuration(FunctionName="shop", Environment={"Variables": variables})
+
+    deployed = cli("deploy")
+
+    assert cli("invoke")["result"] == ["hunter2", "Hello"]
+    assert deployed["kept_variables"] == ["SECRET"] and "hunter2" not in str(cli("list"))
+    cli("deploy", "--unset", "SECRET")
+    assert cli("invoke")["result"] == [None, "Hello"]
+
+
+def test_deploy_says_when_a_canary_gets_all_the_traffic(tenant, cli, folder):
+    cli("init")
+
+    def deploy(result, *flags):
+        answer_with(folder, repr(result))
+        return tenant.cli("deploy", *flags, cwd=folder).stderr
+
+    assert "There is no canary" in deploy("first", "--canary", "10")
+    assert deploy("second", "--canary", "10") == deploy("second", "--canary", "50") == ""
+    assert "version 2 now gets all of the invokes. live ran version 1, and version 2" in deploy("second")
+
+
+@pytest.mark.parametrize("alias", ["live", "production"])
+def test_a_bare_name_does_not_invoke_code_that_was_rolled_back(tenant, cli, folder, alias):
+    cli("init")
+    settings = folder / "lanternfish.toml"
+    settings.write_text(settings.read_text().replace('"live"', f'"{alias}"'))
+    for result in "good", "bad":
+        answer_with(folder, repr(result))
+        cli("deploy")
+
+    cli("rollback")
+
+    assert cli("invoke", "shop")["result"] == json.loads(tenant.cli("invoke", "shop").stdout) == "good"
+    assert cli("invoke", "shop:$LATEST")["result"] == "bad"
+
+
+def test_a_strangers_text_cannot_control_the_terminal(tenant):
+    hostile = "<\x1b]0;title\x07\x9b2J\x08\u202e>"
+    tenant.deploy()
+    tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
+    event = json.dumps({"print": hostile, "throw": hostile}, ensure_ascii=False)
+    queued = json.loads(tenant.cli("invoke", "sample", "--queue", "--json", "--data", event).stdout)
+    eventually(lambda: events.dead_letters(tenant) and "title" in tenant.cli("logs", "sample").stdout)
+
+    for command in [
+        ["logs", "sample"],
+        ["events", "show", queued["request_id"]],
+        ["invoke", "sample", "--logs", "--data", event],
+        ["invoke", "sample", "--data", json.dumps({"echo": hostile})],
+    ]:
+        for flags in [], ["--json"]:
+            done = tenant.cli(*command, *flags, check=False)
+            printed = done.stdout + done.stderr
+            assert "title" in printed and printed.replace("\n", "").replace("\t", "").isprintable(), printed
+    assert hostile in [line["message"] for line in events.json_lines(tenant, "logs", "sample")]
 
 
 def test_deploy_packs_node_dependencies(cli, folder, tmp_path):

@@ -103,7 +103,7 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::note!("error: {error:#}");
             let (code, advice) = exit::judge(&error);
             advice.inspect(|advice| eprintln!("{advice}"));
             code.into()

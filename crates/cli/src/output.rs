@@ -46,8 +46,38 @@ macro_rules! say {
 }
 pub(crate) use say;
 
+/// Like `eprintln!`, for a message that may quote a stranger's text.
+macro_rules! note {
+    ($($format:tt)*) => {
+        eprintln!("{}", $crate::output::escape_controls(&format!($($format)*)))
+    };
+}
+pub(crate) use note;
+
 pub fn line(text: fmt::Arguments) {
-    if let Err(error) = writeln!(io::stdout(), "{text}") {
+    if let Err(error) = try_line(text) {
         assert!(error.kind() == ErrorKind::BrokenPipe, "can't print: {error}");
     }
+}
+
+/// Fails when the reader has gone, which ends a command that prints a stream of lines.
+pub fn try_line(text: impl fmt::Display) -> io::Result<()> {
+    writeln!(io::stdout(), "{}", escape_controls(&text.to_string()))
+}
+
+/// Makes visible the characters that a terminal would obey or that reorder text, except newlines and tabs.
+///
+/// Anyone who can call a function can get text into its logs, errors and events. The escapes are JSON's, so
+/// `--json` output keeps its meaning. Pipes are treated like terminals, since most of them end in one.
+pub fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        let is_bidi_control = matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if is_bidi_control || (character.is_control() && !matches!(character, '\n' | '\t')) {
+            escaped += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
 }

@@ -3,19 +3,18 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use http::Method;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
-use serde::Deserialize;
 use serde_json::json;
 
-use super::lambda::{self, Alias, Configuration, FUNCTIONS, ROLE, if_found};
+use super::lambda::{self, Alias, Configuration, FUNCTIONS, ROLE, UrlConfig, if_found};
 use super::pack;
 use super::project::{Access, PROJECT_FILE, Project};
 use crate::api::{Api, plain_name};
-use crate::output::{Output, say};
+use crate::output::{Output, note, say};
 
 #[derive(Args)]
 pub struct Deploy {
@@ -28,6 +27,9 @@ pub struct Deploy {
     /// Give the new version only this share of the alias's invokes
     #[arg(long, value_name = "PERCENT", value_parser = lambda::percent)]
     canary: Option<f64>,
+    /// Remove an environment variable. Those that lanternfish.toml does not list are otherwise kept
+    #[arg(long, value_name = "NAME")]
+    unset: Vec<String>,
     #[command(flatten)]
     output: Output,
 }
@@ -35,6 +37,9 @@ pub struct Deploy {
 impl Deploy {
     pub async fn run(self) -> Result<()> {
         let project = Project::read(&self.folder)?;
+        if let Some(name) = self.unset.iter().find(|name| project.environment.contains_key(*name)) {
+            bail!("{PROJECT_FILE} sets {name}; remove it there too");
+        }
         let api = Api::from_environment()?;
         let (name, alias) = (&project.name, self.alias.as_ref().unwrap_or(&project.alias));
         let progress = ProgressBar::new_spinner()
@@ -42,10 +47,20 @@ impl Deploy {
             .with_finish(ProgressFinish::AndClear);
         progress.enable_steady_tick(Duration::from_millis(100));
 
-        let zip = pack::pack(&self.folder, project.runtime, &progress)?;
+        let zip = pack::pack(&self.folder, &project, &progress)?;
         let size = HumanBytes(zip.len() as u64);
         progress.set_message(format!("Uploading {size}"));
-        let latest = upload(&api, &project, &zip).await?;
+        let latest = upload(&api, &project, &self.unset, &zip).await?;
+        let variables = latest.environment.variables.keys().map(String::as_str);
+        let kept: Vec<_> = variables.filter(|name| !project.environment.contains_key(*name)).collect();
+        if !kept.is_empty() {
+            let names = kept.join(", ");
+            progress.suspend(|| {
+                note!(
+                    "Kept variables that {PROJECT_FILE} does not list: {names}. `--unset NAME` removes one."
+                );
+            });
+        }
         progress.set_message("Publishing");
         let expected = json!({ "RevisionId": latest.revision_id });
         let published: Configuration =
@@ -55,13 +70,12 @@ impl Deploy {
         if let Some(url) = &closed_url {
             progress.suspend(|| eprintln!("Closed {url}, as {PROJECT_FILE} has no `url`."));
         }
-        progress.set_message(format!("Moving {alias}"));
+        progress.finish_and_clear();
         let moved = Alias::point(&api, name, alias, &published.version, self.canary).await?;
         let url = match project.url {
             Some(access) => Some(open_url(&api, name, alias, access).await?),
             None => None,
         };
-        progress.finish_and_clear();
 
         let version = &published.version;
         let summary = json!({
@@ -71,6 +85,7 @@ impl Deploy {
             "zip_bytes": zip.len(),
             "url": url,
             "closed_url": closed_url,
+            "kept_variables": kept,
         });
         self.output.print(&summary, || {
             say!("Deployed version {version} ({size}). {name}:{alias} runs {}.", moved.route());
@@ -81,7 +96,7 @@ impl Deploy {
 
 /// Makes `$LATEST` what the project says. Each step names the revision that the last one left, so two
 /// deploys at once can't publish one's code with the other's settings.
-async fn upload(api: &Api, project: &Project, zip: &[u8]) -> Result<Configuration> {
+async fn upload(api: &Api, project: &Project, unset: &[String], zip: &[u8]) -> Result<Configuration> {
     let function = format!("{FUNCTIONS}/{}", project.name);
     let mut settings = json!({
         "Runtime": project.runtime,
@@ -98,6 +113,11 @@ async fn upload(api: &Api, project: &Project, zip: &[u8]) -> Result<Configuratio
         settings["Code"] = code;
         return api.call(Method::POST, FUNCTIONS, &settings).await;
     };
+    // Variables that were set in another way, such as secrets that don't belong in the project, are kept.
+    let mut variables = old.environment.variables;
+    variables.retain(|name, _| !unset.contains(name));
+    variables.extend(project.environment.clone());
+    settings["Environment"]["Variables"] = json!(variables);
     settings["RevisionId"] = json!(old.revision_id);
     let configured: Configuration =
         api.call(Method::PUT, &format!("{function}/configuration"), &settings).await?;
@@ -127,12 +147,6 @@ async fn close_url(api: &Api, function: &str, alias: &str) -> Result<Option<Stri
     let Some(open) = if_found::<UrlConfig>(api.get(&path).await)? else { return Ok(None) };
     if_found(api.delete(&path).await)?;
     Ok(Some(open.function_url))
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct UrlConfig {
-    function_url: String,
 }
 
 fn url_path(function: &str, alias: &str) -> String {

@@ -1,14 +1,12 @@
 //! `lanternfish events`
 
-use std::io::{self, Write};
-
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use http::Method;
 use model::{DeadLetter, DeadLetterFilter, DeadLetterPage, RequestId};
 
 use crate::api::Api;
-use crate::output::{say, table};
+use crate::output::{say, table, try_line};
 
 const PATH: &str = "/lanternfish/v1/dead-letters";
 const HEADINGS: [&str; 5] = ["ID", "FUNCTION", "ACCEPTED", "ATTEMPTS", "CAUSE"];
@@ -88,7 +86,7 @@ async fn list(api: &Api, function: Option<String>, json: bool) -> Result<()> {
             api.get(&format!("{PATH}?{}", serde_urlencoded::to_string(&filter)?)).await?;
         for letter in &page.dead_letters {
             if json {
-                writeln!(io::stdout(), "{}", serde_json::to_string(letter)?)?;
+                try_line(serde_json::to_string(letter)?)?;
             } else {
                 rows.push(summary(letter));
             }
@@ -110,13 +108,12 @@ async fn list(api: &Api, function: Option<String>, json: bool) -> Result<()> {
 }
 
 fn show(letter: &DeadLetter, json: bool) -> Result<()> {
-    let mut out = io::stdout();
     if json {
-        return Ok(writeln!(out, "{}", serde_json::to_string(letter)?)?);
+        return Ok(try_line(serde_json::to_string(letter)?)?);
     }
     let details = [("ERROR", letter.error.clone()), ("PAYLOAD", letter.payload.clone())];
     for (heading, value) in HEADINGS.into_iter().zip(summary(letter).map(Some)).chain(details) {
-        writeln!(out, "{heading:10}{}", value.as_deref().unwrap_or("-"))?;
+        try_line(format!("{heading:10}{}", value.as_deref().unwrap_or("-")))?;
     }
     Ok(())
 }

@@ -2,21 +2,29 @@
 
 use std::io::{self, IsTerminal};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use clap::Args;
-use http::Request;
+use http::{Request, Response};
 use serde_json::{Value, json};
 
-use super::lambda::{FUNCTIONS, Target};
+use super::lambda::{Alias, FUNCTIONS, Target, all_pages, if_found};
+use super::project::Project;
 use crate::api::Api;
 use crate::files;
-use crate::output::{Output, say};
+use crate::output::{Output, note, say};
+
+/// The alias that `lanternfish init` chooses.
+const DEFAULT_ALIAS: &str = "live";
+/// Invokes must work while the control plane is down, so a list of aliases is not waited for longer than this.
+const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct Invoke {
-    /// NAME, NAME:ALIAS or NAME:VERSION. By default, the alias in ./lanternfish.toml
+    /// NAME:ALIAS, NAME:VERSION, or NAME for its deployed alias. By default, the alias in ./lanternfish.toml
     function: Option<Target>,
     /// The event: JSON, @FILE, or - for standard input
     #[arg(long, short, default_value = "{}")]
@@ -44,10 +52,17 @@ impl Invoke {
             None if self.data == "-" => io::read_to_string(io::stdin())?,
             None => self.data,
         };
-        let request = Request::post(format!("{FUNCTIONS}/{target}/invocations"))
-            .header("x-amz-invocation-type", if self.queue { "Event" } else { "RequestResponse" })
-            .header("x-amz-log-type", if self.logs { "Tail" } else { "None" });
-        let answer = Api::from_environment()?.send(request.body(event.into())?).await?;
+        let (api, event) = (Api::from_environment()?, Bytes::from(event));
+        let send = async |target: &Target| {
+            let request = Request::post(format!("{FUNCTIONS}/{target}/invocations"))
+                .header("x-amz-invocation-type", if self.queue { "Event" } else { "RequestResponse" })
+                .header("x-amz-log-type", if self.logs { "Tail" } else { "None" });
+            api.send(request.body(event.clone())?).await
+        };
+        let (target, answer) = match target.qualifier {
+            Some(_) => send(&target).await.map(|answer| (target, answer))?,
+            None => send_to_deployed_alias(&api, target, send).await?,
+        };
 
         let header = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
         let request_id = header("x-amzn-requestid").unwrap_or_default();
@@ -55,7 +70,7 @@ impl Invoke {
             return self.output.print(&json!({ "request_id": request_id }), || say!("Queued {request_id}."));
         }
         if let Some(tail) = header("x-amz-log-result") {
-            eprintln!("{}", String::from_utf8_lossy(&BASE64_STANDARD.decode(tail)?).trim_end());
+            note!("{}", String::from_utf8_lossy(&BASE64_STANDARD.decode(tail)?).trim_end());
         }
         let text = String::from_utf8_lossy(answer.body());
         let result = serde_json::from_str(&text).unwrap_or_else(|_| json!(text));
@@ -66,12 +81,48 @@ impl Invoke {
             || match (failed, io::stdout().is_terminal()) {
                 (true, _) => {}
                 (false, true) => say!("{result:#}"),
-                (false, false) => say!("{text}"),
+                // In valid JSON a carriage return is whitespace, and would not be once it was escaped.
+                (false, false) => say!("{}", text.replace("\r\n", "\n")),
             },
         )?;
         ensure!(!failed, FunctionFailed(explain(&result, &target, request_id)));
         Ok(())
     }
+}
+
+/// Invokes a function that was named without a qualifier. Lambda's API would run `$LATEST`, the newest upload,
+/// which after a rollback is the very code that was rolled back.
+async fn send_to_deployed_alias(
+    api: &Api,
+    unqualified: Target,
+    send: impl AsyncFn(&Target) -> Result<Response<Bytes>>,
+) -> Result<(Target, Response<Bytes>)> {
+    let name = &unqualified.function;
+    let at = |alias: String| Target { function: name.clone(), qualifier: Some(alias) };
+    let project = Project::read(Path::new(".")).ok().filter(|project| project.name == *name);
+    let usual = at(project.map_or(DEFAULT_ALIAS.into(), |project| project.alias));
+    // A 404 means that nothing ran, so it is safe to go on.
+    if let Some(answer) = if_found(send(&usual).await)? {
+        note!("Invoked {usual}.");
+        return Ok((usual, answer));
+    }
+    let path = format!("{FUNCTIONS}/{name}/aliases");
+    let listed = tokio::time::timeout(LIST_TIMEOUT, all_pages::<Alias>(api, &path, "Aliases")).await;
+    let aliases = listed.ok().and_then(|listed| if_found(listed).ok()).map(Option::unwrap_or_default);
+    let target = match aliases.as_deref() {
+        Some([]) => unqualified,
+        Some([only]) => {
+            note!("Invoking {name}:{}.", only.name);
+            at(only.name.clone())
+        }
+        _ => {
+            note!(
+                "Invoking $LATEST, the newest upload, even if it was rolled back. Name an alias to avoid it."
+            );
+            unqualified
+        }
+    };
+    send(&target).await.map(|answer| (target, answer))
 }
 
 fn explain(error: &Value, target: &Target, request_id: &str) -> String {

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use super::project::{PROJECT_FILE, Project};
 use crate::api::{Api, Refusal};
+use crate::output::note;
 
 pub const FUNCTIONS: &str = "/2015-03-31/functions";
 /// Lambda's API demands a role. With no IAM, any will do.
@@ -73,6 +74,22 @@ pub struct Configuration {
     pub code_sha256: String,
     pub last_modified: String,
     pub revision_id: String,
+    /// Never printed, since variables often hold secrets.
+    #[serde(default, skip_serializing)]
+    pub environment: Environment,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all(deserialize = "PascalCase"))]
+pub struct UrlConfig {
+    pub function_arn: String,
+    pub function_url: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+pub struct Environment {
+    pub variables: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,7 +103,8 @@ pub struct Alias {
 }
 
 impl Alias {
-    /// Creates or moves an alias. With a `share`, the version that it has keeps the rest.
+    /// Creates or moves an alias. With a `share`, the version that it has keeps the rest. Says on standard
+    /// error if that ends a canary, or if there can be none.
     pub async fn point(
         api: &Api,
         function: &str,
@@ -97,6 +115,9 @@ impl Alias {
         let aliases = format!("{FUNCTIONS}/{function}/aliases");
         let path = format!("{aliases}/{name}");
         let Some(old) = if_found::<Self>(api.get(&path).await)? else {
+            if share.is_some() {
+                note!("There is no canary: {name} is new, so version {version} gets all of its invokes.");
+            }
             return api
                 .call(Method::POST, &aliases, &json!({ "Name": name, "FunctionVersion": version }))
                 .await;
@@ -108,7 +129,15 @@ impl Alias {
         let routing = json!({ "AdditionalVersionWeights": weights });
         let moved =
             json!({ "FunctionVersion": main, "RoutingConfig": routing, "RevisionId": old.revision_id });
-        api.call(Method::PUT, &path, &moved).await
+        let new: Self = api.call(Method::PUT, &path, &moved).await?;
+        for canary in old.additional_weights.keys().filter(|it| !new.additional_weights.contains_key(*it)) {
+            let share = if *canary == new.function_version { "all" } else { "none" };
+            note!(
+                "Ended the canary: version {canary} now gets {share} of the invokes. {name} ran {}.",
+                old.route()
+            );
+        }
+        Ok(new)
     }
 
     /// Such as "version 3, and version 4 for 10% of invokes".

@@ -1,7 +1,6 @@
 //! `lanternfish logs`
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::lambda::Target;
 use crate::api::Api;
 use crate::exit;
+use crate::output::{note, try_line};
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
 /// Workers deliver lines independently, so one may turn up after later ones. Following looks back this far.
@@ -78,7 +78,7 @@ impl Logs {
         loop {
             match self.print_new(&api, &function, from, &mut printed).await {
                 outcome if !self.follow => return outcome,
-                Err(error) if exit::is_temporary(&error) => eprintln!("still following: {error:#}"),
+                Err(error) if exit::is_temporary(&error) => note!("still following: {error:#}"),
                 outcome => {
                     outcome?;
                     from = from.max(printed.last().map(|(newest, _)| newest.saturating_sub(LATE_MS)));
@@ -109,10 +109,10 @@ impl Logs {
                         "{} {} {}",
                         line.time,
                         line.request_id.as_deref().unwrap_or("-"),
-                        line.message
+                        line.message.trim_end_matches('\r')
                     ),
                 };
-                writeln!(io::stdout(), "{text}")?;
+                try_line(text)?;
             }
             query.next = page.next;
             if query.next.is_none() {

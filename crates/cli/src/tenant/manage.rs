@@ -8,13 +8,13 @@ use http::Method;
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
-use super::lambda::{self, Alias, Configuration, FUNCTIONS, Target, all_pages};
+use super::lambda::{self, Alias, Configuration, FUNCTIONS, Target, UrlConfig, all_pages};
 use crate::api::{Api, plain_name};
 use crate::output::{Output, say, table};
 
 #[derive(Args)]
 pub struct List {
-    /// List this function's versions and aliases
+    /// List this function's versions, aliases and URLs
     #[arg(value_parser = plain_name)]
     function: Option<String>,
     #[command(flatten)]
@@ -34,11 +34,21 @@ impl List {
         let versions: Vec<Configuration> =
             all_pages(&api, &format!("{FUNCTIONS}/{name}/versions"), "Versions").await?;
         let aliases: Vec<Alias> = all_pages(&api, &format!("{FUNCTIONS}/{name}/aliases"), "Aliases").await?;
-        self.output.print(&json!({ "versions": versions, "aliases": aliases }), || {
+        let path = format!("/2021-10-31/functions/{name}/urls");
+        let urls: Vec<UrlConfig> = all_pages(&api, &path, "FunctionUrlConfigs").await?;
+        self.output.print(&json!({ "versions": versions, "aliases": aliases, "urls": urls }), || {
             print_versions("VERSION", versions.iter().map(|it| (&it.version, it)));
             if !aliases.is_empty() {
                 say!("");
                 table(["ALIAS", "RUNS"], aliases.iter().map(|alias| [alias.name.clone(), alias.route()]));
+            }
+            if !urls.is_empty() {
+                let target = |arn: &str| arn.split_once(":function:").unwrap_or_default().1.to_owned();
+                say!("");
+                table(
+                    ["TARGET", "URL"],
+                    urls.iter().map(|it| [target(&it.function_arn), it.function_url.clone()]),
+                );
             }
         })
     }

@@ -9,6 +9,7 @@ mod logs;
 mod manage;
 mod pack;
 mod project;
+mod sources;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -29,7 +30,7 @@ pub enum FunctionCommand {
     /// Run a function and print its result
     #[command(after_help = "Example:\n  lanternfish invoke checkout:live --data '{\"seats\": 2}' --logs")]
     Invoke(invoke::Invoke),
-    /// List the functions, or one's versions and aliases
+    /// List the functions, or one's versions, aliases and URLs
     #[command(after_help = "Example:\n  lanternfish list checkout")]
     List(manage::List),
     /// Point an alias at a version

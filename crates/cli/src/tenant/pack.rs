@@ -14,17 +14,14 @@ use serde_json::Value;
 use zip::write::SimpleFileOptions;
 use zip::{DateTime, ZipWriter};
 
-use super::project::PROJECT_FILE;
+use super::project::Project;
+use super::sources::{self, IGNORE_FILE};
+use crate::output::note;
 
-/// Like `.gitignore`, which is not read, because it often lists the build's output.
-const IGNORE_FILE: &str = ".lanternfishignore";
-/// Beside hidden files. Dependencies are installed afresh, for the sandbox's platform.
-const LEFT_OUT: [&str; 4] = [PROJECT_FILE, "node_modules", "__pycache__", "venv"];
-
-pub fn pack(folder: &Path, runtime: Runtime, progress: &ProgressBar) -> Result<Vec<u8>> {
+pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<Vec<u8>> {
     let stage = tempfile::tempdir()?;
     let stage = stage.path();
-    match runtime {
+    match project.runtime {
         Runtime::Provided if folder.join("go.mod").exists() => build_go(folder, stage, progress)?,
         Runtime::Provided if folder.join("Cargo.toml").exists() => build_rust(folder, stage, progress)?,
         Runtime::Provided => {
@@ -32,14 +29,14 @@ pub fn pack(folder: &Path, runtime: Runtime, progress: &ProgressBar) -> Result<V
                 folder.join("bootstrap").exists(),
                 "the folder needs go.mod, Cargo.toml or a program named bootstrap"
             );
-            copy_sources(folder, stage)?;
+            copy_sources(folder, project, stage, progress)?;
         }
         Runtime::Python => {
-            install_python(folder, stage, progress)?;
-            copy_sources(folder, stage)?;
+            install_python(folder, project.runtime, stage, progress)?;
+            copy_sources(folder, project, stage, progress)?;
         }
         Runtime::Node => {
-            copy_sources(folder, stage)?;
+            copy_sources(folder, project, stage, progress)?;
             install_node(stage, progress)?;
         }
     }
@@ -53,34 +50,30 @@ pub fn pack(folder: &Path, runtime: Runtime, progress: &ProgressBar) -> Result<V
     Ok(zip)
 }
 
-fn copy_sources(folder: &Path, stage: &Path) -> Result<()> {
-    let sources = WalkBuilder::new(folder)
-        .standard_filters(false)
-        .hidden(true)
-        .follow_links(true)
-        .add_custom_ignore_filename(IGNORE_FILE)
-        .filter_entry(|entry| !LEFT_OUT.iter().any(|name| entry.file_name() == *name))
-        .build();
-    for source in sources {
-        let source = source?.into_path();
-        let copy = stage.join(source.strip_prefix(folder)?);
-        let copied =
-            if source.is_dir() { fs::create_dir_all(copy) } else { fs::copy(&source, copy).map(drop) };
-        copied.with_context(|| format!("reading {}", source.display()))?;
+fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &ProgressBar) -> Result<()> {
+    const MAX_NAMED: usize = 10;
+    let ignored = sources::copy(folder, project, stage)?;
+    if !ignored.is_empty() {
+        let mut names: Vec<_> = ignored.iter().take(MAX_NAMED).map(|path| path.to_string_lossy()).collect();
+        names.extend((ignored.len() > MAX_NAMED).then(|| "...".into()));
+        let names = names.join(", ");
+        progress
+            .suspend(|| note!("Left out what git ignores: {names}. `!NAME` in {IGNORE_FILE} includes one."));
     }
     Ok(())
 }
 
-fn install_python(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
+fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &ProgressBar) -> Result<()> {
     if !folder.join("requirements.txt").exists() {
         return Ok(());
     }
     progress.set_message("Installing requirements.txt");
     let mut pip = Command::new("python3");
-    pip.args(["-m", "pip", "install", "--requirement=requirements.txt", "--no-compile", "--target"])
-        .arg(stage);
+    let version = runtime.name().trim_start_matches("python");
+    pip.args(["-c", include_str!("run_pip.py"), version]);
+    pip.args(["install", "--requirement=requirements.txt", "--no-compile", "--target"]).arg(stage);
     // Wheels for the sandbox's Python, whatever this machine's is.
-    pip.args(["--python-version=3.11", "--implementation=cp", "--only-binary=:all:"]);
+    pip.args([&format!("--python-version={version}"), "--implementation=cp", "--only-binary=:all:"]);
     for glibc in ["_2_28", "_2_17", "2014"] {
         pip.arg(format!("--platform=manylinux{glibc}_{}", std::env::consts::ARCH));
     }
