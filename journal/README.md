@@ -45,6 +45,7 @@ gone from the tree; where it was built, its file names the commit.
 **Running it**
 
 - [operating](operating.md): one way to run a cluster, on a laptop or a fleet.
+- [deploy-surprises](deploy-surprises.md): ignored files, variables, canaries and rollbacks in the command line.
 - [console](console.md): live figures for 40,000 tenants, and signing in without a cookie.
 
 **Checking it**

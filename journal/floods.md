@@ -87,3 +87,11 @@ So a crowd from one address is let in 13–33% more slowly, some of which is the
 
 `frontend_requires_tls` first refused all plain HTTP, which locked out `up`'s own readiness check. It now exempts the
 front-end's own address.
+
+## Busy connections
+
+Only idle connections are evicted, so one tenant whose concurrency limit exceeded a thread's connections could occupy all of
+them with slow invokes. In a test with room for 100, a neighbour's connections were then closed at once. A tenant may now have
+seven busy connections for each that is not busy. Memory's rule of one for one would have held a lone sale over HTTP/1.1 to half
+of the connections. An HTTP/2 connection counts once for each tenant with a request on it; counting it only for the first
+would let an attacker charge its connections to a victim by calling the victim's public URL first.
