@@ -50,6 +50,10 @@ def test_a_request_becomes_lambdas_event(url):
     assert binary["isBase64Encoded"] and base64.b64decode(binary["body"]) == bytes(range(256)) * 1000
 
 
+def test_a_public_url_does_not_reveal_its_timing(url):
+    assert "Server-Timing" not in browse("GET", url, headers={"X-Lanternfish-Timing": "1"}).headers
+
+
 def response_to(url, result):
     return browse("POST", url + "return", json.dumps(result).encode(), {"Content-Type": "application/json"})
 

@@ -24,6 +24,7 @@ use tokio::time::sleep;
 use crate::directory::Directory;
 use crate::gateway::Received;
 use crate::route;
+use crate::timing::{self, Moments, SERVER_TIMING};
 
 pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
 const INVOCATION_TYPE: HeaderName = HeaderName::from_static("x-amz-invocation-type");
@@ -71,6 +72,7 @@ pub struct Order {
     target: Target,
     invocation: Invocation,
     arrived: Instant,
+    wants_timing: bool,
 }
 
 impl Order {
@@ -80,10 +82,11 @@ impl Order {
         target: Target,
         invocation: Invocation,
         arrived: Instant,
+        wants_timing: bool,
     ) -> Self {
         let timeout =
             version(&account, &target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
-        Self { partition: account.home(), timeout, pass, target, invocation, arrived }
+        Self { partition: account.home(), timeout, pass, target, invocation, arrived, wants_timing }
     }
 }
 
@@ -120,9 +123,13 @@ impl Invokes {
             payload: json_payload(body).await?,
         };
         match request.headers().get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
-            None | Some(b"RequestResponse") => {
-                Ok(Received::Invoke(Order::new(sender, target, invocation, arrived)))
-            }
+            None | Some(b"RequestResponse") => Ok(Received::Invoke(Order::new(
+                sender,
+                target,
+                invocation,
+                arrived,
+                timing::is_wanted(request.headers()),
+            ))),
             // Boxed, so as not to enlarge the future of every synchronous invoke.
             Some(b"Event") => {
                 Box::pin(self.enqueue(directory, &sender, &target, invocation)).await.map(Received::Answered)
@@ -142,9 +149,12 @@ impl Invokes {
             .map_err(|error| ApiError::not_run(error, || self.arn(&order.target)))
     }
 
-    pub async fn run(&self, order: &Order) -> Result<Answer, InvokeError> {
-        let Order { partition, timeout, pass, target, invocation, arrived } = order;
-        let answer = self.invoker.invoke(*partition, target, pass, invocation, *arrived, *timeout).await;
+    /// Returns the answer, and its `Server-Timing` header if the caller asked for one.
+    pub async fn run(&self, order: &Order) -> Result<(Answer, Option<HeaderValue>), InvokeError> {
+        let Order { partition, timeout, pass, target, invocation, arrived, wants_timing } = order;
+        let asked_for_lease = wants_timing.then(Instant::now);
+        let (answer, sent_after) =
+            self.invoker.invoke(*partition, target, pass, invocation, *arrived, *timeout).await;
         let request_id = invocation.request_id;
         let answer = answer.inspect_err(|error| {
             if error.is_our_fault() {
@@ -159,7 +169,13 @@ impl Invokes {
                 self.log_failure(request_id, target, &String::from_utf8_lossy(&answer.outcome.payload));
             }
         }
-        Ok(answer)
+        let timing = asked_for_lease.map(|asked_for_lease| {
+            let (arrived, answered) = (*arrived, Instant::now());
+            let moments =
+                Moments { arrived, asked_for_lease, sent_to_worker: arrived + sent_after, answered };
+            timing::header(moments, answer.outcome.timing)
+        });
+        Ok((answer, timing))
     }
 
     /// Lets an operator look up a request ID that a tenant complains of, but doesn't add a flood to an outage.
@@ -238,7 +254,7 @@ fn empty(status: StatusCode) -> Response<Bytes> {
     response
 }
 
-fn respond(Answer { version, outcome }: Answer) -> Response<Bytes> {
+fn respond((Answer { version, outcome }, timing): (Answer, Option<HeaderValue>)) -> Response<Bytes> {
     let mut response = Response::new(outcome.payload);
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, JSON);
@@ -249,6 +265,9 @@ fn respond(Answer { version, outcome }: Answer) -> Response<Bytes> {
     headers.insert(EXECUTED_VERSION, version);
     if outcome.ending != Ending::Success {
         headers.insert(FUNCTION_ERROR, HeaderValue::from_static("Unhandled"));
+    }
+    if let Some(timing) = timing {
+        headers.insert(SERVER_TIMING, timing);
     }
     if let Some(tail) = outcome.log_tail {
         headers.insert(LOG_RESULT, BASE64_STANDARD.encode(tail).try_into().expect("base64 is ASCII"));

@@ -24,6 +24,7 @@ pub mod proxy;
 pub mod route;
 mod server;
 mod timers;
+mod timing;
 mod tls;
 pub mod url;
 

@@ -39,7 +39,8 @@ impl Invoker {
     }
 
     /// Runs an invoke at most once, and answers within the function's timeout of `arrived`.
-    /// `timeout_hint` stands in for that timeout until the owner has spoken.
+    /// `timeout_hint` stands in for that timeout until the owner has spoken. Also returns how long after
+    /// `arrived` the invoke was last sent to a worker.
     ///
     /// Dropping the future leaks nothing. A run that has begun goes on.
     pub fn invoke(
@@ -50,7 +51,7 @@ impl Invoker {
         invocation: &Invocation,
         arrived: Instant,
         timeout_hint: Duration,
-    ) -> impl Future<Output = Result<Answer, InvokeError>> {
+    ) -> impl Future<Output = (Result<Answer, InvokeError>, Duration)> {
         let waited = arrived.elapsed();
         let begin = move |now: Time| {
             let arrived = Duration::from(now).saturating_sub(waited).into();
@@ -60,16 +61,16 @@ impl Invoker {
     }
 
     /// Runs a queued event at most once. Its timeout starts when it is sent to a worker.
-    pub fn invoke_event(
+    pub async fn invoke_event(
         &self,
         partition: PartitionId,
         target: &Target,
         pass: &Pass,
         invocation: &Invocation,
         timeout_hint: Duration,
-    ) -> impl Future<Output = Result<Answer, InvokeError>> {
+    ) -> Result<Answer, InvokeError> {
         let begin = move |now| Call::begin_event(invocation.request_id, partition, timeout_hint, now);
-        self.drive(begin, target, pass, invocation)
+        self.drive(begin, target, pass, invocation).await.0
     }
 
     /// The share of placement nodes that this thread has a link to, times the share of workers that answer it.
@@ -83,7 +84,7 @@ impl Invoker {
         target: &Target,
         pass: &Pass,
         invocation: &Invocation,
-    ) -> Result<Answer, InvokeError> {
+    ) -> (Result<Answer, InvokeError>, Duration) {
         let mut now = wire::now();
         let (call, mut step) = begin(now);
         let arrived = call.arrived();
@@ -113,7 +114,7 @@ impl Invoker {
                 }
                 Step::Finish(result) => {
                     self.owners.tallies.borrow_mut().count(target, || Tally::of(&result, sent - arrived));
-                    return result;
+                    return (result, sent - arrived);
                 }
             };
             now = wire::now();

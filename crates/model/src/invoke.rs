@@ -53,6 +53,20 @@ pub struct Outcome {
     /// Set if the worker timed the run out: how long the handler had the payload. Zero means that the
     /// sandbox was still initializing. The dispatcher uses it to decide whether an event has used an attempt.
     pub timed_out_after_ms: Option<u32>,
+    pub timing: WorkerTiming,
+}
+
+/// Where an invoke's time on its worker went.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WorkerTiming {
+    /// From its arrival to its answer. The other three are parts of this.
+    pub total_us: u32,
+    /// Waiting for a sandbox, other than for the two reasons below.
+    pub queue_us: u32,
+    /// Waiting while its sandbox's code was fetched.
+    pub code_us: u32,
+    /// Waiting while its sandbox was cloned or initialized.
+    pub start_us: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,6 +87,7 @@ impl Outcome {
             log_tail: None,
             cold_start_us: None,
             timed_out_after_ms: None,
+            timing: WorkerTiming::default(),
         }
     }
 

@@ -89,6 +89,9 @@ impl<B: Backend> Worker<B> {
             drop(watch);
             Box::pin(sandbox.destroy()).await;
         }
-        Ok(Outcome { cold_start_us: is_cold.then(|| (began - arrived).as_micros() as u32), ..outcome })
+        let cold_start_us = is_cold.then(|| (began - arrived).as_micros() as u32);
+        let (total_us, start_us) = ((now() - arrived).as_micros() as u32, cold_start_us.unwrap_or(0));
+        let timing = model::WorkerTiming { total_us, start_us, ..Default::default() };
+        Ok(Outcome { cold_start_us, timing, ..outcome })
     }
 }

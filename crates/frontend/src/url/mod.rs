@@ -25,6 +25,7 @@ use crate::directory::Directory;
 use crate::error;
 use crate::invoke::{self, Invokes, Order, Sender, off_thread_if_large};
 use crate::route::Route;
+use crate::timing::{self, SERVER_TIMING};
 
 /// The URL that a request's host names, which may not exist.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -156,9 +157,11 @@ impl Urls<'_> {
             account: url.account.clone(),
             pass: Pass { key, url: Some(url.seen.clone()), function: None },
         };
-        let order = Order::new(sender, url.target.clone(), invocation, arrived);
-        let outcome = match self.invokes.run(&order).await {
-            Ok(answer) => answer.outcome,
+        // Exact times would help a stranger to attack the function through its timing.
+        let wants_timing = !url.is_public && timing::is_wanted(request.headers());
+        let order = Order::new(sender, url.target.clone(), invocation, arrived, wants_timing);
+        let (outcome, timing) = match self.invokes.run(&order).await {
+            Ok((answer, timing)) => (answer.outcome, timing),
             // We did not check the signature, which may be good.
             Err(InvokeError::UrlClosed) if url.is_public && request.headers().contains_key(AUTHORIZATION) => {
                 return Err(ApiError::unavailable("This URL's settings have just changed; retry."));
@@ -170,6 +173,10 @@ impl Urls<'_> {
             Ending::FunctionError | Ending::PlatformError => None,
         };
         let mut response = response.unwrap_or_else(failed);
+        if let Some(timing) = timing {
+            // This fails only if the handler's own headers have filled the map.
+            _ = response.headers_mut().try_append(SERVER_TIMING, timing);
+        }
         response.extensions_mut().insert(FromHandler);
         Ok(response)
     }
