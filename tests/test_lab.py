@@ -36,7 +36,21 @@ def test_warm():
 
 def test_cold_against_a_running_cluster(cluster):
     metrics = lab("cold", "--scale", 0.02, "--cluster", cluster.dir / "cluster.json")
-    assert all(metrics[f"{runtime}_p99_ms"] < NEVER for runtime in ["native", "python", "node"])
+    cases = ["native", "python", "node", "python_further", "snapstart_python", "snapstart_node"]
+    assert all(metrics[f"{case}_p99_ms"] < NEVER for case in cases)
+
+
+@pytest.mark.parametrize("runtime", ["python", "node"])
+def test_starts(runtime):
+    cases = ",".join(f"{runtime}_{case}" for case in ["clone", "ordinary", "restarted"])
+    metrics = lab("starts", "--scale", 0.02, "--cases", cases)
+    figures = [
+        "clone_ready_cpu_ms",
+        "clone_hundred_invokes_memory_mb",
+        "ordinary_cpu_ratio",
+        "restarted_snapstart_max_ms",
+    ]
+    assert all(0 < metrics[f"{runtime}_{figure}"] < NEVER for figure in figures)
 
 
 def test_churn():
@@ -53,6 +67,39 @@ def test_onsale():
     metrics = lab("onsale", "--scale", 0.002, "--stretch", 0.1)
     assert metrics["sale_failed_share"] == 0
     assert metrics["peak_concurrency"] > 20
+
+
+def sale(*flags):
+    """A sale of ten concurrent runs."""
+    return lab("onsale", "--scale", 0.0005, "--stretch", 0.2, *flags)
+
+
+@pytest.mark.parametrize("flags", ["python", "node", "python --snapstart", "node --snapstart"])
+def test_onsale_with_a_real_checkout(flags):
+    """The lab verifies every purchase, and a wrong one is a violation."""
+    metrics = sale("--checkout", *flags.split())
+    assert metrics["sale_failed_share"] == metrics["bystander_failed_share"] == 0
+    assert (metrics["warm_sandboxes_checked"], metrics["warm_sandboxes_lost"]) == (20, 0)
+    assert metrics["finished_starts_cpu_share"] > 0 and metrics["slowest_handler_ms"] > 0
+
+
+def test_two_sales_in_a_row_through_a_url_with_a_hotfix():
+    metrics = sale("--checkout", "python", "--snapstart", "--sales", 2, "--variant", "url,alias-move")
+    assert metrics["sale1_sale_failed_share"] == metrics["sale2_sale_failed_share"] == 0
+    assert metrics["sale2_rollback_ms"] > 0 and metrics["sale2_window_10s_p99_ms"] < NEVER
+    assert metrics["slowest_lease_ms"] > 0
+
+
+def test_onsale_beside_a_hostile_tenant():
+    metrics = sale("--variant", "hostile")
+    assert metrics["hostile_runs"] > 0
+    assert metrics["sale_failed_share"] == metrics["bystander_failed_share"] == 0
+
+
+def test_onsale_with_a_slow_worker():
+    can_limit = os.access("/sys/fs/cgroup/cpu/cpu.cfs_quota_us", os.W_OK)
+    skip_unless(can_limit, "limiting a worker's CPU needs root, and the cpu controller of cgroup v1")
+    assert sale("--variant", "slow-worker")["sale_failed_share"] == 0
 
 
 def test_failover():

@@ -3,22 +3,30 @@
 // The code and the environment each carry the stamp, so that a mix of two versions shows as 0.
 const written = require("node:fs").readFileSync(`${__dirname}/stamp`, "utf8");
 const stamp = written === process.env.PROBE_STAMP ? Number(written) : 0;
-const sandbox = Math.floor(Math.random() * 2 ** 53);
 
+let sandbox;
 let runs = 0;
 let latest = 0;
 
-exports.handler = async ({ token, sleep_us, echo, pad }) => {
+exports.handler = (event) => exports.run(event);
+
+/** Awaits `work`, sleeps as asked, and returns the evidence together with the fields that `work` returned. */
+exports.run = async ({ token, sleep_us, echo, pad }, work) => {
   const start_us = now();
+  // A name drawn at import would be the same in all clones of a template.
+  sandbox ??= Math.floor(Math.random() * 2 ** 53);
   const run = ++runs;
   const previous = latest;
   latest = token;
+  const results = work && (await work());
+  const wake_us = now() + sleep_us;
   // Node's timers may fire up to a millisecond early.
-  for (let left_us = sleep_us; left_us > 0; left_us = start_us + sleep_us - now()) {
+  for (let left_us = sleep_us; left_us > 0; left_us = wake_us - now()) {
     await new Promise((resolve) => setTimeout(resolve, Math.ceil(left_us / 1000)));
   }
   const digest = adler32(pad);
-  return { token, digest, stamp, sandbox, run, previous, start_us, end_us: now(), pad: echo ? pad : "" };
+  const end_us = now();
+  return { token, digest, stamp, sandbox, run, previous, start_us, end_us, pad: echo ? pad : "", ...results };
 };
 
 function now() {

@@ -2,28 +2,52 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::time::Duration;
+
+use nix::unistd::Pid;
 
 /// `/proc` counts in hundredths of a second on every architecture that we run on.
 const TICK_US: f64 = 10_000.0;
 
 /// User and system time of these processes and all their descendants, living or dead.
 pub fn of_trees_us(roots: &[i32]) -> f64 {
+    let own_us = |pid, stat: &Stat| exact_us(pid).unwrap_or(stat.own as f64 * TICK_US);
+    trees(roots).iter().map(|(pid, stat)| own_us(*pid, stat) + stat.reaped as f64 * TICK_US).sum()
+}
+
+/// `/proc` rounds down to ticks, which would lose most of the time of a thousand young sandboxes.
+fn exact_us(pid: i32) -> Option<f64> {
+    let time = nix::time::clock_getcpuclockid(Pid::from_raw(pid)).ok()?.now().ok()?;
+    Some(Duration::from(time).as_secs_f64() * 1e6)
+}
+
+/// The memory of a process's descendants that no file backs, with each shared page counted once.
+pub fn memory_of_descendants_mb(root: i32) -> f64 {
+    let kb = |pid: i32| {
+        let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap_or_default();
+        ["Pss_Anon:", "Pss_Shmem:"].into_iter().filter_map(|label| kilobytes(&rollup, label)).sum::<f64>()
+    };
+    trees(&[root]).into_keys().filter(|pid| *pid != root).map(kb).sum::<f64>() * 1024.0 / 1e6
+}
+
+/// These processes and their living descendants.
+fn trees(roots: &[i32]) -> HashMap<i32, Stat> {
     let mut children: HashMap<i32, Vec<i32>> = HashMap::new();
-    let mut ticks = HashMap::new();
+    let mut all = HashMap::new();
     let folders = fs::read_dir("/proc").into_iter().flatten().flatten();
     for pid in folders.filter_map(|folder| folder.file_name().to_str()?.parse().ok()) {
         if let Some(stat) = Stat::read(pid) {
             children.entry(stat.parent).or_default().push(pid);
-            ticks.insert(pid, stat.own + stat.reaped);
+            all.insert(pid, stat);
         }
     }
-    let mut total = 0;
+    let mut found = HashMap::new();
     let mut pending = roots.to_vec();
     while let Some(pid) = pending.pop() {
-        total += ticks.remove(&pid).unwrap_or(0);
+        found.extend(all.remove_entry(&pid));
         pending.extend(children.remove(&pid).unwrap_or_default());
     }
-    total as f64 * TICK_US
+    found
 }
 
 /// Of this process alone, which is mostly the load generator.
@@ -39,10 +63,11 @@ pub fn of_processes_us(pids: &[i32]) -> f64 {
 /// The most that a process has had resident.
 pub fn peak_memory_mb(pid: i32) -> f64 {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let kb = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:")?.trim_end_matches("kB").trim().parse().ok());
-    kb.unwrap_or(f64::NAN) * 1024.0 / 1e6
+    kilobytes(&status, "VmHWM:").unwrap_or(f64::NAN) * 1024.0 / 1e6
+}
+
+fn kilobytes(text: &str, label: &str) -> Option<f64> {
+    text.lines().find_map(|line| line.strip_prefix(label)?.trim_end_matches("kB").trim().parse().ok())
 }
 
 /// All that the machine did, kernel threads, interrupts and strangers included.

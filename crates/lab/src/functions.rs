@@ -9,17 +9,21 @@ use model::probe::STAMP_VARIABLE;
 use rand::Rng;
 use serde_json::{Value, json};
 
-use crate::clock::{SECOND_US, now_us};
-use crate::handlers::Runtime;
+use crate::clock::{self, SECOND_US, now_us};
+use crate::handlers::{Handler, Runtime};
 use crate::load::Target;
+use crate::order;
 use crate::record::{FunctionHistory, Timeline};
 use crate::session::Lab;
 
 const DEPLOYS_AT_ONCE: usize = 64;
+const ACTIVE_TIMEOUT_US: u64 = 300 * SECOND_US;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Spec {
     pub runtime: Runtime,
+    pub handler: Handler,
+    pub memory_mb: u32,
     pub limit: Limit,
     pub timeout_s: u32,
     /// About how large its zip is, if it is to be larger than the handler alone.
@@ -28,6 +32,14 @@ pub struct Spec {
     pub partition: Option<u16>,
     /// Whether clients call the alias `live`, and not `$LATEST`.
     pub aliased: bool,
+    /// Whether its published versions start as clones of a template.
+    pub snap_start: bool,
+    /// Whether a checkout makes one made-up purchase in a before-snapshot hook.
+    pub primed: bool,
+    /// Whether an invoke may run again if its host is lost.
+    pub retry_on_host_loss: bool,
+    /// Whether clients call it through a function URL, each on a new TLS connection.
+    pub url: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,12 +59,40 @@ impl Spec {
     pub fn new(runtime: Runtime) -> Self {
         Self {
             runtime,
+            handler: Handler::Probe,
+            memory_mb: 128,
             limit: Limit::Tenant(1000),
             timeout_s: 10,
             zip_bytes: 0,
             partition: None,
             aliased: false,
+            snap_start: false,
+            primed: false,
+            retry_on_host_loss: false,
+            url: false,
         }
+    }
+
+    /// The checkout that loads real packages.
+    pub fn checkout(runtime: Runtime) -> Self {
+        Self {
+            handler: Handler::Checkout,
+            memory_mb: 256,
+            timeout_s: 30,
+            aliased: true,
+            ..Self::new(runtime)
+        }
+    }
+
+    fn environment(&self, stamp: u32) -> Value {
+        let mut variables = json!({ STAMP_VARIABLE: stamp.to_string() });
+        if self.handler == Handler::Checkout {
+            let prime = (self.primed && self.snap_start).then_some(("PRIME", "1"));
+            for (name, value) in [order::ACCESS_KEY_ID, order::SECRET_ACCESS_KEY].into_iter().chain(prime) {
+                variables[name] = value.into();
+            }
+        }
+        json!({ "Variables": variables })
     }
 }
 
@@ -64,7 +104,18 @@ pub struct Function {
     pub tenant: String,
     pub keys: KeyPair,
     pub name: String,
+    /// The size of the zip that it was created with.
+    pub code_bytes: usize,
+    /// Of that zip.
+    stamp: u32,
     pool: usize,
+}
+
+impl Function {
+    /// The version that an [aliased](Spec::aliased) function was created with.
+    pub fn first_version(&self) -> Version {
+        Version { number: "1".into(), stamp: self.stamp }
+    }
 }
 
 /// A published version.
@@ -114,15 +165,52 @@ impl Lab {
     /// Publishes new code, without sending any invoke to it. The function must be [aliased](Spec::aliased).
     pub async fn publish(&self, function: &Function) -> Result<Version> {
         let (stamp, zip) = self.package(&function.spec).await?;
-        self.manage(function, "PUT", "/configuration", json!({ "Environment": environment(stamp) })).await?;
+        let environment = function.spec.environment(stamp);
+        self.manage(function, "PUT", "/configuration", json!({ "Environment": environment })).await?;
+        let zip = BASE64_STANDARD.encode(zip);
         let published =
             self.manage(function, "PUT", "/code", json!({ "ZipFile": zip, "Publish": true })).await?;
         // An earlier change that ended in an error may have taken effect between these two.
-        ensure!(published["Environment"] == environment(stamp), "the version has another's environment");
-        Ok(Version {
-            number: published["Version"].as_str().context("no version was published")?.into(),
-            stamp,
-        })
+        ensure!(published["Environment"] == environment, "the version has another's environment");
+        Ok(Version { number: self.until_active(function, published).await?, stamp })
+    }
+
+    /// Publishes the function's first code `count` more times. Each version is returned with its number, as a
+    /// function of its own that has never run.
+    pub async fn publish_copies(&self, function: &Function, count: usize) -> Result<Vec<(String, Function)>> {
+        let mut published = Vec::new();
+        for _ in 0..count {
+            let mut environment = function.spec.environment(function.stamp);
+            // Lambda publishes no new version unless something has changed.
+            environment["Variables"]["COPY"] = rand::random::<u64>().to_string().into();
+            self.manage(function, "PUT", "/configuration", json!({ "Environment": environment })).await?;
+            published.push(self.manage(function, "POST", "/versions", json!({})).await?);
+        }
+        let mut copies = Vec::new();
+        for version in published {
+            let number = self.until_active(function, version).await?;
+            let index = self.enrol_function(function, &format!("?Qualifier={number}"), None);
+            copies.push((number, Function { index, ..function.clone() }));
+        }
+        Ok(copies)
+    }
+
+    /// Waits until the version that an API call returned is ready to be invoked, and returns its number.
+    async fn until_active(&self, function: &Function, mut version: Value) -> Result<String> {
+        let number = version["Version"].as_str().context("the answer names no version")?.to_owned();
+        let query = format!("/configuration?Qualifier={}", number.replace('$', "%24"));
+        let deadline_us = now_us() + ACTIVE_TIMEOUT_US;
+        while version["State"] == "Pending" && now_us() < deadline_us {
+            clock::sleep(0.05).await;
+            version = self.manage(function, "GET", &query, Value::Null).await?;
+        }
+        let (state, reason) = (&version["State"], &version["StateReason"]);
+        ensure!(state == "Active", "version {number} of {} is {state}: {reason}", function.name);
+        // Otherwise a figure for ordinary starts could pass for one of clones.
+        let expects_template = function.spec.snap_start && number != "$LATEST";
+        let has_template = version["SnapStart"]["OptimizationStatus"] == "On";
+        ensure!(has_template || !expects_template, "SnapStart is off for {}: {reason}", function.name);
+        Ok(number)
     }
 
     pub async fn move_alias(&self, function: &Function, version: &Version) -> Result<()> {
@@ -166,44 +254,76 @@ impl Lab {
     async fn create(&self, spec: Spec, tenant: String, keys: KeyPair, pool: usize) -> Result<Function> {
         let (stamp, zip) = self.package(&spec).await?;
         let name = format!("probe-{stamp}");
-        let request = json!({
+        let mut request = json!({
             "FunctionName": name,
             "Runtime": spec.runtime.in_lambda(),
-            "Handler": "probe.handler",
+            "Handler": spec.handler.entry_point(),
             "Role": "arn:aws:iam::000000000000:role/lab",
             "Timeout": spec.timeout_s,
-            "Environment": environment(stamp),
-            "Code": { "ZipFile": zip },
+            "MemorySize": spec.memory_mb,
+            "Environment": spec.environment(stamp),
+            "Code": { "ZipFile": BASE64_STANDARD.encode(&zip) },
             "Publish": spec.aliased,
         });
-        self.cluster.api.call(&keys, "POST", "/2015-03-31/functions", request).await?;
+        if spec.snap_start {
+            request["SnapStart"] = json!({ "ApplyOn": "PublishedVersions" });
+        }
+        if spec.retry_on_host_loss {
+            request["Tags"] = json!({ "lanternfish:retry-on-host-loss": "true" });
+        }
+        let created = self.cluster.api.call(&keys, "POST", "/2015-03-31/functions", request).await?;
+        let function = Function { index: 0, spec, tenant, keys, name, code_bytes: zip.len(), stamp, pool };
+        let number = self.until_active(&function, created).await?;
 
-        let qualifier = if spec.aliased { "?Qualifier=live" } else { "" };
-        let path_and_query = format!("{}/invocations{qualifier}", path(&name));
-        let target = Target { keys: keys.clone(), path_and_query, timeout_s: spec.timeout_s };
-        let timeout_us = u64::from(spec.timeout_s) * SECOND_US;
-        let index =
-            self.enrol(target, FunctionHistory { pool, timeout_us, route: Timeline::new(Some(stamp)) });
-        let function = Function { index, spec, tenant, keys, name, pool };
-        if function.spec.aliased {
-            self.manage(&function, "POST", "/aliases", json!({ "Name": "live", "FunctionVersion": "1" }))
+        if spec.aliased {
+            self.manage(&function, "POST", "/aliases", json!({ "Name": "live", "FunctionVersion": number }))
                 .await?;
         }
-        Ok(function)
+        let query = if spec.aliased { "?Qualifier=live" } else { "" };
+        let url_host = if spec.url { Some(self.open_url(&function, query).await?) } else { None };
+        Ok(Function { index: self.enrol_function(&function, query, url_host), ..function })
     }
 
-    /// A new stamp, and the base64 of a zip that bears it.
-    async fn package(&self, spec: &Spec) -> Result<(u32, String)> {
-        let (stamp, runtime, bytes) = (self.rng().random_range(1..=u32::MAX), spec.runtime, spec.zip_bytes);
-        tokio::task::spawn_blocking(move || Ok((stamp, BASE64_STANDARD.encode(runtime.zip(stamp, bytes)?))))
-            .await?
+    /// Returns the host of a new function URL that takes signed requests.
+    async fn open_url(&self, function: &Function, query: &str) -> Result<String> {
+        let path = format!("/2021-10-31/functions/{}/url{query}", function.name);
+        let opened =
+            self.cluster.api.call(&function.keys, "POST", &path, json!({ "AuthType": "AWS_IAM" })).await?;
+        let url: http::Uri = opened["FunctionUrl"].as_str().context("the answer has no URL")?.parse()?;
+        Ok(url.authority().context("the URL has no host")?.to_string())
+    }
+
+    /// Makes a function known to the generator and the checker, and returns its index in the record.
+    fn enrol_function(&self, function: &Function, query: &str, url_host: Option<String>) -> u32 {
+        let Function { spec, keys, name, pool, stamp, .. } = function;
+        let path_and_query =
+            if url_host.is_some() { "/".into() } else { format!("{}/invocations{query}", path(name)) };
+        let history = FunctionHistory {
+            pool: *pool,
+            timeout_us: u64::from(spec.timeout_s) * SECOND_US,
+            route: Timeline::new(Some(*stamp)),
+            may_run_twice: spec.retry_on_host_loss,
+        };
+        self.enrol(
+            Target { keys: keys.clone(), path_and_query, url_host, timeout_s: spec.timeout_s },
+            history,
+        )
+    }
+
+    /// A new stamp, and a zip that bears it.
+    pub async fn package(&self, spec: &Spec) -> Result<(u32, Vec<u8>)> {
+        let (stamp, Spec { runtime, handler, zip_bytes, .. }) =
+            (self.rng().random_range(1..=u32::MAX), *spec);
+        let packages = match handler {
+            Handler::Checkout => Some(self.options.packages.zip(runtime).await?),
+            Handler::Probe | Handler::Hostile => None,
+        };
+        let zip =
+            tokio::task::spawn_blocking(move || runtime.zip(handler, packages.as_deref(), stamp, zip_bytes));
+        Ok((stamp, zip.await??))
     }
 }
 
 fn path(name: &str) -> String {
     format!("/2015-03-31/functions/{name}")
-}
-
-fn environment(stamp: u32) -> Value {
-    json!({ "Variables": { STAMP_VARIABLE: stamp.to_string() } })
 }

@@ -1,6 +1,7 @@
 //! Zips of the handlers in `handlers/`, which answer with [`model::probe::Evidence`].
 
 use std::io::{Cursor, Write};
+use std::path::Path;
 
 use anyhow::Result;
 use base64::Engine;
@@ -13,6 +14,40 @@ use zip::write::SimpleFileOptions;
 /// A library compresses to about this much.
 const LIBRARY_BYTES: usize = 10_000;
 const IMPORTED_LIBRARIES: usize = 20;
+
+/// Which of the programs in `handlers/` a function runs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Handler {
+    /// Sleeps, and returns the evidence.
+    Probe,
+    /// Also buys tickets, with real [packages](crate::packages). For Python and Node.
+    Checkout,
+    /// Also burns CPU, memory, logs or forks. For Python.
+    Hostile,
+}
+
+impl Handler {
+    pub fn entry_point(self) -> &'static str {
+        match self {
+            Self::Probe => "probe.handler",
+            Self::Checkout => "checkout.handler",
+            Self::Hostile => "hostile.handler",
+        }
+    }
+
+    fn source(self, runtime: Runtime) -> Option<(&'static str, &'static str)> {
+        match (self, runtime) {
+            (Self::Probe, _) => None,
+            (Self::Checkout, Runtime::Node) => {
+                Some(("checkout.js", include_str!("../handlers/checkout/node/checkout.js")))
+            }
+            (Self::Checkout, _) => {
+                Some(("checkout.py", include_str!("../handlers/checkout/python/checkout.py")))
+            }
+            (Self::Hostile, _) => Some(("hostile.py", include_str!("../handlers/hostile.py"))),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Runtime {
@@ -40,14 +75,21 @@ impl Runtime {
         }
     }
 
-    /// Code that no cache has seen, padded to about `bytes` with libraries, of which it imports a few.
-    pub fn zip(self, stamp: u32, bytes: usize) -> Result<Vec<u8>> {
-        let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    /// Code that no cache has seen. It has the contents of the zip at `packages`, and about `bytes` of generated
+    /// libraries, of which it imports a few.
+    pub fn zip(self, handler: Handler, packages: Option<&Path>, stamp: u32, bytes: usize) -> Result<Vec<u8>> {
+        let mut zip = match packages {
+            Some(path) => ZipWriter::new_append(Cursor::new(std::fs::read(path)?))?,
+            None => ZipWriter::new(Cursor::new(Vec::new())),
+        };
         let mut add = |name: &str, content: &[u8]| -> Result<()> {
             zip.start_file(name, SimpleFileOptions::default().unix_permissions(0o755))?;
             Ok(zip.write_all(content)?)
         };
         add("stamp", stamp.to_string().as_bytes())?;
+        if let Some((name, source)) = handler.source(self) {
+            add(name, source.as_bytes())?;
+        }
 
         let libraries = bytes / LIBRARY_BYTES;
         let mut rng = SmallRng::seed_from_u64(stamp.into());

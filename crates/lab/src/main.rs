@@ -4,7 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::Parser;
+use lab::handlers::Runtime;
 use lab::load::remote;
+use lab::packages::Packages;
 use lab::scenarios::Scenario;
 use lab::session::Options;
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,7 +22,7 @@ enum Command {
     Run {
         scenario: Scenario,
         #[command(flatten)]
-        options: Options,
+        options: Box<Options>,
         /// Print the result as one line of JSON.
         #[arg(long)]
         json: bool,
@@ -31,6 +33,8 @@ enum Command {
         #[arg(value_name = "HOST:PORT")]
         lab: String,
     },
+    /// Install and zip the real checkouts' packages now, as for a machine that has no network.
+    Packages(Packages),
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -52,6 +56,12 @@ async fn run(command: Command) -> Result<ExitCode> {
 
     match command {
         Command::Generate { lab } => remote::serve(&lab).await.map(|()| ExitCode::SUCCESS),
+        Command::Packages(packages) => {
+            for runtime in [Runtime::Python, Runtime::Node] {
+                println!("{}", packages.zip(runtime).await?.display());
+            }
+            Ok(ExitCode::SUCCESS)
+        }
         Command::Run { scenario, options, json } => {
             let report = scenario.run(&options).await?;
             println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::stages::ServerTiming;
+
 #[derive(Default)]
 pub struct Record {
     /// By lane number, which is the upper half of a token.
@@ -52,6 +54,15 @@ pub struct Entry {
     pub run: Run,
 }
 
+/// More about a successful invoke, which is kept only for [calls that ask for it](crate::load::Call::detailed).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Detail {
+    pub timing: Option<ServerTiming>,
+    /// The CPU that a real checkout's process had used before this run, and that it used in it.
+    pub cpu_before_us: u64,
+    pub cpu_us: u64,
+}
+
 /// What is kept of [`model::probe::Evidence`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Run {
@@ -92,6 +103,8 @@ pub struct FunctionHistory {
     pub timeout_us: u64,
     /// The stamp of the version that an invoke should run; `None` once the function is deleted.
     pub route: Timeline<Option<u32>>,
+    /// The function has asked for an invoke to be run once more if its host is lost.
+    pub may_run_twice: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -133,6 +146,11 @@ impl Entry {
 
     pub fn answered_us(&self) -> u64 {
         self.due_us + u64::from(self.answered_after_us)
+    }
+
+    /// The latest that a success's run can have begun. It is late by the time that its answer travelled.
+    pub fn began_us(&self) -> u64 {
+        self.answered_us().saturating_sub(self.run.took_us.into())
     }
 
     pub fn succeeded(&self) -> bool {

@@ -1,7 +1,7 @@
 //! One run of the lab: its cluster, its generators, its record and its figures.
 
 use std::cell::{Cell, RefCell, RefMut};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,10 +15,12 @@ use tokio::sync::Mutex;
 
 use crate::clock::{self, micros, now_us};
 use crate::cluster::{Cluster, Shape};
+use crate::cpu_quota::CpuQuota;
 use crate::load::remote::Generator;
 use crate::load::{self, Load, Plan, Tally, Target};
+use crate::packages::Packages;
 use crate::progress::Progress;
-use crate::record::{Entry, FunctionHistory, Record};
+use crate::record::{Detail, Entry, FunctionHistory, Record};
 
 #[derive(Clone, clap::Args)]
 pub struct Options {
@@ -40,6 +42,9 @@ pub struct Options {
     /// Use this running cluster's `cluster.json`, with `operator.json` beside it, and start none.
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
+    /// Start the cluster with this `lanternfish`, which has its engines beside it. By default, the one beside the lab.
+    #[arg(long, value_name = "PATH", conflicts_with = "cluster")]
+    pub binary: Option<PathBuf>,
     /// The generator's threads on each machine.
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
@@ -61,17 +66,20 @@ pub struct Options {
     /// For `warm`: measure only Python and nginx.
     #[arg(long)]
     pub brief: bool,
-    /// For `onsale`: what to change about the sale.
+    /// With SnapStart, a real checkout makes one made-up purchase in a before-snapshot hook.
     #[arg(long)]
-    pub variant: Option<crate::scenarios::Variant>,
-    /// For `onsale`: draw concurrency and wait over time, as SVG.
-    #[arg(long, value_name = "FILE")]
-    pub plot: Option<PathBuf>,
+    pub prime: bool,
+    #[command(flatten)]
+    pub packages: Packages,
+    #[command(flatten)]
+    pub sale: crate::scenarios::SaleOptions,
 }
 
 pub struct Lab {
     pub options: Options,
     pub cluster: Cluster,
+    /// Declared after the cluster, so that they are dropped after it has stopped.
+    pub(crate) cpu_quotas: RefCell<Vec<CpuQuota>>,
     pub progress: Progress,
     pub simulated: bool,
     /// The generator's threads on each machine.
@@ -91,6 +99,8 @@ pub struct Lab {
 pub struct Invokes {
     pub start: Start,
     lanes: Vec<Arc<Vec<Entry>>>,
+    /// By token.
+    details: HashMap<u64, Detail>,
 }
 
 /// The moment at which a load began, from which its scenario counts.
@@ -114,7 +124,9 @@ impl Lab {
         let cluster = match &options.cluster {
             Some(file) => Cluster::attach(file)?,
             None => {
-                let cluster = Cluster::start(&shape).await?;
+                let beside_the_lab = std::env::current_exe()?.with_file_name("lanternfish");
+                let program = std::path::absolute(options.binary.as_ref().unwrap_or(&beside_the_lab))?;
+                let cluster = Cluster::start(&shape, program).await?;
                 progress.say(&format!("The cluster serves. The seed is {}.", options.seed));
                 cluster
             }
@@ -125,6 +137,7 @@ impl Lab {
             generators: generators.into(),
             next_lane: Cell::new(1),
             lost: Cell::new(0),
+            cpu_quotas: RefCell::default(),
             cases_offered: RefCell::default(),
             targets: RefCell::default(),
             rng: SmallRng::seed_from_u64(options.seed).into(),
@@ -150,7 +163,7 @@ impl Lab {
         script: impl AsyncFnOnce(Start) -> Result<T>,
     ) -> Result<(Invokes, T)> {
         let mut generators = self.generators.lock().await;
-        let plan = Arc::new(self.plan(load.into(), generators.len() + 1));
+        let plan = Arc::new(self.plan(load.into(), generators.len() + 1)?);
         try_join_all(generators.iter_mut().map(Generator::compare_clocks)).await?;
         // Time for every lane to get its plan, make room for its record and connect.
         let lead_s =
@@ -174,8 +187,9 @@ impl Lab {
             harvests.extend(more);
             record.clock_error_us = record.clock_error_us.max(clock_error_us);
         }
-        let mut lanes = Vec::new();
+        let (mut lanes, mut details) = (Vec::new(), HashMap::new());
         for harvest in harvests {
+            details.extend(harvest.details);
             let entries = lanes.push_mut(Arc::new(harvest.entries));
             if plan.load.peer.is_none() {
                 record.lanes.insert(harvest.lane, entries.clone());
@@ -184,12 +198,14 @@ impl Lab {
                 *self.failures.borrow_mut().entry(format!("[{title}] {kind}")).or_default() += count;
             }
         }
-        Ok((Invokes { start, lanes }, result))
+        Ok((Invokes { start, lanes, details }, result))
     }
 
-    fn plan(&self, load: Load, machines: usize) -> Plan {
+    fn plan(&self, load: Load, machines: usize) -> Result<Plan> {
         let api = &self.cluster.api;
-        Plan {
+        let has_urls = self.targets.borrow().iter().any(|target| target.url_host.is_some());
+        Ok(Plan {
+            trust: has_urls.then(|| self.cluster.trust()).transpose()?,
             endpoints: load
                 .peer
                 .as_ref()
@@ -202,7 +218,7 @@ impl Lab {
             lanes_per_machine: self.threads,
             machines,
             batch_window_us: self.options.batch_window_us,
-        }
+        })
     }
 
     pub fn report(&self, metric: &str, value: f64) {
@@ -269,6 +285,10 @@ impl Lab {
 impl Invokes {
     pub fn all(&self) -> impl Iterator<Item = &Entry> + Clone {
         self.lanes.iter().flat_map(|lane| lane.iter())
+    }
+
+    pub fn detail(&self, entry: &Entry) -> Option<&Detail> {
+        self.details.get(&entry.token)
     }
 
     /// Those that were due in these seconds of the load.

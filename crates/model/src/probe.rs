@@ -39,7 +39,7 @@ pub struct Evidence<'a> {
     pub digest: u32,
     /// Names the function version whose code and environment ran.
     pub stamp: u32,
-    /// Drawn at random when the sandbox was initialized.
+    /// Drawn at random at the sandbox's first run, so that it differs among the clones of a template.
     pub sandbox: u64,
     /// 1 for the sandbox's first run.
     pub run: u32,

@@ -43,7 +43,7 @@ pub enum Broken {
     NoTimelyAnswer,
     /// A success that is not the result of a finished run of this request.
     FalseSuccess,
-    /// The platform ran an invoke twice.
+    /// The platform ran an invoke twice, or three times if its function allows twice.
     RanTwice,
     /// An invoke ran although its answer invited the client to send it again.
     RanThoughRefused,

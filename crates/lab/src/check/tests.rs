@@ -18,7 +18,12 @@ struct Story {
 
 impl Story {
     fn with_limit(limit: u32) -> Self {
-        let function = FunctionHistory { pool: 0, timeout_us: 3000 * MS, route: Timeline::new(Some(STAMP)) };
+        let function = FunctionHistory {
+            pool: 0,
+            timeout_us: 3000 * MS,
+            route: Timeline::new(Some(STAMP)),
+            may_run_twice: false,
+        };
         let record =
             Record { functions: vec![function], pools: vec![Timeline::new(limit)], ..Record::default() };
         Self { record, entries: Vec::new() }
@@ -197,6 +202,21 @@ fn a_failed_invoke_may_have_run_once_but_not_twice() {
     assert_eq!(story.broken(), []);
     story.run(2, 30..40).run.previous = token;
     assert_eq!(story.broken(), [RanTwice]);
+}
+
+#[test]
+fn a_function_that_allows_a_second_run_does_not_allow_a_third() {
+    for succeeded in [true, false] {
+        let mut story = Story::with_limit(10);
+        story.record.functions[0].may_run_twice = true;
+        let token =
+            if succeeded { story.run(1, 10..20) } else { story.invoke(Outcome::Failed, 10..20) }.token;
+        story.run(1, 30..40).run.previous = token;
+        story.run(2, 30..40).run.previous = token;
+        assert_eq!(story.broken(), []);
+        story.run(3, 30..40).run.previous = token;
+        assert_eq!(story.broken(), [RanTwice]);
+    }
 }
 
 #[test]

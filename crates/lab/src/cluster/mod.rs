@@ -2,6 +2,7 @@
 
 pub mod network;
 mod own;
+mod status;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,17 +10,18 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use lease::message::{Condition, PartitionStatus};
 use model::{KeyPair, Role};
 use network::Network;
 pub use own::{OwnCluster, Shape};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+pub use status::{HostStatus, Partition};
 use tokio::process::Command;
 
 use crate::api::Api;
 use crate::histogram::Histogram;
+use crate::load::Trust;
 use crate::{clock, cpu};
 
 const SERVING_PATIENCE_S: f64 = 120.0;
@@ -54,13 +56,6 @@ pub struct Node {
     /// What to give `lanternfish` as `--dir` for this node.
     #[serde(skip)]
     pub dir: PathBuf,
-}
-
-#[derive(Deserialize)]
-pub struct Partition {
-    pub epoch: u64,
-    pub owner: Option<String>,
-    pub live: Option<PartitionStatus>,
 }
 
 impl Cluster {
@@ -115,9 +110,23 @@ impl Cluster {
         self.own.as_ref()?.network.as_ref()
     }
 
+    /// The `lanternfish` program that runs this cluster.
+    pub fn program(&self) -> Result<PathBuf> {
+        Ok(read_json::<Manifest>(&self.file)?.binary)
+    }
+
+    /// What a client needs to verify the front-ends' own certificates.
+    pub fn trust(&self) -> Result<Trust> {
+        let path = self.file.with_file_name("secrets").join(wire::AUTHORITY_FILE);
+        Ok(Trust {
+            authority_pem: fs::read(&path).with_context(|| format!("reading {}", path.display()))?,
+            names: self.names(&[Role::Frontend])?.iter().map(|name| wire::node_hostname(name)).collect(),
+        })
+    }
+
     /// Runs `lanternfish ARGUMENTS` on a node's machine.
     pub async fn lanternfish_on(&self, node: &Node, arguments: &str) -> Result<()> {
-        let program = read_json::<Manifest>(&self.file)?.binary;
+        let program = self.program()?;
         let mut command = match self.network() {
             Some(network) => network.command_on(&node.machine, program),
             None => Command::new(program),
@@ -151,8 +160,8 @@ impl Cluster {
         for partition in self.partitions().await? {
             let live =
                 partition.live.filter(|live| live.serving).context("a partition has no serving owner")?;
-            if let Some(host) = live.hosts.iter().find(|host| host.condition != Condition::Serving) {
-                bail!("host {} is {:?}", host.host, host.condition);
+            if let Some(host) = live.hosts.iter().find(|host| host.condition != "serving") {
+                bail!("host {} is {}", host.host, host.condition);
             }
         }
         Ok(())
@@ -165,8 +174,23 @@ impl Cluster {
 
     /// All CPU that the nodes and their sandboxes have used. Not a number unless they are all on this machine.
     pub fn cpu_us(&self) -> Result<f64> {
-        let pids: Vec<i32> = self.nodes()?.iter().filter_map(|node| node.pid).collect();
-        Ok(if self.is_local()? { cpu::of_trees_us(&pids) } else { f64::NAN })
+        Ok(self.local_pids()?.map_or(f64::NAN, |pids| cpu::of_trees_us(&pids)))
+    }
+
+    /// The same without the sandboxes.
+    pub fn nodes_cpu_us(&self) -> Result<f64> {
+        Ok(self.local_pids()?.map_or(f64::NAN, |pids| cpu::of_processes_us(&pids)))
+    }
+
+    fn local_pids(&self) -> Result<Option<Vec<i32>>> {
+        let pids = self.nodes()?.iter().filter_map(|node| node.pid).collect();
+        Ok(self.is_local()?.then_some(pids))
+    }
+
+    /// The first partition's room for sandboxes, and how many it holds.
+    pub async fn occupancy(&self) -> Result<(u32, u32)> {
+        let hosts = self.partitions().await?.swap_remove(0).live.into_iter().flat_map(|live| live.hosts);
+        Ok(hosts.fold((0, 0), |(seats, resident), host| (seats + host.seats, resident + host.resident)))
     }
 
     /// The sum of [`Self::metric_of`] over one role's nodes.
@@ -206,7 +230,7 @@ fn read_json<T: DeserializeOwned>(file: &Path) -> Result<T> {
     read().with_context(|| format!("reading {}", file.display()))
 }
 
-async fn run(command: &mut Command) -> Result<()> {
+pub(crate) async fn run(command: &mut Command) -> Result<()> {
     let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
     let output = output.with_context(|| format!("running {:?}", command.as_std().get_program()))?;
     ensure!(output.status.success(), "{:?}: {}", command.as_std(), String::from_utf8_lossy(&output.stderr));

@@ -58,11 +58,10 @@ pub struct OwnCluster {
 }
 
 impl Cluster {
-    pub async fn start(shape: &Shape) -> Result<Self> {
+    pub async fn start(shape: &Shape, program: PathBuf) -> Result<Self> {
         if shape.separate_machines {
             super::network::enter()?;
         }
-        let program = std::env::current_exe()?.with_file_name("lanternfish");
         let dir = tempfile::Builder::new().prefix("lanternfish-lab-").tempdir()?.keep();
         let mut own = OwnCluster { program, dir, network: None, keep_files: true };
         if shape.separate_machines {

@@ -11,8 +11,9 @@ use http::{Request, Uri};
 use model::RequestId;
 use tokio::net::TcpStream;
 
-use super::{Plan, http1, http2};
+use super::{Plan, http1, http2, tls};
 use crate::clock::now_us;
+use crate::stages::ServerTiming;
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a front-end that took no request is passed over.
@@ -26,6 +27,7 @@ pub struct Client {
 struct Endpoint {
     host: Authority,
     pool: Pool,
+    tls: Option<tls::Connector>,
     shunned_until_us: Cell<u64>,
 }
 
@@ -39,6 +41,7 @@ pub struct Reply {
     pub status: u16,
     pub function_error: bool,
     pub body: BytesMut,
+    pub timing: Option<ServerTiming>,
     /// Only of a 202.
     pub event_id: Option<RequestId>,
 }
@@ -51,22 +54,26 @@ pub enum Lost {
 
 impl Client {
     pub fn new(plan: &Plan, first_turn: usize) -> Result<Self> {
-        let endpoint = |host: &String| {
+        let endpoint = |(index, host): (usize, &String)| {
             let pool = if plan.load.http1 {
                 Pool::Http1(http1::Pool::new(host))
             } else {
                 Pool::Http2(http2::Pool::new(host, plan.lanes_per_machine * plan.machines))
             };
-            Ok(Endpoint { host: host.parse()?, pool, shunned_until_us: Cell::new(0) })
+            let tls = plan.trust.as_ref().map(|trust| tls::Connector::new(trust, index)).transpose()?;
+            Ok(Endpoint { host: host.parse()?, pool, tls, shunned_until_us: Cell::new(0) })
         };
         Ok(Self {
-            endpoints: plan.endpoints.iter().map(endpoint).collect::<Result<_>>()?,
+            endpoints: plan.endpoints.iter().enumerate().map(endpoint).collect::<Result<_>>()?,
             turn: Cell::new(first_turn),
         })
     }
 
-    pub fn uri(&self, endpoint: usize, path: &PathAndQuery) -> Uri {
-        let uri = Uri::builder().scheme(Scheme::HTTP).authority(self.endpoints[endpoint].host.clone());
+    pub fn uri(&self, endpoint: usize, url_host: Option<&Authority>, path: &PathAndQuery) -> Uri {
+        let uri = match url_host {
+            Some(host) => Uri::builder().scheme(Scheme::HTTPS).authority(host.clone()),
+            None => Uri::builder().scheme(Scheme::HTTP).authority(self.endpoints[endpoint].host.clone()),
+        };
         uri.path_and_query(path.clone()).build().expect("every part is there, and parsed")
     }
 
@@ -97,9 +104,11 @@ impl Client {
         request: Request<Bytes>,
     ) -> impl Future<Output = Result<Reply, Lost>> {
         let endpoint = &self.endpoints[endpoint];
-        let reply = match &endpoint.pool {
-            Pool::Http1(pool) => Box::pin(pool.send(request)).left_future(),
-            Pool::Http2(pool) => pool.send(request).right_future(),
+        let tls = endpoint.tls.as_ref().filter(|_| request.uri().scheme() == Some(&Scheme::HTTPS));
+        let reply = match (tls, &endpoint.pool) {
+            (Some(tls), _) => tls.send(endpoint.host.as_str(), request).boxed_local().left_future(),
+            (None, Pool::Http1(pool)) => pool.send(request).boxed_local().left_future(),
+            (None, Pool::Http2(pool)) => pool.send(request).right_future(),
         };
         reply.inspect(|result| {
             if let Err(Lost::NotSent(_)) = result {

@@ -5,10 +5,11 @@ use std::cell::RefCell;
 use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
 use http::Request;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::client::{Lost, Reply, connect};
+use crate::stages::ServerTiming;
 
 pub struct Pool {
     host: String,
@@ -30,24 +31,11 @@ impl Pool {
             Some(stream) => stream,
             None => Box::pin(connect(&self.host)).await.map_err(|error| Lost::NotSent(error.to_string()))?,
         };
-        let exchange = exchange(&mut stream, self.encode(&request)).await;
-        let (reply, keep_alive) = exchange.map_err(|error| Lost::Unanswered(error.to_string()))?;
+        let (reply, keep_alive) = exchange(&mut stream, &request).await?;
         if keep_alive {
             self.idle.borrow_mut().push(stream);
         }
         Ok(reply)
-    }
-
-    fn encode(&self, request: &Request<Bytes>) -> Vec<u8> {
-        let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
-        let length = request.body().len().to_string();
-        let start = ["POST ", path, " HTTP/1.1\r\nhost: ", &self.host, "\r\ncontent-length: ", &length];
-        let mut parts = Vec::from(start.map(str::as_bytes));
-        for (name, value) in request.headers() {
-            parts.extend([b"\r\n", name.as_str().as_bytes(), b": ", value.as_bytes()]);
-        }
-        parts.extend([b"\r\n\r\n", &request.body()[..]]);
-        parts.concat()
     }
 
     /// An idle connection that the server has not closed.
@@ -59,8 +47,33 @@ impl Pool {
     }
 }
 
-async fn exchange(stream: &mut TcpStream, message: Vec<u8>) -> Result<(Reply, bool)> {
+fn encode(request: &Request<Bytes>) -> Vec<u8> {
+    let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
+    let host = request.uri().authority().map_or("", |host| host.as_str());
+    let length = request.body().len().to_string();
+    let start = ["POST ", path, " HTTP/1.1\r\nhost: ", host, "\r\ncontent-length: ", &length];
+    let mut parts = Vec::from(start.map(str::as_bytes));
+    for (name, value) in request.headers() {
+        parts.extend([b"\r\n", name.as_str().as_bytes(), b": ", value.as_bytes()]);
+    }
+    parts.extend([b"\r\n\r\n", &request.body()[..]]);
+    parts.concat()
+}
+
+/// Returns the reply, and whether the connection may be used again.
+pub async fn exchange(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    request: &Request<Bytes>,
+) -> Result<(Reply, bool), Lost> {
+    write_and_read(stream, encode(request)).await.map_err(|error| Lost::Unanswered(error.to_string()))
+}
+
+async fn write_and_read(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    message: Vec<u8>,
+) -> Result<(Reply, bool)> {
     stream.write_all(&message).await?;
+    stream.flush().await?;
     let mut buffer = BytesMut::with_capacity(1024);
     loop {
         ensure!(stream.read_buf(&mut buffer).await? > 0, "the connection closed");
@@ -72,6 +85,7 @@ async fn exchange(stream: &mut TcpStream, message: Vec<u8>) -> Result<(Reply, bo
                     status: head.status,
                     function_error: head.function_error,
                     event_id: head.event_id,
+                    timing: head.timing,
                     body,
                 },
                 head.keep_alive,
@@ -86,6 +100,7 @@ struct Head {
     status: u16,
     function_error: bool,
     event_id: Option<model::RequestId>,
+    timing: Option<ServerTiming>,
     keep_alive: bool,
 }
 
@@ -104,6 +119,7 @@ impl Head {
             event_id: (response.code == Some(202))
                 .then(|| str::from_utf8(header("x-amzn-requestid")?.value).ok()?.parse().ok())
                 .flatten(),
+            timing: header("server-timing").and_then(|header| ServerTiming::parse(header.value)),
             keep_alive: header("connection").is_none_or(|header| header.value != b"close"),
         }))
     }

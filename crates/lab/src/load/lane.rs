@@ -1,14 +1,15 @@
 //! One thread of the generator: it makes invokes, verifies their answers, and notes both.
 
 use std::cell::{Cell, RefCell};
+use std::process::Command;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use http::uri::PathAndQuery;
+use http::uri::{Authority, PathAndQuery};
 use http::{HeaderValue, Request};
 use model::probe;
 use rand::distr::{Alphanumeric, Distribution, SampleString};
@@ -17,9 +18,11 @@ use rand::{Rng, SeedableRng};
 use sigv4::Signer;
 
 use super::client::{Client, Lost, Reply};
-use super::{Harvest, Plan, Tally, Target, pace};
+use super::{Call, Harvest, Plan, Tally, Target, pace};
 use crate::clock::{self, micros, now_us};
-use crate::record::{Entry, Outcome, Run};
+use crate::order::{CheckoutAnswer, Order};
+use crate::record::{Detail, Entry, Outcome, Run};
+use crate::stages::TIMING_HEADER;
 
 /// How long past a function's timeout a client waits before it calls the invoke unanswered.
 const GRACE: Duration = Duration::from_secs(3);
@@ -44,6 +47,7 @@ pub struct Lane {
 
 struct Route {
     path: PathAndQuery,
+    url_host: Option<Authority>,
     signer: Signer,
     patience: Duration,
 }
@@ -56,6 +60,7 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
     let route = |target: &Target| {
         Ok(Route {
             path: target.path_and_query.parse()?,
+            url_host: target.url_host.as_deref().map(str::parse).transpose()?,
             signer: Signer::new(&target.keys, &plan.region),
             patience: Duration::from_secs(target.timeout_s.into()) + GRACE,
         })
@@ -76,6 +81,9 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
         tally,
     });
 
+    if lane.plan.load.real_time {
+        run_at_real_time_priority();
+    }
     wire::batch_for(Duration::from_micros(lane.plan.batch_window_us.into()));
     let streams = (0..lane.plan.load.streams.len())
         .map(|index| pace::follow(lane.clone(), index, start_us, SmallRng::from_rng(&mut seeds)));
@@ -90,6 +98,18 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
     Ok(lane.harvest.take())
 }
 
+/// Applies to the calling thread. It needs root, and the run goes on without it.
+fn run_at_real_time_priority() {
+    static WARNED: Once = Once::new();
+    let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
+    let chrt = Command::new("chrt").args(["--fifo", "--pid", "1", &thread]).output();
+    if !chrt.is_ok_and(|chrt| chrt.status.success()) {
+        WARNED.call_once(|| {
+            eprintln!("The generator runs at ordinary priority, so a busy machine may delay it.")
+        });
+    }
+}
+
 impl Lane {
     pub fn sample<T>(&self, distribution: impl Distribution<T>) -> T {
         self.rng.borrow_mut().sample(distribution)
@@ -97,13 +117,14 @@ impl Lane {
 
     /// Makes one invoke, with no retry, and says whether it succeeded.
     pub async fn invoke(&self, stream: usize, call: usize, due_us: u64) -> bool {
-        let (mut entry, request) = self.draw(stream, call, due_us);
+        let call = &self.plan.load.streams[stream].calls[call];
+        let (mut entry, request) = self.draw(call, due_us);
         let since_due_us = || now_us().saturating_sub(due_us) as u32;
         let patience = self.routes[entry.function as usize].patience;
         entry.sent_after_us = since_due_us();
         self.tally.sent.fetch_add(1, Relaxed);
         self.in_flight.update(|count| count + 1);
-        let reply = tokio::time::timeout(patience, self.send(&mut entry, &request)).await;
+        let reply = tokio::time::timeout(patience, self.send(call, &mut entry, &request)).await;
         self.in_flight.update(|count| count - 1);
         entry.answered_after_us = since_due_us();
 
@@ -111,7 +132,7 @@ impl Lane {
             Ok(Reply { event_id: Some(id), .. }) if request.report_to.is_some() => {
                 entry.outcome = Outcome::Accepted { fingerprint: probe::fingerprint(id, &request.pad) };
             }
-            Ok(reply) => match self.verify(&request, &reply) {
+            Ok(reply) => match self.verify(call, &request, &reply) {
                 Ok(run) => (entry.outcome, entry.run) = (Outcome::Success, run),
                 Err(outcome) => self.fail(&mut entry, outcome, reply.summary()),
             },
@@ -124,8 +145,7 @@ impl Lane {
         went_well
     }
 
-    fn draw(&self, stream: usize, call: usize, due_us: u64) -> (Entry, probe::Request<'_>) {
-        let call = &self.plan.load.streams[stream].calls[call];
+    fn draw(&self, call: &Call, due_us: u64) -> (Entry, probe::Request<'_>) {
         let (rng, harvest) = (&mut *self.rng.borrow_mut(), &mut *self.harvest.borrow_mut());
         let token = u64::from(harvest.lane) << 32 | harvest.entries.len() as u64;
         let sleep_us = micros(call.run_s.draw(rng));
@@ -137,7 +157,12 @@ impl Lane {
     }
 
     /// Like a load balancer, passes over front-ends that refuse the connection.
-    async fn send(&self, entry: &mut Entry, request: &probe::Request<'_>) -> Result<Reply, Lost> {
+    async fn send(
+        &self,
+        call: &Call,
+        entry: &mut Entry,
+        request: &probe::Request<'_>,
+    ) -> Result<Reply, Lost> {
         if self.in_flight.get() > MOST_IN_FLIGHT {
             return Err(Lost::NotSent("the generator has too many invokes in flight".into()));
         }
@@ -146,19 +171,30 @@ impl Lane {
             let endpoint = self.client.choose();
             entry.endpoint = endpoint as u16;
             tries_left -= 1;
-            match self.client.send(endpoint, self.sign(entry.function, endpoint, request)).await {
+            match self.client.send(endpoint, self.sign(call, endpoint, request)).await {
                 Err(Lost::NotSent(_)) if tries_left > 0 => {}
                 result => return result,
             }
         }
     }
 
-    fn sign(&self, function: u32, endpoint: usize, probe: &probe::Request) -> Request<Bytes> {
-        let Route { path, signer, .. } = &self.routes[function as usize];
-        let body = probe.to_json();
+    fn sign(&self, call: &Call, endpoint: usize, probe: &probe::Request) -> Request<Bytes> {
+        let Route { path, url_host, signer, .. } = &self.routes[call.function as usize];
+        let mut body = probe.to_json();
+        if call.order {
+            Order::new(probe.token).add_to(&mut body);
+        }
         let mut request = Request::new(());
         *request.method_mut() = http::Method::POST;
-        *request.uri_mut() = self.client.uri(endpoint, path);
+        *request.uri_mut() = self.client.uri(endpoint, url_host.as_ref(), path);
+        if url_host.is_some() {
+            request
+                .headers_mut()
+                .insert(http::header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        }
+        if call.detailed {
+            request.headers_mut().insert(TIMING_HEADER, HeaderValue::from_static("1"));
+        }
         if probe.report_to.is_some() {
             request.headers_mut().insert("x-amz-invocation-type", HeaderValue::from_static("Event"));
         }
@@ -166,10 +202,12 @@ impl Lane {
         request.map(|()| body.into())
     }
 
-    fn verify(&self, request: &probe::Request, reply: &Reply) -> Result<Run, Outcome> {
+    fn verify(&self, call: &Call, request: &probe::Request, reply: &Reply) -> Result<Run, Outcome> {
         match reply.status {
             200 if reply.function_error => return Err(Outcome::Failed),
             200 => {}
+            // This is how a function URL says that the function failed, or may have run.
+            502 if self.routes[call.function as usize].url_host.is_some() => return Err(Outcome::Failed),
             404 => return Err(Outcome::NotFound),
             429 if String::from_utf8_lossy(&reply.body).contains("ConcurrentInvocation") => {
                 return Err(Outcome::Throttled);
@@ -185,6 +223,21 @@ impl Lane {
         let echo = if request.echo { &*request.pad } else { "" };
         if (token, digest, &*pad) != (request.token, probe::digest(&request.pad), echo) {
             return Err(Outcome::WrongAnswer);
+        }
+        if call.order || call.detailed {
+            let answer: CheckoutAnswer = serde_json::from_slice(&reply.body).or(Err(Outcome::WrongAnswer))?;
+            if call.order {
+                Order::new(token).verify(&answer).or(Err(Outcome::WrongAnswer))?;
+            }
+            if call.detailed {
+                let CheckoutAnswer { cpu_before_us, cpu_after_us, .. } = answer;
+                let detail = Detail {
+                    timing: reply.timing,
+                    cpu_before_us,
+                    cpu_us: cpu_after_us.saturating_sub(cpu_before_us),
+                };
+                self.harvest.borrow_mut().details.push((token, detail));
+            }
         }
         Ok(Run {
             sandbox,

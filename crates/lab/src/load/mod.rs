@@ -9,6 +9,7 @@ mod pace;
 pub mod remote;
 #[cfg(test)]
 mod tests;
+mod tls;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -19,9 +20,11 @@ use anyhow::Result;
 use model::KeyPair;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+pub use tls::Trust;
 
 use crate::functions::Function;
-use crate::record::Entry;
+use crate::handlers::Handler;
+use crate::record::{Detail, Entry};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Load {
@@ -30,6 +33,8 @@ pub struct Load {
     pub http1: bool,
     /// Gives each stream lanes of its own, so that the generator's work on one can't delay another.
     pub apart: bool,
+    /// Runs the lanes at real-time priority, so that a machine whose cores are all busy does not delay them.
+    pub real_time: bool,
     /// For measuring a server that is not Lanternfish: where it is, and the answer that it must give.
     pub peer: Option<(String, String)>,
 }
@@ -63,6 +68,10 @@ pub struct Call {
     pub echo: bool,
     /// Makes it an event, whose runs are reported to this [collector](crate::receipts).
     pub event: Option<SocketAddr>,
+    /// Adds an [order](crate::order), for a real checkout.
+    pub order: bool,
+    /// Asks where the time went, and keeps a [`Detail`] of each success.
+    pub detailed: bool,
 }
 
 /// A log-normal distribution with a ceiling.
@@ -78,6 +87,8 @@ pub struct Spread {
 pub struct Target {
     pub keys: KeyPair,
     pub path_and_query: String,
+    /// If set, each request goes to this function URL on a new TLS connection.
+    pub url_host: Option<String>,
     pub timeout_s: u32,
 }
 
@@ -121,7 +132,13 @@ impl Call {
             pad_bytes: Spread::fixed(40.0),
             echo: true,
             event: None,
+            order: function.spec.handler == Handler::Checkout,
+            detailed: false,
         }
+    }
+
+    pub fn detailed(self) -> Self {
+        Self { detailed: true, ..self }
     }
 
     pub fn lasting(self, run_s: Spread) -> Self {
@@ -152,6 +169,8 @@ pub struct Plan {
     pub targets: Vec<Target>,
     pub region: String,
     pub endpoints: Vec<String>,
+    /// Set if any target is a function URL.
+    pub trust: Option<Trust>,
     pub seed: u64,
     /// The lanes are numbered from here, so that no token of a run repeats.
     pub first_lane: u32,
@@ -174,6 +193,8 @@ impl Plan {
 pub struct Harvest {
     pub lane: u32,
     pub entries: Vec<Entry>,
+    /// With their tokens.
+    pub details: Vec<(u64, Detail)>,
     /// How often each kind of failure came up, in the server's words.
     pub failures: BTreeMap<String, u64>,
 }

@@ -41,16 +41,25 @@ async fn server(tamper: fn(&mut probe::Evidence)) -> String {
 /// A burst of 600 invokes, which is more than a lane's first HTTP/2 connections are sure to carry.
 fn burst(endpoints: Vec<String>, http1: bool, machines: usize) -> Arc<Plan> {
     let pad_bytes = Spread { median: 1000.0, sigma: 2.0, most: 200_000.0 };
-    let call =
-        Call { function: 0, weight: 1.0, run_s: Spread::fixed(0.1), pad_bytes, echo: true, event: None };
+    let call = Call {
+        function: 0,
+        weight: 1.0,
+        run_s: Spread::fixed(0.1),
+        pad_bytes,
+        echo: true,
+        event: None,
+        order: false,
+        detailed: false,
+    };
     let clients = if http1 { 50 } else { 600 };
     let stream = Stream::new(Pace::Sweep { clients, pause_s: 0.0 }, vec![call; 600]);
     let keys = KeyPair { access_key_id: "KEY".into(), secret_access_key: Secret("secret".into()) };
     Arc::new(Plan {
         load: Load { http1, ..stream.into() },
-        targets: vec![Target { keys, path_and_query: "/".into(), timeout_s: 60 }],
+        targets: vec![Target { keys, path_and_query: "/".into(), url_host: None, timeout_s: 60 }],
         region: "local-1".into(),
         endpoints,
+        trust: None,
         seed: 1,
         first_lane: 1,
         lanes_per_machine: 1,

@@ -12,11 +12,12 @@ mod onsale;
 mod rebalance;
 mod region;
 mod stale_host;
+mod starts;
 mod warm;
 
 use anyhow::Result;
 use clap::ValueEnum;
-pub use onsale::Variant;
+pub use onsale::SaleOptions;
 
 use crate::cluster::Shape;
 use crate::report::Report;
@@ -26,8 +27,10 @@ use crate::session::Options;
 pub enum Scenario {
     /// The cost of a warm invoke, beside that of an nginx proxy hop.
     Warm,
-    /// The first invoke of code that no worker has seen, for each runtime.
+    /// The first invoke of code that no worker has seen, for each runtime, and with SnapStart.
     Cold,
+    /// What one start of a real checkout costs in CPU and memory, as a clone and not, and after templates were lost.
+    Starts,
     /// Starts on one worker that holds 4,000 sandboxes, where each must evict another.
     Churn,
     /// A checkout goes from idle to 20,000 concurrent runs in ten seconds, among other tenants.
@@ -55,6 +58,7 @@ impl Scenario {
         let lab = match self {
             Self::Warm => warm::run(options).await?,
             Self::Cold => cold::run(options).await?,
+            Self::Starts => starts::run(options).await?,
             Self::Churn => churn::run(options).await?,
             Self::Onsale => onsale::run(options).await?,
             Self::Failover => failover::run(options).await?,

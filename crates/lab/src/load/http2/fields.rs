@@ -1,4 +1,4 @@
-//! Header compression (RFC 7541), for a client that wants only the status, a function's error and an event's ID.
+//! Header compression (RFC 7541), for a client that wants only the status and a few fields.
 
 use std::collections::VecDeque;
 
@@ -8,6 +8,7 @@ use httlib_huffman::DecoderSpeed;
 use http::Request;
 
 use crate::load::client::Reply;
+use crate::stages::ServerTiming;
 
 const FIRST_DYNAMIC_INDEX: usize = 62;
 /// An entry takes at least 32 of the table's 4,096 bytes. Keeping more than the server does is harmless.
@@ -29,6 +30,7 @@ enum Field {
     FunctionError,
     /// Decoded only for a 202.
     RequestId(Option<model::RequestId>),
+    Timing(Option<ServerTiming>),
     Other,
 }
 
@@ -74,6 +76,7 @@ impl Fields {
                 Field::Status(status) => reply.status = status,
                 Field::FunctionError => reply.function_error = true,
                 Field::RequestId(id) => reply.event_id = id,
+                Field::Timing(timing) => reply.timing = timing,
                 Field::Other => {}
             }
         }
@@ -100,6 +103,7 @@ impl Fields {
                 Field::RequestId(Some(String::from_utf8(value()?)?.parse()?))
             }
             Field::RequestId(_) => Field::RequestId(None),
+            Field::Timing(_) => Field::Timing(ServerTiming::parse(&value()?)),
             _ => name,
         })
     }
@@ -113,6 +117,7 @@ impl Fields {
         let field = match &name()?[..] {
             b":status" => Field::Status(0),
             b"x-amz-function-error" => Field::FunctionError,
+            b"server-timing" => Field::Timing(None),
             b"x-amzn-requestid" => Field::RequestId(None),
             _ => Field::Other,
         };

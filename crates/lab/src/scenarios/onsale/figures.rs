@@ -1,64 +1,152 @@
-//! What a sale's record comes to.
+//! The figures that come from a sale's record alone.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
-use anyhow::Result;
-
-use super::variant::occupancy;
-use super::{NEWCOMERS, Sale, Variant};
+use super::options::Variant;
+use super::{NEWCOMERS, Sale};
+use crate::clock::SECOND_US;
 use crate::functions::Function;
 use crate::record::{Entry, Outcome};
-use crate::session::{Invokes, Lab};
+use crate::session::Invokes;
 use crate::stats::{self, Sample};
 
-impl Sale {
-    pub(super) async fn report(&self, lab: &Lab, invokes: &Invokes) -> Result<()> {
+const WINDOW_S: usize = 5;
+/// A function that was called this recently should still have its sandbox.
+const RECENTLY_US: u64 = 60 * SECOND_US;
+/// An invoke that was sent this long before a fault had most likely begun its first run.
+const UNDER_WAY_US: u64 = 100_000;
+
+impl Sale<'_> {
+    pub(super) fn report_figures(&self, invokes: &Invokes, fault_us: Option<u64>) {
+        self.report_buyers(invokes);
+        self.report_bystanders(invokes);
+        self.report_newcomers(invokes);
+        let during = invokes.due(self.ramp.start..self.hold.end);
+        let lateness = Sample::of(during.map(|entry| f64::from(entry.sent_after_us) / 1e3));
+        self.report("generator_late_p99_ms", lateness.percentile(99.0));
+        self.report("generator_late_max_ms", lateness.percentile(100.0));
+        if let Some(fault_us) = fault_us.filter(|_| self.checkouts[0].spec.retry_on_host_loss) {
+            self.report_second_runs(invokes, fault_us);
+        }
+        if let Some(hostile) = &self.hostile {
+            let its = invokes.all().filter(|entry| entry.function == hostile.index);
+            let ran = its.filter(|entry| matches!(entry.outcome, Outcome::Success | Outcome::Failed));
+            self.report("hostile_runs", ran.count() as f64);
+        }
+    }
+
+    fn report_buyers(&self, invokes: &Invokes) {
         let buying = among(&self.checkouts);
-        let buyers = invokes.all().filter(&buying);
         for (name, phase) in [("sale", &self.ramp), ("hold", &self.hold)] {
             let waits = stats::added_ms(invokes.due(phase.clone()).filter(&buying));
-            lab.report(&format!("{name}_p50_ms"), waits.percentile(50.0));
-            lab.report(&format!("{name}_p99_ms"), waits.percentile(99.0));
-            lab.report(&format!("{name}_max_ms"), waits.percentile(100.0));
+            self.report(&format!("{name}_p50_ms"), waits.percentile(50.0));
+            self.report(&format!("{name}_p99_ms"), waits.percentile(99.0));
+            self.report(&format!("{name}_max_ms"), waits.percentile(100.0));
         }
-        lab.report("sale_failed_share", stats::share(buyers.clone(), |entry| !entry.succeeded()));
-        lab.report("peak_concurrency", stats::peak_concurrency(buyers.clone()));
-        // A sandbox's first run may have found it started ahead, and so have waited for nothing.
-        let firsts = buyers.clone().filter(|entry| entry.was_cold());
-        lab.report("cold_starts", firsts.clone().count() as f64);
-        lab.report("cold_p50_ms", stats::added_ms(firsts).percentile(50.0));
+        let mut worst_ms = f64::NAN;
+        for second in (0..(self.hold.end - self.ramp.start).round() as usize).step_by(WINDOW_S) {
+            let from_s = self.ramp.start + second as f64;
+            let window = invokes.due(from_s..from_s + WINDOW_S as f64).filter(&buying);
+            let p99_ms = stats::added_ms(window).percentile(99.0);
+            self.report(&format!("window_{second:02}s_p99_ms"), p99_ms);
+            worst_ms = worst_ms.max(p99_ms);
+        }
+        self.report("window_p99_ms", worst_ms);
+        self.report_slowest("slowest", invokes, invokes.due(self.ramp.clone()).filter(&buying));
+        self.report_slowest("hold_slowest", invokes, invokes.due(self.hold.clone()).filter(&buying));
 
-        if self.variant.is_none() {
-            let used = lab.record().entries().filter(|entry| entry.was_cold()).count();
-            lab.report("unused_sandboxes", f64::from(occupancy(lab).await?.1) - used as f64);
-        }
-        if buyers.clone().any(|entry| !entry.succeeded()) {
+        let buyers = invokes.all().filter(&buying);
+        let failed = |entry: &Entry| !entry.succeeded();
+        self.report("sale_failed_share", stats::share(buyers.clone(), failed));
+        self.report(
+            "ramp_failed_share",
+            stats::share(invokes.due(self.ramp.clone()).filter(&buying), failed),
+        );
+        self.report("peak_concurrency", stats::peak_concurrency(buyers.clone()));
+        // A sandbox's first run may have found it prewarmed, and so have waited for nothing.
+        let firsts = buyers.clone().filter(|entry| entry.was_cold());
+        self.report("cold_starts", firsts.clone().count() as f64);
+        self.report("cold_p50_ms", stats::added_ms(firsts).percentile(50.0));
+
+        if buyers.clone().any(failed) {
             let served = buyers.clone().filter(|entry| entry.succeeded());
-            lab.report("served_p99_ms", stats::added_ms(served).percentile(99.0));
+            self.report("served_p99_ms", stats::added_ms(served).percentile(99.0));
+            self.report(
+                "refused_share",
+                stats::share(buyers.clone(), |entry| entry.outcome == Outcome::Refused),
+            );
             let refused = buyers.filter(|entry| entry.outcome == Outcome::Refused);
             let waits = Sample::of(refused.map(|entry| f64::from(entry.answered_after_us) / 1e3));
-            lab.report("refusal_p99_ms", waits.percentile(99.0));
+            self.report("refusal_p50_ms", waits.percentile(50.0));
+            self.report("refusal_p99_ms", waits.percentile(99.0));
         }
+    }
 
-        let mut phases =
-            vec![("bystander_quiet", self.quiet.clone()), ("bystander", self.ramp.start..self.hold.end)];
-        phases.extend(
-            (self.variant == Some(Variant::Teardown)).then(|| ("bystander_teardown", self.aftermath.clone())),
-        );
+    fn report_bystanders(&self, invokes: &Invokes) {
+        let during = self.ramp.start..self.hold.end;
+        let mut phases = vec![("bystander_quiet", self.quiet.clone()), ("bystander", during.clone())];
+        phases.extend(self.has(Variant::Teardown).then(|| ("bystander_teardown", self.aftermath.clone())));
         for (name, phase) in phases {
-            let theirs = invokes.due(phase).filter(among(&self.bystanders));
+            let theirs = invokes.due(phase).filter(among(self.bystanders));
             let warm = stats::added_ms(theirs.clone().filter(|entry| !entry.was_cold()));
-            lab.report(&format!("{name}_p50_ms"), warm.percentile(50.0));
-            lab.report(&format!("{name}_p99_ms"), warm.percentile(99.0));
-            lab.report(&format!("{name}_cold_share"), stats::share(theirs.clone(), Entry::was_cold));
-            lab.report(&format!("{name}_failed_share"), stats::share(theirs, |entry| !entry.succeeded()));
+            self.report(&format!("{name}_p50_ms"), warm.percentile(50.0));
+            self.report(&format!("{name}_p99_ms"), warm.percentile(99.0));
+            self.report(&format!("{name}_cold_share"), stats::share(theirs.clone(), Entry::was_cold));
+            self.report(&format!("{name}_failed_share"), stats::share(theirs, |entry| !entry.succeeded()));
         }
+        let warm = invokes.due(during).filter(among(self.bystanders)).filter(|entry| !entry.was_cold());
+        self.report_slowest("bystander_slowest", invokes, warm);
+    }
+
+    fn report_newcomers(&self, invokes: &Invokes) {
+        let mut visits = BTreeMap::<u32, Vec<&Entry>>::new();
+        for entry in invokes.all().filter(among(&self.newcomers)) {
+            visits.entry(entry.function).or_default().push(entry);
+        }
+        visits.values_mut().for_each(|entries| entries.sort_by_key(|entry| entry.due_us));
         for (name, newcomers) in ["bystander_quiet", "bystander"].iter().zip(self.newcomers.chunks(NEWCOMERS))
         {
-            let waits = stats::added_ms(invokes.all().filter(among(newcomers)));
-            lab.report(&format!("{name}_cold_p50_ms"), waits.percentile(50.0));
+            let firsts =
+                newcomers.iter().filter_map(|function| visits.get(&function.index)?.first().copied());
+            self.report(&format!("{name}_cold_p50_ms"), stats::added_ms(firsts).percentile(50.0));
         }
-        Ok(())
+
+        let kept = visits.values().filter_map(|entries| match entries[..] {
+            [first, second]
+                if first.succeeded() && second.due_us.saturating_sub(first.answered_us()) < RECENTLY_US =>
+            {
+                Some(second.succeeded() && second.run.sandbox == first.run.sandbox)
+            }
+            _ => None,
+        });
+        self.report("warm_sandboxes_checked", kept.clone().count() as f64);
+        self.report("warm_sandboxes_lost", kept.filter(|kept| !kept).count() as f64);
+    }
+
+    /// The mean time in each stage, over the slowest 1% of these invokes that succeeded.
+    fn report_slowest<'a>(&self, name: &str, invokes: &Invokes, entries: impl Iterator<Item = &'a Entry>) {
+        let mut timed: Vec<_> =
+            entries.filter_map(|entry| Some((entry, invokes.detail(entry)?.timing?))).collect();
+        timed.sort_by(|(a, _), (b, _)| b.added_ms().total_cmp(&a.added_ms()));
+        timed.truncate(timed.len().div_ceil(100));
+        let mut means = BTreeMap::<&str, f64>::new();
+        for (stage, ms) in timed.iter().flat_map(|(entry, timing)| timing.split(entry)) {
+            *means.entry(stage).or_default() += ms / timed.len() as f64;
+        }
+        for (stage, ms) in means {
+            self.report(&format!("{name}_{stage}_ms"), ms);
+        }
+    }
+
+    /// Buyers who were under way at the fault, and whose answer came from a run that began after it.
+    fn report_second_runs(&self, invokes: &Invokes, fault_us: u64) {
+        let served = invokes.all().filter(among(&self.checkouts)).filter(|entry| entry.succeeded());
+        let again =
+            served.filter(|entry| entry.sent_us() + UNDER_WAY_US < fault_us && entry.began_us() > fault_us);
+        self.report("second_runs", again.clone().count() as f64);
+        let delays = Sample::of(again.map(|entry| (entry.began_us() - fault_us) as f64 / 1e3));
+        self.report("second_run_p50_ms", delays.percentile(50.0));
+        self.report("second_run_max_ms", delays.percentile(100.0));
     }
 }
 

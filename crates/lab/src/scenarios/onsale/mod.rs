@@ -1,20 +1,23 @@
-//! The main job. Bystanders send skewed traffic, first alone and then while a checkout that no worker has
-//! seen rises evenly to 20,000 concurrent runs in ten seconds, and holds. All share one partition.
+//! The main job. Bystanders send skewed traffic, first alone and then while a checkout that has never run
+//! rises evenly to 20,000 concurrent runs in ten seconds, and holds. All share one partition.
 
 mod figures;
+mod options;
 mod plot;
-mod variant;
+mod readings;
+mod variants;
 
 use std::ops::Range;
 
-use anyhow::Result;
-use model::Role;
-pub use variant::Variant;
+use anyhow::{Result, bail};
+pub use options::SaleOptions;
+use options::{Checkout, Variant};
+use readings::CodeCaches;
 
 use super::scaled;
 use crate::cluster::Shape;
 use crate::functions::{Function, Limit, Spec};
-use crate::handlers::Runtime;
+use crate::handlers::{Handler, Runtime};
 use crate::load::{Call, Load, Pace, Spread, Stream};
 use crate::session::{Lab, Options};
 use crate::traces;
@@ -24,24 +27,28 @@ const PEAK_CONCURRENCY: usize = 20_000;
 const HOSTS: usize = 300;
 const BYSTANDERS: usize = 500;
 const BYSTANDER_INVOKES_PER_S: usize = 5_000;
+const HOSTILE_CONCURRENCY: usize = 640;
 
 const RAMP_S: f64 = 10.0;
-const CHECKOUT_ZIP_BYTES: usize = 20_000_000;
+const TINY_CHECKOUT_ZIP_BYTES: usize = 20_000_000;
 /// A mean of one second makes the arrival rate equal the concurrency. One run in a hundred takes over 4.6 s.
 const CHECKOUT_MEAN_S: f64 = 1.0;
 const CHECKOUT_SIGMA: f64 = 0.8;
 /// Bystanders whose first invoke ever falls in the quiet phase, and as many for the ramp.
 const NEWCOMERS: usize = 20;
-const ORIGIN_BYTES: &str = "lanternfish_code_origin_bytes_total";
 
-/// Who takes part, and when. Times are in seconds from the start of the load.
-struct Sale {
-    variant: Option<Variant>,
+/// Who takes part in one sale, and when. Times are in seconds from the start of its load.
+struct Sale<'a> {
+    lab: &'a Lab,
+    /// Counted from 1.
+    number: u32,
+    scale: f64,
     /// Of each checkout.
     peak: usize,
     checkouts: Vec<Function>,
-    bystanders: Vec<Function>,
+    bystanders: &'a [Function],
     newcomers: Vec<Function>,
+    hostile: Option<Function>,
     quiet: Range<f64>,
     ramp: Range<f64>,
     hold: Range<f64>,
@@ -50,102 +57,169 @@ struct Sale {
 }
 
 pub async fn run(options: &Options) -> Result<Lab> {
-    let (scale, variant) = (options.scale.unwrap_or(0.1), options.variant);
+    let scale = options.scale.unwrap_or(0.1);
     let (hosts, peak) = (scaled(HOSTS, scale, 2), scaled(PEAK_CONCURRENCY, scale, 1));
+    let checkout = checkout_spec(options, peak)?;
     let workers = hosts.min(10);
-    let seats = variant.and_then(|variant| variant.seats(peak)).map(|seats| seats.div_ceil(hosts));
-    let settings = Vec::from_iter(seats.map(|seats| format!("sandboxes_per_host={seats}")));
+    let per_host = variants::capacity(&options.sale, peak).map(|sandboxes| sandboxes.div_ceil(hosts));
+    let settings = Vec::from_iter(per_host.map(|sandboxes| format!("sandboxes_per_host={sandboxes}")));
     let shape = Shape { workers, hosts_per_worker: hosts.div_ceil(workers), settings, ..Shape::default() };
-    let lab = Lab::open(options, shape, 2).await?;
+    // A TLS handshake costs the generator several times as much as an invoke.
+    let lab = Lab::open(options, shape, if checkout.url { 6 } else { 2 }).await?;
 
-    let sale = Sale::deploy(&lab, scale, peak).await?;
-    let next_version = sale.set_the_scene(&lab).await?;
-    let sweep = Pace::Sweep { clients: 16, pause_s: 0.0 };
-    lab.drive("waking the bystanders", Stream::new(sweep, sale.bystanders.iter().map(Call::to))).await?;
-
-    let (invokes, (fetched, cpu_us)) = lab
-        .drive_while("the sale", sale.load(&lab, scale), async |start| {
-            start.at(sale.ramp.start - 0.2).await;
-            let before = (lab.cluster.metric(Role::Worker, ORIGIN_BYTES).await?, lab.cluster.cpu_us()?);
-            // Read before any worker is killed. The newcomers' small zips are counted against the checkout.
-            start.at(sale.ramp.end - 0.2).await;
-            let fetched = lab.cluster.metric(Role::Worker, ORIGIN_BYTES).await? - before.0;
-            sale.interfere(&lab, start, next_version).await?;
-            Ok((fetched, before.1))
-        })
-        .await?;
-    let successes =
-        invokes.due(sale.ramp.start..sale.aftermath.end).filter(|entry| entry.succeeded()).count();
-    lab.report("cpu_us", (lab.cluster.cpu_us()? - cpu_us) / successes as f64);
-    lab.report("origin_fetches", fetched / (sale.checkouts.len() * CHECKOUT_ZIP_BYTES) as f64);
-    sale.report(&lab, &invokes).await?;
-    if let Some(path) = &options.plot {
-        plot::draw(&sale, &invokes, path)?;
+    let runtimes = Runtime::ALL.into_iter().cycle().skip(1).take(scaled(BYSTANDERS, scale, 3));
+    let bystanders = runtimes.map(|runtime| Spec { limit: Limit::Tenant(5000), ..in_partition(runtime) });
+    let bystanders = lab.deploy_all(bystanders).await?;
+    variants::prepare_cluster(&lab).await?;
+    for number in 1..=options.sale.sales {
+        let caches = CodeCaches::read(&lab).await?;
+        Sale::deploy(&lab, number, scale, checkout, &bystanders).await?.run(caches).await?;
     }
     Ok(lab)
 }
 
-impl Sale {
-    async fn deploy(lab: &Lab, scale: f64, peak: usize) -> Result<Self> {
-        let variant = lab.options.variant;
-        let spec = Spec { partition: Some(0), ..Spec::new(Runtime::Python) };
-        let checkout = Spec {
-            runtime: variant.map_or(Runtime::Python, Variant::runtime),
-            limit: Limit::Reserved(2 * peak as u32 + 100),
-            timeout_s: 30,
-            zip_bytes: CHECKOUT_ZIP_BYTES,
-            aliased: true,
-            ..spec
-        };
-        let sales = if variant == Some(Variant::TwoSales) { 2 } else { 1 };
-        let runtimes = Runtime::ALL.into_iter().cycle().skip(1).take(scaled(BYSTANDERS, scale, 3));
-        let bystanders = runtimes.map(|runtime| Spec { runtime, limit: Limit::Tenant(5000), ..spec });
+fn checkout_spec(options: &Options, peak: usize) -> Result<Spec> {
+    let sale = &options.sale;
+    let tiny = |runtime| Spec {
+        zip_bytes: TINY_CHECKOUT_ZIP_BYTES,
+        timeout_s: 30,
+        aliased: true,
+        ..Spec::new(runtime)
+    };
+    let spec = match (sale.checkout, sale.has(Variant::Node), sale.has(Variant::Native)) {
+        (Checkout::Tiny, false, false) => tiny(Runtime::Python),
+        (Checkout::Tiny, true, false) => tiny(Runtime::Node),
+        (Checkout::Tiny, false, true) => tiny(Runtime::Native),
+        (Checkout::Python, false, false) => Spec::checkout(Runtime::Python),
+        (Checkout::Node, false, false) => Spec::checkout(Runtime::Node),
+        _ => bail!("the variants node and native each choose the runtime of the tiny checkout"),
+    };
+    if spec.handler != Handler::Checkout && sale.has(Variant::Url) {
+        bail!("the variant url needs --checkout python or --checkout node");
+    }
+    if options.prime && !(spec.handler == Handler::Checkout && sale.snapstart) {
+        bail!("--prime needs --snapstart, and --checkout python or --checkout node");
+    }
+    Ok(Spec {
+        partition: Some(0),
+        limit: Limit::Reserved(2 * peak as u32 + 100),
+        snap_start: sale.snapstart,
+        primed: options.prime,
+        retry_on_host_loss: sale.retry_on_host_loss,
+        url: sale.has(Variant::Url),
+        ..spec
+    })
+}
 
+fn in_partition(runtime: Runtime) -> Spec {
+    Spec { partition: Some(0), ..Spec::new(runtime) }
+}
+
+impl<'a> Sale<'a> {
+    async fn deploy(
+        lab: &'a Lab,
+        number: u32,
+        scale: f64,
+        checkout: Spec,
+        bystanders: &'a [Function],
+    ) -> Result<Self> {
+        let options = &lab.options.sale;
         let after = |phase: &Range<f64>, seconds| phase.end..phase.end + seconds;
         let quiet = after(&(0.0..lab.stretched(10.0)), lab.stretched(15.0));
         let ramp = after(&quiet, RAMP_S);
-        let hold = after(&ramp, lab.stretched(10.0));
+        let hold = after(&ramp, lab.stretched(if options.has(Variant::AliasMove) { 20.0 } else { 10.0 }));
+        let hostile = Spec { handler: Handler::Hostile, ..in_partition(Runtime::Python) };
         Ok(Self {
-            variant,
-            peak,
-            checkouts: lab.deploy_all(vec![checkout; sales]).await?,
-            bystanders: lab.deploy_all(bystanders).await?,
-            newcomers: lab.deploy_all(vec![spec; 2 * NEWCOMERS]).await?,
-            aftermath: after(&hold, if variant == Some(Variant::Teardown) { 10.0 } else { 0.0 }),
+            lab,
+            number,
+            scale,
+            peak: scaled(PEAK_CONCURRENCY, scale, 1),
+            checkouts: lab.deploy_all(vec![checkout; options.checkouts()]).await?,
+            bystanders,
+            newcomers: lab.deploy_all(vec![in_partition(Runtime::Python); 2 * NEWCOMERS]).await?,
+            hostile: if options.has(Variant::Hostile) { Some(lab.deploy(hostile).await?) } else { None },
+            aftermath: after(&hold, if options.has(Variant::Teardown) { 10.0 } else { 0.0 }),
             quiet,
             ramp,
             hold,
         })
     }
 
-    fn load(&self, lab: &Lab, scale: f64) -> Load {
-        let Self { quiet, ramp, hold, .. } = self;
-        let traffic = traces::skewed_calls(&self.bystanders, 5.0, &mut *lab.rng());
+    /// `caches` is from before the checkouts were deployed.
+    async fn run(&self, caches: CodeCaches) -> Result<()> {
+        let lab = self.lab;
+        let hotfix = self.prepare().await?;
+        let sweep = Pace::Sweep { clients: 16, pause_s: 0.0 };
+        lab.drive("waking the bystanders", Stream::new(sweep, self.bystanders.iter().map(Call::to))).await?;
+
+        let (invokes, (readings, fault_us)) = lab
+            .drive_while("the sale", self.load(), async |start| {
+                // The readings end before any worker is killed.
+                Ok((self.take_readings(start, caches).await?, self.interfere(start, hotfix).await?))
+            })
+            .await?;
+        self.report_readings(&invokes, &readings).await?;
+        self.report_figures(&invokes, fault_us);
+        match &lab.options.sale.plot {
+            Some(path) if lab.options.sale.sales == 1 => plot::draw(self, &invokes, path),
+            Some(path) => plot::draw(self, &invokes, &path.with_extension(format!("{}.svg", self.number))),
+            None => Ok(()),
+        }
+    }
+
+    fn load(&self) -> Load {
+        let Self { quiet, ramp, hold, scale, .. } = self;
+        let traffic = traces::skewed_calls(self.bystanders, 5.0, &mut *self.lab.rng());
+        let bystander_rate = scaled(BYSTANDER_INVOKES_PER_S, *scale, 10) as f64;
+        let mut streams =
+            vec![Stream::steady(bystander_rate, self.aftermath.end, traffic.into_iter().map(Call::detailed))];
+
         let rate = self.peak as f64 / CHECKOUT_MEAN_S;
-        let opening_rate = if self.variant == Some(Variant::Step) { rate } else { 0.0 };
+        let opening_rate = if self.has(Variant::Step) { rate } else { 0.0 };
         let curve = Pace::Open(vec![(ramp.start, opening_rate), (ramp.end, rate), (hold.end, rate)]);
+        streams
+            .extend(self.checkouts.iter().map(|checkout| Stream::new(curve.clone(), [purchase(checkout)])));
+
         let one_by_one = |functions: &[Function], phase: &Range<f64>| {
             let pause_s = (phase.end - phase.start) * 0.8 / NEWCOMERS as f64;
             Stream::new(Pace::Sweep { clients: 1, pause_s }, functions.iter().map(Call::to))
                 .after(phase.start)
         };
-        let mut streams = vec![Stream::steady(
-            scaled(BYSTANDER_INVOKES_PER_S, scale, 10) as f64,
-            self.aftermath.end,
-            traffic,
-        )];
-        streams
-            .extend(self.checkouts.iter().map(|checkout| Stream::new(curve.clone(), [purchase(checkout)])));
-        streams.push(one_by_one(&self.newcomers[..NEWCOMERS], quiet));
-        streams.push(one_by_one(&self.newcomers[NEWCOMERS..], ramp));
-        if self.variant == Some(Variant::Overload) {
+        let (early, late) = self.newcomers.split_at(NEWCOMERS);
+        // The early newcomers are called again after the sale, to see whether they kept their sandboxes.
+        streams.extend([
+            one_by_one(early, quiet),
+            one_by_one(late, ramp),
+            one_by_one(early, &(hold.end..hold.end)),
+        ]);
+
+        if self.has(Variant::Overload) {
             let storm = Stream::steady(4.0 * rate, hold.end - hold.start, [purchase(&self.checkouts[0])]);
             streams.push(storm.after(hold.start));
         }
-        Load::of(streams)
+        if let Some(hostile) = &self.hostile {
+            let pace = Pace::Closed {
+                clients: scaled(HOSTILE_CONCURRENCY, *scale, 4),
+                seconds: hold.end - ramp.start,
+            };
+            streams.push(Stream::new(pace, [Call::to(hostile)]).after(ramp.start));
+        }
+        Load { real_time: true, ..Load::of(streams) }
+    }
+
+    fn has(&self, variant: Variant) -> bool {
+        self.lab.options.sale.has(variant)
+    }
+
+    /// Of several sales, each figure is reported as `saleN_METRIC`, and the highest as `METRIC`.
+    fn report(&self, metric: &str, value: f64) {
+        match self.lab.options.sale.sales {
+            1 => self.lab.report(metric, value),
+            _ => self.lab.report_case(&format!("sale{}", self.number), metric, value),
+        }
     }
 }
 
 fn purchase(checkout: &Function) -> Call {
-    Call::to(checkout).lasting(Spread::with_mean(CHECKOUT_MEAN_S, CHECKOUT_SIGMA, 20.0))
+    Call::to(checkout).lasting(Spread::with_mean(CHECKOUT_MEAN_S, CHECKOUT_SIGMA, 20.0)).detailed()
 }

@@ -23,7 +23,7 @@ pub fn draw(sale: &Sale, invokes: &Invokes, path: &Path) -> Result<()> {
     let opens_s = sale.ramp.start;
     let span = -BEFORE_OPENING_S.min(opens_s)..sale.aftermath.end - opens_s;
     let steps = || (0..).map(|step| span.start + f64::from(step) * STEP_S).take_while(|&at| at < span.end);
-    let (buying, standing_by) = (among(&sale.checkouts), among(&sale.bystanders));
+    let (buying, standing_by) = (among(&sale.checkouts), among(sale.bystanders));
 
     let page = SVGBackend::new(path, (860, 560)).into_drawing_area();
     page.fill(&WHITE)?;
@@ -31,8 +31,7 @@ pub fn draw(sale: &Sale, invokes: &Invokes, path: &Path) -> Result<()> {
 
     let running = |at: f64| {
         let at_us = invokes.start.plus_us(opens_s + at);
-        // A run certainly lasted from this long before its answer, give or take the answer's way back.
-        let during = |entry: &Entry| entry.answered_us() - u64::from(entry.run.took_us)..entry.answered_us();
+        let during = |entry: &Entry| entry.began_us()..entry.answered_us();
         let runs = invokes.all().filter(&buying).filter(|entry| entry.succeeded());
         (at, runs.filter(|entry| during(entry).contains(&at_us)).count())
     };

@@ -9,13 +9,12 @@ use std::ops::Range;
 
 use anyhow::Result;
 use cost::Cost;
-use lease::message::HostStatus;
 use model::Role;
 use rand::Rng;
 
 use super::scaled;
 use crate::clock::now_us;
-use crate::cluster::Shape;
+use crate::cluster::{HostStatus, Shape};
 use crate::functions::{Function, Limit, Spec};
 use crate::handlers::Runtime;
 use crate::load::{Call, Load, Pace, Spread, Stream};

@@ -1,0 +1,85 @@
+//! Which checkout is on sale, and the ways in which a sale can differ from the plain one.
+
+use std::path::PathBuf;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Options for onsale")]
+pub struct SaleOptions {
+    /// The function that the buyers call.
+    #[arg(long, default_value = "tiny")]
+    pub(super) checkout: Checkout,
+    /// Turn on SnapStart for the checkout.
+    #[arg(long)]
+    pub(super) snapstart: bool,
+    /// Tag the checkout so that an invoke runs again if its host is lost.
+    #[arg(long)]
+    pub(super) retry_on_host_loss: bool,
+    /// Hold this many sales in a row on one cluster, each for a new tenant.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) sales: u32,
+    /// What to change about the sale.
+    #[arg(long = "variant", value_name = "NAME,...", value_delimiter = ',')]
+    variants: Vec<Variant>,
+    /// Draw concurrency and wait over time, as SVG. Of several sales, each gets its number in the file's name.
+    #[arg(long, value_name = "FILE")]
+    pub(super) plot: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Checkout {
+    /// A Python handler that imports next to nothing, in a zip of 20 MB.
+    Tiny,
+    /// It uses boto3, requests and pydantic.
+    Python,
+    /// It uses the AWS SDK's DynamoDB client, axios and zod.
+    Node,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Variant {
+    /// The tiny checkout is written for Node.
+    Node,
+    /// The tiny checkout is a native program.
+    Native,
+    /// Buyers arrive at the full rate from the first moment.
+    Step,
+    /// The hosts are already full of other tenants' idle sandboxes.
+    FullHosts,
+    /// At the peak the alias moves to new code, and ten seconds later it is rolled back.
+    AliasMove,
+    /// Two tenants each have a sale of the full size.
+    TwoSales,
+    /// One worker in ten has lost 60% of its share of the machine's CPU, sandboxes included.
+    SlowWorker,
+    /// Another tenant burns CPU, memory, logs and forks beside the sale.
+    Hostile,
+    /// Buyers come through a function URL, over HTTP/1.1, each on a new TLS connection.
+    Url,
+    /// A worker dies at the peak.
+    WorkerDies,
+    /// A worker freezes at the peak, until the sale is over.
+    WorkerFreezes,
+    /// The partition's owner dies at the peak.
+    OwnerDies,
+    /// The date was known, and the tenant provisioned for it.
+    Provisioned,
+    /// The partition has room for half the sale, and at the peak each buyer comes five times over.
+    Overload,
+    /// The checkout is deleted after the sale, so all its sandboxes go at once.
+    Teardown,
+}
+
+impl SaleOptions {
+    pub(super) fn has(&self, variant: Variant) -> bool {
+        self.variants.contains(&variant)
+    }
+
+    pub(super) fn is_plain(&self) -> bool {
+        self.variants.is_empty()
+    }
+
+    /// How many checkouts are on sale at once.
+    pub(super) fn checkouts(&self) -> usize {
+        if self.has(Variant::TwoSales) { 2 } else { 1 }
+    }
+}
