@@ -86,6 +86,9 @@ pub struct Version {
     pub code: Code,
     #[serde(default)]
     pub layers: Option<Layers>,
+    /// At most one for each of [`Self::uploads`]. This is derived data, so it may be added after a version is published.
+    #[serde(default)]
+    pub compiled: Vec<Compiled>,
     pub timeout_s: u32,
     pub memory_mb: u32,
     pub tmp_mb: u32,
@@ -106,6 +109,30 @@ pub struct Version {
 impl Version {
     pub fn timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_s.into())
+    }
+
+    /// The zips that the tenant supplied: the code, and the layers if there are any.
+    pub fn uploads(&self) -> impl Iterator<Item = Code> {
+        std::iter::once(self.code).chain(self.layers.as_ref().map(|layers| layers.merged))
+    }
+
+    pub fn compiled_from(&self, upload: Code) -> Option<&Compiled> {
+        self.compiled.iter().find(|compiled| compiled.is_of(upload, self.runtime))
+    }
+}
+
+/// The result of compiling an uploaded zip's sources for a runtime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Compiled {
+    pub upload: CodeHash,
+    pub runtime: Runtime,
+    /// The upload's files and their bytecode, which workers fetch in its place. `None` if there was nothing to compile.
+    pub zip: Option<Code>,
+}
+
+impl Compiled {
+    pub fn is_of(&self, upload: Code, runtime: Runtime) -> bool {
+        (self.upload, self.runtime) == (upload.hash, runtime)
     }
 }
 

@@ -2,7 +2,7 @@ use std::fs;
 use std::io::{Cursor, Write};
 use std::os::unix::fs::PermissionsExt;
 
-use package::{Package, PackageError};
+use package::{Chunks, Package, PackageError};
 use zip::write::SimpleFileOptions;
 
 /// A name like `a -> b` makes a link.
@@ -42,6 +42,44 @@ fn files_folders_and_links_are_unpacked_for_anyone_to_read() {
     assert_eq!(fs::read(root.join("lib/deep/util.py")).unwrap(), b"two");
     assert_eq!(fs::read(root.join("bin/run")).unwrap(), b"one");
     assert_eq!(fs::metadata(root.join("app.py")).unwrap().permissions().mode() & 0o7777, 0o755);
+}
+
+#[test]
+fn a_merged_zip_keeps_links_empty_folders_and_any_name() {
+    let first = zip_of(&[("empty/", b""), ("café.py", b"one"), ("link -> café.py", b""), ("same", b"old")]);
+    let packages = [first, zip_of(&[("same", b"new")])].map(|zip| Package::open(zip.into()).unwrap());
+    let disk = tempfile::tempdir().unwrap();
+    let root = disk.path().join("code");
+
+    Package::open(Package::merge(&packages).unwrap()).unwrap().unpack(&root, 1).unwrap();
+
+    assert!(root.join("empty").is_dir());
+    assert_eq!(fs::read(root.join("link")).unwrap(), b"one");
+    assert_eq!(fs::read(root.join("same")).unwrap(), b"new");
+}
+
+#[test]
+fn files_are_unpacked_as_their_chunks_arrive_and_a_missing_chunk_is_an_error() {
+    const CHUNK_BYTES: usize = 10_000;
+    let noise: Vec<u8> = (0..5_000_u32).flat_map(|number| package::hash(&number.to_le_bytes()).0).collect();
+    let zip = zip_of(&[("early", b"here"), ("late", &noise)]);
+    let (sender, chunks) = Chunks::channel(zip.len() as u64, CHUNK_BYTES);
+    for (index, chunk) in zip.chunks(CHUNK_BYTES).enumerate().filter(|(index, _)| *index != 5) {
+        sender.send(index, chunk.to_vec().into());
+    }
+    let disk = tempfile::tempdir().unwrap();
+    let root = disk.path().join("code");
+
+    std::thread::scope(|scope| {
+        let unpacking = scope.spawn(|| Package::open_stored(chunks).unwrap().unpack(&root, 1));
+        while !root.join("late").exists() {
+            assert!(!unpacking.is_finished());
+            std::thread::yield_now();
+        }
+        assert_eq!(fs::read(root.join("early")).unwrap(), b"here");
+        drop(sender);
+        assert!(unpacking.join().unwrap().is_err());
+    });
 }
 
 #[test]

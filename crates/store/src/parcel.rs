@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use model::{Code, CodeKey, Tenant};
+use model::{Code, CodeHash, CodeKey, Tenant};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::digest::{self, SHA256};
 use ring::hmac;
@@ -66,35 +66,66 @@ pub fn open(code: Code, sealed: &[u8]) -> Result<Bytes> {
     opener.finish()
 }
 
-/// Opens chunks in order, while later ones are still on their way.
+/// One chunk of the zip. Don't trust it until all the chunks have passed a [`HashCheck`].
+pub fn open_chunk(code: Code, index: usize, sealed: &[u8]) -> Result<Bytes> {
+    let mut chunk = Vec::new();
+    append_opened(&cipher(code), index, sealed, &mut chunk).map(|()| chunk.into())
+}
+
+/// Opens chunks in order, and joins them.
 pub struct Opener {
-    code: Code,
     cipher: LessSafeKey,
-    digest: digest::Context,
+    check: HashCheck,
     zip: Vec<u8>,
 }
 
 impl Opener {
     pub fn new(code: Code) -> Self {
         let zip = Vec::with_capacity(code.zip_bytes as usize + TAG_BYTES);
-        Self { code, cipher: cipher(code), digest: digest::Context::new(&SHA256), zip }
+        Self { cipher: cipher(code), check: HashCheck::new(code), zip }
     }
 
     pub fn push(&mut self, chunk: &[u8]) -> Result<()> {
         let start = self.zip.len();
-        self.zip.extend_from_slice(chunk);
-        let opened =
-            self.cipher.open_in_place(nonce(start / CHUNK_BYTES), Aad::empty(), &mut self.zip[start..]);
-        self.digest.update(opened.map_err(|_| anyhow!("a chunk is damaged"))?);
-        self.zip.truncate(self.zip.len() - TAG_BYTES);
+        append_opened(&self.cipher, start / CHUNK_BYTES, chunk, &mut self.zip)?;
+        self.check.push(&self.zip[start..]);
         Ok(())
     }
 
-    /// The seals are not enough: any worker that has run this code can forge them.
     pub fn finish(self) -> Result<Bytes> {
-        ensure!(self.digest.finish().as_ref() == self.code.hash.0, "the zip does not match its hash");
-        Ok(self.zip.into())
+        self.check.finish().map(|()| self.zip.into())
     }
+}
+
+/// Checks opened chunks, in order, against the zip's hash. Their seals are not enough: any worker that has run
+/// this code can forge those.
+pub struct HashCheck {
+    expected: CodeHash,
+    digest: digest::Context,
+}
+
+impl HashCheck {
+    pub fn new(code: Code) -> Self {
+        Self { expected: code.hash, digest: digest::Context::new(&SHA256) }
+    }
+
+    pub fn push(&mut self, chunk: &[u8]) {
+        self.digest.update(chunk);
+    }
+
+    pub fn finish(self) -> Result<()> {
+        ensure!(self.digest.finish().as_ref() == self.expected.0, "the zip does not match its hash");
+        Ok(())
+    }
+}
+
+fn append_opened(cipher: &LessSafeKey, index: usize, sealed: &[u8], zip: &mut Vec<u8>) -> Result<()> {
+    let start = zip.len();
+    zip.extend_from_slice(sealed);
+    let opened = cipher.open_in_place(nonce(index), Aad::empty(), &mut zip[start..]);
+    opened.map_err(|_| anyhow!("a chunk is damaged"))?;
+    zip.truncate(zip.len() - TAG_BYTES);
+    Ok(())
 }
 
 fn derive(key: CodeKey, purpose: &[u8]) -> [u8; 32] {

@@ -82,7 +82,7 @@ impl Backend for Real {
     type Sandbox = Member<Process>;
 
     async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Self::Sandbox, Failure> {
-        let get = |code| self.code.get(version.tenant, code);
+        let get = |code| self.code.get_for(version, code);
         let layers = OptionFuture::from(version.layers.as_ref().map(|layers| get(layers.merged)));
         let fetch = try_join(get(version.code), async { layers.await.transpose() });
         let mut fetch = pin!(fetch.map_err(|_logged| Failure::Refused(Refusal::CodeUnavailable)));

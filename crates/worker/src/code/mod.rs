@@ -4,12 +4,14 @@ mod cache;
 mod loading;
 mod relay;
 
+use std::fs::File;
 use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use bytes::Bytes;
 pub use cache::{Cache, Unpacked};
 use model::{Code, TenantId};
+use package::ChunkSender;
 use store::nats::CodeStore;
 use tokio::runtime::{Builder, Runtime};
 
@@ -28,10 +30,20 @@ pub fn serve_peer(relay: Arc<Relay>, peer: wire::Stream) {
     PORTERS.spawn(async move { relay.serve(peer).await });
 }
 
-impl cache::Source for Arc<Relay> {
-    async fn fetch(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
+impl<O: relay::Origin> cache::Source for Arc<relay::Relay<O>> {
+    async fn fetch_whole(&self, _: TenantId, code: Code) -> Result<Bytes> {
         let relay = self.clone();
-        PORTERS.spawn(async move { relay.zip(tenant, code).await }).await?
+        PORTERS.spawn(async move { relay::Relay::fetch_whole(&relay, code).await }).await?
+    }
+
+    async fn fetch_chunks(
+        &self,
+        tenant: TenantId,
+        code: Code,
+        sender: ChunkSender,
+        copy: File,
+    ) -> Result<()> {
+        PORTERS.spawn(self.clone().fetch_chunks(tenant, code, sender, copy)).await?
     }
 }
 

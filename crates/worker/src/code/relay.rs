@@ -16,11 +16,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::{Code, NodeConfig, Role, TenantId, limits};
-use store::parcel::{CHUNK_BYTES, Opener, Parcel};
+use model::{Code, NodeConfig, Role, TenantId};
+use package::{ChunkSender, MAX_STORED_ZIP_BYTES};
+use store::parcel::{self, CHUNK_BYTES, HashCheck, Parcel};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 use wire::{Identity, Stream};
 
 use super::cache::Name;
@@ -29,6 +31,8 @@ const CHILDREN: usize = 16;
 /// A prime, so that the roots of successive chunks go round all the workers, whatever their number.
 const STRIDE: usize = 7919;
 const CHUNKS_IN_FLIGHT: usize = 12;
+/// These hold the table of contents of a zip of up to 8,000 files or so. The last may be very short.
+const TAIL_CHUNKS: usize = 2;
 /// How many stay in memory for children that ask late. Once the zip is on disk, that serves them.
 const CHUNKS_KEPT: usize = 64;
 /// A peer that is alive shakes hands at once, and is then given time to ask its own parent.
@@ -64,17 +68,25 @@ impl<O: Origin> Relay<O> {
         Arc::new(Self { origin, identity, address, workers, cache_root, recent: Mutex::default() })
     }
 
-    /// The zip, checked against its hash.
-    pub async fn zip(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
-        // For a zip of one chunk, meeting a peer costs more than the store is spared.
-        if code.zip_bytes > CHUNK_BYTES as u64 {
-            match self.gather(tenant, code).await {
-                Ok(zip) => return Ok(zip),
-                Err(error) => tracing::warn!(hash = %code.hash, "peers failed to supply code: {error:#}"),
-            }
+    /// The zip from the store, checked against its hash.
+    pub async fn fetch_whole(&self, code: Code) -> Result<Bytes> {
+        self.origin.zip(code).await
+    }
+
+    /// Gets the zip from peers. Each chunk goes to `sender` as it arrives, and still sealed to its place in `copy`.
+    /// They are known to be the zip only when this succeeds.
+    pub async fn fetch_chunks(
+        self: Arc<Self>,
+        tenant: TenantId,
+        code: Code,
+        sender: ChunkSender,
+        copy: File,
+    ) -> Result<()> {
+        let gathered = self.gather(tenant, code, Arc::new((sender, copy))).await;
+        if gathered.is_err() {
             self.recent.lock().unwrap().retain(|(chunk, _)| chunk.parcel != Parcel::of(code));
         }
-        self.origin.zip(code).await
+        gathered
     }
 
     /// Answers the one request that a peer's stream carries. Hanging up says that we can't.
@@ -87,15 +99,32 @@ impl<O: Origin> Relay<O> {
         timeout(PATIENCE * 2, answer).await?
     }
 
-    async fn gather(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
-        let (parcel, mut opener) = (Parcel::of(code), Opener::new(code));
-        let chunks =
-            stream::iter(0..parcel.chunks()).map(|index| self.chunk(Chunk { tenant, parcel, index }));
-        let mut chunks = chunks.buffered(CHUNKS_IN_FLIGHT);
+    async fn gather(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        code: Code,
+        sinks: Arc<(ChunkSender, File)>,
+    ) -> Result<()> {
+        let parcel = Parcel::of(code);
+        let fetch = |index| {
+            let (relay, sinks) = (self.clone(), sinks.clone());
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let ((sender, copy), sealed) = (&*sinks, relay.chunk(Chunk { tenant, parcel, index }).await?);
+                let chunk = parcel::open_chunk(code, index, &sealed)?;
+                sender.send(index, chunk.clone());
+                copy.write_all_at(&sealed, parcel.span(index).start as u64)?;
+                anyhow::Ok(chunk)
+            }))
+        };
+        // Nothing can be unpacked without the table of contents, which is at the end. So the end is asked for first.
+        let tail_start = parcel.chunks().saturating_sub(TAIL_CHUNKS);
+        let tail: Vec<_> = (tail_start..parcel.chunks()).map(fetch).collect();
+        let head = stream::iter(0..tail_start).map(fetch).buffered(CHUNKS_IN_FLIGHT);
+        let (mut chunks, mut check) = (head.chain(stream::iter(tail).buffered(1)), HashCheck::new(code));
         while let Some(chunk) = chunks.try_next().await? {
-            opener.push(&chunk)?;
+            check.push(&chunk?);
         }
-        opener.finish()
+        check.finish()
     }
 
     /// Fetched once, for this worker and for all its children.
@@ -171,7 +200,7 @@ impl Chunk {
         let (index, mut name) = (peer.read_u64().await?, [0; 32]);
         peer.read_exact(&mut name).await?;
         ensure!(
-            zip_bytes <= limits::ZIP_BYTES && index < zip_bytes.div_ceil(CHUNK_BYTES as u64),
+            zip_bytes <= MAX_STORED_ZIP_BYTES && index < zip_bytes.div_ceil(CHUNK_BYTES as u64),
             "no such chunk"
         );
         Ok(Self { tenant, parcel: Parcel { name, zip_bytes }, index: index as usize })

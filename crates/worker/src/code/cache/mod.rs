@@ -1,22 +1,21 @@
 //! Unpacked code on this worker's disk. All of it can be fetched again, so nothing here is synced.
 
+mod load;
 mod name;
 mod room;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::fs;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use futures::future::{FutureExt, LocalBoxFuture, Shared};
-use model::{Code, TenantId};
-use package::Package;
-use store::parcel::{self, Parcel};
+use model::{Code, TenantId, Version};
+use package::ChunkSender;
+use store::parcel::Parcel;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
@@ -40,8 +39,13 @@ pub struct Cache<S> {
 
 /// Where zips come from when they are not on the disk.
 pub trait Source: 'static {
-    /// The zip, checked against its hash.
-    async fn fetch(&self, tenant: TenantId, code: Code) -> Result<Bytes>;
+    /// The zip from the store, checked against its hash.
+    async fn fetch_whole(&self, tenant: TenantId, code: Code) -> Result<Bytes>;
+
+    /// The zip from other workers: its chunks go to `sender`, and sealed to `copy`. Success means that they
+    /// match its hash.
+    async fn fetch_chunks(&self, tenant: TenantId, code: Code, sender: ChunkSender, copy: File)
+    -> Result<()>;
 }
 
 /// A folder of code, which stays for as long as this is held.
@@ -125,6 +129,27 @@ impl<S: Source> Cache<S> {
         }))
     }
 
+    /// One of a version's zips, with its bytecode if the version has that. Bytecode only saves time, so the upload
+    /// serves instead when that can't be had, and meanwhile if the upload is unpacked already.
+    pub async fn get_for(self: &Rc<Self>, version: &Version, upload: Code) -> Result<Rc<Unpacked>> {
+        if let Some(compiled) = version.compiled_from(upload).and_then(|compiled| compiled.zip) {
+            let load = self.get(version.tenant, compiled);
+            let loaded =
+                if self.is_ready(version.tenant, upload) { load.now_or_never() } else { Some(load.await) };
+            if let Some(Ok(unpacked)) = loaded {
+                return Ok(unpacked);
+            }
+        }
+        self.get(version.tenant, upload).await
+    }
+
+    fn is_ready(&self, tenant: TenantId, code: Code) -> bool {
+        let entries = self.entries.borrow();
+        entries
+            .get(&Name::new(tenant, Parcel::of(code)))
+            .is_some_and(|entry| matches!(entry.state, State::Ready(_)))
+    }
+
     /// However many ask at once, the code is fetched once. The fetch goes on if they all give up.
     pub async fn get(self: &Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>> {
         let load = {
@@ -146,59 +171,9 @@ impl<S: Source> Cache<S> {
         load.await.map_err(|error| anyhow!("{error:#}"))
     }
 
-    async fn load(self: Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>, Rc<anyhow::Error>> {
-        let name = Name::new(tenant, Parcel::of(code));
-        // Never the name of a folder that is still being removed.
-        let path = self.root.join(format!("{name}.{:08x}", rand::random::<u32>()));
-        if let Err(error) = self.fill(name, code, path.clone()).await {
-            tracing::warn!(%tenant, hash = %code.hash, "can't load code: {error:#}");
-            remove_later(path);
-            self.forget(name);
-            return Err(error.into());
-        }
-        let unpacked = Rc::new(Unpacked { path, last_run: Instant::now().into(), is_recalled: false.into() });
-        self.change(name, |entry| entry.state = State::Ready(unpacked.clone()));
-        Ok(unpacked)
-    }
-
-    async fn fill(&self, name: Name, code: Code, folder: PathBuf) -> Result<()> {
-        let _room = self.loading.enter(name.tenant, code.zip_bytes).await;
-        let began = Instant::now();
-        let zip_path = name.zip_in(&self.root);
-        let kept = PORTERS.spawn_blocking({
-            let zip_path = zip_path.clone();
-            move || parcel::open(code, &fs::read(zip_path).ok()?).ok()
-        });
-        let (zip, is_kept) = match kept.await? {
-            Some(zip) => (zip, true),
-            None => (self.source.fetch(name.tenant, code).await.context("fetching")?, false),
-        };
-        let fetched = Instant::now();
-        metrics::histogram!("lanternfish_code_fetch_seconds").record(fetched - began);
-        let package = PORTERS.spawn_blocking({
-            let zip = zip.clone();
-            move || Package::open(zip)
-        });
-        let package = package.await??;
-        self.reserve(name, code.zip_bytes + package.unpacked_bytes())?;
-        let threads = self.unpackers;
-        let unpack = PORTERS.spawn_blocking(move || package.unpack(&folder, threads));
-        let keep = PORTERS.spawn_blocking(move || {
-            if is_kept { Ok(()) } else { write_private(&zip_path, &parcel::seal(code, &zip)) }
-        });
-        let (unpacked, kept) = tokio::join!(unpack, keep);
-        unpacked??;
-        metrics::histogram!("lanternfish_code_unpack_seconds").record(fetched.elapsed());
-        Ok(kept??)
-    }
-
     fn change(&self, name: Name, change: impl FnOnce(&mut Entry)) {
         change(self.entries.borrow_mut().get_mut(&name).expect("an entry is not evicted while it loads"));
     }
-}
-
-fn write_private(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?.write_all(bytes)
 }
 
 fn remove_later(path: PathBuf) {

@@ -19,7 +19,7 @@ impl Name {
         Self { tenant, parcel: parcel.name }
     }
 
-    /// Where the sealed zip lies, if the cache in `root` has it. It may be only partly written.
+    /// Where the sealed zip lies, if the cache in `root` has it. It may be damaged.
     pub fn zip_in(self, root: &Path) -> PathBuf {
         root.join(format!("{self}.zip"))
     }

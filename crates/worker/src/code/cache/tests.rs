@@ -1,8 +1,10 @@
-use std::io::Cursor;
+use std::io::{Cursor, Write};
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::future::join_all;
-use model::Tenant;
+use model::{Compiled, Runtime, Tenant};
+use store::parcel;
 use tempfile::TempDir;
 use tokio::task::{LocalSet, yield_now};
 use tokio::time::timeout;
@@ -34,12 +36,16 @@ impl Store {
 }
 
 impl Source for Rc<Store> {
-    async fn fetch(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
+    async fn fetch_whole(&self, tenant: TenantId, code: Code) -> Result<Bytes> {
         self.fetches.set(self.fetches.get() + 1);
         if tenant >= STALLED {
             std::future::pending::<()>().await;
         }
         self.zips.borrow().get(&code).cloned().context("the store is down")
+    }
+
+    async fn fetch_chunks(&self, _: TenantId, _: Code, _: ChunkSender, _: File) -> Result<()> {
+        anyhow::bail!("there are no peers")
     }
 }
 
@@ -96,6 +102,28 @@ async fn a_restarted_worker_needs_no_store_and_trusts_only_the_hash() {
         assert!(cache.get(TENANT, damaged).await.is_err());
         worker.store.upload("damaged");
         assert_eq!(content(&cache.get(TENANT, damaged).await.unwrap()), "damaged");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_version_whose_bytecode_is_lost_runs_its_upload_until_the_bytecode_is_back() {
+    with_worker(async |worker| {
+        let (cache, zip) = (worker.start(ROOMY), Some(worker.store.upload("compiled")));
+        worker.store.zips.take();
+        let code = worker.store.upload("uploaded");
+        let compiled = vec![Compiled { upload: code.hash, runtime: Runtime::Python, zip }];
+        let version = Version { tenant: TENANT, code, compiled, ..Version::default() };
+
+        assert_eq!(content(&cache.get_for(&version, code).await.unwrap()), "uploaded");
+
+        worker.store.upload("compiled");
+        let switched = async {
+            while content(&cache.get_for(&version, code).await.unwrap()) != "compiled" {
+                yield_now().await;
+            }
+        };
+        timeout(Duration::from_secs(30), switched).await.expect("the bytecode is fetched again");
     })
     .await;
 }

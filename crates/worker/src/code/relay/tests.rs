@@ -1,14 +1,16 @@
+use std::io::{Cursor, Write};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use model::{Node, NodeConfig, Role, Settings, Tenant, Topology};
 use rand::RngCore;
-use store::parcel;
 use tempfile::TempDir;
+use tokio::task::LocalSet;
 use wire::{Authority, Listener};
 
 use super::*;
+use crate::code::Cache;
 
 const TENANT: TenantId = TenantId(1);
 
@@ -44,10 +46,19 @@ enum Conduct {
     Lying,
 }
 
+fn zip_of(content: &[u8]) -> Vec<u8> {
+    let mut zip = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    let stored = zip::write::SimpleFileOptions::default().compression_method(zip::CompressionMethod::Stored);
+    zip.start_file("data", stored).unwrap();
+    zip.write_all(content).unwrap();
+    zip.finish().unwrap().into_inner()
+}
+
 /// Has all the sound workers fetch one zip at once, and says how many times over the store served it.
 async fn stampede(workers: &[Conduct]) -> f64 {
-    let mut zip = vec![0; 3 * CHUNK_BYTES + 1000];
-    rand::rng().fill_bytes(&mut zip);
+    let mut content = vec![0; 3 * CHUNK_BYTES + 1000];
+    rand::rng().fill_bytes(&mut content);
+    let zip = zip_of(&content);
     let code = parcel::describe(&Tenant::default(), &zip);
     let store = Store { sealed: parcel::seal(code, &zip), zip: zip.into(), served_bytes: Arc::default() };
     let dir = TempDir::new().unwrap();
@@ -78,12 +89,14 @@ async fn stampede(workers: &[Conduct]) -> f64 {
         let identity = Identity::load(&config).unwrap();
         drop(port);
         let mut listener = Listener::bind(&identity, node.address).unwrap();
-        let relay = Relay::new(store.clone(), identity, &config, own.clone());
+        let relay = Relay::new(store.clone(), identity, &config, own.join("code"));
         match conduct {
-            Conduct::Sound => sound.push(relay.clone()),
+            Conduct::Sound => sound.push(Cache::open(own.join("code"), 1 << 30, 4, relay.clone()).unwrap()),
             Conduct::Lying => {
-                let forgery = parcel::seal(code, &vec![0; store.zip.len()]);
-                std::fs::write(Name::new(TENANT, Parcel::of(code)).zip_in(&own), forgery).unwrap();
+                let forgery = parcel::seal(code, &zip_of(&vec![0; content.len()]));
+                std::fs::create_dir(own.join("code")).unwrap();
+                std::fs::write(Name::new(TENANT, Parcel::of(code)).zip_in(&own.join("code")), forgery)
+                    .unwrap();
             }
             Conduct::Dead => continue,
             Conduct::Paused => {
@@ -99,8 +112,9 @@ async fn stampede(workers: &[Conduct]) -> f64 {
         });
     }
 
-    for zip in join_all(sound.iter().map(|relay| relay.zip(TENANT, code))).await {
-        assert!(zip.unwrap() == store.zip);
+    let loads = join_all(sound.iter().map(|cache| cache.get(TENANT, code)));
+    for unpacked in LocalSet::new().run_until(loads).await {
+        assert!(std::fs::read(unpacked.unwrap().path().join("data")).unwrap() == content);
     }
     store.served_bytes.load(Relaxed) as f64 / store.sealed.len() as f64
 }

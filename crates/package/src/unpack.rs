@@ -1,0 +1,85 @@
+//! Writing a zip's files to a folder, on several threads.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::{self, OpenOptions, Permissions};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{io, thread};
+
+use crate::{Package, PackageError, parent};
+
+const OPEN_TO_ALL: u32 = 0o755;
+const BYTES_PER_THREAD: u64 = 2 << 20;
+/// A thread takes this many neighbouring files at a time, because threads that write in one folder wait for each other.
+const BATCH_FILES: usize = 16;
+
+impl Package {
+    /// About how much disk [`Self::unpack`] takes.
+    pub fn unpacked_bytes(&self) -> u64 {
+        const BLOCK: u64 = 4096;
+        let files: u64 = self.files.iter().map(|file| file.bytes.next_multiple_of(BLOCK)).sum();
+        files + BLOCK * (1 + self.folders.len() as u64)
+    }
+
+    /// Makes the folder `root` and fills it. Anyone may read and run what is in it, because zips made on
+    /// Windows or with a strict umask would otherwise be useless to a sandbox's user. Links may point
+    /// anywhere, so follow them only inside a sandbox.
+    pub fn unpack(&self, root: &Path, max_threads: usize) -> Result<(), PackageError> {
+        let paths = self.folders.iter().map(String::as_str).chain([""]);
+        let folders = Folders { root, exists: paths.map(|path| (path, Mutex::default())).collect() };
+        let next_batch = AtomicUsize::new(0);
+        let write = || self.write_batches(&folders, &next_batch);
+        let threads = max_threads.min((self.unpacked_bytes() / BYTES_PER_THREAD) as usize);
+        thread::scope(|scope| {
+            let others: Vec<_> = (1..threads).map(|_| scope.spawn(write)).collect();
+            write()?;
+            others.into_iter().try_for_each(|other| other.join().expect("unpacking does not panic"))
+        })?;
+        Ok(self.folders.iter().try_for_each(|path| folders.ensure(path))?)
+    }
+
+    /// Goes through the zip from its start, which is the order in which its chunks arrive.
+    fn write_batches(&self, folders: &Folders, next_batch: &AtomicUsize) -> Result<(), PackageError> {
+        let mut reader = self.reader();
+        while let Some(batch) = self.files.chunks(BATCH_FILES).nth(next_batch.fetch_add(1, Relaxed)) {
+            for file in batch {
+                folders.ensure(parent(&file.path))?;
+                let path = folders.root.join(&file.path);
+                if file.is_link {
+                    symlink(OsStr::from_bytes(&reader.link_target(file)?), path)?;
+                } else {
+                    let mut target = OpenOptions::new().write(true).create_new(true).open(path)?;
+                    target.set_permissions(Permissions::from_mode(OPEN_TO_ALL))?;
+                    reader.inflate(file, &mut target)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each folder is made by the first thread that needs it. A folder costs more than a file, and an SDK has a thousand.
+struct Folders<'a> {
+    root: &'a Path,
+    exists: HashMap<&'a str, Mutex<bool>>,
+}
+
+impl Folders<'_> {
+    fn ensure(&self, path: &str) -> io::Result<()> {
+        let mut exists = self.exists[path].lock().expect("unpacking does not panic");
+        if !*exists {
+            if !path.is_empty() {
+                self.ensure(parent(path))?;
+            }
+            let folder = self.root.join(path);
+            fs::create_dir(&folder)?;
+            fs::set_permissions(&folder, Permissions::from_mode(OPEN_TO_ALL))?;
+            *exists = true;
+        }
+        Ok(())
+    }
+}

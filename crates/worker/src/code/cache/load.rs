@@ -1,0 +1,102 @@
+//! Getting one zip from this worker's disk, its peers or the store, and unpacking it.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use anyhow::{Context, Result};
+use model::{Code, TenantId};
+use package::{Chunks, Package};
+use store::parcel::{self, CHUNK_BYTES, Parcel};
+use tokio::time::Instant;
+
+use super::{Cache, Name, PORTERS, Source, State, Unpacked, remove_later};
+
+impl<S: Source> Cache<S> {
+    pub(super) async fn load(
+        self: Rc<Self>,
+        tenant: TenantId,
+        code: Code,
+    ) -> Result<Rc<Unpacked>, Rc<anyhow::Error>> {
+        let name = Name::new(tenant, Parcel::of(code));
+        let _memory = self.loading.enter(tenant, code.zip_bytes).await;
+        let began = Instant::now();
+        let (unpacked, fetched) = self.fetch_and_unpack(name, code).await.inspect_err(|error| {
+            tracing::warn!(%tenant, hash = %code.hash, "can't load code: {error:#}");
+            self.forget(name);
+        })?;
+        metrics::histogram!("lanternfish_code_fetch_seconds").record(fetched - began);
+        metrics::histogram!("lanternfish_code_unpack_seconds").record(fetched.elapsed());
+        self.change(name, |entry| entry.state = State::Ready(unpacked.clone()));
+        Ok(unpacked)
+    }
+
+    /// Also returns the time at which the whole zip was at hand.
+    async fn fetch_and_unpack(&self, name: Name, code: Code) -> Result<(Rc<Unpacked>, Instant)> {
+        let zip_path = name.zip_in(&self.root);
+        let kept = PORTERS.spawn_blocking({
+            let zip_path = zip_path.clone();
+            move || parcel::open(code, &fs::read(zip_path).ok()?).ok()
+        });
+        if let Some(zip) = kept.await? {
+            let fetched = Instant::now();
+            return Ok((self.unpack(name, code, zip.into()).await?, fetched));
+        }
+        // For a zip of one chunk, meeting a peer costs more than the store is spared.
+        if code.zip_bytes > CHUNK_BYTES as u64 {
+            // The chunks are unpacked as they arrive. No sandbox sees the folder unless they match the hash.
+            let (sender, chunks) = Chunks::channel(code.zip_bytes, CHUNK_BYTES);
+            let fetch = async |copy| self.source.fetch_chunks(name.tenant, code, sender, copy).await;
+            match tokio::join!(self.save_zip(name, fetch), self.unpack(name, code, chunks)) {
+                (Ok(fetched), unpacked) => return Ok((unpacked?, fetched)),
+                (Err(error), _) => {
+                    tracing::warn!(hash = %code.hash, "peers failed to supply code: {error:#}")
+                }
+            }
+        }
+        let zip = self.source.fetch_whole(name.tenant, code).await.context("fetching")?;
+        let (fetched, chunks) = (Instant::now(), zip.clone().into());
+        let save =
+            PORTERS.spawn_blocking(move || create_private(&zip_path)?.write_all(&parcel::seal(code, &zip)));
+        let (unpacked, saved) = tokio::join!(self.unpack(name, code, chunks), save);
+        saved??;
+        Ok((unpacked?, fetched))
+    }
+
+    /// Peers are served from the saved zip, so it gets its name only when `fill` has written all of it.
+    async fn save_zip(&self, name: Name, fill: impl AsyncFnOnce(File) -> Result<()>) -> Result<Instant> {
+        let draft = self.unused_path(name);
+        let save = async {
+            let (to_create, to_rename, zip_path) = (draft.clone(), draft.clone(), name.zip_in(&self.root));
+            fill(PORTERS.spawn_blocking(move || create_private(&to_create)).await??).await?;
+            PORTERS.spawn_blocking(move || fs::rename(to_rename, zip_path)).await??;
+            Ok(Instant::now())
+        };
+        save.await.inspect_err(|_| remove_later(draft))
+    }
+
+    async fn unpack(&self, name: Name, code: Code, zip: Chunks) -> Result<Rc<Unpacked>> {
+        let package = PORTERS.spawn_blocking(move || Package::open_stored(zip)).await??;
+        self.reserve(name, code.zip_bytes + package.unpacked_bytes())?;
+        // Dropping this removes the folder.
+        let unpacked = Unpacked {
+            path: self.unused_path(name),
+            last_run: Instant::now().into(),
+            is_recalled: false.into(),
+        };
+        let (folder, threads) = (unpacked.path.clone(), self.unpackers);
+        PORTERS.spawn_blocking(move || package.unpack(&folder, threads)).await??;
+        Ok(Rc::new(unpacked))
+    }
+
+    /// Never the name of a folder that is still being removed.
+    fn unused_path(&self, name: Name) -> PathBuf {
+        self.root.join(format!("{name}.{:08x}", rand::random::<u32>()))
+    }
+}
+
+fn create_private(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
+}
