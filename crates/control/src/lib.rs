@@ -5,6 +5,7 @@
 //! once the owner of the tenant's partition has applied it: see [`caller::Caller::edit`].
 
 mod caller;
+mod compile;
 mod console;
 mod dead_letters;
 mod error;
@@ -55,6 +56,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         mirror: Mirror::start(&config).await?,
         desks: caller::Desks::default(),
         uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
+        compilers: compile::CompilerSlots::default(),
         tenants_dealt: AtomicUsize::new(rand::random::<u16>().into()),
         url_base: url_base(&config),
         topology: config.topology.clone(),
@@ -64,6 +66,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     // This comes before our first write, which a full etcd would refuse.
     tokio::task::spawn_local(control.etcd.clone().manage_space());
     keys::enter_operator_key(&control, &config.credentials_dir).await?;
+    tokio::spawn(compile::compile_in_background(control.clone()));
 
     let routes = Router::new()
         .merge(lambda::routes())
@@ -98,6 +101,7 @@ struct Control {
     quotas: Arc<quotas::Quotas>,
     desks: caller::Desks,
     uploads: Arc<Semaphore>,
+    compilers: compile::CompilerSlots,
     /// New tenants are dealt round the partitions.
     tenants_dealt: AtomicUsize,
 }

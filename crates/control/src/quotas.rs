@@ -3,6 +3,7 @@
 //! Every change to an account is measured here before it is committed, and what it uses is written with it, as the
 //! tenant's [`QuotaUsage`].
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -115,7 +116,7 @@ impl Quotas {
         let stored = (stored_before + written).saturating_sub(replaced);
         usage.catalog_bytes = Some(stored);
 
-        let (mut dropped, kept) = (old.zips(), new.zips());
+        let (mut dropped, kept) = (stored_zips(old), stored_zips(new));
         dropped.extend(uploads);
         usage.unused_code.add(
             zip_bytes(dropped.difference(&kept)),
@@ -130,7 +131,7 @@ impl Quotas {
                 self.check_catalog(stored, &change)?;
             }
             if !uploads.is_empty() {
-                self.check_code(zip_bytes(&kept), usage.unused_code.bytes(now))?;
+                self.check_code(zip_bytes(&new.zips()), usage.unused_code.bytes(now))?;
             }
         }
 
@@ -164,13 +165,21 @@ impl Quotas {
             let message = "The code store is full and nothing was changed; retry later";
             return Err(refusal("code_disk", Error::unavailable(message)));
         };
-        let held = zip_bytes(&account_after.zips()) + account_after.tenant.usage.unused_code.bytes(unix_ms());
+        let held = held_bytes(account_after);
         if held > room_after {
             let reason =
                 format!("the account would hold {held} bytes, which is more than its share of the free disk");
             return Err(refusal("code_disk", self.code_storage_exceeded(&reason)));
         }
         Ok(())
+    }
+
+    /// Compiled zips don't count towards the code quota, but have an allowance of the same size. They are made only
+    /// while the account is well within its share of the disks, so that they leave room for its uploads.
+    pub fn has_room_for_compiled(&self, account: &Account, bytes: u64) -> bool {
+        let unused = account.tenant.usage.unused_code.bytes(unix_ms());
+        zip_bytes(&account.compiled_zips()) + unused + bytes <= self.code_quota_bytes()
+            && self.code_room.bytes().is_none_or(|room| held_bytes(account) + bytes <= room / 4)
     }
 
     fn check_catalog(&self, stored: u64, change: &Change) -> Result<()> {
@@ -218,6 +227,15 @@ impl Quotas {
         );
         Error::new(StatusCode::BAD_REQUEST, "CodeStorageExceededException", message)
     }
+}
+
+fn stored_zips(account: &Account) -> HashSet<Code> {
+    account.zips().into_iter().chain(account.compiled_zips()).collect()
+}
+
+/// All that the account has on each store's disk.
+fn held_bytes(account: &Account) -> u64 {
+    zip_bytes(&stored_zips(account)) + account.tenant.usage.unused_code.bytes(unix_ms())
 }
 
 pub fn zip_bytes<'a>(zips: impl IntoIterator<Item = &'a Code>) -> u64 {

@@ -63,13 +63,23 @@ impl Account {
         self.tenant.partition = partition;
     }
 
-    /// Every zip that the account refers to.
+    /// Every function's versions, `$LATEST` included.
+    pub fn versions(&self) -> impl Iterator<Item = &Arc<Version>> {
+        self.functions.values().flat_map(|function| function.versions())
+    }
+
+    /// Every uploaded zip that the account refers to.
     pub fn zips(&self) -> HashSet<Code> {
-        let versions = self.functions.values().flat_map(|function| function.versions());
-        let merged = |version: &Version| version.layers.as_ref().map(|layers| layers.merged);
-        let in_use = versions.flat_map(|version| [Some(version.code), merged(version)]).flatten();
         let layers = self.layers.values().flat_map(|layer| layer.versions.values());
-        in_use.chain(layers.map(|version| version.code)).collect()
+        self.versions()
+            .flat_map(|version| version.uploads())
+            .chain(layers.map(|version| version.code))
+            .collect()
+    }
+
+    /// The zips that were derived from those by adding bytecode. Losing one costs only time.
+    pub fn compiled_zips(&self) -> HashSet<Code> {
+        self.versions().flat_map(|version| &version.compiled).filter_map(|compiled| compiled.zip).collect()
     }
 
     /// What is left for the functions that have no concurrency of their own.

@@ -19,6 +19,14 @@ pub struct QuotaUsage {
     pub unused_code: UnusedCode,
 }
 
+impl QuotaUsage {
+    /// Whether the platform can make a change of its own to the account, and still leave the tenant half of its bursts.
+    pub fn has_spare_changes(&self, unix_ms: u64) -> bool {
+        let rates = [self.changes, self.change_bytes, self.upload_bytes];
+        rates.iter().all(|rate| rate.debt(unix_ms) < RateUsage::BURST / 2)
+    }
+}
+
 /// A token bucket that is stored as one number, the Unix microsecond at which it will be full again. This form is known
 /// as the generic cell rate algorithm. A cost is the time that the rate takes to pay for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

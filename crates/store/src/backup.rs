@@ -1,7 +1,7 @@
 //! Backups of tenants, their keys, functions and code. Queued events and logs are left out.
 //!
 //! A backup is a zip: `records.json` has etcd's records as of one revision, still sealed, and `code/` has
-//! every zip that they name.
+//! every uploaded zip that they name. Bytecode is left out, and compiled again after a restore.
 
 use std::collections::BTreeMap;
 use std::io::{Read, Seek, Write};
@@ -86,11 +86,26 @@ pub async fn restore(config: &NodeConfig, file: impl Read + Seek, old_seal_key: 
             bytes = 0;
         }
         bytes += sealed.len();
-        batch.push(TxnOp::put(key.as_str(), etcd.seal.seal(key, old_seal.open(key, sealed)?), None));
+        let record = without_bytecode(key, old_seal.open(key, sealed)?)?;
+        batch.push(TxnOp::put(key.as_str(), etcd.seal.seal(key, record), None));
     }
     restore.write(batch).await?;
     restore.finish().await?;
     Ok(saved)
+}
+
+fn without_bytecode(key: &str, json: Vec<u8>) -> Result<Vec<u8>> {
+    Ok(match Key::mirrored(key) {
+        Some(Key::Function(..)) => {
+            let mut function: Function = layout::decode(&json)?;
+            Arc::make_mut(&mut function.latest).compiled.clear();
+            serde_json::to_vec(&function)?
+        }
+        Some(Key::Version(..)) => {
+            serde_json::to_vec(&Version { compiled: Vec::new(), ..layout::decode(&json)? })?
+        }
+        _ => json,
+    })
 }
 
 /// The old cluster went on after the backup, so its last epochs are unknown. But epochs rise far more slowly

@@ -46,6 +46,10 @@ pub async fn run(dir: &Path) -> Result<()> {
         report.want("open files", open_files(worker, machine.settings.sandboxes_per_host));
         report.want("root", root());
     }
+    if first(Role::Control).is_some() {
+        let compiler = bytecode::check_compiler(model::Runtime::Python);
+        report.want("bytecode", compiler.map(|()| "Python code is compiled at upload".to_owned()));
+    }
     report.want("other machines", other_machines(&machine).await);
     ensure!(report.problems == 0, "{} problem(s) would keep nodes from running here", report.problems);
     Ok(())

@@ -77,7 +77,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
         within_quota(account.functions.len(), limits::MAX_FUNCTIONS, "functions")?;
         created(describe(&version, named.arn()))
     };
-    upload::store_and_edit([zip].into_iter().chain(merged), &named.caller, edit).await
+    upload::store_and_edit([zip].into_iter().chain(merged), &named.caller, Some(&named.name), edit).await
 }
 
 async fn read(named: Named) -> Reply {
@@ -135,17 +135,13 @@ struct Configure {
 async fn configure(named: Named, Body(mut request): Body<Configure>) -> Reply {
     let named = named.unqualified()?;
     let merged = request.settings.prepare(&named.caller).await?;
-    let edit = |function: &mut Function| {
+    let edit = |account: &mut Account| {
+        let function = named.function_in(account)?;
         check_revision_id(&request.revision_id, &function.latest.revision_id)?;
         request.settings.apply(revise(function))?;
         Ok(Json(describe(&function.latest, named.arn())))
     };
-    match merged {
-        Some(zip) => {
-            upload::store_and_edit([zip], &named.caller, |account| edit(named.function_in(account)?)).await
-        }
-        None => named.edit(edit).await,
-    }
+    upload::store_and_edit(merged, &named.caller, Some(&named.name), edit).await
 }
 
 #[derive(Deserialize)]
@@ -181,7 +177,7 @@ async fn update_code(named: Named, body: axum::body::Body) -> Reply {
     if request.dry_run {
         return edit(&mut Account::clone(&*named.caller.account().await?));
     }
-    upload::store_and_edit([zip], &named.caller, edit).await
+    upload::store_and_edit([zip], &named.caller, Some(&named.name), edit).await
 }
 
 async fn delete(named: Named) -> Result<StatusCode> {

@@ -93,7 +93,7 @@ async fn publish(caller: Caller, Path(layer): Path<String>, body: axum::body::Bo
         }
         created(describe(&caller, name, number, &version))
     };
-    upload::store_and_edit([zip], &caller, edit).await
+    upload::store_and_edit([zip], &caller, None, edit).await
 }
 
 async fn read(caller: Caller, Path((layer, number)): Path<(String, u32)>) -> Reply {

@@ -1,9 +1,12 @@
 //! Requests that carry a zip. Parsing and inflating them takes seconds, so it is done on other threads,
 //! a few at a time and one for each tenant.
 
+use std::sync::Arc;
+
 use axum::body::Body;
 use base64::prelude::*;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use model::{Account, Code, Tenant, limits};
 use package::Package;
 use serde::Deserialize;
@@ -11,6 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::caller::Caller;
+use crate::compile::{attach, compile_latest};
 use crate::error::{Error, Result, unavailable};
 use crate::quotas::Quotas;
 use crate::request;
@@ -107,37 +111,52 @@ impl Zip {
     fn new(tenant: &Tenant, bytes: Bytes) -> Self {
         Self { code: store::parcel::describe(tenant, &bytes), bytes }
     }
-
-    async fn store(self, caller: &Caller) -> Result<()> {
-        caller.control.code.put(self.code, self.bytes).await.map_err(|cause| {
-            unavailable("The code could not be stored and nothing was changed; retry later", &cause)
-        })
-    }
 }
 
 /// Stores the zips and then makes the edit that refers to them. The edit is rehearsed first, so that a
-/// request that must fail stores nothing.
+/// request that must fail stores nothing. If it changes a `function`, that is given its bytecode.
 pub async fn store_and_edit<T>(
     zips: impl IntoIterator<Item = Zip>,
     caller: &Caller,
+    function: Option<&str>,
     edit: impl Fn(&mut Account) -> Result<T>,
 ) -> Result<T> {
-    let zips: Vec<_> = zips.into_iter().collect();
-    let uploads: Vec<_> = zips.iter().map(|zip| zip.code).collect();
+    let zips: Vec<_> = zips.into_iter().map(|zip| (zip.code, zip.bytes)).collect();
+    let mut uploads: Vec<_> = zips.iter().map(|(code, _)| *code).collect();
     let rehearsed = caller.plan(&*caller.control.catalog().await?, &uploads, &edit)?.account;
-    caller.control.quotas.check_disks(&rehearsed, &uploads)?;
-    let store_and_save = async {
-        for zip in zips {
-            zip.store(caller).await?;
+    if !uploads.is_empty() {
+        caller.control.quotas.check_disks(&rehearsed, &uploads)?;
+    }
+    let compile = OptionFuture::from(function.map(|name| compile_latest(caller, &rehearsed, name, &zips)));
+    let (stored, compiled) = tokio::join!(store_all(caller, &zips), compile);
+    let compiled = compiled.unwrap_or_default();
+    let edit_and_attach = |account: &mut Account| {
+        let answer = edit(account)?;
+        if let Some(function) = function.and_then(|name| account.functions.get_mut(name)) {
+            attach(Arc::make_mut(function), &compiled);
         }
-        caller.save(&uploads, edit).await
+        Ok(answer)
     };
-    let saved = store_and_save.await;
-    if saved.is_err() {
+    let saved = async {
+        stored?;
+        caller.save(&uploads, edit_and_attach).await
+    }
+    .await;
+    uploads.extend(compiled.iter().filter_map(|compiled| compiled.zip));
+    if saved.is_err() && !uploads.is_empty() {
         // The zips may be on disk all the same, so they count as the tenant's unused code. If that fails too, the cause has
         // been logged, and the caller is told of the first failure.
         _ = Caller::for_operator(&caller.control, caller.id).save(&uploads, |_| Ok(())).await;
     }
     caller.end_upload().await;
     caller.confirm(saved?).await
+}
+
+async fn store_all(caller: &Caller, zips: &[(Code, Bytes)]) -> Result<()> {
+    for (code, zip) in zips {
+        caller.control.code.put(*code, zip.clone()).await.map_err(|cause| {
+            unavailable("The code could not be stored and nothing was changed; retry later", &cause)
+        })?;
+    }
+    Ok(())
 }

@@ -50,9 +50,9 @@ pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc
     let latest =
         Version { snap_start: function.latest.snap_start_on_publish, ..Version::clone(&function.latest) };
     if let Some(newest) = function.published.get(&function.last_published) {
-        let Version { id, number, revision_id, modified_unix_ms, .. } = Version::clone(newest);
-        // It may also have been changed and changed back, which leaves only these four fields different.
-        let renamed = Version { id, number, revision_id, modified_unix_ms, ..latest.clone() };
+        let Version { id, number, revision_id, modified_unix_ms, compiled, .. } = Version::clone(newest);
+        // It may also have been changed and changed back, which leaves only these fields different.
+        let renamed = Version { id, number, revision_id, modified_unix_ms, compiled, ..latest.clone() };
         if latest.modified_unix_ms == modified_unix_ms || renamed == **newest {
             return Ok(newest.clone());
         }

@@ -74,27 +74,32 @@ impl CodeUpkeep<'_> {
             // An old catalog is good enough to repair by. It can't show that a zip is unused, or that none is missing.
             let newest = self.mirror.catch_up().await;
             let is_current = self.succeeded("collect_code", newest.context("reading the catalog").map(drop));
-            let used: HashSet<_> =
-                self.mirror.catalog().accounts.values().flat_map(|account| account.zips()).collect();
+            let catalog = self.mirror.catalog();
+            let uploads: HashSet<_> = catalog.accounts.values().flat_map(|account| account.zips()).collect();
+            let compiled = catalog.accounts.values().flat_map(|account| account.compiled_zips());
+            let used: HashSet<_> = compiled.chain(uploads.iter().copied()).collect();
+            drop(catalog);
 
-            let is_repaired = self.repair_all(session, &used, &mut verified).await && is_current;
+            let is_repaired = self.repair_all(session, (&used, &uploads), &mut verified).await && is_current;
             is_whole.set(u8::from(is_repaired));
             let is_collected = is_current && self.collect(session, &used, &mut garbage).await;
             sleep(if is_repaired && is_collected { interval } else { RETRY_DELAY }).await;
         }
     }
 
-    /// Returns whether the server now has a good copy of every zip in use.
+    /// Returns whether the server now has a good copy of every zip in use. A zip that is not among the `uploads` only
+    /// adds bytecode to one of them, so a failure to repair it is no fault, and the next scrub tries again.
     async fn repair_all(
         &self,
         session: &Session,
-        used: &HashSet<Code>,
+        (used, uploads): (&HashSet<Code>, &HashSet<Code>),
         verified: &mut HashSet<Code>,
     ) -> bool {
         verified.retain(|code| used.contains(code));
         let unverified: Vec<_> = used.difference(verified).copied().collect();
         let repair = |code| async move {
-            self.succeeded("repair_code", self.repair(session, code).await).then_some(code)
+            let repaired = self.repair(session, code).await;
+            (!uploads.contains(&code) || self.succeeded("repair_code", repaired)).then_some(code)
         };
         let repairs = stream::iter(unverified).map(repair).buffer_unordered(MAX_CONCURRENT_REPAIRS);
         verified.extend(repairs.collect::<Vec<_>>().await.into_iter().flatten());

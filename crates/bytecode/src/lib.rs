@@ -1,0 +1,150 @@
+//! Adds Python's bytecode to a tenant's zip. `journal/bytecode.md` says why this is done at upload.
+//!
+//! A sandbox's code is read-only, so Python can't cache what it compiles there, and would compile every module
+//! at every start. The result is a second zip: the upload's files, and a `__pycache__/NAME.TAG.pyc` for each source
+//! that compiles. All calls here block.
+
+mod compiler;
+
+use std::io::{Cursor, Write};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use compiler::Compiler;
+use model::{Runtime, limits};
+use package::{File, Package};
+use zip::ZipWriter;
+use zip::write::SimpleFileOptions;
+
+/// Less source than this compiles in about a millisecond, which isn't worth a second zip.
+const MIN_SOURCE_BYTES: u64 = 4096;
+/// Starting a compiler costs about as much as compiling a tenth of this.
+const SOURCE_BYTES_PER_COMPILER: u64 = 1 << 20;
+const MAX_SOURCE_FILE_BYTES: u64 = 8 << 20;
+/// The bytecode may be this many times the size of the upload, both zipped. Pure Python needs about two.
+const MAX_GROWTH: u64 = 3;
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// Where Python finds a function's code. For a layer, it corrects the path in the bytecode as it imports it.
+const CODE_FOLDER: &str = "/var/task";
+
+/// The work of compiling one zip.
+pub struct Job {
+    package: Package,
+    runtime: Runtime,
+    /// How many zipped bytes of bytecode may be added.
+    max_bytes: u64,
+}
+
+pub struct Output {
+    /// The upload with its bytecode. `None` if there is no bytecode worth adding.
+    pub zip: Option<Bytes>,
+    /// The deadline passed before every source had been tried.
+    pub timed_out: bool,
+}
+
+/// What a job's threads share.
+#[derive(Default)]
+struct Progress {
+    next_source: AtomicUsize,
+    zipped_bytes: AtomicU64,
+}
+
+/// Fails if this machine can't run a confined compiler for the runtime.
+pub fn check_compiler(runtime: Runtime) -> Result<()> {
+    Compiler::start(runtime, START_TIMEOUT).map(drop)
+}
+
+/// About the largest zip that compiling an upload of this size can give.
+pub fn max_output_bytes(upload_bytes: u64) -> u64 {
+    upload_bytes + limits::ZIP_BYTES.min(upload_bytes * MAX_GROWTH)
+}
+
+impl Job {
+    pub fn new(zip: Bytes, runtime: Runtime) -> Result<Self> {
+        let max_bytes = max_output_bytes(zip.len() as u64) - zip.len() as u64;
+        Ok(Self { package: Package::open(zip)?, runtime, max_bytes })
+    }
+
+    /// How many compilers the job can keep busy. It is zero if the job has nothing to do.
+    pub fn useful_compilers(&self) -> usize {
+        match self.sources().iter().map(|source| source.bytes()).sum() {
+            ..MIN_SOURCE_BYTES => 0,
+            bytes => bytes.div_ceil(SOURCE_BYTES_PER_COMPILER) as usize,
+        }
+    }
+
+    /// Runs this many compilers, at the lowest priority. A source that can't be compiled is left without bytecode.
+    /// An error means that a compiler could not be started, which says nothing about the zip.
+    pub fn run(&self, compilers: usize, deadline: Instant) -> Result<Output> {
+        let (sources, progress) = (self.sources(), Progress::default());
+        let parts: Result<Vec<Bytes>> = thread::scope(|scope| {
+            let start = |_| scope.spawn(|| self.compile_some(&sources, &progress, deadline));
+            let threads: Vec<_> = (0..compilers).map(start).collect();
+            threads.into_iter().map(|thread| thread.join().expect("compiling does not panic")).collect()
+        });
+        let timed_out = Instant::now() >= deadline;
+        // A compiler that produced nothing leaves an empty zip, which does not open.
+        let parts: Vec<_> = parts?.into_iter().flat_map(Package::open).collect();
+        if parts.is_empty() {
+            return Ok(Output { zip: None, timed_out });
+        }
+        // Our files replace any of the same name that the upload has. Those were made for other file times.
+        let zip = self.package.with_bytecode(&parts);
+        let zip = zip.inspect_err(|error| tracing::info!("the bytecode does not fit in the zip: {error}"));
+        Ok(Output { zip: zip.ok(), timed_out })
+    }
+
+    fn sources(&self) -> Vec<&File> {
+        let is_source = |file: &&File| file.path().extension().is_some_and(|extension| extension == "py");
+        self.package.files().filter(is_source).filter(|file| file.bytes() <= MAX_SOURCE_FILE_BYTES).collect()
+    }
+
+    /// Takes sources until none is left or a bound is reached, and returns a zip of their bytecode.
+    fn compile_some(&self, sources: &[&File], progress: &Progress, deadline: Instant) -> Result<Bytes> {
+        // On Linux this affects only the calling thread, and the processes that it starts.
+        _ = rustix::process::setpriority_process(None, 19);
+        let (mut part, mut idle) = (ZipWriter::new(Cursor::new(Vec::new())), None);
+        let zipped = |part: &ZipWriter<Cursor<Vec<u8>>>| part.get_ref().map_or(0, Cursor::position);
+        while let Some(source) = sources.get(progress.next_source.fetch_add(1, Relaxed))
+            && let Some(time_left) = deadline.checked_duration_since(Instant::now())
+        {
+            let mut compiler =
+                idle.take().map_or_else(|| Compiler::start(self.runtime, START_TIMEOUT), Ok)?;
+            let path = Path::new(CODE_FOLDER).join(source.path());
+            // A source may crash or hang its compiler. The next one then gets a new compiler.
+            let Ok(pyc) = compiler.compile(&path.to_string_lossy(), &self.package.read(source)?, time_left)
+            else {
+                continue;
+            };
+            if let Some(pyc) = pyc {
+                let before = zipped(&part);
+                part.start_file(pyc_path(source.path(), &compiler.cache_tag), SimpleFileOptions::DEFAULT)?;
+                part.write_all(&pyc)?;
+                part.flush()?;
+                let added = zipped(&part) - before;
+                if progress.zipped_bytes.fetch_add(added, Relaxed) + added > self.max_bytes {
+                    part.abort_file()?;
+                    break;
+                }
+            }
+            idle = Some(compiler);
+        }
+        let part = part.finish()?;
+        let length = part.position() as usize;
+        Ok(Bytes::from(part.into_inner()).slice(..length))
+    }
+}
+
+/// Where Python looks for a source's bytecode.
+fn pyc_path(source: &Path, cache_tag: &str) -> String {
+    let stem = source.file_stem().unwrap_or_default().to_string_lossy();
+    let folder = source.with_file_name("__pycache__");
+    format!("{}/{stem}.{cache_tag}.pyc", folder.display())
+}
+
+#[cfg(test)]
+mod tests;

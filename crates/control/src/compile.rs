@@ -1,0 +1,212 @@
+//! Gives Python versions their bytecode. `journal/bytecode.md` compares the places where this could be done.
+//!
+//! A change that brings new code waits a short time for it to be compiled, so that no worker has to start without
+//! bytecode. A background task compiles whatever was left: zips that took too long, that came when this node was
+//! busy, or that were restored from a backup. No failure here fails a tenant's call.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytecode::Job;
+use bytes::Bytes;
+use model::{Account, Code, Compiled, Function, Runtime, TenantId, Version};
+use rand::seq::{IteratorRandom, SliceRandom};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout, timeout_at};
+
+use crate::Control;
+use crate::caller::Caller;
+
+/// A smaller zip holds about a millisecond of compiling at most. Leaving it alone keeps small deploys quick.
+const MIN_ZIP_BYTES: u64 = 2048;
+/// Processes on one node. Each may take a core, at the lowest priority, and 512 MiB.
+const MAX_COMPILERS: usize = 8;
+const MAX_COMPILERS_PER_ZIP: usize = 4;
+/// How long a tenant's call waits for a free compiler.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it waits for compiling, and how much longer for the result to be stored.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(60);
+const BACKGROUND_INTERVAL: Duration = Duration::from_secs(5);
+/// A function's versions may all share one zip, and a transaction in etcd holds a limited number of records.
+const MAX_VERSIONS_PER_CHANGE: usize = 32;
+
+/// The right to run compiler processes on this node.
+pub struct CompilerSlots(Arc<Semaphore>);
+
+impl Default for CompilerSlots {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_COMPILERS)))
+    }
+}
+
+impl CompilerSlots {
+    /// Waits briefly for one slot. It takes more only while half of all slots stay free for other tenants.
+    async fn take(&self, wanted: usize) -> Result<OwnedSemaphorePermit> {
+        let first = timeout(QUEUE_TIMEOUT, self.0.clone().acquire_owned());
+        let mut slots = first.await.context("every compiler is busy")??;
+        while slots.num_permits() < wanted.min(MAX_COMPILERS_PER_ZIP)
+            && self.0.available_permits() > MAX_COMPILERS / 2
+            && let Ok(another) = self.0.clone().try_acquire_owned()
+        {
+            slots.merge(another);
+        }
+        Ok(slots)
+    }
+}
+
+/// An upload that has yet to be compiled.
+#[derive(Clone, Copy)]
+struct Pending {
+    upload: Code,
+    runtime: Runtime,
+}
+
+/// When to stop compiling, and what becomes of the work done by then.
+#[derive(Clone, Copy)]
+enum Deadline {
+    LeaveToBackground(Instant),
+    KeepPartial(Instant),
+}
+
+/// Compiles and stores what a function's `$LATEST` lacks in `account`. `at_hand` has zips that need no fetching.
+pub async fn compile_latest(
+    caller: &Caller,
+    account: &Account,
+    function: &str,
+    at_hand: &[(Code, Bytes)],
+) -> Vec<Compiled> {
+    let mut results = Vec::new();
+    let end = Instant::now() + CALL_TIMEOUT;
+    let uploads: Vec<_> = pending_in(&account.functions[function].latest).collect();
+    for pending in uploads {
+        caller.begin_upload().await;
+        let zip = at_hand.iter().find(|(code, _)| *code == pending.upload).map(|(_, zip)| zip.clone());
+        let compile = compile(&caller.control, account, pending, zip, Deadline::LeaveToBackground(end));
+        match timeout_at((end + STORE_TIMEOUT).into(), compile).await.context("the store is slow").flatten() {
+            Ok(compiled) => results.push(compiled),
+            Err(error) => tracing::info!("code is left to be compiled in the background: {error:#}"),
+        }
+    }
+    results
+}
+
+/// Adds the results to the versions that lack them, newest first, and drops those for code that a version no longer has.
+pub fn attach(function: &mut Function, results: &[Compiled]) {
+    let outdated = std::iter::once(&mut function.latest).chain(function.published.values_mut().rev());
+    let outdated = outdated.filter_map(|version| {
+        let known = || version.compiled.iter().chain(results);
+        let find = |upload| known().find(|compiled| compiled.is_of(upload, version.runtime)).copied();
+        let wanted: Vec<_> = version.uploads().filter_map(find).collect();
+        (wanted != version.compiled).then_some((version, wanted))
+    });
+    for (version, wanted) in outdated.take(MAX_VERSIONS_PER_CHANGE) {
+        Arc::make_mut(version).compiled = wanted;
+    }
+}
+
+/// Runs until it is dropped. Each round compiles one zip of each tenant that has any waiting, one at a time.
+pub async fn compile_in_background(control: Arc<Control>) {
+    loop {
+        let catalog = control.mirror.catalog();
+        let waiting = catalog.accounts.iter().filter(|(_, account)| all_pending(account).next().is_some());
+        let mut tenants: Vec<_> = waiting.map(|(tenant, _)| *tenant).collect();
+        drop(catalog);
+        metrics::gauge!("lanternfish_tenants_awaiting_bytecode").set(tenants.len() as f64);
+        // The order is random so that control nodes seldom compile the same zip.
+        tenants.shuffle(&mut rand::rng());
+        let mut made_progress = false;
+        for tenant in tenants {
+            match compile_one_of(&control, tenant).await {
+                Ok(is_compiled) => made_progress |= is_compiled,
+                Err(error) => tracing::warn!(%tenant, "can't compile code: {error:#}"),
+            }
+        }
+        if !made_progress {
+            sleep(BACKGROUND_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns false if the tenant has nothing that can be compiled now.
+async fn compile_one_of(control: &Arc<Control>, tenant: TenantId) -> Result<bool> {
+    let Some(account) = control.mirror.catalog().accounts.get(&tenant).cloned() else { return Ok(false) };
+    let chosen = all_pending(&account).choose(&mut rand::rng());
+    let Some((name, pending)) = chosen.filter(|(_, pending)| {
+        account.tenant.usage.has_spare_changes(wire::unix_ms())
+            && (find_result(&account, *pending).is_some() || has_room(control, &account, *pending))
+    }) else {
+        return Ok(false);
+    };
+    // A node without this Python would otherwise fetch every waiting zip in every round.
+    spawn_blocking(move || bytecode::check_compiler(pending.runtime)).await??;
+    let deadline = Deadline::KeepPartial(Instant::now() + BACKGROUND_TIMEOUT);
+    let compiled = compile(control, &account, pending, None, deadline).await?;
+    let edit = |account: &mut Account| {
+        account.functions.get_mut(name).into_iter().for_each(|it| attach(Arc::make_mut(it), &[compiled]));
+        Ok(())
+    };
+    let saved = Caller::for_operator(control, tenant).save(compiled.zip.as_slice(), edit).await;
+    saved.ok().context("the result could not be saved")?;
+    control.mirror.catch_up().await?;
+    Ok(true)
+}
+
+/// Reuses the result that another version has, or else compiles the upload and stores the new zip.
+async fn compile(
+    control: &Control,
+    account: &Account,
+    pending: Pending,
+    zip: Option<Bytes>,
+    deadline: Deadline,
+) -> Result<Compiled> {
+    if let Some(compiled) = find_result(account, pending) {
+        return Ok(compiled);
+    }
+    ensure!(has_room(control, account, pending), "the account has no room for bytecode");
+    let Pending { upload, runtime } = pending;
+    let zip = if let Some(zip) = zip { zip } else { control.code.get(upload).await? };
+    let job = spawn_blocking(move || Job::new(zip, runtime)).await??;
+    let without_bytecode = Compiled { upload: upload.hash, runtime, zip: None };
+    if job.useful_compilers() == 0 {
+        return Ok(without_bytecode);
+    }
+    let slots = control.compilers.take(job.useful_compilers()).await?;
+    let (tenant, began) = (account.tenant.clone(), Instant::now());
+    let run = move || {
+        let (Deadline::LeaveToBackground(end) | Deadline::KeepPartial(end)) = deadline;
+        let output = job.run(slots.num_permits(), end)?;
+        ensure!(!output.timed_out || matches!(deadline, Deadline::KeepPartial(_)), "it takes too long");
+        Ok(output.zip.map(|zip| (store::parcel::describe(&tenant, &zip), zip)))
+    };
+    let output = spawn_blocking(run).await?;
+    metrics::histogram!("lanternfish_bytecode_compile_seconds").record(began.elapsed());
+    let Some((code, zip)) = output? else { return Ok(without_bytecode) };
+    control.code.put(code, zip).await?;
+    Ok(Compiled { zip: Some(code), ..without_bytecode })
+}
+
+fn has_room(control: &Control, account: &Account, pending: Pending) -> bool {
+    control.quotas.has_room_for_compiled(account, bytecode::max_output_bytes(pending.upload.zip_bytes))
+}
+
+fn find_result(account: &Account, Pending { upload, runtime }: Pending) -> Option<Compiled> {
+    account.versions().flat_map(|version| &version.compiled).find(|it| it.is_of(upload, runtime)).copied()
+}
+
+fn pending_in(version: &Version) -> impl Iterator<Item = Pending> {
+    let is_pending = |upload: &Code| {
+        version.runtime == Runtime::Python
+            && upload.zip_bytes >= MIN_ZIP_BYTES
+            && version.compiled_from(*upload).is_none()
+    };
+    version.uploads().filter(is_pending).map(|upload| Pending { upload, runtime: version.runtime })
+}
+
+/// Each with the name of its function.
+fn all_pending(account: &Account) -> impl Iterator<Item = (&str, Pending)> {
+    account.versions().flat_map(|version| pending_in(version).map(|it| (version.function_name.as_str(), it)))
+}
