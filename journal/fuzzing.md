@@ -19,5 +19,9 @@ Near the end of the work all seven ran again, on 8c5ea26, with `fuzz/run 600`. T
 with tests, so they got through fewer inputs, from 1.8 million (`runtime_api`) to 46 million (`reply`). None found
 anything.
 
-So there are no findings to keep as tests. That is less than it sounds: inputs were at most 4 KiB, so the limits on
+None of those targets asked whether a *changed* request could still pass, and [several could](signed-requests.md). The target
+`same_meaning` now asserts that two requests which verify under one signature mean the same. With the fix in place it ran for two minutes
+(1.6 million inputs, 1,906 edges), beside `signature`, `route` and `url`, and none of the four found anything.
+
+So the fuzzers have no findings to keep as tests. That is less than it sounds: inputs were at most 4 KiB, so the limits on
 sizes are left to ordinary tests, and the front-end's HTTP is parsed by hyper, which we did not fuzz.

@@ -43,6 +43,10 @@ means the same: the same route, service, target and options, and the same reques
 50,000 seeded cases, and `fuzz/run 600 same_meaning` lets libFuzzer choose them. `tests/test_signatures.py` makes each
 change in the table against a real cluster, and all of those tests failed on 95a3f4f.
 
+To see that the property test can fail, we undid four rules, one at a time: normalizing headers, forwarding the canonical query,
+refusing unsigned headers, and refusing a signed header that is missing. It failed each time. The fuzzer found nothing in 1.6 million
+inputs (two minutes on one core of a busy 32-core machine).
+
 ## What a signature still does not cover
 
 - Trace headers, which no SDK signs.
