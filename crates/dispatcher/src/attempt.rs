@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use model::{Answer, Cause, Event, FunctionId, Invocation, InvokeError, Pass, Target};
-use store::nats::events::{Failure, Progress, Slot};
+use store::nats::events::{BacklogLimits, Failure, Progress, Slot};
 use tokio::time::{sleep, timeout};
 use wire::unix_ms;
 
@@ -75,7 +75,9 @@ impl Attempt<'_> {
             return self.give_up(self.progress.clone(), cause, &terms, None).await;
         }
         let has_destination = terms.policy.on_success.is_some() || terms.policy.on_failure.is_some();
-        if has_destination && self.desk.ledger.borrow().records.should_delay(&self.event, self.record_quota())
+        let (limits, shard_weight) = self.backlog();
+        if has_destination
+            && self.desk.ledger.borrow().records.should_delay(&self.event, limits, shard_weight)
         {
             return count("throttled", End::Throttled);
         }
@@ -157,7 +159,8 @@ impl Attempt<'_> {
         let Some(mut record) = report.for_destination(&self.event, &terms.policy, region) else {
             return true;
         };
-        if !self.desk.ledger.borrow_mut().records.reserve(&record, self.record_quota()) {
+        let (limits, shard_weight) = self.backlog();
+        if !self.desk.ledger.borrow_mut().records.reserve(&record, limits, shard_weight) {
             metrics::counter!("lanternfish_destination_records_refused_total").increment(1);
             return false;
         }
@@ -178,8 +181,9 @@ impl Attempt<'_> {
         }
     }
 
-    fn record_quota(&self) -> u64 {
-        self.desk.services.config.settings.event_backlog_mb << 20
+    /// The limits on backlogs, and the weight of all that this shard holds.
+    fn backlog(&self) -> (BacklogLimits, u64) {
+        (BacklogLimits::new(&self.desk.services.config.settings), self.desk.ledger.borrow().weight())
     }
 
     fn save(&self, new: Progress) {

@@ -2,11 +2,13 @@
 //!
 //! Records count toward the backlog at which front-ends refuse a tenant's events. That alone does not bound
 //! them, because a tiny event that was admitted can produce a large record. So a tenant's records may take at most
-//! one quota of their own. Were they to share one with the events, a full queue could never drain.
+//! one quota of their own. Were they to share one with the events, a full queue could never drain. As for events, the
+//! quota shrinks when the shard fills up.
 
 use std::collections::{HashMap, HashSet};
 
 use model::{Event, RequestId, TenantId};
+use store::nats::events::BacklogLimits;
 
 #[derive(Default)]
 pub struct RecordQuota {
@@ -19,15 +21,16 @@ pub struct RecordQuota {
 impl RecordQuota {
     /// Backpressure: whether an event should wait, rather than run and produce another record. The other half
     /// of the quota is for runs that are under way. Records never wait, since only running them makes room.
-    pub fn should_delay(&self, event: &Event, quota: u64) -> bool {
-        event.hops == 0 && self.used(event.target.tenant) > quota / 2
+    pub fn should_delay(&self, event: &Event, limits: BacklogLimits, shard_weight: u64) -> bool {
+        let used = self.used(event.target.tenant);
+        event.hops == 0 && used > 0 && limits.check(2 * used, 0, shard_weight + used).is_err()
     }
 
     /// Takes room for a record that is about to be stored, unless that would exceed the quota. A tenant may
     /// always have one record, however small the quota is.
-    pub fn reserve(&mut self, record: &Event, quota: u64) -> bool {
+    pub fn reserve(&mut self, record: &Event, limits: BacklogLimits, shard_weight: u64) -> bool {
         let used = self.used(record.target.tenant);
-        let fits = used == 0 || used + record.weight() <= quota;
+        let fits = used == 0 || limits.check(used, record.weight(), shard_weight).is_ok();
         if fits {
             self.stored(record);
             self.reserved.insert(record.id);
@@ -59,20 +62,38 @@ mod tests {
     use super::*;
     use crate::policy::tests::event;
 
+    fn limits() -> BacklogLimits {
+        BacklogLimits::new(&model::Settings { event_backlog_mb: 1, ..Default::default() })
+    }
+
+    fn record(bytes: usize) -> Event {
+        Event { hops: 1, payload: vec![0; bytes].into(), ..event() }
+    }
+
     #[test]
     fn a_record_counts_once_from_its_reservation_until_it_finishes() {
-        let [first, second, third] = [(); 3].map(|()| Event { hops: 1, ..event() });
-        let (mut records, quota) = (RecordQuota::default(), 2 * first.weight());
+        let [first, second, third] = [400_000; 3].map(record);
+        let mut records = RecordQuota::default();
 
-        assert!(records.reserve(&first, quota));
+        assert!(records.reserve(&first, limits(), 0));
         records.stored(&first);
-        assert!(!records.should_delay(&event(), quota));
-        assert!(records.reserve(&second, quota));
-        assert!(!records.reserve(&third, quota));
-        assert!(records.should_delay(&event(), quota));
-        assert!(!records.should_delay(&first, quota));
+        assert!(!records.should_delay(&event(), limits(), 0));
+        assert!(records.reserve(&second, limits(), 0));
+        assert!(!records.reserve(&third, limits(), 0));
+        assert!(records.should_delay(&event(), limits(), 0));
+        assert!(!records.should_delay(&first, limits(), 0));
 
         records.finished(first.target.tenant, first.weight());
-        assert!(records.reserve(&third, quota));
+        assert!(records.reserve(&third, limits(), 0));
+    }
+
+    #[test]
+    fn in_a_full_shard_a_tenant_has_one_record_at_a_time() {
+        let (mut records, full) = (RecordQuota::default(), u64::MAX / 4);
+
+        assert!(!records.should_delay(&event(), limits(), full));
+        assert!(records.reserve(&record(1), limits(), full));
+        assert!(records.should_delay(&event(), limits(), full));
+        assert!(!records.reserve(&record(1), limits(), full));
     }
 }
