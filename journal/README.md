@@ -11,6 +11,7 @@ gone from the tree; where it was built, its file names the commit.
 - [leases-ahead](leases-ahead.md): leases fetched before their invokes. Exact, and not worth it.
 - [moves](moves.md): moving a tenant or a host to another partition, under load.
 - [failover](failover.md): how overload deposed owners, and takeovers at full size.
+- [second-runs](second-runs.md): running an idempotent invoke again when its host is lost.
 
 **Speed**
 

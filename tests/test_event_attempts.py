@@ -220,10 +220,20 @@ class Firewall:
         for index in range(len(self.cluster.nodes(role))):
             with dial(self.cluster, role, index=index) as connection:
                 ports.append(str(connection.getpeername()[1]))
-        rule = f"meta skgid {self.GROUP} tcp dport {{ {','.join(ports)} }} drop"
-        chain = f"chain out {{ type filter hook output priority 0; {rule}; }}"
-        run("nft", "-f", "-", input=f"table inet cut {{\n{chain}\n}}\n")
-        if role == "etcd":  # Only what they send is dropped, so an open watch delivers until it is given up.
+        rules = f"""table inet cut {{
+            set dialled {{ type inet_service; elements = {{ {",".join(ports)} }}; }}
+            set dialling {{ type inet_service; flags dynamic; }}
+            chain out {{
+                type filter hook output priority 0
+                meta skgid {self.GROUP} tcp dport @dialled add @dialling {{ tcp sport }} drop
+                tcp sport @dialled tcp dport @dialling drop
+            }}
+        }}
+        """
+        run("nft", "-f", "-", input=rules)
+        if (
+            role == "etcd"
+        ):  # A watch goes on delivering until its connection has been seen, and is cut both ways.
             eventually(
                 lambda: self.cluster.metric("dispatcher", "lanternfish_etcd_reachable") == 2 - self.count
             )

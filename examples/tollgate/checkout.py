@@ -46,7 +46,7 @@ def sell(body, context):
 
 
 def charge(order_id, card, cents, context):
-    """The platform never runs an invoke twice, but a buyer may click twice: hence the idempotency key."""
+    """A buyer may click twice, and an invoke runs again if its host is lost: hence the idempotency key."""
     if "PAYMENTS_URL" not in os.environ:
         time.sleep(0.2)
         return card != "declined"

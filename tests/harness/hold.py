@@ -24,7 +24,8 @@ class Hold:
 
     def release(self):
         for file in self._files():
-            os.unlink(file)
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # Its sandbox has just died.
+                os.unlink(file)
 
     def _files(self):
         """One for each sandbox, however many processes it has."""

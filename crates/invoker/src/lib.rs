@@ -3,6 +3,7 @@
 //!
 //! [`lease::Call`] makes every decision. This crate gives it sockets and a clock.
 
+mod hedge;
 mod owners;
 mod tallies;
 mod workers;
@@ -38,9 +39,9 @@ impl Invoker {
         Self { owners, workers }
     }
 
-    /// Runs an invoke at most once, and answers within the function's timeout of `arrived`.
-    /// `timeout_hint` stands in for that timeout until the owner has spoken. Also returns how long after
-    /// `arrived` the invoke was last sent to a worker.
+    /// Runs an invoke at most once, unless its function has asked for a second run when a host is lost, and answers
+    /// within the function's timeout of `arrived`. `timeout_hint` stands in for that timeout until the owner has
+    /// spoken. Also returns how long after `arrived` the invoke was last sent to a worker.
     ///
     /// Dropping the future leaks nothing. A run that has begun goes on.
     pub fn invoke(
@@ -87,7 +88,7 @@ impl Invoker {
     ) -> (Result<Answer, InvokeError>, Duration) {
         let mut now = wire::now();
         let (call, mut step) = begin(now);
-        let arrived = call.arrived();
+        let (arrived, is_counted) = (call.arrived(), !call.is_second_run());
         let mut open = OpenCall { call, owners: &self.owners };
         let mut sent = now;
         // One timer for all steps: putting it off is nearly free, where setting another is not.
@@ -106,6 +107,12 @@ impl Invoker {
                     within(until - now, alarm.as_mut(), acquire).await.unwrap_or(CallEvent::TimeUp)
                 }
                 Step::Offer { until } => self.workers.at(grant().worker).offer(now, until).await,
+                // Boxed, so as not to enlarge the future of every other invoke.
+                Step::Send { budget, until } if open.call.may_run_twice() => {
+                    sent = now;
+                    Box::pin(self.send_hedged(&open.call, budget, until - now, target, pass, invocation))
+                        .await
+                }
                 Step::Send { budget, until } => {
                     sent = now;
                     let worker = self.workers.at(grant().worker);
@@ -113,7 +120,8 @@ impl Invoker {
                     within(until - now, alarm.as_mut(), run).await.unwrap_or_else(|| worker.why_no_answer())
                 }
                 Step::Finish(result) => {
-                    self.owners.tallies.borrow_mut().count(target, || Tally::of(&result, sent - arrived));
+                    let tally = || Tally::of(&result, sent - arrived).filter(|_| is_counted);
+                    self.owners.tallies.borrow_mut().count(target, tally);
                     return (result, sent - arrived);
                 }
             };

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use lease::message::*;
 use lease::time::WORKER_LINK_SILENCE;
-use lease::{CallEvent, Reach, Time};
+use lease::{CallEvent, Hedge, Reach, Time};
 use model::{Invocation, Outcome};
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, now};
@@ -55,14 +55,15 @@ impl Workers {
 
     fn dial(&self, address: SocketAddr) -> Rc<Worker> {
         let owners = self.owners.clone();
-        let (state, answered, doubted) = Default::default();
-        let worker = Rc::new(Worker { address, owners, state, answered, doubted });
+        let (state, answered, doubted, watched, silences) = Default::default();
+        let worker = Rc::new(Worker { address, owners, state, answered, doubted, watched, silences });
         let (linked, identity) = (worker.clone(), self.identity.clone());
         spawn_local(async move {
             let session = async |sender, receiver| linked.session(sender, receiver).await;
             wire::keep_linked(&identity, address, LIMITS, session).await
         });
         spawn_local(worker.clone().probe_while_doubted());
+        spawn_local(worker.clone().ping_while_watched());
         worker
     }
 }
@@ -74,6 +75,9 @@ pub struct Worker {
     /// The offer that was out has been accepted, or its link has broken.
     answered: Notify,
     doubted: Notify,
+    watched: Notify,
+    /// Tells of each ping that went unanswered. Its receivers are the runs that may be run again.
+    silences: watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -124,6 +128,31 @@ impl Worker {
             Sent { worker: self, ticket }
         };
         poll_fn(|context| sent.poll_ending(context)).await
+    }
+
+    /// Returns when the worker leaves a ping unanswered.
+    pub async fn falls_silent(&self) {
+        let mut silences = self.silences.subscribe();
+        self.watched.notify_one();
+        let _ = silences.changed().await;
+    }
+
+    /// All runs that wait in [`falls_silent`](Self::falls_silent) share these pings, and a busy link needs none.
+    async fn ping_while_watched(self: Rc<Self>) {
+        loop {
+            self.watched.notified().await;
+            while self.silences.receiver_count() > 0 {
+                let since = now();
+                sleep(Hedge::PING_INTERVAL).await;
+                let is_quiet = !self.state.borrow().reach.is_fresh(since);
+                if is_quiet
+                    && self.silences.receiver_count() > 0
+                    && self.offer(now(), now() + Hedge::PING_TIMEOUT).await == CallEvent::TimeUp
+                {
+                    self.silences.send_replace(());
+                }
+            }
+        }
     }
 
     /// A tenant must not be told that its function was too slow when it is the worker that has vanished.

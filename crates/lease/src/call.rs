@@ -1,9 +1,9 @@
 //! One invoke, from the caller's side: ask for a lease, make sure the worker is there, send, and go round
-//! again only on proof that nothing ran (rules 8 and 10).
+//! again only on proof that nothing ran (rules 8 and 10). A function can ask for one exception: see [`Hedge`](crate::Hedge).
 
 use std::time::Duration;
 
-use model::{Answer, Ending, InvokeError, Outcome, PartitionId, RequestId};
+use model::{Answer, Ending, InvokeError, Outcome, PartitionId, RequestId, VersionId};
 
 use crate::Time;
 use crate::message::*;
@@ -34,8 +34,7 @@ pub struct Call {
     partition: PartitionId,
     arrived: Time,
     timeout: Duration,
-    /// A queued event's timeout counts from when it is sent to a worker, and not from `arrived`.
-    is_event: bool,
+    kind: Kind,
     grant: Option<Grant>,
     sent: bool,
     was_admitted: bool,
@@ -44,6 +43,15 @@ pub struct Call {
     setbacks: u32,
     lapsed_offers: u32,
     shortfalls: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Kind {
+    Synchronous,
+    /// A queued event. Its timeout counts from when it is sent to a worker, and not from `arrived`.
+    Event,
+    /// The second run of a synchronous invoke, whose first was sent to this version.
+    SecondRun(VersionId),
 }
 
 /// What the caller does next. It ends in one [`CallEvent`], which is `TimeUp` if `until` comes first.
@@ -73,6 +81,8 @@ pub enum CallEvent {
     Ready,
     Refused(Refusal),
     Done(Outcome),
+    /// The invoke's second run ended like this, and the first is no longer waited for.
+    SecondRunDone(Outcome),
     /// The link to the worker broke.
     LinkLost,
     TimeUp,
@@ -92,7 +102,7 @@ impl Call {
             partition,
             arrived,
             timeout,
-            is_event: false,
+            kind: Kind::Synchronous,
             grant: None,
             sent: false,
             was_admitted: false,
@@ -114,14 +124,32 @@ impl Call {
         timeout: Duration,
         now: Time,
     ) -> (Self, Step) {
-        let call = Self { is_event: true, ..Self::begin(request_id, partition, now, timeout, now).0 };
+        let call = Self { kind: Kind::Event, ..Self::begin(request_id, partition, now, timeout, now).0 };
         let step = call.acquire(Duration::ZERO, now);
         (call, step)
+    }
+
+    /// Whether the run that is being sent must be followed with a [`Hedge`](crate::Hedge).
+    pub fn may_run_twice(&self) -> bool {
+        self.kind == Kind::Synchronous && self.grant.as_ref().is_some_and(|grant| grant.retry_on_host_loss)
+    }
+
+    /// Another call for the same invoke, with the same deadline, which needs a lease of its own. Its caller should
+    /// name the version by its number, in case an alias has moved.
+    pub fn second_run(&self, now: Time) -> (Self, Step) {
+        let first = self.grant.as_ref().expect("a second run follows a first");
+        let (call, step) = Self::begin(self.request_id, self.partition, self.arrived, self.timeout, now);
+        (Self { kind: Kind::SecondRun(first.lease.version), was_admitted: true, ..call }, step)
     }
 
     /// Afterwards, give [`take_unused`](Self::take_unused) back to the owner.
     pub fn handle(&mut self, event: CallEvent, now: Time) -> Step {
         match event {
+            // `$LATEST` has changed, or the function has stopped allowing second runs.
+            CallEvent::Granted(grant) if !self.accepts(&grant) => {
+                self.unused = Some(grant.lease);
+                Step::Finish(Err(InvokeError::NotFound))
+            }
             CallEvent::Granted(grant) => {
                 self.timeout = Duration::from_secs(grant.timeout_s.into());
                 (self.grant, self.was_admitted) = (Some(grant), true);
@@ -130,7 +158,7 @@ impl Call {
             }
             CallEvent::Ready if now < self.last_start() => {
                 self.sent = true;
-                if self.is_event {
+                if self.kind == Kind::Event {
                     return Step::Send {
                         budget: self.timeout,
                         until: now + self.timeout + EVENT_ANSWER_GRACE,
@@ -142,6 +170,10 @@ impl Call {
                 }
             }
             CallEvent::Done(outcome) => self.answer(outcome),
+            CallEvent::SecondRunDone(outcome) => {
+                self.give_back();
+                self.answer(outcome)
+            }
             CallEvent::LinkLost if self.sent => {
                 self.give_back();
                 self.answer(Outcome::unknown("Its worker was lost, or stopped answering"))
@@ -187,6 +219,10 @@ impl Call {
         self.partition
     }
 
+    pub fn is_second_run(&self) -> bool {
+        matches!(self.kind, Kind::SecondRun(_))
+    }
+
     pub fn arrived(&self) -> Time {
         self.arrived
     }
@@ -205,6 +241,13 @@ impl Call {
 
     pub fn take_unused(&mut self) -> Option<Lease> {
         self.unused.take()
+    }
+
+    fn accepts(&self, grant: &Grant) -> bool {
+        match self.kind {
+            Kind::SecondRun(version) => grant.lease.version == version && grant.retry_on_host_loss,
+            Kind::Synchronous | Kind::Event => true,
+        }
     }
 
     fn refused(&mut self, refusal: Refusal, now: Time) -> Step {
@@ -249,7 +292,11 @@ impl Call {
     }
 
     fn last_start(&self) -> Time {
-        if self.is_event { self.arrived + EVENT_START_TIMEOUT } else { self.before_deadline(SHORTEST_BUDGET) }
+        if self.kind == Kind::Event {
+            self.arrived + EVENT_START_TIMEOUT
+        } else {
+            self.before_deadline(SHORTEST_BUDGET)
+        }
     }
 
     fn before_deadline(&self, margin: Duration) -> Time {

@@ -6,6 +6,7 @@
 
 mod call;
 mod candidate;
+mod hedge;
 mod host;
 pub mod message;
 mod owner;
@@ -16,6 +17,7 @@ mod table;
 pub mod time;
 
 pub use call::{Call, CallEvent, Step};
+pub use hedge::{Hedge, HedgeEvent, HedgeStep};
 pub use host::{Host, HostEffect, Seating};
 pub use placement::{CallerId, Effect, Placement, PlacementConfig};
 pub use reach::{Reach, Warnings};

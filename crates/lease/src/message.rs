@@ -119,6 +119,8 @@ pub struct Grant {
     pub worker: SocketAddr,
     pub number: VersionNumber,
     pub timeout_s: u32,
+    /// The function allows a second run if this one's host is lost.
+    pub retry_on_host_loss: bool,
     /// What to start, if the seat does not hold a sandbox of this version.
     pub start: Option<Arc<Version>>,
 }

@@ -32,6 +32,14 @@ pub struct Function {
 }
 
 impl Function {
+    /// With the value `true`, it says that the function is idempotent, and that a synchronous invoke should
+    /// run once more if its host is lost.
+    pub const RETRY_ON_HOST_LOSS_TAG: &str = "lanternfish:retry-on-host-loss";
+
+    pub fn retries_on_host_loss(&self) -> bool {
+        self.tags.get(Self::RETRY_ON_HOST_LOSS_TAG).is_some_and(|value| value == "true")
+    }
+
     /// The version that an invoke should run. `dice` picks a side of a weighted alias.
     pub fn resolve(&self, qualifier: &Qualifier, dice: u32) -> Option<&Arc<Version>> {
         match qualifier {

@@ -164,6 +164,14 @@ pub const CLAUSES: &[Clause] = &[
     clause("no-5xx-once-sent", "nobody_is_charged_twice", "lease/src/call.rs",
         r#"«self.answer(Outcome::unknown("Its worker was lost, or stopped answering"))»"#,
         "Step::Finish(Err(InvokeError::Unavailable))"),
+    clause("second-run-only-if-asked", "nobody_is_charged_twice", "lease/src/owner/grant.rs",
+        "«wish.function.retries_on_host_loss()»", "true"),
+    clause("second-run-of-the-same-version", "a_second_run_never_runs_another", "lease/src/call.rs",
+        "«grant.lease.version == version»", "true"),
+    clause("no-third-run", "there_is_no_third_run", "lease/src/call.rs",
+        "«self.kind == Kind::Synchronous» && self.grant", "true"),
+    clause("refusal-waits-for-second-run", "a_late_refusal_of_the_first_run", "lease/src/hedge.rs",
+        "if «self.second == Second::NotStarted»", "true"),
 
     // Rule 9: a change is acknowledged when the owner has it.
     clause("acknowledge-only-when-alone", "nothing_is_acknowledged_while", "lease/src/owner/mod.rs",

@@ -10,6 +10,7 @@ use http::Method;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
+use super::host_loss::set_retry;
 use super::lambda::{self, Alias, Configuration, FUNCTIONS, ROLE, UrlConfig, if_found};
 use super::pack;
 use super::project::{Access, PROJECT_FILE, Project};
@@ -71,7 +72,14 @@ impl Deploy {
             progress.suspend(|| eprintln!("Closed {url}, as {PROJECT_FILE} has no `url`."));
         }
         progress.finish_and_clear();
+        // Second runs stop before the alias moves and start after it, as only one side may be idempotent.
+        if !project.retry_on_host_loss && set_retry(&api, name, false).await? {
+            note!("Turned `retry_on_host_loss` off, as {PROJECT_FILE} does not set it.");
+        }
         let moved = Alias::point(&api, name, alias, &published.version, self.canary).await?;
+        if project.retry_on_host_loss {
+            set_retry(&api, name, true).await?;
+        }
         let url = match project.url {
             Some(access) => Some(open_url(&api, name, alias, access).await?),
             None => None,

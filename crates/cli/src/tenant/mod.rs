@@ -2,6 +2,7 @@
 
 mod deploy;
 mod events;
+mod host_loss;
 mod init;
 mod invoke;
 mod lambda;

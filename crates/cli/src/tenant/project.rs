@@ -23,6 +23,8 @@ pub struct Project {
     pub memory_mb: u32,
     pub url: Option<Access>,
     #[serde(default)]
+    pub retry_on_host_loss: bool,
+    #[serde(default)]
     pub layers: Vec<String>,
     #[serde(default)]
     pub environment: BTreeMap<String, String>,

@@ -56,6 +56,9 @@ pub fn add<'a>(
         if key.is_empty() || key.starts_with("aws:") {
             return Err(Error::invalid("A tag's key must not be empty or start with 'aws:'"));
         }
+        if key == Function::RETRY_ON_HOST_LOSS_TAG && value != "true" && value != "false" {
+            return Err(Error::invalid(format!("The tag {key} must be 'true' or 'false'")));
+        }
         function
             .tags
             .insert(no_longer_than("tags.key", key, 128)?, no_longer_than("tags.value", value, 256)?);

@@ -92,6 +92,7 @@ impl Owner {
         let (id, cold) = self.choose(&wish, spread, caller, acquire.dice, turn).map_err(Setback::Denied)?;
 
         let Wish { version, claim, .. } = wish;
+        let retry_on_host_loss = wish.function.retries_on_host_loss();
         let life = version.timeout() + LEASE_SLACK;
         let member = &self.members[id.member()];
         let (Some(incarnation), Some(worker)) = (member.reported, member.worker) else {
@@ -109,7 +110,14 @@ impl Owner {
             end: member.clock.at_least(turn.now) + life,
         };
         let start = cold.then(|| version.clone());
-        let grant = Grant { lease, worker, number: version.number, timeout_s: version.timeout_s, start };
+        let grant = Grant {
+            lease,
+            worker,
+            number: version.number,
+            timeout_s: version.timeout_s,
+            retry_on_host_loss,
+            start,
+        };
 
         let over_by = turn.now + surely_over(life);
         let run =

@@ -104,7 +104,9 @@ impl Judge {
     pub(super) fn withdraw(&mut self, call: CallId, now: Time) {
         let record = self.call(call);
         let may_run_on = match &record.answer {
-            Some(Ok(answer)) => answer.outcome.ending == Ending::PlatformError,
+            Some(Ok(answer)) => {
+                answer.outcome.ending == Ending::PlatformError || !record.second_runs.is_empty()
+            }
             Some(Err(_)) => false,
             None => true,
         };

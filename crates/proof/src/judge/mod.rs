@@ -3,6 +3,7 @@
 
 mod history;
 mod limits;
+mod second_runs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -67,6 +68,10 @@ pub struct Record {
     pub name: Name,
     pub runs_for: Duration,
     pub answer: Option<Result<Answer, InvokeError>>,
+    /// Set if this call is the second run of another.
+    pub first_run: Option<CallId>,
+    /// The calls that were begun to run this one again. At most one of them may get to run.
+    pub second_runs: Vec<CallId>,
     arrived: Time,
     /// The shortest and the longest of the timeouts that its caller was told.
     timeouts: (Duration, Duration),
@@ -116,6 +121,8 @@ impl Judge {
             name,
             runs_for,
             answer: None,
+            first_run: None,
+            second_runs: Vec::new(),
             arrived: now,
             timeouts: (timeout, timeout),
             floor: self.history.floor(name.tenant),
@@ -166,6 +173,7 @@ impl Judge {
             );
         }
         self.running.insert(call);
+        self.check_second_runs(call);
         self.check_limits(name.tenant);
     }
 
@@ -195,27 +203,31 @@ impl Judge {
         awake_since: Time,
         now: Time,
     ) {
-        let Record { name, arrived, timeouts: (_, timeout), floor, run, finished, .. } = *self.call(call);
+        let Record { name, arrived, timeouts: (_, timeout), floor, first_run, .. } = *self.call(call);
         if now - arrived > timeout + timeout / DRIFT && now - awake_since > Duration::from_millis(1) {
             self.condemn(
                 Promise::OneAnswerInTime,
                 format!("{call} took {:?} of its {timeout:?}", now - arrived),
             );
         }
-        let ran_as = run.map(|run| VersionNumber::Published(run.lease.version.0 as u32));
+        let ran_as =
+            |record: &Record| record.run.map(|run| VersionNumber::Published(run.lease.version.0 as u32));
+        let has_run = self.with_second_runs(call).any(|record| record.run.is_some());
         match &answer {
             Ok(Answer { version, outcome }) => {
-                if outcome.ending == Ending::Success && !(finished && ran_as == Some(*version)) {
+                let finished = |record: &Record| record.finished && ran_as(record) == Some(*version);
+                if outcome.ending == Ending::Success && !self.with_second_runs(call).any(finished) {
                     self.condemn(
                         Promise::TrueAnswers,
                         format!("{call} succeeded, but not as version {version}"),
                     );
                 }
             }
-            Err(error) if run.is_some() => {
+            Err(error) if has_run => {
                 self.condemn(Promise::TrueAnswers, format!("{call} ran, and yet was answered {error:?}"))
             }
-            Err(InvokeError::NotFound) => {
+            // No client sees a second run's error.
+            Err(InvokeError::NotFound) if first_run.is_none() => {
                 if self.history.since(name.tenant, floor).all(|account| name.resolve(account).is_some()) {
                     self.condemn(Promise::NothingStale, format!("{call} did not find {name}"));
                 }

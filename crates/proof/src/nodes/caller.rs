@@ -7,24 +7,27 @@ use lease::message::*;
 use lease::{Call, CallEvent, Reach, Step, Time};
 use model::{Epoch, PartitionId, Pass};
 
+use super::hedge::Hedged;
 use crate::judge::CallId;
 use crate::world::{Event, Name, Node, Packet, Port, World};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Caller {
     owners: BTreeMap<PartitionId, (Epoch, Node)>,
-    reach: BTreeMap<Node, Reach>,
-    calls: BTreeMap<CallId, OpenCall>,
+    pub(super) reach: BTreeMap<Node, Reach>,
+    pub(super) calls: BTreeMap<CallId, OpenCall>,
 }
 
 #[derive(Clone, Debug, Hash)]
-struct OpenCall {
-    protocol: Call,
+pub(super) struct OpenCall {
+    pub protocol: Call,
     name: Name,
     pass: Pass,
     /// That of its latest acquire or run.
     ticket: Ticket,
     waits_for: Wait,
+    /// While it waits for a run that may be run again.
+    pub hedged: Option<Hedged>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -36,6 +39,14 @@ enum Wait {
     Owner(Option<Node>),
     Offer(Node),
     Run(Node),
+}
+
+impl OpenCall {
+    pub fn second_run(&self, second: CallId, now: Time) -> (Self, Step) {
+        let (protocol, step) = self.protocol.second_run(now);
+        let waits_for = Wait::Owner(None);
+        (Self { protocol, ticket: second.ticket(), waits_for, hedged: None, ..self.clone() }, step)
+    }
 }
 
 impl Caller {
@@ -60,13 +71,23 @@ impl World {
         self.note(node, format_args!("{call} arrives for {name}, to run {runs_for:?}"));
         let now = self.clock(node);
         let (protocol, step) = Call::begin(Default::default(), partition, now, hint, now);
-        let open = OpenCall { protocol, name, pass, ticket: call.ticket(), waits_for: Wait::Owner(None) };
+        let open = OpenCall {
+            protocol,
+            name,
+            pass,
+            ticket: call.ticket(),
+            waits_for: Wait::Owner(None),
+            hedged: None,
+        };
         self.caller(node).calls.insert(call, open);
         self.take_step(node, call, step);
         call
     }
 
     pub fn call_wakes(&mut self, node: Node, call: CallId) {
+        if self.ping_for_hedge(node, call) {
+            return;
+        }
         match self.callers[&node].calls[&call].waits_for {
             Wait::Pause { until } if self.clock(node) < until => {
                 return self.take_step(node, call, Step::Acquire { pause: Duration::ZERO, until });
@@ -176,8 +197,23 @@ impl World {
     }
 
     fn advance(&mut self, node: Node, call: CallId, event: CallEvent) {
+        // One of an invoke's two runs may have ended the other, since a list of waiting calls was made.
+        match self.callers[&node].calls.get(&call).map(|open| open.hedged.is_some()) {
+            Some(true) => self.first_run_ends(node, call, event),
+            Some(false) => self.handle(node, call, event),
+            None => {}
+        }
+    }
+
+    pub(super) fn handle(&mut self, node: Node, call: CallId, event: CallEvent) {
         let (now, open) = (self.clock(node), self.open_call(node, call));
         let step = open.protocol.handle(event, now);
+        self.return_unused(node, call);
+        self.take_step(node, call, step);
+    }
+
+    pub(super) fn return_unused(&mut self, node: Node, call: CallId) {
+        let open = self.open_call(node, call);
         if let Some(lease) = open.protocol.take_unused() {
             let partition = open.protocol.partition();
             let granter = self.callers[&node]
@@ -191,10 +227,9 @@ impl World {
                 self.send_to(node, to, Packet::Request(Request::Unused(partition, lease)));
             }
         }
-        self.take_step(node, call, step);
     }
 
-    fn take_step(&mut self, node: Node, call: CallId, step: Step) {
+    pub(super) fn take_step(&mut self, node: Node, call: CallId, step: Step) {
         let (now, open) = (self.clock(node), self.open_call(node, call));
         let grant = open.protocol.grant().cloned();
         let grant = || grant.expect("offers and sends follow a grant");
@@ -222,15 +257,18 @@ impl World {
                 open.waits_for = Wait::Run(Node::at(worker));
                 let run = Run { ticket: open.ticket, lease, start, budget, invocation: Default::default() };
                 self.send_to(node, Node::at(worker), Packet::Errand(Errand::Run(Box::new(run))));
-                until
+                self.hedge_if_allowed(node, call, until)
             }
             Step::Finish(result) => {
                 self.caller(node).calls.remove(&call);
                 self.agenda.cancel(Event::CallWakes(node, call));
                 let outcome = result.as_ref().map(|answer| answer.outcome.ending);
                 self.note(node, format_args!("{call} is answered: {outcome:?}"));
-                self.judge.answered(call, result, self.machines[&node].paused_until, self.now);
-                return self.client_hears(call);
+                self.judge.answered(call, result.clone(), self.machines[&node].paused_until, self.now);
+                return match self.judge.call(call).first_run {
+                    Some(first) => self.second_run_ends(node, first, result),
+                    None => self.client_hears(call),
+                };
             }
         };
         self.agenda.set(Event::CallWakes(node, call), self.when(node, wakes_at).max(self.now));
@@ -250,7 +288,7 @@ impl World {
         Some(owner)
     }
 
-    fn offer(&mut self, node: Node, worker: Node) {
+    pub(super) fn offer(&mut self, node: Node, worker: Node) {
         let now = self.clock(node);
         if self.caller(node).reach.entry(worker).or_default().offer(now) {
             self.send_to(node, worker, Packet::Errand(Errand::Offer));
@@ -258,7 +296,7 @@ impl World {
     }
 
     /// Changes the caller's opinion of a worker, and passes it on to the owners.
-    fn judge_worker(&mut self, node: Node, worker: Node, change: impl FnOnce(&mut Reach, Time)) {
+    pub(super) fn judge_worker(&mut self, node: Node, worker: Node, change: impl FnOnce(&mut Reach, Time)) {
         let (now, reach) = (self.clock(node), self.caller(node).reach.entry(worker).or_default());
         let was_reachable = reach.is_reachable();
         change(reach, now);
@@ -284,11 +322,11 @@ impl World {
         self.callers[&node].calls.iter().filter(|(_, open)| chosen(open)).map(|(&call, _)| call).collect()
     }
 
-    fn open_call(&mut self, node: Node, call: CallId) -> &mut OpenCall {
+    pub(super) fn open_call(&mut self, node: Node, call: CallId) -> &mut OpenCall {
         self.caller(node).calls.get_mut(&call).expect("the call is open")
     }
 
-    fn caller(&mut self, node: Node) -> &mut Caller {
+    pub(super) fn caller(&mut self, node: Node) -> &mut Caller {
         self.callers.get_mut(&node).expect("it is up")
     }
 }

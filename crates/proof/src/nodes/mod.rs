@@ -2,6 +2,7 @@
 
 mod caller;
 mod client;
+mod hedge;
 mod placement;
 mod worker;
 

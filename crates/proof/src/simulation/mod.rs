@@ -23,6 +23,9 @@ const PATIENT: Name = name(1, "patient");
 /// These are changed during the storm, and have more clients than their limits allow.
 const GREEDY: [Name; 3] = [name(2, "a"), name(2, "b"), name(3, "c")];
 
+/// From this seed on, every function asks to be run again when its host is lost.
+pub const FIRST_SEED_WITH_SECOND_RUNS: u64 = 1_000_000_000;
+
 /// What a number of seeds have been through.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
@@ -32,6 +35,7 @@ pub struct Tally {
     pub takeovers: u64,
     pub invokes: u64,
     pub successes: u64,
+    pub second_runs: u64,
 }
 
 /// Runs seeds on every core, and stops at the first that fails. Its error says how to replay it.
@@ -61,7 +65,7 @@ pub fn sweep(seeds: Range<u64>) -> Result<Tally, String> {
 }
 
 pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
-    let mut world = populate(Luck::seeded(seed), traced);
+    let mut world = populate(Luck::seeded(seed), seed >= FIRST_SEED_WITH_SECOND_RUNS, traced);
     let faults = storm::rage(&mut world);
     recovery::expect(&mut world);
     let calls = &world.judge.calls;
@@ -72,11 +76,13 @@ pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
         takeovers: world.etcd.catalog.cells.values().map(|stored| stored.cell.epoch.0 - 1).sum(),
         invokes: calls.len() as u64,
         successes: calls.iter().filter(|call| call.succeeded()).count() as u64,
+        second_runs: calls.iter().filter(|call| call.first_run.is_some() && call.host().is_some()).count()
+            as u64,
     };
     world.judge.verdict.map_or(Ok(tally), Err)
 }
 
-fn populate(mut luck: Luck, traced: bool) -> World {
+fn populate(mut luck: Luck, second_runs: bool, traced: bool) -> World {
     let patience = luck.pick(&[1, 2, 3]);
     let mut changes = vec![
         Change::Tenant { id: PATIENT.tenant, concurrency: patience },
@@ -85,6 +91,7 @@ fn populate(mut luck: Luck, traced: bool) -> World {
     ];
     for name in [PATIENT].into_iter().chain(GREEDY) {
         changes.push(Change::Deploy { name, timeout_s: luck.pick(&[1, 2, 4, 8]) });
+        changes.extend(second_runs.then_some(Change::RetryOnHostLoss(name)));
     }
     changes.push(Change::Reserve(PATIENT, luck.pick(&[None, Some(patience)])));
     changes.push(Change::Reserve(GREEDY[0], luck.pick(&[None, Some(1), Some(2)])));
@@ -128,6 +135,7 @@ impl Tally {
         self.takeovers += other.takeovers;
         self.invokes += other.invokes;
         self.successes += other.successes;
+        self.second_runs += other.second_runs;
     }
 }
 
@@ -140,6 +148,13 @@ mod tests {
         let tally = sweep(0..300).unwrap_or_else(|failure| panic!("{failure}"));
         assert!(tally.takeovers > tally.seeds, "the storms were too mild: {tally:?}");
         assert!(tally.successes > tally.invokes / 10, "too little got through to be judged: {tally:?}");
+    }
+
+    #[test]
+    fn no_seed_with_second_runs_breaks_a_promise() {
+        let seeds = FIRST_SEED_WITH_SECOND_RUNS..FIRST_SEED_WITH_SECOND_RUNS + 150;
+        let tally = sweep(seeds).unwrap_or_else(|failure| panic!("{failure}"));
+        assert!(tally.second_runs > tally.seeds, "too few hosts were lost under a run: {tally:?}");
     }
 
     #[test]

@@ -17,6 +17,8 @@ mod moving;
 #[cfg(test)]
 mod recording;
 #[cfg(test)]
+mod second_runs;
+#[cfg(test)]
 mod succeeding;
 
 use std::time::Duration;

@@ -21,6 +21,7 @@ pub enum Change {
     Reserve(Name, Option<u32>),
     Provision(Name, u32),
     Delete(Name),
+    RetryOnHostLoss(Name),
     RevokeKey(&'static str),
     AddKey(&'static str, TenantId),
     MoveTenant(TenantId, PartitionId),
@@ -62,6 +63,13 @@ impl World {
                 if let Some(function) = account(catalog, name.tenant).functions.get_mut(name.function) {
                     let provisioned = Provisioned { sandboxes, modified_unix_ms: 0 };
                     Arc::make_mut(function).provisioned.insert(Name::ALIAS.into(), provisioned);
+                }
+            }
+            Change::RetryOnHostLoss(name) => {
+                if let Some(function) = account(catalog, name.tenant).functions.get_mut(name.function) {
+                    Arc::make_mut(function)
+                        .tags
+                        .insert(Function::RETRY_ON_HOST_LOSS_TAG.into(), "true".into());
                 }
             }
             Change::MoveTenant(tenant, partition) => account(catalog, tenant).move_to(partition),

@@ -1,0 +1,50 @@
+//! Sends a run of a function that allows a second one, and races the two if the first one's host seems lost.
+//! [`lease::Hedge`] makes the decisions.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::Fuse;
+use lease::{Call, CallEvent, Hedge, HedgeEvent, HedgeStep};
+use model::{Invocation, Pass, Qualifier, Target};
+use tokio::time::timeout;
+
+use crate::Invoker;
+
+impl Invoker {
+    pub(crate) async fn send_hedged(
+        &self,
+        call: &Call,
+        budget: Duration,
+        time_left: Duration,
+        target: &Target,
+        pass: &Pass,
+        invocation: &Invocation,
+    ) -> CallEvent {
+        let grant = call.grant().expect("a send follows a grant");
+        let worker = self.workers.at(grant.worker);
+        let run_again = async || {
+            metrics::counter!("lanternfish_second_runs_total").increment(1);
+            let same_version = Target { qualifier: Some(Qualifier::Version(grant.number)), ..target.clone() };
+            Box::pin(self.drive(|now| call.second_run(now), &same_version, pass, invocation)).await.0
+        };
+        let mut first = pin!(timeout(time_left, worker.run(grant, budget, invocation)).fuse());
+        let mut silent = pin!(worker.falls_silent().fuse());
+        let mut second = pin!(Fuse::terminated());
+        let mut hedge = Hedge::default();
+        loop {
+            let event = tokio::select! {
+                biased;
+                ended = &mut first => HedgeEvent::First(ended.unwrap_or_else(|_| worker.why_no_answer())),
+                result = &mut second => HedgeEvent::Second(result),
+                () = &mut silent => HedgeEvent::WorkerSilent,
+            };
+            match hedge.handle(event) {
+                HedgeStep::Wait => {}
+                HedgeStep::StartSecond => second.set(run_again().fuse()),
+                HedgeStep::Finish(event) => return event,
+            }
+        }
+    }
+}
