@@ -4,7 +4,7 @@
 // timers and callbacks between invokes, as Lambda's freezing does.
 "use strict";
 
-const addon = require("./addon.node");
+const addon = require("./node/addon.node");
 // V8 has sized its heap by now. While any of its flags differs from the default, it rejects the compiled code that
 // Node ships for its own modules, and loading `fetch` alone takes 45 ms longer.
 for (const flag of process.execArgv) {
@@ -16,13 +16,14 @@ const path = require("node:path");
 const { format } = require("node:util");
 
 const CHANNEL = 3;
-const [READY, RESULT, ERROR, FATAL] = [0, 1, 2, 3];
+const [READY, RESULT, ERROR, FATAL, NOT_CLONEABLE] = [0, 1, 2, 3, 5];
 const EVENT_HEADER_BYTES = 60;
 const inbox = Buffer.allocUnsafeSlow(16 * 1024);
 
 // Copied, because each look at `process.env` is a call into C++.
 const SETTINGS = { ...process.env };
 
+const hooks = { beforeSnapshot: [], afterRestore: [] };
 let current = { token: Buffer.alloc(8), trace: "" };
 let whenLoopEmpties = () => {};
 
@@ -34,14 +35,65 @@ async function main() {
   process.on("unhandledRejection", (reason) => die(fault("UnhandledPromiseRejection", String(reason))));
   process.on("beforeExit", () => whenLoopEmpties());
 
-  const handler = await loadHandler(process.env._HANDLER);
+  globalThis.lanternfish = {
+    registerBeforeSnapshot: (hook) => void hooks.beforeSnapshot.unshift(hook),
+    registerAfterRestore: (hook) => void hooks.afterRestore.push(hook),
+  };
+
+  const { handler, compileCache = "" } = await initialize();
   // The loop gets a turn before each reply, so that a stray rejection fails the invoke that caused it.
   const replyAndGoOn = (kind, body) =>
     setImmediate(() => {
       reply(kind, body);
       invoke(handler, readEvent(), replyAndGoOn);
     });
-  replyAndGoOn(READY, "");
+  replyAndGoOn(READY, compileCache);
+}
+
+/** Loads the handler. In a template, this resolves once in each clone. */
+async function initialize() {
+  const templateMode = SETTINGS.LANTERNFISH_TEMPLATE;
+  delete process.env.LANTERNFISH_TEMPLATE;
+  const isBeforeImport = templateMode === "before-import";
+  const template = templateMode && require("./node/template.cjs");
+  if (template) refuseToCloneIf(template.checkPlatform(isBeforeImport));
+
+  if (templateMode === "after-import") {
+    const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
+    await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");
+    await becomeClone(template, isBeforeImport);
+    await runHooks(hooks.afterRestore, "AfterRestoreError");
+    return { handler };
+  }
+
+  const useCompileCache = require("./node/compile-cache.cjs");
+  if (isBeforeImport) {
+    template.preloadCommonModules();
+    await becomeClone(template, isBeforeImport);
+  }
+  const finishCache = useCompileCache(readExactly(readExactly(4).readUInt32LE(0)));
+  return { handler: await loadHandler(SETTINGS._HANDLER), compileCache: finishCache() };
+}
+
+async function becomeClone(template, isBeforeImport) {
+  const { reason, logStream } = await template.serve(isBeforeImport);
+  refuseToCloneIf(reason);
+  process.env.AWS_LAMBDA_LOG_STREAM_NAME = SETTINGS.AWS_LAMBDA_LOG_STREAM_NAME = logStream;
+}
+
+function refuseToCloneIf(reason) {
+  if (!reason) return;
+  reply(NOT_CLONEABLE, reason);
+  // The function's own exit handlers are not meant for a process that never served.
+  process.reallyExit(0);
+}
+
+async function runHooks(list, faultName) {
+  try {
+    for (const hook of list) await hook();
+  } catch (error) {
+    throw fault(faultName, String(error), error?.stack);
+  }
 }
 
 /** Calls `done` once, whether the handler returns a promise, calls back, throws, or does none of these. */
@@ -179,12 +231,20 @@ function readEvent() {
   };
 }
 
+function readExactly(length) {
+  const bytes = Buffer.allocUnsafeSlow(length);
+  for (let filled = 0; filled < length; ) filled += fs.readSync(CHANNEL, bytes, filled, length - filled) || process.exit();
+  return bytes;
+}
+
+/** `body` is a string or a Buffer. */
 function reply(kind, body) {
   const length = Buffer.byteLength(body);
   const bytes = Buffer.allocUnsafe(8 + length + 8);
   bytes.writeUInt32LE(kind, 0);
   bytes.writeUInt32LE(length, 4);
-  bytes.write(body, 8);
+  if (typeof body === "string") bytes.write(body, 8);
+  else bytes.set(body, 8);
   bytes.set(current.token, 8 + length);
   writeAll(CHANNEL, bytes);
 }

@@ -6,8 +6,11 @@ use std::path::Path;
 const TEMPLATE: &[&str] =
     &["native/template.h", "native/internal.h", "native/template.c", "native/descriptors.c", "native/tmp.c"];
 /// Each library's file name in `OUT_DIR`, and its sources in `runtimes/`.
-const LIBRARIES: &[(&str, &[&[&str]])] =
-    &[("addon.node", &[&["node/addon.c"]]), ("python.so", &[&["native/python.c"], TEMPLATE])];
+const LIBRARIES: &[(&str, &[&[&str]])] = &[
+    ("addon.node", &[&["node/napi.h", "node/addon.c"]]),
+    ("cloning.node", &[&["node/napi.h", "node/threads.h", "node/threads.c", "node/cloning.c"], TEMPLATE]),
+    ("python.so", &[&["native/python.c"], TEMPLATE]),
+];
 
 fn main() {
     let runtimes = Path::new("../../runtimes");

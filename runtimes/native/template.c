@@ -110,8 +110,7 @@ static __attribute__((noinline)) bool fork_orphan(pid_t (*fork_process)(void)) {
   return false;
 }
 
-// The kernel forgets a thread's restartable sequences at vfork, but libc still counts on them.
-static void register_restartable_sequences(void) {
+void register_restartable_sequences(void) {
 #ifdef RSEQ_SIG
   char *area = (char *)__builtin_thread_pointer() + __rseq_offset;
   if (__rseq_size) syscall(SYS_rseq, area, __rseq_size < 32 ? 32 : __rseq_size, 0, RSEQ_SIG);

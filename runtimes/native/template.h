@@ -17,6 +17,10 @@ const char *template_inspect(void);
 // `template_inspect` must have returned NULL, and nothing may have been opened or closed since.
 const char *template_serve(pid_t (*fork_process)(void));
 
+// Registers the calling thread's restartable sequences. The kernel forgets them at vfork and at a raw clone, but libc
+// still counts on them.
+void register_restartable_sequences(void);
+
 // Ends the process if a step fails, with a line in the function's log.
 #define MUST(condition)                                                     \
   do {                                                                      \

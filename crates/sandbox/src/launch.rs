@@ -70,6 +70,10 @@ impl Launch {
         if version.snap_start {
             set("AWS_LAMBDA_INITIALIZATION_TYPE", "snap-start");
         }
+        if version.runtime == Runtime::Node {
+            // V8 would compact the heap of every clone of an idle template, which copies all that they share.
+            self.arguments.insert(0, "--no-memory-reducer".into());
+        }
     }
 }
 

@@ -16,6 +16,7 @@
 
 mod cgroup;
 pub mod channel;
+mod compile_cache;
 mod helper;
 mod image;
 mod inlet;

@@ -20,6 +20,7 @@ use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
+use crate::compile_cache::{CompileCache, CompileCaches};
 use crate::helper::{self, EgressPolicy, Order, Setup, Spawners};
 use crate::image::Image;
 use crate::launch::{Folders, Launch};
@@ -45,6 +46,7 @@ struct Inner {
     builders: Semaphore,
     spares: Mutex<Vec<Spare>>,
     warden: Warden,
+    compile_caches: CompileCaches,
     _lock: File,
 }
 
@@ -114,6 +116,7 @@ impl Machine {
             builders: Semaphore::new(CGROUP_BUILDERS),
             spares: Mutex::default(),
             warden: Warden::start(),
+            compile_caches: CompileCaches::default(),
             _lock: lock,
         };
         let trial = inner.order(TenantId::default())?;
@@ -201,6 +204,10 @@ impl Machine {
             Ok(())
         };
         tokio::task::spawn_blocking(build).await?
+    }
+
+    pub(crate) fn compile_cache(&self, version: &Version) -> Option<CompileCache> {
+        self.0.compile_caches.get(version)
     }
 
     /// Reads a few small files in `/proc` and `/sys`.
@@ -311,8 +318,9 @@ impl Blank {
         folders: Folders<'_>,
         sink: OutputSink,
     ) -> Result<Sandbox, StartError> {
+        let compile_cache = self.machine.compile_cache(version);
         let mut sandbox = self.launch(version, folders, sink, 1.0).await?;
-        sandbox.await_init().await.map_err(StartError::Init)?;
+        sandbox.await_init(compile_cache).await.map_err(StartError::Init)?;
         Ok(sandbox)
     }
 

@@ -13,6 +13,7 @@ use tokio::net::UnixStream;
 use tokio::time::timeout;
 
 use crate::channel::{self, Garbled, Kind, Reply, Token};
+use crate::compile_cache::CompileCache;
 use crate::machine::{Init, StartError};
 use crate::output::{Log, OutputSink};
 use crate::socket::Socket;
@@ -37,6 +38,8 @@ pub struct Sandbox {
     channel: Socket,
     log: Rc<Log>,
     ward: Ward,
+    /// Held so that the version's next sandbox finds it.
+    _compile_cache: Option<CompileCache>,
     /// Its last reply was in order, and it has not been sent anything since.
     in_step: bool,
     version: VersionNumber,
@@ -141,6 +144,7 @@ impl Sandbox {
             channel: Socket::new(channel)?,
             log: Log::follow(output, sink)?,
             ward,
+            _compile_cache: None,
             in_step: false,
             version: version.number,
             timeout_s: version.timeout_s,
@@ -160,13 +164,20 @@ impl Sandbox {
         &self.ward
     }
 
-    pub(crate) async fn await_init(&mut self) -> Result<(), Outcome> {
-        let reply = self.read_first_reply().await;
+    /// A runtime that uses a compile cache is sent it first, and may fill it if it is empty.
+    pub(crate) async fn await_init(&mut self, compile_cache: Option<CompileCache>) -> Result<(), Outcome> {
+        let reply = self.read_first_reply(compile_cache.as_ref()).await;
+        if let (Some(cache), Ok((Kind::Ready, offered))) = (&compile_cache, &reply)
+            && !offered.is_empty()
+        {
+            cache.get_or_init(|| offered.clone());
+        }
+        self._compile_cache = compile_cache;
         self.end_init(reply).await
     }
 
     pub(crate) async fn await_template_init(&mut self) -> Result<(), TemplateError> {
-        match self.read_first_reply().await {
+        match self.read_first_reply(None).await {
             Ok((Kind::NotCloneable, reason)) => {
                 self.log.catch_up();
                 let reason = String::from_utf8_lossy(&reason[..reason.len().min(MAX_REASON_BYTES)]);
@@ -176,8 +187,16 @@ impl Sandbox {
         }
     }
 
-    async fn read_first_reply(&mut self) -> Result<(Kind, Bytes), Failure> {
-        timeout(limits::INIT_TIMEOUT, self.read_reply(Token::NONE)).await.unwrap_or(Err(Failure::TimedOut))
+    async fn read_first_reply(&mut self, cache: Option<&CompileCache>) -> Result<(Kind, Bytes), Failure> {
+        let exchange = async {
+            if let Some(cache) = cache {
+                let bytes = cache.get().cloned().unwrap_or_default();
+                // If the write fails the sandbox is dead, and the read will tell how it died.
+                let _ = self.channel.write_all(&(bytes.len() as u32).to_le_bytes(), &bytes).await;
+            }
+            self.read_reply(Token::NONE).await
+        };
+        timeout(limits::INIT_TIMEOUT, exchange).await.unwrap_or(Err(Failure::TimedOut))
     }
 
     async fn end_init(&mut self, reply: Result<(Kind, Bytes), Failure>) -> Result<(), Outcome> {

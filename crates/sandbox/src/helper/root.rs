@@ -37,6 +37,14 @@ const LINKS: [(&str, &str); 9] = [
     ("/usr/lib/ssl/cert.pem", CA_BUNDLE),
 ];
 
+const NODE_RUNTIME: [(&str, &[u8]); 5] = [
+    ("bootstrap.cjs", include_bytes!("../../../../runtimes/bootstrap.cjs")),
+    ("node/compile-cache.cjs", include_bytes!("../../../../runtimes/node/compile-cache.cjs")),
+    ("node/template.cjs", include_bytes!("../../../../runtimes/node/template.cjs")),
+    ("node/addon.node", include_bytes!(concat!(env!("OUT_DIR"), "/addon.node"))),
+    ("node/cloning.node", include_bytes!(concat!(env!("OUT_DIR"), "/cloning.node"))),
+];
+
 /// Returns a mount namespace that holds nothing else.
 pub fn build(setup: &Setup) -> anyhow::Result<OwnedFd> {
     let (socket, far_socket) = UnixStream::pair()?;
@@ -74,8 +82,7 @@ fn fill_and_enter(setup: &Setup) -> anyhow::Result<File> {
 
 fn add_our_files() -> anyhow::Result<()> {
     let files = [
-        ("/var/runtime/bootstrap.cjs", include_str!("../../../../runtimes/bootstrap.cjs")),
-        ("/etc/passwd", &format!("function:x:{USER}:{USER}::/tmp:/bin/sh\n")),
+        ("/etc/passwd", &*format!("function:x:{USER}:{USER}::/tmp:/bin/sh\n")),
         ("/etc/group", &format!("function:x:{USER}:\n")),
         ("/etc/hosts", &format!("127.0.0.1 localhost {HOST_NAME}\n")),
         ("/etc/nsswitch.conf", "hosts: files dns\n"),
@@ -91,7 +98,9 @@ fn add_image(image: &Image) -> anyhow::Result<()> {
     }
     let python_module = include_bytes!(concat!(env!("OUT_DIR"), "/python.so"));
     fs::write(place("/var/runtime/_lanternfish_template.so")?, python_module)?;
-    fs::write(place("/var/runtime/addon.node")?, include_bytes!(concat!(env!("OUT_DIR"), "/addon.node")))?;
+    for (name, contents) in NODE_RUNTIME {
+        fs::write(place(format!("{RUNTIME_DIR}/{name}"))?, contents)?;
+    }
     let tools =
         image.tools.iter().filter_map(|tool| Some((tool, Path::new("/usr/bin").join(tool.file_name()?))));
     let copies = image.copies.iter().map(|path| (path, path.clone()));

@@ -22,6 +22,7 @@ pub(crate) use family::{Cgroups, Membership};
 use model::{Runtime, Version};
 use tokio::sync::Semaphore;
 
+use crate::compile_cache::CompileCache;
 use crate::helper::FAILED_CHECK;
 use crate::launch::{self, Folders};
 use crate::machine::Machine;
@@ -40,6 +41,8 @@ struct Inner {
     version: Version,
     process: RefCell<Sandbox>,
     family: Arc<Family>,
+    /// For clones that import the handler themselves.
+    compile_cache: Option<CompileCache>,
     /// The clone spawner's socket. It never blocks.
     spawner: OwnedFd,
     handshakes: Arc<Semaphore>,
@@ -66,7 +69,7 @@ impl Machine {
         folders: Folders<'_>,
         sink: OutputSink,
     ) -> Result<Template, TemplateError> {
-        if version.runtime != Runtime::Python {
+        if version.runtime == Runtime::Provided {
             return Err(TemplateError::NotCloneable(format!("{} has no templates", version.runtime.name())));
         }
         let launch = async {
@@ -83,6 +86,7 @@ impl Machine {
             version: version.clone(),
             process: process.into(),
             family,
+            compile_cache: self.compile_cache(version).filter(|_| !version.snap_start),
             spawner,
             handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES).into(),
             has_failed: false.into(),
@@ -121,7 +125,7 @@ impl Template {
         let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, sink, ward)?;
         sandbox.set_membership(clone.membership);
-        sandbox.await_init().await.map_err(StartError::Init)?;
+        sandbox.await_init(self.0.compile_cache.clone()).await.map_err(StartError::Init)?;
         if version.snap_start {
             sandbox.set_restore_duration(crate::now() - began);
         }

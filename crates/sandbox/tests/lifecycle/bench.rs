@@ -90,7 +90,7 @@ impl Bench {
     }
 
     async fn try_start(&self, file: &str, source: &str) -> Result<Sandbox, StartError> {
-        if let Some(snap_start) = self.clones_with_snap_start.get().filter(|_| file.ends_with(".py")) {
+        if let Some(snap_start) = self.clones_with_snap_start.get().filter(|_| file.starts_with("app.")) {
             return match self.template(file, source, snap_start).await {
                 Ok(template) => template.start_clone(self.sink()).await,
                 Err(TemplateError::Start(error)) => Err(error),
@@ -102,7 +102,7 @@ impl Bench {
     }
 
     /// The handler is `app.handler`, and the file's name decides the runtime.
-    fn deploy(&self, file: &str, source: &str) -> (Version, PathBuf) {
+    pub fn deploy(&self, file: &str, source: &str) -> (Version, PathBuf) {
         let code = self.dir.join(RequestId::random().to_string());
         fs::create_dir(&code).unwrap();
         // A copy, because a program can't be run while another test's forked child holds it open for writing.

@@ -3,6 +3,7 @@
 mod bench;
 mod hostile_templates;
 mod machine;
+mod node;
 mod runtimes;
 mod templates;
 
@@ -34,7 +35,13 @@ pub(crate) use trials;
 fn main() {
     sandbox::enter_if_helper();
     machine::enter_if_worker();
-    let trials = [runtimes::trials(), machine::trials(), templates::trials(), hostile_templates::trials()];
+    let trials = [
+        runtimes::trials(),
+        machine::trials(),
+        node::trials(),
+        templates::trials(),
+        hostile_templates::trials(),
+    ];
     let trials = trials.into_iter().flatten().collect();
     libtest_mimic::run(&Arguments::from_args(), trials).exit();
 }

@@ -1,0 +1,145 @@
+//! Node's clones, which must get their threads back, and its compile cache.
+
+use std::collections::HashSet;
+
+use model::Version;
+use sandbox::{Folders, StartError, TemplateError};
+use serde_json::json;
+
+use crate::bench::{Bench, error_type, invoke, result};
+
+const CHECKS: &str = include_str!("../../../../tests/functions/node_clone/index.js");
+
+pub fn trials() -> Vec<libtest_mimic::Trial> {
+    crate::trials![
+        a_node_clone_can_do_all_that_node_can,
+        node_clones_do_not_repeat_one_anothers_random_values,
+        hundreds_of_node_clones_in_a_row_all_work,
+        a_node_clone_has_three_threads_until_it_needs_the_pool,
+        a_node_template_that_cannot_be_cloned_says_why,
+        a_node_template_waits_for_work_on_other_threads,
+        a_node_hook_that_fails_is_an_init_error,
+        a_versions_later_sandboxes_reuse_its_compiled_code,
+        modules_behave_the_same_from_the_compile_cache,
+    ]
+}
+
+async fn a_node_clone_can_do_all_that_node_can(bench: &Bench) {
+    for snap_start in [true, false] {
+        let mut clone = bench.clone_of(&bench.template("app.js", CHECKS, snap_start).await.unwrap()).await;
+        assert_eq!(result(&invoke(&mut clone, json!({"check": "health"})).await)["passed"], 12);
+    }
+}
+
+async fn node_clones_do_not_repeat_one_anothers_random_values(bench: &Bench) {
+    for (snap_start, expected_imports) in [(true, 1), (false, 20)] {
+        let template = bench.template("app.js", CHECKS, snap_start).await.unwrap();
+        let (mut imports, mut seen) = (HashSet::new(), HashSet::new());
+        for _ in 0..20 {
+            let mut clone = bench.clone_of(&template).await;
+            let drawn = result(&invoke(&mut clone, json!({"check": "randomness"})).await);
+            imports.insert(drawn["importId"].clone());
+            for (name, value) in drawn["unique"].as_object().unwrap() {
+                assert!(seen.insert(value.clone()), "{name} was repeated");
+            }
+        }
+        assert_eq!(imports.len(), expected_imports);
+    }
+}
+
+async fn hundreds_of_node_clones_in_a_row_all_work(bench: &Bench) {
+    let template = bench.snap_start("app.js", CHECKS).await.unwrap();
+    for _ in 0..300 {
+        result(&invoke(&mut bench.clone_of(&template).await, json!({"check": "quickHealth"})).await);
+    }
+}
+
+async fn a_node_clone_has_three_threads_until_it_needs_the_pool(bench: &Bench) {
+    let source = "exports.handler = () => require('fs').readdirSync('/proc/self/task').length";
+    let mut clone = bench.clone_of(&bench.snap_start("app.js", source).await.unwrap()).await;
+    assert_eq!(result(&invoke(&mut clone, json!({})).await), 3);
+}
+
+async fn a_node_template_that_cannot_be_cloned_says_why(bench: &Bench) {
+    let worker = "new (require('worker_threads').Worker)('setInterval(() => {}, 1000)', { eval: true })";
+    let cases = [
+        ("require('net').createServer().listen(8000)", "it has a socket open"),
+        ("require('child_process').spawn('sleep', ['60'])", "it started a process that is still running"),
+        (worker, "it started a thread"),
+        // As many as libuv's pool would have.
+        (&format!("for (let n = 0; n < 4; n++) {worker}"), "it started a thread"),
+        ("require('crypto').pbkdf2('', '', 2e9, 64, 'sha512', () => {})", "it left work running"),
+    ];
+    for (setup, expected) in cases {
+        let built = bench.snap_start("app.js", &format!("{setup}; exports.handler = () => 1")).await;
+        let Err(TemplateError::NotCloneable(reason)) = built else { panic!("{setup}") };
+        assert!(reason.starts_with(expected), "{reason}");
+    }
+}
+
+async fn a_node_template_waits_for_work_on_other_threads(bench: &Bench) {
+    let source = "const key = require('util').promisify(require('crypto').pbkdf2)('', '', 1e5, 8, 'sha256');
+        exports.handler = async () => (await key).length";
+    let mut clone = bench.clone_of(&bench.snap_start("app.js", source).await.unwrap()).await;
+    assert_eq!(result(&invoke(&mut clone, json!({})).await), 8);
+}
+
+async fn a_node_hook_that_fails_is_an_init_error(bench: &Bench) {
+    let failing =
+        |register| format!("lanternfish.{register}(() => Promise.reject()); exports.handler = () => 1");
+    let built = bench.snap_start("app.js", &failing("registerBeforeSnapshot")).await;
+    let Err(TemplateError::Start(StartError::Init(outcome))) = built else { panic!() };
+    assert_eq!(error_type(&outcome), "Runtime.BeforeSnapshotError");
+
+    let template = bench.snap_start("app.js", &failing("registerAfterRestore")).await.unwrap();
+    let Err(StartError::Init(outcome)) = template.start_clone(bench.sink()).await else { panic!() };
+    assert_eq!(error_type(&outcome), "Runtime.AfterRestoreError");
+}
+
+async fn a_versions_later_sandboxes_reuse_its_compiled_code(bench: &Bench) {
+    // The handler says whether V8 had to compile these functions when they were called.
+    let functions: String = (0..3000).map(|number| format!("(x) => x.a + x.b + {number},")).collect();
+    let source = format!(
+        "const functions = [{functions}], {{ getHeapCodeStatistics }} = require('v8');
+        const size = () => getHeapCodeStatistics().bytecode_and_metadata_size, before = size();
+        for (const each of functions) each({{}});
+        const compiled = size() - before > 100_000;
+        exports.handler = () => compiled"
+    );
+    let (version, code) = bench.deploy("app.js", &source);
+    let folders = Folders { code: &code, layers: None };
+    let other = Version { id: model::VersionId(rand::random()), ..version.clone() };
+    let template = bench.machine.build_template(&version, folders, bench.sink()).await.unwrap();
+
+    let mut sandboxes = [
+        (bench.machine.start(&version, folders, bench.sink()).await.unwrap(), true),
+        (bench.machine.start(&version, folders, bench.sink()).await.unwrap(), false),
+        (bench.clone_of(&template).await, false),
+        (bench.machine.start(&other, folders, bench.sink()).await.unwrap(), true),
+    ];
+    for (sandbox, compiles) in &mut sandboxes {
+        assert_eq!(result(&invoke(sandbox, json!({})).await), *compiles);
+    }
+}
+
+async fn modules_behave_the_same_from_the_compile_cache(bench: &Bench) {
+    bench.other_files.borrow_mut().extend([
+        ("dynamic.js", "module.exports = () => import('./module.js')"),
+        ("module.js", "export const kind = 'ES module'"),
+        ("script.js", "#!/usr/bin/env node\nmodule.exports = 'script' // No newline follows."),
+    ]);
+    let source = "const stack = new Error().stack;
+        const id = String(process.hrtime.bigint()).padStart(20, '0');
+        require('fs').writeFileSync('/tmp/generated.js', `module.exports = '${id}'`);
+        const seen = [stack.split('\\n')[1].trim(), require('/tmp/generated.js') === id, this === exports];
+        seen.push(require('./script.js'), require('./module.js').kind);
+        const load = require('./dynamic.js');
+        exports.handler = async () => [...seen, (await load()).kind]";
+    let (version, code) = bench.deploy("app.js", source);
+    let start = || bench.machine.start(&version, Folders { code: &code, layers: None }, bench.sink());
+    let place = "at Object.<anonymous> (/var/task/app.js:1:15)";
+    for mut sandbox in [start().await.unwrap(), start().await.unwrap()] {
+        let seen = result(&invoke(&mut sandbox, json!({})).await);
+        assert_eq!(seen, json!([place, true, true, "script", "ES module", "ES module"]));
+    }
+}

@@ -1,0 +1,46 @@
+// The part of Node-API that the addons use. Its ABI is stable, so one build serves every Node version.
+#pragma once
+#include <stddef.h>
+#include <stdint.h>
+
+#define NAPI_AUTO_LENGTH SIZE_MAX
+#define ADDON_INIT __attribute__((visibility("default"))) napi_value napi_register_module_v1
+
+typedef struct napi_env *napi_env;
+typedef struct napi_value *napi_value;
+typedef struct napi_call *napi_call;
+typedef napi_value (*napi_callback)(napi_env, napi_call);
+
+int napi_create_double(napi_env, double, napi_value *);
+int napi_create_function(napi_env, const char *name, size_t length, napi_callback, void *data, napi_value *);
+int napi_create_string_utf8(napi_env, const char *, size_t length, napi_value *);
+int napi_get_cb_info(napi_env, napi_call, size_t *count, napi_value *arguments, napi_value *self, void **data);
+int napi_get_value_string_utf8(napi_env, napi_value, char *buffer, size_t size, size_t *length);
+int napi_get_value_string_utf16(napi_env, napi_value, uint16_t *buffer, size_t size, size_t *length);
+int napi_set_named_property(napi_env, napi_value object, const char *name, napi_value);
+
+static inline napi_value first_argument(napi_env env, napi_call call) {
+  size_t count = 1;
+  napi_value argument;
+  napi_get_cb_info(env, call, &count, &argument, NULL, NULL);
+  return argument;
+}
+
+static inline napi_value number_value(napi_env env, double number) {
+  napi_value value;
+  napi_create_double(env, number, &value);
+  return value;
+}
+
+// NULL becomes undefined.
+static inline napi_value string_value(napi_env env, const char *text) {
+  napi_value value = NULL;
+  if (text) napi_create_string_utf8(env, text, NAPI_AUTO_LENGTH, &value);
+  return value;
+}
+
+static inline void export_function(napi_env env, napi_value exports, const char *name, napi_callback callback) {
+  napi_value function;
+  napi_create_function(env, name, NAPI_AUTO_LENGTH, callback, NULL, &function);
+  napi_set_named_property(env, exports, name, function);
+}

@@ -1,0 +1,142 @@
+// Node's part in making clones. ../README.md has the protocol, and ../native/ the part that all runtimes share.
+"use strict";
+
+// These are taken before the function's code can replace them, as fake timers and tracing libraries do.
+const { randomInt, randomUUID, randomFillSync } = require("node:crypto");
+const { access, readdirSync } = require("node:fs");
+const Module = require("node:module");
+const { setTimeout: sleep } = require("node:timers/promises");
+const { setV8Flags } = require("./addon.node");
+const native = require("./cloning.node");
+
+const TESTED_NODE_VERSIONS = [20, 22, 24];
+// The main thread, V8's timer and its one helper, and the thread that waits to start the debugger.
+const OWN_THREADS = 4;
+const DEFAULT_POOL_THREADS = 4;
+// How long sockets, child processes and worker threads that are already closing are given to finish.
+const CLOSE_TIMEOUT_MS = 200;
+// How long background work, such as V8's compiler or a hash on libuv's pool, is given to finish.
+const BUSY_TIMEOUT_MS = 3000;
+// How many values Node makes from each batch of random bytes that it fetches.
+const [UUIDS_PER_BATCH, INTEGERS_PER_BATCH] = [128, 1024];
+// Bytecode takes about twice the memory of its source, so this keeps it to a small part of the function's memory.
+const EAGER_SOURCE_BYTES_PER_MB = 32 << 10;
+const MAX_EAGER_SOURCE_BYTES = 16 << 20;
+// What most functions' packages load. Loading these has no effect that a function could want to come after its own code.
+const COMMON_MODULES = "async_hooks child_process fs/promises http http2 https os stream tty url zlib".split(" ");
+
+/** Returns why this process can't be a template, if that is known before the function's code is loaded. */
+exports.checkPlatform = function (isBeforeImport) {
+  if (!TESTED_NODE_VERSIONS.includes(parseInt(process.versions.node))) {
+    return `cloning has not been tested with Node ${process.versions.node}`;
+  }
+  const reason = native.init();
+  if (reason || !isBeforeImport) return reason;
+  // Without SnapStart, a function must not be able to tell a clone from an ordinary start.
+  if (!native.canReseedV8()) return "this build of Node would repeat Math.random in new contexts";
+  const preloads = /(^|[\s"])(-r|--require|--import|--(experimental[-_])?loader)\b/;
+  if (process.env.LD_PRELOAD || preloads.test(process.env.NODE_OPTIONS)) return "it loads code before its handler";
+};
+
+exports.preloadCommonModules = function () {
+  for (const name of COMMON_MODULES) require(`node:${name}`);
+};
+
+/**
+ * Runs `load` with V8 compiling every function of each CommonJS module at once. It would otherwise compile a function
+ * at its first call, which every clone would do again.
+ */
+exports.withEagerCompilation = async function (load) {
+  const { _compile: compileAndRun, require: requireModule } = Module.prototype;
+  const memoryMb = process.env.AWS_LAMBDA_FUNCTION_MEMORY_SIZE;
+  let budget = Math.min(memoryMb * EAGER_SOURCE_BYTES_PER_MB, MAX_EAGER_SOURCE_BYTES);
+  const overrides = {
+    _compile(source) {
+      if (source.length > budget) return compileAndRun.apply(this, arguments);
+      budget -= source.length;
+      setV8Flags("--no-lazy");
+      try {
+        return compileAndRun.apply(this, arguments);
+      } finally {
+        setV8Flags("--lazy");
+      }
+    },
+    // With the flag changed, V8 would reject the compiled code that Node ships for its own modules.
+    require() {
+      if (budget >= 0) setV8Flags("--lazy");
+      return requireModule.apply(this, arguments);
+    },
+  };
+  Object.assign(Module.prototype, overrides);
+  try {
+    return await load();
+  } finally {
+    // A library may have wrapped the overrides, in which case they stay and do nothing.
+    budget = -1;
+    if (Module.prototype._compile === overrides._compile) Module.prototype._compile = compileAndRun;
+    if (Module.prototype.require === overrides.require) Module.prototype.require = requireModule;
+  }
+};
+
+/** Makes this process a template. It resolves to `{ logStream }` in each clone, or else once to `{ reason }`. */
+exports.serve = async function (isBeforeImport) {
+  // The first call does OpenSSL's one-time setup, which clones then share.
+  native.reseed();
+  if (!isBeforeImport) prepareImportedHeap();
+
+  for (let waitedMs = 0; ; waitedMs += 10) {
+    await sleep(waitedMs && 10);
+    let reason = (await hasForeignThreads()) && "it started a thread that is still running, such as a Worker";
+    if (!reason && !native.park()) {
+      if (waitedMs < BUSY_TIMEOUT_MS) continue;
+      return { reason: "it left work running on another thread" };
+    }
+    reason ||= native.inspect();
+    if (!reason) break;
+    if (waitedMs >= CLOSE_TIMEOUT_MS) return { reason };
+  }
+
+  const logStream = native.serve();
+  Object.defineProperty(process, "pid", { value: native.getPid() });
+  randomFillSync(randomState);
+  if (!isBeforeImport) discardBatchedRandomness();
+  return { logStream };
+};
+
+/** Does once what every clone of an imported handler would otherwise do for itself. */
+function prepareImportedHeap() {
+  // The first TLS context parses every certificate authority.
+  if (process.moduleLoadList.includes("NativeModule tls")) require("node:tls").createSecureContext();
+  // This also ends any collection that is under way, and shrinks the young generation.
+  native.collectGarbage();
+  // These rounds make V8 optimize the function. A collection would discard that code, so they come last.
+  for (let round = 0; round < 20; round++) discardBatchedRandomness();
+}
+
+/** Another thread's generators could not be reseeded, and a native library's thread may depend on its own ID. */
+async function hasForeignThreads() {
+  const extraThreads = () => readdirSync("/proc/self/task").length - OWN_THREADS;
+  if (extraThreads() <= 0) return false;
+  // libuv starts its whole pool at the first request. Once it certainly has, its threads can be subtracted.
+  await new Promise((resolve) => access("/", resolve));
+  return extraThreads() > Math.max(1, parseInt(process.env.UV_THREADPOOL_SIZE ?? DEFAULT_POOL_THREADS) || 0);
+}
+
+/** Uses up the random bytes that Node has fetched ahead, so that the next value comes from a new batch. */
+function discardBatchedRandomness() {
+  for (let count = 0; count < UUIDS_PER_BATCH; count++) randomUUID();
+  for (let count = 0; count < INTEGERS_PER_BATCH; count++) randomInt(2);
+}
+
+// V8 has no public way to reseed `Math.random`, so it is replaced before any code can keep a reference to it.
+const randomState = randomFillSync(new Int32Array(4));
+Math.random = { random: () => ((nextRandomWord() >>> 5) * 2 ** 26 + (nextRandomWord() >>> 6)) / 2 ** 53 }.random;
+
+/** The sfc32 generator, from Chris Doty-Humphrey's PractRand. */
+function nextRandomWord() {
+  const word = (randomState[0] + randomState[1] + randomState[3]++) | 0;
+  randomState[0] = randomState[1] ^ (randomState[1] >>> 9);
+  randomState[1] = randomState[2] + (randomState[2] << 3);
+  randomState[2] = ((randomState[2] << 21) | (randomState[2] >>> 11)) + word;
+  return word;
+}
