@@ -198,6 +198,19 @@ def test_a_tenant_can_revoke_a_key_that_floods_it_with_changes(start):
     assert sum(call.ended for call in flood) < len(flood) / 2
 
 
+def test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone(start):
+    cluster, flooder, neighbour = start(control_cpu_percent_per_tenant=1)
+
+    def delayed():
+        return cluster.metric("control", "lanternfish_control_calls_delayed_total")
+
+    eventually(lambda: [flooder.client.list_functions() for _ in range(200)] and delayed() > 0)
+
+    before = delayed()
+    neighbour.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=5)
+    assert delayed() == before
+
+
 def test_a_full_etcd_recovers_by_itself_and_then_passes_its_start_gate(start):
     cluster, tenant, neighbour = start()
     for number in range(20):

@@ -7,6 +7,7 @@
 mod caller;
 mod compile;
 mod console;
+mod cpu_share;
 mod dead_letters;
 mod error;
 mod keys;
@@ -68,6 +69,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     keys::enter_operator_key(&control, &config.credentials_dir).await?;
     tokio::spawn(compile::compile_in_background(control.clone()));
 
+    let cpu_shares = cpu_share::CpuShares::new(config.settings.control_cpu_percent_per_tenant);
     let routes = Router::new()
         .merge(lambda::routes())
         .merge(console::routes())
@@ -80,7 +82,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         .method_not_allowed_fallback(error::unsupported)
         .layer(middleware::from_fn_with_state(control.clone(), keys::refuse_revoked))
         .layer(middleware::from_fn(observe))
-        .layer(middleware::from_fn(run_to_completion))
+        .layer(middleware::from_fn_with_state(cpu_shares, cpu_share::run_call))
         .with_state(control);
     let listener = FrontEnds(wire::Listener::bind(&identity, config.node.address)?, config.node.address);
     metrics::gauge!(model::READY_GAUGE).set(1);
@@ -156,13 +158,6 @@ fn url_base(config: &NodeConfig) -> String {
         let port = config.topology.addresses(Role::Frontend).first().map_or(80, |address| address.port());
         format!("http://localhost:{port}")
     })
-}
-
-/// A call goes on when its client hangs up. Otherwise a tenant could have zips stored, or threads kept busy, by calls that
-/// end before any quota counts them.
-async fn run_to_completion(request: Request, next: Next) -> Result<Response> {
-    let call = tokio::spawn(next.run(request));
-    call.await.map_err(|cause| unavailable("The call failed, and may have taken effect", &cause.into()))
 }
 
 async fn observe(request: Request, next: Next) -> Response {

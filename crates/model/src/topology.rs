@@ -163,6 +163,8 @@ pub struct Settings {
     pub change_kb_per_tenant_per_s: u64,
     /// How fast one tenant may write to the code store.
     pub upload_kb_per_tenant_per_s: u64,
+    /// The share of a control node's main thread that one tenant's calls may take. Beyond it they wait.
+    pub control_cpu_percent_per_tenant: u64,
     /// The zips that one tenant's functions and layers may use. Twice this may be stored, with those that await deletion.
     pub code_quota_mb: u64,
     /// How long a zip must go unused before it is deleted. It must exceed the time of any upload, start or backup.
@@ -211,6 +213,7 @@ impl Default for Settings {
             changes_per_tenant_per_s: 50,
             change_kb_per_tenant_per_s: 256,
             upload_kb_per_tenant_per_s: 10_240,
+            control_cpu_percent_per_tenant: 25,
             code_quota_mb: 75 << 10,
             unused_code_retention_s: 3600,
             event_backlog_mb: 4096,
