@@ -24,8 +24,9 @@ const MAX_RECORD_BYTES: u64 = 1 << 20;
 const BYTES_PER_CHANGE: u64 = 1024;
 /// Mirrors and owners work through a whole account at each change, so a change counts once more for each this many versions.
 const VERSIONS_PER_EXTRA_CHANGE: usize = 1000;
-/// A tenant may hold no more than the catalog's free space divided by this, so the largest tenants are stopped first.
-const FREE_CATALOG_DIVISOR: u64 = 4;
+/// Quotas may add up to more than the catalog or the stores' disks can hold. So a tenant may also hold no more than their free
+/// space divided by this. As they fill, the largest tenants are stopped first, and each leaves room for smaller ones.
+const FREE_SPACE_DIVISOR: u64 = 4;
 const CATALOG_MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 /// A deletion holds one of a front-end's connections to control while it is slowed down.
 const MAX_DELETION_DELAY: Duration = Duration::from_secs(1);
@@ -106,23 +107,26 @@ impl Quotas {
         enforcement: Enforcement,
     ) -> Result<Metered> {
         let now = unix_ms();
-        let mut change = Change::account(catalog.revision, old, new);
+        // Most changes touch one function of an account that may have thousands.
+        let (before, after) = (old.without_parts_shared_with(new), new.without_parts_shared_with(old));
+        let mut change = Change::account(catalog.revision, &before, &after);
         let bytes_written =
             |from, to| Change::account(catalog.revision, from, to).record_sizes().sum::<u64>();
-        let (written, replaced) = (change.record_sizes().sum::<u64>(), bytes_written(new, old));
+        let (written, replaced) = (change.record_sizes().sum::<u64>(), bytes_written(&after, &before));
         let empty = Account::default();
         let mut usage = old.tenant.usage.clone();
         let stored_before = usage.catalog_bytes.unwrap_or_else(|| bytes_written(&empty, old));
         let stored = (stored_before + written).saturating_sub(replaced);
         usage.catalog_bytes = Some(stored);
 
-        let (mut dropped, kept) = (stored_zips(old), stored_zips(new));
+        let mut dropped = stored_zips(&before);
         dropped.extend(uploads);
-        usage.unused_code.add(
-            zip_bytes(dropped.difference(&kept)),
-            unused_code_lifetime(&self.settings),
-            now,
-        );
+        for user in [&after, &*new] {
+            if !dropped.is_empty() {
+                dropped = &dropped - &stored_zips(user);
+            }
+        }
+        usage.unused_code.add(zip_bytes(&dropped), unused_code_lifetime(&self.settings), now);
 
         let published = new.functions.values().map(|function| function.published.len()).sum();
         if enforcement == Enforcement::Refuse {
@@ -157,8 +161,7 @@ impl Quotas {
         Ok(Metered { change, delay: for_changes.max(for_bytes) })
     }
 
-    /// Quotas may add up to more than the stores' disks, so a tenant may also hold no more code than they have room left
-    /// for. One tenant stops at half of the room, and a tenant with less code can still deploy.
+    /// Fails if storing `uploads` would take the tenant over its share of the stores' free disk.
     pub fn check_disks(&self, account_after: &Account, uploads: &[Code]) -> Result<()> {
         let Some(room) = self.code_room.bytes() else { return Ok(()) };
         let Some(room_after) = room.checked_sub(zip_bytes(uploads)) else {
@@ -166,7 +169,7 @@ impl Quotas {
             return Err(refusal("code_disk", Error::unavailable(message)));
         };
         let held = held_bytes(account_after);
-        if held > room_after {
+        if held > room_after / FREE_SPACE_DIVISOR {
             let reason =
                 format!("the account would hold {held} bytes, which is more than its share of the free disk");
             return Err(refusal("code_disk", self.code_storage_exceeded(&reason)));
@@ -179,7 +182,10 @@ impl Quotas {
     pub fn has_room_for_compiled(&self, account: &Account, bytes: u64) -> bool {
         let unused = account.tenant.usage.unused_code.bytes(unix_ms());
         zip_bytes(&account.compiled_zips()) + unused + bytes <= self.code_quota_bytes()
-            && self.code_room.bytes().is_none_or(|room| held_bytes(account) + bytes <= room / 4)
+            && self
+                .code_room
+                .bytes()
+                .is_none_or(|room| held_bytes(account) + bytes <= room / FREE_SPACE_DIVISOR / 2)
     }
 
     fn check_catalog(&self, stored: u64, change: &Change) -> Result<()> {
@@ -191,7 +197,7 @@ impl Quotas {
         }
         let free =
             (self.settings.catalog_mb << 20).saturating_sub(self.catalog_bytes.load(Ordering::Relaxed));
-        let limit = (self.settings.catalog_quota_mb << 20).min(free / FREE_CATALOG_DIVISOR);
+        let limit = (self.settings.catalog_quota_mb << 20).min(free / FREE_SPACE_DIVISOR);
         if stored > limit {
             let message = format!(
                 "The account's configuration would take {stored} bytes, and its limit is {limit}; \

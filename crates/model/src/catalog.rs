@@ -63,6 +63,17 @@ impl Account {
         self.tenant.partition = partition;
     }
 
+    /// A copy with only the functions and layers that `other` does not share. Between an account and an edited clone of it,
+    /// those are the ones that the edit touched.
+    pub fn without_parts_shared_with(&self, other: &Self) -> Self {
+        Self {
+            tenant: self.tenant.clone(),
+            functions: unshared(&self.functions, &other.functions),
+            layers: unshared(&self.layers, &other.layers),
+            moved: self.moved.clone(),
+        }
+    }
+
     /// Every function's versions, `$LATEST` included.
     pub fn versions(&self) -> impl Iterator<Item = &Arc<Version>> {
         self.functions.values().flat_map(|function| function.versions())
@@ -87,4 +98,17 @@ impl Account {
         let reserved = self.functions.values().filter_map(|function| function.reserved_concurrency);
         reserved.fold(self.tenant.concurrency, u32::saturating_sub)
     }
+}
+
+/// Walks both maps in order, and compares pointers only.
+fn unshared<T>(
+    ours: &BTreeMap<String, Arc<T>>,
+    theirs: &BTreeMap<String, Arc<T>>,
+) -> BTreeMap<String, Arc<T>> {
+    let mut theirs = theirs.iter().peekable();
+    let is_unshared = |(name, ours): &(&String, &Arc<T>)| {
+        while theirs.next_if(|(other, _)| other < name).is_some() {}
+        theirs.next_if(|(other, theirs)| other == name && Arc::ptr_eq(ours, theirs)).is_none()
+    };
+    ours.iter().filter(is_unshared).map(|(name, part)| (name.clone(), part.clone())).collect()
 }
