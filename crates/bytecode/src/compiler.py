@@ -7,7 +7,6 @@ an empty message if the source doesn't compile.
 """
 
 import _frozen_importlib_external as importing
-import _imp
 import ctypes
 
 # The parser would import these on demand, which the filter prevents.
@@ -20,6 +19,8 @@ import unicodedata  # noqa: F401
 
 PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS, SECCOMP_MODE_FILTER = 22, 38, 2
 FILTER_INSTRUCTION_BYTES = 8
+# The modification time that sources will have on a worker.
+SOURCE_MODIFIED = int(sys.argv[1])
 
 
 def main():
@@ -47,11 +48,9 @@ class FilterProgram(ctypes.Structure):
 
 
 def compile_to_pyc(path, source):
-    """Python checks such a file against a hash of its source, so file times don't matter."""
     try:
         code = compile(source, path, "exec", dont_inherit=True)
-        source_hash = _imp.source_hash(int.from_bytes(importing.MAGIC_NUMBER, "little"), source)
-        return importing._code_to_hash_pyc(code, source_hash, checked=True)
+        return importing._code_to_timestamp_pyc(code, SOURCE_MODIFIED, len(source))
     except Exception:
         return b""
 

@@ -45,7 +45,7 @@ impl Compiler {
         // The distribution's Python comes first, as it does on workers.
         let search_path = format!("/usr/bin:/bin:{}", std::env::var("PATH").unwrap_or_default());
         let process = Command::new(runtime.name())
-            .args(["-ISBc", script])
+            .args(["-ISBc", script, &package::SOURCE_MODIFIED_UNIX_S.to_string()])
             .env_clear()
             .env("PATH", search_path)
             .current_dir("/")

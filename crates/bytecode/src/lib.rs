@@ -99,8 +99,10 @@ impl Job {
     }
 
     fn sources(&self) -> Vec<&File> {
-        let is_source = |file: &&File| file.path().extension().is_some_and(|extension| extension == "py");
-        self.package.files().filter(is_source).filter(|file| file.bytes() <= MAX_SOURCE_FILE_BYTES).collect()
+        self.package
+            .files()
+            .filter(|file| file.is_python_source() && file.bytes() <= MAX_SOURCE_FILE_BYTES)
+            .collect()
     }
 
     /// Takes sources until none is left or a bound is reached, and returns a zip of their bytecode.

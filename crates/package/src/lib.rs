@@ -12,6 +12,7 @@ use std::path::{Component, Path};
 use bytes::Bytes;
 pub use chunks::{ChunkSender, Chunks};
 use model::{CodeHash, limits};
+pub use unpack::SOURCE_MODIFIED_UNIX_S;
 use zip::ZipArchive;
 
 /// Files and folders. Empty ones cost a worker's disk and time while counting for no bytes.
@@ -60,6 +61,10 @@ pub struct File {
 impl File {
     pub fn path(&self) -> &Path {
         Path::new(&self.path)
+    }
+
+    pub fn is_python_source(&self) -> bool {
+        self.path.ends_with(".py")
     }
 
     /// Its size when it is unzipped.

@@ -8,10 +8,13 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, UNIX_EPOCH};
 use std::{io, thread};
 
 use crate::{Package, PackageError, parent};
 
+/// Python uses bytecode only if it names its source's modification time, so every source is given this one.
+pub const SOURCE_MODIFIED_UNIX_S: u64 = 1_000_000_000;
 const OPEN_TO_ALL: u32 = 0o755;
 const BYTES_PER_THREAD: u64 = 2 << 20;
 /// A thread takes this many neighbouring files at a time, because threads that write in one folder wait for each other.
@@ -55,6 +58,9 @@ impl Package {
                     let mut target = OpenOptions::new().write(true).create_new(true).open(path)?;
                     target.set_permissions(Permissions::from_mode(OPEN_TO_ALL))?;
                     reader.inflate(file, &mut target)?;
+                    if file.is_python_source() {
+                        target.set_modified(UNIX_EPOCH + Duration::from_secs(SOURCE_MODIFIED_UNIX_S))?;
+                    }
                 }
             }
         }
