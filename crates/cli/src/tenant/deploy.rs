@@ -1,9 +1,9 @@
 //! `lanternfish deploy`
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use http::Method;
@@ -16,6 +16,10 @@ use super::pack;
 use super::project::{Access, PROJECT_FILE, Project};
 use crate::api::{Api, plain_name};
 use crate::output::{Output, note, say};
+
+/// After this the alias moves anyway, and the version's first invokes wait for the template.
+const TEMPLATE_TIMEOUT: Duration = Duration::from_secs(15);
+const TEMPLATE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct Deploy {
@@ -66,6 +70,16 @@ impl Deploy {
         let expected = json!({ "RevisionId": latest.revision_id });
         let published: Configuration =
             api.call(Method::POST, &format!("{FUNCTIONS}/{name}/versions"), &expected).await?;
+        progress.set_message("Waiting for the SnapStart template");
+        let published = wait_for_template(&api, published).await?;
+        if let Some(reason) = &published.state_reason {
+            progress.suspend(|| note!("Version {}: {reason}", published.version));
+        }
+        ensure!(
+            published.state != "Failed",
+            "{name}:{alias} was not moved. `lanternfish invoke {name}:{} --logs` runs the init again, and shows its output",
+            published.version
+        );
         // Before the alias moves, so that code which is meant to have no URL is never served by one.
         let closed_url = if project.url.is_none() { close_url(&api, name, alias).await? } else { None };
         if let Some(url) = &closed_url {
@@ -94,9 +108,15 @@ impl Deploy {
             "url": url,
             "closed_url": closed_url,
             "kept_variables": kept,
+            "snap_start": published.snap_start_summary(),
+            "state_reason": published.state_reason,
         });
         self.output.print(&summary, || {
-            say!("Deployed version {version} ({size}). {name}:{alias} runs {}.", moved.route());
+            let snap_start = match published.snap_start_summary() {
+                "off" => String::new(),
+                state => format!(", SnapStart {state}"),
+            };
+            say!("Deployed version {version} ({size}{snap_start}). {name}:{alias} runs {}.", moved.route());
             url.inspect(|url| say!("{url}"));
         })
     }
@@ -112,6 +132,7 @@ async fn upload(api: &Api, project: &Project, unset: &[String], zip: &[u8]) -> R
         "Timeout": project.timeout_s,
         "MemorySize": project.memory_mb,
         "Layers": project.layers,
+        "SnapStart": { "ApplyOn": if project.snap_start { "PublishedVersions" } else { "None" } },
         "Environment": { "Variables": project.environment },
     });
     let mut code = json!({ "ZipFile": BASE64_STANDARD.encode(zip) });
@@ -134,6 +155,21 @@ async fn upload(api: &Api, project: &Project, unset: &[String], zip: &[u8]) -> R
     }
     code["RevisionId"] = json!(configured.revision_id);
     api.call(Method::PUT, &format!("{function}/code"), &code).await
+}
+
+/// Returns the version as it is when it is no longer pending, or when the time is up.
+async fn wait_for_template(api: &Api, mut version: Configuration) -> Result<Configuration> {
+    let path = format!("{FUNCTIONS}/{}:{}/configuration", version.function_name, version.version);
+    let deadline = Instant::now() + TEMPLATE_TIMEOUT;
+    // A version that was published before may have another state by now, so it is read at least once.
+    while version.snap_start_summary() != "off" {
+        version = api.get(&path).await?;
+        if version.state != "Pending" || Instant::now() >= deadline {
+            break;
+        }
+        tokio::time::sleep(TEMPLATE_POLL_INTERVAL).await;
+    }
+    Ok(version)
 }
 
 async fn open_url(api: &Api, function: &str, alias: &str, access: Access) -> Result<String> {

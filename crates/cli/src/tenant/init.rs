@@ -11,6 +11,12 @@ use serde_json::json;
 use super::project::PROJECT_FILE;
 use crate::output::{Output, say};
 
+const SNAP_START: &str = "
+# Imports the handler once and starts sandboxes as copies, in milliseconds. Every copy inherits what the import
+# made, so create IDs, random generators and connections in the handler, not at the top of a module.
+snap_start = true
+";
+
 #[derive(Args)]
 pub struct Init {
     #[arg(value_enum, default_value = "python")]
@@ -75,7 +81,8 @@ impl Init {
             include_str!("../../templates/lanternfish.toml"),
             name = name,
             runtime = runtime.name(),
-            handler = handler
+            handler = handler,
+            snap_start = if runtime.supports_snap_start() { SNAP_START } else { "" },
         );
         sources.push((PROJECT_FILE, &project));
         for (path, text) in &sources {

@@ -77,6 +77,30 @@ pub struct Configuration {
     /// Never printed, since variables often hold secrets.
     #[serde(default, skip_serializing)]
     pub environment: Environment,
+    pub state: String,
+    pub state_reason: Option<String>,
+    pub snap_start: SnapStart,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all(deserialize = "PascalCase"))]
+pub struct SnapStart {
+    apply_on: String,
+    optimization_status: String,
+}
+
+impl Configuration {
+    /// One word for how SnapStart stands. For `$LATEST` that is the setting, which applies to new versions.
+    pub fn snap_start_summary(&self) -> &'static str {
+        match self.state.as_str() {
+            _ if self.snap_start.apply_on == "None" => "off",
+            _ if self.version == "$LATEST" => "on-publish",
+            "Pending" => "pending",
+            "Failed" => "failed",
+            _ if self.snap_start.optimization_status == "On" => "on",
+            _ => "fallback",
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

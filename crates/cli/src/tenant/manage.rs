@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::lambda::{self, Alias, Configuration, FUNCTIONS, Target, UrlConfig, all_pages};
 use crate::api::{Api, plain_name};
-use crate::output::{Output, say, table};
+use crate::output::{Output, note, say, table};
 
 #[derive(Args)]
 pub struct List {
@@ -42,6 +42,9 @@ impl List {
                 say!("");
                 table(["ALIAS", "RUNS"], aliases.iter().map(|alias| [alias.name.clone(), alias.route()]));
             }
+            for version in &versions {
+                version.state_reason.iter().for_each(|reason| note!("Version {}: {reason}", version.version));
+            }
             if !urls.is_empty() {
                 let target = |arn: &str| arn.split_once(":function:").unwrap_or_default().1.to_owned();
                 say!("");
@@ -62,10 +65,11 @@ fn print_versions<'a>(heading: &str, rows: impl Iterator<Item = (&'a String, &'a
             format!("{} MB", version.memory_size),
             format!("{} s", version.timeout),
             HumanBytes(version.code_size).to_string(),
+            version.snap_start_summary().into(),
             version.last_modified.chars().take("2027-01-01T09:30:00".len()).collect(),
         ]
     };
-    table([heading, "RUNTIME", "MEMORY", "TIMEOUT", "CODE", "CHANGED (UTC)"], rows.map(row));
+    table([heading, "RUNTIME", "MEMORY", "TIMEOUT", "CODE", "SNAPSTART", "CHANGED (UTC)"], rows.map(row));
 }
 
 #[derive(Args)]

@@ -21,6 +21,8 @@ pub struct Project {
     pub alias: String,
     pub timeout_s: u32,
     pub memory_mb: u32,
+    #[serde(default)]
+    pub snap_start: bool,
     pub url: Option<Access>,
     #[serde(default)]
     pub retry_on_host_loss: bool,
