@@ -32,6 +32,7 @@ gone from the tree; where it was built, its file names the commit.
 - [start-gate](start-gate.md): keeping an old or damaged etcd disk from voting.
 - [replication](replication.md): three copies of code and events, without consensus.
 - [event-queue](event-queue.md): a fair queue for many tenants, as a log of batches.
+- [event-fairness](event-fairness.md): a bound for each tenant on events and logs, and a repair that failed in silence.
 - [event-attempts](event-attempts.md): which failures use up an event's attempts, and what bounds the others.
 
 **Isolation**

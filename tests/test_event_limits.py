@@ -3,8 +3,8 @@
 import time
 
 from botocore.exceptions import ClientError
-from harness import at_once, eventually, refused
-from harness.events import deploy, json_lines, runs, send
+from harness import at_once, eventually, refused, zip_of
+from harness.events import arn, deploy, json_lines, runs, send
 
 SHARDS = 8
 
@@ -59,6 +59,27 @@ def test_tenants_within_their_quotas_cannot_fill_a_shard_together(own_cluster):
     sends_and_runs(neighbour)
 
 
+def test_nor_can_their_destination_records(own_cluster):
+    cluster = own_cluster("--set", "event_store_mb=32")
+    hoarder, neighbour = tenants_of_one_shard(cluster, 2)
+    hoarder.deploy("source", code=zip_of({"index.py": "handler = lambda *_: 'x' * 500_000"}))
+    destination = {"OnSuccess": {"Destination": arn(hoarder, "mail")}}
+    hoarder.client.put_function_event_invoke_config(FunctionName="source", DestinationConfig=destination)
+    for name in "mail", "source":
+        hoarder.client.put_function_concurrency(FunctionName=name, ReservedConcurrentExecutions=0)
+    for _ in range(30):
+        send(hoarder, name="source")
+
+    hoarder.client.put_function_concurrency(FunctionName="source", ReservedConcurrentExecutions=1)
+    succeeded = 'lanternfish_event_attempts_total{result="succeeded"'
+    eventually(lambda: cluster.metric("dispatcher", succeeded) >= 3)
+    sends_and_runs(neighbour)
+
+    assert cluster.metric("dispatcher", succeeded) < 10, "a shard has room for 4 MiB"
+    hoarder.client.delete_function_concurrency(FunctionName="mail")
+    eventually(lambda: cluster.metric("dispatcher", succeeded) == 2 * 30 + 1)
+
+
 def test_tenants_within_their_quotas_cannot_push_out_a_neighbours_lines_together(own_cluster):
     cluster = own_cluster("--set", "log_store_mb=32", "--set", "log_quota_mb=32")
     quiet, *loud = (cluster.new_tenant() for _ in range(4))
@@ -91,3 +112,18 @@ def test_a_tenant_that_prints_too_fast_loses_its_own_lines_and_is_told(own_clust
     eventually(is_told)
     eventually(lambda: "still here" in printed(quiet))
     assert not any("dropped" in line for line in printed(quiet))
+
+
+def test_a_flood_of_reads_holds_up_only_its_own_tenant(cluster):
+    loud, neighbour = tenants_of_one_shard(cluster, 2)
+    sends_and_runs(loud)
+    paths = ["/lanternfish/v1/dead-letters", "/lanternfish/v1/functions/mail/logs"]
+
+    def read(index):
+        tenant = neighbour if index < len(paths) else loud
+        return {tenant.http("GET", paths[index % len(paths)]).status for _ in range(10)}
+
+    statuses = at_once(100, read)
+
+    assert statuses[: len(paths)] == [{200}, {200}]
+    assert set().union(*statuses) <= {200, 429}

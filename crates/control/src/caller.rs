@@ -236,6 +236,7 @@ pub struct Desks(Mutex<HashMap<TenantId, Arc<Desk>>>);
 pub struct Desk {
     writing: tokio::sync::Mutex<()>,
     pub reading_figures: tokio::sync::Mutex<()>,
+    pub asking_dispatcher: tokio::sync::Mutex<()>,
     pub reading_logs: tokio::sync::Mutex<()>,
     uploading: Arc<tokio::sync::Mutex<()>>,
 }

@@ -38,6 +38,8 @@ async fn ask(
         // Only etcd is sure to know whether the key has been revoked.
         caller.account().await?;
     }
+    // A shard answers only a few calls at once, so one tenant's calls take turns.
+    let _turn = caller.desk.asking_dispatcher.lock().await;
     let page = caller.control.dispatchers.inquire(&Inquiry { tenant: caller.id, action, filter }).await;
     page.map(Json).map_err(|cause| unavailable("The event queue could not confirm this call", &cause))
 }

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use wire::unix_ms;
 
 use crate::Services;
-use crate::bodies::body;
+use crate::bodies::load_event;
 use crate::desk::Desk;
 use crate::destination::{NO_FUNCTION, Report};
 use crate::policy::{self, Failed, Terms};
@@ -34,13 +34,8 @@ pub async fn attempt(desk: &Desk, slot: Slot) -> End {
         return End::Done;
     }
     desk.ledger.borrow_mut().set_running(slot, true);
-    let body = body(desk, slot.batch).await;
-    let end = match body.iter().flat_map(|body| body.iter()).find(|(index, _)| *index == slot.index) {
-        Some((_, event)) => {
-            let attempt = Attempt { desk, slot, event: event.clone(), progress };
-            drop(body);
-            attempt.run().await
-        }
+    let end = match load_event(desk, slot).await {
+        Some(event) => Attempt { desk, slot, event, progress }.run().await,
         None => {
             desk.run_at(slot, unix_ms() + STORE_RETRY.as_millis() as u64);
             End::Done
@@ -75,10 +70,7 @@ impl Attempt<'_> {
             return self.give_up(self.progress.clone(), cause, &terms, None).await;
         }
         let has_destination = terms.policy.on_success.is_some() || terms.policy.on_failure.is_some();
-        let (limits, shard_weight) = self.backlog();
-        if has_destination
-            && self.desk.ledger.borrow().records.should_delay(&self.event, limits, shard_weight)
-        {
+        if has_destination && self.has_no_room_for_record() {
             return count("throttled", End::Throttled);
         }
         match self.invoke(&terms, &pass).await {
@@ -179,6 +171,13 @@ impl Attempt<'_> {
             Ok(Ok(function)) => Some(function),
             _ => policy::function_named(&mirror.catalog(), target),
         }
+    }
+
+    /// Backpressure. A record that waits to be written is held in memory, together with the run's response.
+    fn has_no_room_for_record(&self) -> bool {
+        let (limits, shard_weight) = self.backlog();
+        self.desk.services.queue.is_congested(self.event.target.tenant)
+            || self.desk.ledger.borrow().records.should_delay(&self.event, limits, shard_weight)
     }
 
     /// The limits on backlogs, and the weight of all that this shard holds.

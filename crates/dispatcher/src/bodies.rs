@@ -7,16 +7,18 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use model::Event;
+use model::{Event, TenantId};
 use rand::seq::SliceRandom;
-use store::nats::events::{BatchId, Record};
-use tokio::sync::Mutex;
+use store::nats::events::{BatchId, Record, Slot};
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::desk::Desk;
 
 const CACHE_WEIGHT: u64 = 32 << 20;
 const CACHE_AGE: Duration = Duration::from_secs(30);
 const FETCHES_AT_ONCE: usize = 32;
+/// So that a tenant whose backlog is draining leaves most of them to the others.
+const MAX_FETCHES_PER_TENANT: usize = 8;
 
 /// A batch's events, by index.
 pub type Body = Rc<[(u16, Event)]>;
@@ -26,6 +28,7 @@ pub struct Bodies {
     cache: RefCell<Cache>,
     /// All who want one batch queue at the same lock, so it is fetched once.
     fetching: [Mutex<()>; FETCHES_AT_ONCE],
+    fetch_permits: RefCell<HashMap<TenantId, Rc<Semaphore>>>,
 }
 
 #[derive(Default)]
@@ -56,9 +59,28 @@ impl Bodies {
         cache.weight += weight;
     }
 
+    fn fetch_permits(&self, tenant: TenantId) -> Rc<Semaphore> {
+        let new = || Rc::new(Semaphore::new(MAX_FETCHES_PER_TENANT));
+        self.fetch_permits.borrow_mut().entry(tenant).or_insert_with(new).clone()
+    }
+
     fn cached(&self, batch: BatchId) -> Option<Body> {
         self.cache.borrow().batches.get(&batch).cloned()
     }
+}
+
+/// One event with its payload, on its tenant's behalf. `None` if it has finished, or no server that is up can give it.
+pub async fn load_event(desk: &Desk, slot: Slot) -> Option<Event> {
+    let body = match desk.bodies.cached(slot.batch) {
+        Some(body) => body,
+        None => {
+            let tenant = desk.ledger.borrow().event(slot)?.target.tenant;
+            let permits = desk.bodies.fetch_permits(tenant);
+            let _permit = permits.acquire().await;
+            body(desk, slot.batch).await?
+        }
+    };
+    body.iter().find(|(index, _)| *index == slot.index).map(|(_, event)| event.clone())
 }
 
 /// `None` if no server that is up can give it.

@@ -10,12 +10,14 @@ use model::{Catalog, Cause, DeadLetter, DeadLetterAction, DeadLetterPage, Reques
 use store::nats::events::{Inquiry, Progress, Purpose, Record, Responder, Slot};
 use wire::unix_ms;
 
-use crate::bodies::body;
+use crate::bodies::load_event;
 use crate::desk::Desk;
 use crate::ledger::Ledger;
 use crate::policy;
 
 const PAGE: usize = 1000;
+/// A search by function ends its page after this many dead letters, since it holds up the dispatcher's one thread.
+const MAX_SEARCHED: usize = 20_000;
 const INQUIRIES_AT_ONCE: usize = 8;
 
 pub async fn answer_inquiries(desk: &Desk) {
@@ -70,7 +72,7 @@ fn select(ledger: &Ledger, inquiry: &Inquiry) -> Result<(Vec<Slot>, DeadLetterPa
     let after = filter.next.as_deref().map(|token| parse_token(token).context("the token is not valid"));
     let after = after.transpose()?.map_or(Bound::Unbounded, Bound::Excluded);
     let with_id = backlog.dead.range((after, Bound::Unbounded));
-    let with_id = with_id.filter(|((_, id), _)| filter.id.is_none_or(|wanted| wanted == *id));
+    let mut with_id = with_id.filter(|((_, id), _)| filter.id.is_none_or(|wanted| wanted == *id));
     let letter = |(_, &slot): (_, &Slot)| {
         let event = ledger.event(slot)?;
         let failure = event.progress.failure.as_ref()?;
@@ -87,8 +89,11 @@ fn select(ledger: &Ledger, inquiry: &Inquiry) -> Result<(Vec<Slot>, DeadLetterPa
         };
         wanted.then(|| (slot, letter()))
     };
-    let (slots, dead_letters): (Vec<_>, Vec<_>) = with_id.filter_map(letter).take(PAGE).unzip();
-    let next = dead_letters.get(PAGE - 1).map(|last| format!("{}.{}", last.accepted_unix_ms, last.id));
+    let mut last_searched = None;
+    let searched = with_id.by_ref().take(MAX_SEARCHED).inspect(|(key, _)| last_searched = Some(**key));
+    let (slots, dead_letters): (Vec<_>, Vec<_>) = searched.filter_map(letter).take(PAGE).unzip();
+    let next =
+        with_id.next().and(last_searched).map(|(accepted_unix_ms, id)| format!("{accepted_unix_ms}.{id}"));
     let queued = backlog.events - backlog.dead.len() as u64;
     Ok((slots, DeadLetterPage { dead_letters, next, queued, ..DeadLetterPage::default() }))
 }
@@ -114,8 +119,7 @@ fn redrive(ledger: &mut Ledger, slot: Slot, catalog: &Catalog, inquiry: &Inquiry
 }
 
 async fn payload(desk: &Desk, slot: Slot) -> Option<String> {
-    let body = body(desk, slot.batch).await?;
-    let (_, event) = body.iter().find(|(index, _)| *index == slot.index)?;
+    let event = load_event(desk, slot).await?;
     Some(String::from_utf8_lossy(&event.payload).into_owned())
 }
 
@@ -131,4 +135,37 @@ async fn save(desk: &Desk, servers: usize, changes: &[Record]) -> Result<()> {
     let saved = writes.filter(|written| std::future::ready(written.is_ok())).take(majority).count().await;
     ensure!(saved == majority, "too few stores took the change, so it may not last");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use model::{DeadLetterFilter, Event};
+    use store::nats::events::{BatchId, Failure};
+
+    use super::*;
+    use crate::ledger::Part;
+    use crate::policy::tests::event;
+
+    #[test]
+    fn a_search_through_many_dead_letters_is_split_into_pages() {
+        let failure = Some(Box::new(Failure { cause: Cause::RetriesExhausted, error: None }));
+        let dead = Progress { revision: 1, failure, ..Progress::default() };
+        let letter = |index: u16| (index, dead.clone(), Event { accepted_unix_ms: index.into(), ..event() });
+        let mut letters: Vec<_> = (0..=MAX_SEARCHED as u16).map(letter).collect();
+        letters[MAX_SEARCHED].2.target.function = "rare".into();
+        let mut ledger = Ledger::new(1);
+        ledger.read(0, 1, &Record::Batch(BatchId::default(), letters), Part::News, Instant::now());
+        let search = |next| {
+            let filter = DeadLetterFilter { function: Some("rare".into()), next, ..Default::default() };
+            let inquiry = Inquiry { tenant: event().target.tenant, action: DeadLetterAction::List, filter };
+            select(&ledger, &inquiry).unwrap().1
+        };
+
+        let first = search(None);
+        assert!(first.dead_letters.is_empty());
+        let second = search(first.next);
+        assert_eq!((second.dead_letters.len(), second.next), (1, None));
+    }
 }

@@ -68,6 +68,11 @@ impl<T> FairQueue<T> {
         position.and_then(|position| self.items.remove(&position));
     }
 
+    /// Whether the tenant has more waiting than its burst.
+    pub fn is_congested(&self, tenant: TenantId) -> bool {
+        self.tenants.get(&tenant).is_some_and(|flow| flow.bytes > self.bytes_per_s * BURST.as_secs())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
     }
@@ -110,9 +115,10 @@ mod tests {
 
         let queued: Vec<_> = each_minute.filter_map(|now| offer(&mut queue, NEIGHBOUR, MB, now)).collect();
         assert_eq!(queued.len(), 3);
+        assert!(queue.is_congested(NEIGHBOUR));
 
         queued.into_iter().for_each(|position| queue.release(NEIGHBOUR, MB, Some(position)));
-        assert!(queue.is_empty());
+        assert!(queue.is_empty() && !queue.is_congested(NEIGHBOUR));
         assert!(queue.admit(NEIGHBOUR, MB, start + Duration::from_secs(600)).is_some());
     }
 }

@@ -96,6 +96,11 @@ impl EventQueue {
         self.store(event).await.inspect_err(|_| lock(backlogs).refund(tenant, weight))
     }
 
+    /// Whether the tenant's events come to this process faster than they are written.
+    pub fn is_congested(&self, tenant: TenantId) -> bool {
+        lock(&self.shards[Shard::of(tenant).index()].waiting).is_congested(tenant)
+    }
+
     /// Like [`accept`](Self::accept), but whatever the backlog: for what follows from an accepted event.
     pub async fn store(&self, event: Event) -> Result<(), AcceptError> {
         if event.payload.len() > MAX_EVENT_BYTES {
