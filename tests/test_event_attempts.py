@@ -9,6 +9,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
+import urllib3
 from harness import eventually, refused, require, run, skip_unless, zip_of
 from harness.events import HANDLER, arn, dead_letters, deploy, runs, send
 from harness.links import dial
@@ -213,6 +214,12 @@ class Firewall:
             cluster.cli("node", "stop", name)
             cluster.cli("node", "start", name, group=self.GROUP)
             cluster.until_ready(name)
+        eventually(lambda: all(self.shards_held_by(node) == 4 for node in cluster.nodes("dispatcher")))
+
+    @staticmethod
+    def shards_held_by(node):
+        page = urllib3.request("GET", node["metrics"]).data.decode()
+        return len(re.findall(r"^lanternfish_event_replicas_whole\S* 3$", page, re.M))
 
     @contextlib.contextmanager
     def cut_from(self, role):
@@ -265,7 +272,7 @@ def test_a_dispatcher_that_is_cut_off_gives_up_its_shards_and_later_takes_them_b
         eventually(lambda: {run["id"] for run in runs(tenant)} == sent)
         assert cluster.metric("dispatcher", "lanternfish_dispatcher_standing_by") == 1
 
-    eventually(lambda: cluster.metric("dispatcher", "lanternfish_dispatcher_standing_by") == 0)
+    eventually(lambda: firewall.shards_held_by(cluster.node("dispatcher-0")) == 4)
 
 
 def test_a_dispatcher_with_an_old_catalog_runs_no_event_on_a_new_function(isolated_cluster):
