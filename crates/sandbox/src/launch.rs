@@ -87,20 +87,28 @@ pub fn log_stream_name(version: &Version) -> String {
 fn node_arguments(version: &Version, image: &Image) -> Vec<String> {
     /// What Node needs outside V8's heap.
     const NATIVE_MB: u32 = 16;
+    /// With a small heap, V8 would otherwise make a full collection while a typical function is still importing.
+    const FIRST_COLLECTION_MB: u32 = 32;
     // V8 sizes its heap by the machine's memory, so a sandbox would be killed before it collected its garbage.
     // The young generation takes three semi-spaces.
     let semi_space_mb = (version.memory_mb / 32).min(16);
     let old_space_mb = version.memory_mb.saturating_sub(3 * semi_space_mb + NATIVE_MB);
     // The command line overrides NODE_OPTIONS, so it leaves out what the tenant has set there.
     let options = version.environment.get("NODE_OPTIONS").map(|value| value.0.replace('_', "-"));
-    let heap = [("--max-old-space-size", old_space_mb), ("--max-semi-space-size", semi_space_mb)]
-        .into_iter()
-        .filter(|(flag, _)| !options.as_ref().is_some_and(|options| options.contains(flag)))
-        .map(|(flag, mb)| format!("{flag}={mb}"));
+    let is_default = |flag| !options.as_ref().is_some_and(|options| options.contains(flag));
+    let mut arguments = vec![];
+    if is_default("--max-semi-space-size") {
+        arguments.push(format!("--max-semi-space-size={semi_space_mb}"));
+    }
+    if is_default("--max-old-space-size") {
+        arguments.push(format!("--max-old-space-size={old_space_mb}"));
+        arguments.push(format!("--initial-old-space-size={FIRST_COLLECTION_MB}"));
+    }
     // Node would otherwise trust only the authorities that were compiled into it.
     let trust = if image.ca_bundle.is_some() { "--use-openssl-ca" } else { "--use-bundled-ca" };
     // V8's four helper threads would share one core, and each takes one of the machine's pids.
-    heap.chain(["--v8-pool-size=1".into(), trust.into(), format!("{RUNTIME_DIR}/bootstrap.cjs")]).collect()
+    arguments.extend(["--v8-pool-size=1".into(), trust.into(), format!("{RUNTIME_DIR}/bootstrap.cjs")]);
+    arguments
 }
 
 /// Without these, numerical libraries start a thread for each of the machine's cores.
