@@ -39,6 +39,7 @@ gone from the tree; where it was built, its file names the commit.
 
 - [sandbox-processes](sandbox-processes.md): why every sandbox has an init of its own.
 - [outbound-network](outbound-network.md): three ways to let a function connect out.
+- [node-clones](node-clones.md): forking Node with its threads, and sharing its compiled code.
 - [sealed-code](sealed-code.md): keeping a worker that is broken into from other tenants' code and logs.
 - [revocation](revocation.md): refusing a revoked key at a front-end that can't hear of it.
 - [signed-requests](signed-requests.md): why a captured request could be altered, and the one form that stops it.

@@ -4,11 +4,15 @@
 // timers and callbacks between invokes, as Lambda's freezing does.
 "use strict";
 
-const addon = require("./node/addon.node");
+// NODE_OPTIONS can forbid addons. The function then starts more slowly, and can't be cloned.
+let addon;
+try {
+  addon = require("./node/addon.node");
+} catch {}
 // V8 has sized its heap by now. While any of its flags differs from the default, it rejects the compiled code that
 // Node ships for its own modules, and loading `fetch` alone takes 45 ms longer.
 for (const flag of process.execArgv) {
-  if (flag.includes("-space-size=")) addon.setV8Flags(flag.replace(/\d+$/, "0"));
+  if (flag.includes("-space-size=")) addon?.setV8Flags(flag.replace(/\d+$/, "0"));
 }
 
 const fs = require("node:fs");
@@ -55,8 +59,7 @@ async function initialize() {
   const templateMode = SETTINGS.LANTERNFISH_TEMPLATE;
   delete process.env.LANTERNFISH_TEMPLATE;
   const isBeforeImport = templateMode === "before-import";
-  const template = templateMode && require("./node/template.cjs");
-  if (template) refuseToCloneIf(template.checkPlatform(isBeforeImport));
+  const template = templateMode && loadTemplateSupport(isBeforeImport);
 
   if (templateMode === "after-import") {
     const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
@@ -66,13 +69,24 @@ async function initialize() {
     return { handler };
   }
 
-  const useCompileCache = require("./node/compile-cache.cjs");
+  const useCompileCache = addon && require("./node/compile-cache.cjs");
   if (isBeforeImport) {
     template.preloadCommonModules();
     await becomeClone(template, isBeforeImport);
   }
-  const finishCache = useCompileCache(readExactly(readExactly(4).readUInt32LE(0)));
-  return { handler: await loadHandler(SETTINGS._HANDLER), compileCache: finishCache() };
+  const cache = readExactly(readExactly(4).readUInt32LE(0));
+  const finishCache = useCompileCache?.(cache);
+  return { handler: await loadHandler(SETTINGS._HANDLER), compileCache: finishCache?.() };
+}
+
+function loadTemplateSupport(isBeforeImport) {
+  try {
+    const template = require("./node/template.cjs");
+    refuseToCloneIf(template.checkPlatform(isBeforeImport));
+    return template;
+  } catch (error) {
+    refuseToCloneIf(`Node could not load the code that clones it (${error.message})`);
+  }
 }
 
 async function becomeClone(template, isBeforeImport) {

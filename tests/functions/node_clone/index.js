@@ -87,6 +87,9 @@ function draw() {
 }
 
 const CHECKS = {
+  kind: () => process.env.AWS_LAMBDA_INITIALIZATION_TYPE,
+  // Exiting joins every thread.
+  exit: () => process.exit(3),
   async health() {
     for (const check of Object.values(HEALTH)) await check();
     return { importId, passed: Object.keys(HEALTH).length };
