@@ -43,6 +43,7 @@ gone from the tree; where it was built, its file names the commit.
 - [sealed-code](sealed-code.md): keeping a worker that is broken into from other tenants' code and logs.
 - [revocation](revocation.md): refusing a revoked key at a front-end that can't hear of it.
 - [signed-requests](signed-requests.md): why a captured request could be altered, and the one form that stops it.
+- [control-plane-quotas](control-plane-quotas.md): one tenant's share of etcd, the catalog, the code store and control's CPU.
 - [floods](floods.md): bounding what one client can cost a front-end.
 
 **Running it**

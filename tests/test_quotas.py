@@ -234,6 +234,25 @@ def test_a_full_etcd_recovers_by_itself_and_then_passes_its_start_gate(start):
     assert not any("damaged disk" in log.read_text() for log in cluster.dir.glob("logs/etcd-*.log"))
 
 
+def test_an_etcd_that_fills_while_a_member_is_down_recovers_and_takes_the_member_back(start):
+    cluster, flooder, neighbour = start(etcd_quota_mb=4, change_kb_per_tenant_per_s=100_000)
+    cluster.cli("node", "stop", "etcd-2")
+    numbers = itertools.count()
+
+    def write_and_see_recovery():
+        for number in itertools.islice(numbers, 20):
+            with contextlib.suppress(ClientError):
+                add_large_alias(flooder, number) if number < 60 else tag(flooder, number)
+        return cluster.metric("control", "lanternfish_etcd_recoveries_total") > 0
+
+    eventually(write_and_see_recovery)
+    cluster.cli("node", "start", "etcd-2")
+    cluster.until_ready("etcd-2")
+
+    eventually(lambda: succeeds(lambda: flooder.client.delete_function(**SAMPLE)))
+    assert_unharmed(neighbour)
+
+
 def test_history_is_compacted_before_it_fills_etcd(start):
     cluster, tenant, _ = start(etcd_quota_mb=64)
     for number in range(20):
