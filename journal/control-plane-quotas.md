@@ -15,7 +15,7 @@ A review found three ways in which one tenant, with legal calls and no fault, st
 |---|---|---|
 | Grew one function's record to about 900 KB, then changed a tag from four clients | Each change rewrote the record, and etcd keeps history for 5 to 10 minutes. It reached its quota and refused all writes, including a partition's takeover | In 90 s, 87 changes passed and 54,222 got 429. etcd's file ended at 331 MB |
 | Kept one long run going, and created, reserved and deleted functions | The owner's record of the tenant's limits outgrew etcd's largest request, and no change in the partition was acknowledged again | 3,812 cycles in 90 s, with etcd's largest request scaled down to 96 KiB. A neighbour's change then took under 0.1 s |
-| Replaced one function's 20 MB zip again and again | Replaced zips stayed on disk for an hour or two and counted against nobody. Full stores refused everyone's events | The upload is refused with most of the disk still free |
+| Replaced one function's 20 MB zip again and again | Replaced zips stayed on disk for an hour or two and counted against nobody. Full stores refused everyone's events | On 400 MB disks the fourth upload is refused, with 58 MB stored |
 
 ## Where usage is kept
 
