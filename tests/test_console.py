@@ -218,7 +218,7 @@ def test_a_function_url_has_no_console_so_no_tenants_page_shares_its_origin(page
 
 
 def test_an_operator_watches_3000_hosts_through_a_failover_and_a_lost_worker(page, own_cluster):
-    cluster = own_cluster("--simulated", "--partitions", 10, "--hosts-per-worker", 750, "--seats", 4)
+    cluster = own_cluster("--partitions", 10, "--hosts-per-worker", 750, "--seats", 4, simulated=True)
     tenant = cluster.new_tenant()
     deploy(tenant, Timeout=600)
     tenant.client.put_function_concurrency(FunctionName="checkout", ReservedConcurrentExecutions=2)

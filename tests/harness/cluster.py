@@ -24,13 +24,16 @@ class Cluster:
     """A local cluster, driven as an operator would drive it."""
 
     def __init__(self, folder):
-        self.dir = folder
+        self.dir, self.binary = folder, BINARY
 
     def cli(self, *arguments, through=(), **options):
         """`through` is a command that runs ours, such as `nsenter`."""
-        return run(*through, BINARY, *arguments, "--dir", self.dir, **options)
+        return run(*through, self.binary, *arguments, "--dir", self.dir, **options)
 
-    def up(self, *flags, **options):
+    def up(self, *flags, simulated=False, **options):
+        """The lab takes the same commands, and starts workers whose sandboxes are `simulated`."""
+        if simulated:
+            self.binary = ROOT / "target/release/lanternfish-lab"
         self.cli("up", "--port", 0, "--detach", *flags, **options)
         return self
 

@@ -8,7 +8,7 @@ import uuid
 from pathlib import Path
 
 from .code import zip_of
-from .support import ROOT, run
+from .support import ROOT, eventually, run
 
 SOURCES = ROOT / "tests/functions/hostile"
 CODE = zip_of({name: (SOURCES / name).read_bytes() for name in ("index.py", "bootstrap")})
@@ -37,6 +37,23 @@ class Function:
                 return False
 
         return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_ours(process)]
+
+    def mark_sandbox(self):
+        """Starts a sandbox, and puts a file in its /tmp by which its processes can be told from a later one's."""
+        self.got("nothing")
+        [pid] = self.pids()
+        Path(f"/proc/{pid}/root/tmp/marked").touch()
+
+    def until_marked_sandbox_is_gone(self):
+        """A sandbox that timed out is replaced at once, so one fresh process may be left. Nothing else may."""
+
+        def is_fresh(pid):
+            try:
+                return os.listdir(f"/proc/{pid}/root/tmp") == []
+            except OSError:
+                return False
+
+        eventually(lambda: len(pids := self.pids()) <= 1 and all(map(is_fresh, pids)))
 
     def pid_with(self, file):
         """A process of the sandbox that has this file in its /tmp."""

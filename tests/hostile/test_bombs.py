@@ -28,11 +28,11 @@ def test_a_bomb_is_refused_at_its_limit(bomb, error, limit, fresh):
 
 def test_a_fork_bomb_dies_with_its_invoke(fresh):
     function = fresh(Timeout=5, MemorySize=512)
-    function.attack("nothing")
+    function.mark_sandbox()
     answer = function.attack("fork_bomb")
     assert answer.error["errorType"] in ("Sandbox.Timedout", "Runtime.OutOfMemory")
     eventually(lambda: "forking" in function.tenant.cli("logs", function.name).stdout)
-    eventually(lambda: not function.pids())
+    function.until_marked_sandbox_is_gone()
 
 
 @pytest.mark.parametrize("kind", ["heap", "memfd"])
@@ -83,7 +83,7 @@ def test_a_daemon_is_frozen_between_invokes(fresh):
 @pytest.mark.parametrize("then, error", [("spin", "Sandbox.Timedout"), ("exit", "Runtime.ExitError")])
 def test_a_daemon_dies_with_a_failed_invoke(then, error, fresh):
     function = fresh(Timeout=5)
-    function.attack("nothing")
+    function.mark_sandbox()
     assert function.attack("start_daemon", then).error["errorType"] == error
     eventually(lambda: "the daemon runs" in function.tenant.cli("logs", function.name).stdout)
-    eventually(lambda: not function.pids())
+    function.until_marked_sandbox_is_gone()

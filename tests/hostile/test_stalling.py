@@ -16,10 +16,10 @@ pytestmark = pytest.mark.xdist_group("hostile")
 def test_a_sandbox_that_is_slow_to_die_takes_no_other_with_it(fresh):
     """If a run outlives its lease, the guard kills every sandbox on the worker."""
     function = fresh(Timeout=12, MemorySize=2500)
-    function.got("nothing")
+    function.mark_sandbox()
     assert function.attack("die_slowly", 8).error["errorType"] == "Sandbox.Timedout"
     eventually(lambda: "multiplied" in function.tenant.cli("logs", function.name).stdout)
-    eventually(lambda: not function.pids())
+    function.until_marked_sandbox_is_gone()
     assert function.got("nothing") == "nothing"
 
 

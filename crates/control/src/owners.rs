@@ -134,6 +134,7 @@ impl Owners {
                         _ = self.applied.send((partition, tenant, revision));
                     }
                     Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
+                    Ok(Answer::Template { .. }) => {}
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::Figures(ticket, figures)) => _ = self.figures.send((ticket, figures)),
                     Err(_closed) => return,

@@ -22,6 +22,7 @@ pub mod record;
 pub mod report;
 pub mod scenarios;
 pub mod session;
+pub mod simulated;
 pub mod stages;
 pub mod stats;
 pub mod traces;

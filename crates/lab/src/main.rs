@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use clap::Parser;
+use clap::{Parser, Subcommand};
 use lab::handlers::Runtime;
 use lab::load::remote;
 use lab::packages::Packages;
@@ -16,7 +16,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Puts a Lanternfish cluster under load and faults, and checks every answer against the promises.
 #[derive(Parser)]
-#[command(version)]
+#[command(
+    version,
+    after_help = "It also takes every command of `lanternfish`, such as `up` or `machine start`. \
+    The workers that it starts that way have simulated sandboxes."
+)]
 enum Command {
     /// Run a scenario. A broken promise fails the run.
     Run {
@@ -37,8 +41,18 @@ enum Command {
     Packages(Packages),
 }
 
+fn main() -> Result<ExitCode> {
+    sandbox::enter_if_helper();
+    let is_for_lanternfish =
+        |word: String| !(Command::has_subcommand(&word) || word == "help" || word.starts_with('-'));
+    if std::env::args().nth(1).is_some_and(is_for_lanternfish) {
+        return Ok(cli::main(|config| Box::pin(lab::simulated::run_worker(config))));
+    }
+    run_until_signalled()
+}
+
 #[tokio::main(worker_threads = 4)]
-async fn main() -> Result<ExitCode> {
+async fn run_until_signalled() -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     // Dropping the scenario stops its cluster.

@@ -43,6 +43,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
     /// Start the cluster with this `lanternfish`, which has its engines beside it. By default, the one beside the lab.
+    /// For a scenario with simulated sandboxes, name a `lanternfish-lab`.
     #[arg(long, value_name = "PATH", conflicts_with = "cluster")]
     pub binary: Option<PathBuf>,
     /// The generator's threads on each machine.
@@ -124,7 +125,9 @@ impl Lab {
         let cluster = match &options.cluster {
             Some(file) => Cluster::attach(file)?,
             None => {
-                let beside_the_lab = std::env::current_exe()?.with_file_name("lanternfish");
+                // The lab takes the same commands, and the workers that it starts have simulated sandboxes.
+                let name = if shape.simulated { "lanternfish-lab" } else { "lanternfish" };
+                let beside_the_lab = std::env::current_exe()?.with_file_name(name);
                 let program = std::path::absolute(options.binary.as_ref().unwrap_or(&beside_the_lab))?;
                 let cluster = Cluster::start(&shape, program).await?;
                 progress.say(&format!("The cluster serves. The seed is {}.", options.seed));

@@ -1,24 +1,30 @@
 //! The lease protocol, as state machines with no I/O, no clock and no randomness of their own.
 //!
-//! Three parties take part in an invoke: a [`Call`] asks, a [`Placement`] node grants, and a [`Host`] has
-//! the last word. Time comes in as an argument and effects go out as values, so production, the simulator
+//! Three parties take part in an invoke: a [`Call`] asks, a [`Placement`] node grants, and a worker's
+//! [`Scheduler`] has the last word. Time comes in as an argument and effects go out as values, so production, the simulator
 //! and the model checker run the same code. Comments cite the rules of `docs/protocol.md` by number.
 
 mod call;
 mod candidate;
+mod eviction;
 mod hedge;
 mod host;
 pub mod message;
 mod owner;
 mod placement;
 mod reach;
+mod scheduler;
 mod spread;
 mod table;
 pub mod time;
+pub mod tuning;
 
 pub use call::{Call, CallEvent, Step};
 pub use hedge::{Hedge, HedgeEvent, HedgeStep};
-pub use host::{Host, HostEffect, Seating};
 pub use placement::{CallerId, Effect, Placement, PlacementConfig};
 pub use reach::{Reach, Warnings};
+pub use scheduler::{
+    Failure, MemoryReading, RunEnd, SandboxId, Scheduler, SchedulerConfig, Seat, StartError, StopReason,
+    Wait, WorkerEffect,
+};
 pub use time::Time;

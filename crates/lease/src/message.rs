@@ -39,7 +39,7 @@ pub struct Lease {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
-/// A host is a row of seats, each of which holds at most one sandbox.
+/// A host is a row of seats. Each is a permit to hold one sandbox.
 pub type SeatNumber = u16;
 
 /// Counts a seat's leases. A host accepts only a higher one than the last, which makes a lease single-use.
@@ -151,6 +151,12 @@ pub struct Run {
     pub invocation: Invocation,
 }
 
+impl Run {
+    pub fn deadline(&self, arrived: Time) -> Time {
+        self.lease.end.min(arrived + self.budget)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     Ready,
@@ -200,12 +206,65 @@ pub enum News {
     Free {
         seat: SeatNumber,
         serial: Serial,
-        holds: Option<VersionId>,
+        holds: Holding,
     },
     Recounted {
         pool: Pool,
         round: u64,
+        /// How many runs here are past their deadline and still being killed. Their callers may have answered.
+        overdue: u32,
     },
+    /// A start that no invoke was waiting for has failed, or was refused for lack of memory.
+    StartFailed(VersionId),
+    Template(VersionId, TemplateState),
+}
+
+/// What a seat that is not leased stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Holding {
+    Nothing,
+    Starting(VersionId),
+    Idle { version: VersionId, for_us: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TemplateState {
+    /// There is none, because it was never asked for, or has been evicted or lost. The next start builds one.
+    Absent,
+    Building,
+    Ready,
+    Failed(TemplateFailure),
+}
+
+/// Either way, the version's sandboxes are started the ordinary way instead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TemplateFailure {
+    /// True if the function's init failed, and false if it succeeded but can't be cloned safely.
+    pub is_init_error: bool,
+    /// It may be the tenant's own text.
+    pub reason: String,
+}
+
+impl TemplateFailure {
+    pub const MAX_REASON_BYTES: usize = 1024;
+
+    pub fn new(is_init_error: bool, reason: &str) -> Self {
+        Self { is_init_error, reason: reason[..reason.floor_char_boundary(Self::MAX_REASON_BYTES)].into() }
+    }
+}
+
+/// What a host's worker has left. Owners steer by it, and nothing that is promised rests on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Capacity {
+    /// How long a new start would wait for a permit.
+    pub start_wait: Duration,
+    /// How late the worker's event loop has lately been, which shows a machine that is short of CPU.
+    pub delay: Duration,
+    pub used_memory_percent: u8,
+    /// Memory is short and nothing is left to evict, so the largest tenants' starts are refused.
+    pub is_out_of_memory: bool,
+    /// Another template would probably evict one.
+    pub templates_are_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -216,9 +275,7 @@ pub struct Heartbeat {
     pub echo: Time,
     /// The host hears no owner, and wants another.
     pub complaining: bool,
-    pub has_room: bool,
-    /// Starts are waiting for their turn on its machine, so another would be quicker elsewhere.
-    pub backlogged: bool,
+    pub capacity: Capacity,
     /// Its worker wants no more leases, and will exit when its runs have ended.
     pub stopping: bool,
 }
@@ -247,11 +304,27 @@ pub enum SeatState {
         version: VersionId,
         since: Time,
     },
+    /// A start is queued or under way. The seat can be leased, and the invoke then waits for a sandbox.
+    Starting {
+        version: VersionId,
+    },
+    /// Leased, whether the invoke has a sandbox yet or not.
     Running {
         version: VersionId,
         claim: Claim,
         end: Time,
     },
+}
+
+impl SeatState {
+    pub fn version(self) -> Option<VersionId> {
+        match self {
+            Self::Empty => None,
+            Self::Idle { version, .. } | Self::Starting { version } | Self::Running { version, .. } => {
+                Some(version)
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -286,11 +359,16 @@ pub enum Order {
     },
     /// Use up this serial to start a sandbox in the seat, unless it is running. The seat is reported free
     /// when the init ends, but may be leased before that.
-    Prepare {
+    Prewarm {
         seat: SeatNumber,
         serial: Serial,
         version: Arc<Version>,
+        is_provisioned: bool,
     },
+    /// This many sandboxes of each version here are provisioned, and must not be evicted. It replaces the last.
+    Pin(Vec<(VersionId, u32)>),
+    BuildTemplate(Arc<Version>),
+    DropTemplate(VersionId),
     /// Unless something is running, begin a new incarnation, which any partition may admit.
     Release,
     /// Answer at once. The link is ordered, so every run that has ended is then known to have.
@@ -311,6 +389,11 @@ pub enum Query {
     },
     /// How many of this version's sandboxes are initialized? Only the partition's owner answers.
     Initialized {
+        partition: PartitionId,
+        version: VersionId,
+    },
+    /// The best state of any of this version's templates. Only the partition's owner answers.
+    Template {
         partition: PartitionId,
         version: VersionId,
     },
@@ -340,6 +423,10 @@ pub enum Answer {
         version: VersionId,
         sandboxes: u32,
     },
+    Template {
+        version: VersionId,
+        state: TemplateState,
+    },
     /// One for each partition that this node believes it owns.
     Status(Vec<PartitionStatus>),
     Figures(Ticket, Arc<Figures>),
@@ -367,7 +454,7 @@ pub struct HostStatus {
     pub seats: u32,
     pub resident: u32,
     pub running: u32,
-    /// Starts are waiting for their turn on its machine.
+    /// A new start would have to wait for a permit on its worker.
     pub backlogged: bool,
     pub since_last_lease: Option<Duration>,
 }

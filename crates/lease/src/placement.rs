@@ -214,10 +214,11 @@ impl Placement {
     }
 
     pub fn initialized(&self, partition: PartitionId, version: VersionId, now: Time) -> Option<u32> {
-        match self.partitions.get(usize::from(partition.0))? {
-            Standing::Owner(owner) if owner.is_serving(now) => Some(owner.initialized(version)),
-            _ => None,
-        }
+        self.serving_owner(partition, now).map(|owner| owner.initialized(version))
+    }
+
+    pub fn template(&self, partition: PartitionId, version: VersionId, now: Time) -> Option<TemplateState> {
+        self.serving_owner(partition, now).map(|owner| owner.template_state(version))
     }
 
     /// How many leases each of a tenant's busy functions holds, if this node grants them.
@@ -227,6 +228,13 @@ impl Placement {
 
     pub fn status(&self, now: Time) -> Vec<PartitionStatus> {
         self.owners().map(|owner| owner.status(now)).collect()
+    }
+
+    fn serving_owner(&self, partition: PartitionId, now: Time) -> Option<&Owner> {
+        match self.partitions.get(usize::from(partition.0))? {
+            Standing::Owner(owner) if owner.is_serving(now) => Some(owner),
+            _ => None,
+        }
     }
 
     fn owners(&self) -> impl Iterator<Item = &Owner> {

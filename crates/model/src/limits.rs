@@ -10,7 +10,12 @@ pub const UNZIPPED_BYTES: u64 = 262_144_000;
 pub const ENVIRONMENT_BYTES: usize = 4096;
 pub const LOG_TAIL_BYTES: usize = 4096;
 pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(900);
-/// How long an init may go on, for the next invoke's sake, whatever the function's timeout.
+/// An init may always go on for this long, for the next invoke's sake, however short the function's timeout.
 pub const INIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long an init may go on. As on Lambda, a function with a longer timeout has that long.
+pub fn init_timeout(timeout_s: u32) -> Duration {
+    INIT_TIMEOUT.max(Duration::from_secs(timeout_s.into()))
+}
 /// In one account. An owner's record of a tenant's limits has an entry for each, and must fit in one write to etcd.
 pub const MAX_FUNCTIONS: usize = 10_000;

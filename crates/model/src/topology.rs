@@ -124,8 +124,9 @@ impl fmt::Display for Role {
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     pub sandboxes_per_host: u16,
-    /// Timers stand in for processes, for tests of scale.
-    pub simulated_sandboxes: bool,
+    /// Removed. Earlier versions wrote it into every machine's file, so `false` must still be readable.
+    #[serde(skip_serializing, deserialize_with = "only_false")]
+    pub simulated_sandboxes: (),
     /// How long a sandbox may sit idle before it is stopped.
     pub keep_alive_s: u32,
     /// Private networks that functions may connect to, such as `10.20.0.0/16`.
@@ -190,11 +191,20 @@ pub struct Settings {
     pub log_write_mb_per_s: u64,
 }
 
+fn only_false<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    if bool::deserialize(deserializer)? {
+        return Err(serde::de::Error::custom(
+            "simulated sandboxes are part of lanternfish-lab; see docs/lab.md",
+        ));
+    }
+    Ok(())
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
             sandboxes_per_host: 400,
-            simulated_sandboxes: false,
+            simulated_sandboxes: (),
             keep_alive_s: 600,
             reachable_networks: Vec::new(),
             nat64_prefixes: Vec::new(),

@@ -131,6 +131,10 @@ impl Node {
         self.placement.borrow().initialized(partition, version, now())
     }
 
+    pub fn template(&self, partition: PartitionId, version: model::VersionId) -> Option<TemplateState> {
+        self.placement.borrow().template(partition, version, now())
+    }
+
     pub fn running(&self, tenant: model::TenantId) -> Option<Vec<(String, u32)>> {
         self.placement.borrow().running(tenant, now())
     }

@@ -102,6 +102,11 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                     sender.send(&Answer::Initialized { version, sandboxes });
                 }
             }
+            Query::Template { partition, version } => {
+                if let Some(state) = node.template(partition, version) {
+                    sender.send(&Answer::Template { version, state });
+                }
+            }
             Query::Status => sender.send(&Answer::Status(node.status())),
             Query::Figures { ticket, tenant, since } => {
                 if let Some(figures) = node.watches.borrow_mut().figures(tenant, since) {

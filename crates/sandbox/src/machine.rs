@@ -27,7 +27,7 @@ use crate::launch::{Folders, Launch};
 use crate::output::Log;
 use crate::template::Cgroups;
 use crate::warden::Warden;
-use crate::{OutputSink, Sandbox, inlet, message, sys};
+use crate::{Monitor, OutputSink, Sandbox, inlet, message, sys};
 
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;
@@ -311,6 +311,10 @@ pub struct Blank {
 }
 
 impl Blank {
+    pub fn monitor(&self) -> Monitor {
+        Monitor(self.cgroup.clone())
+    }
+
     /// As [`Machine::start`].
     pub async fn start(
         self,

@@ -12,6 +12,7 @@ use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limi
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
+use crate::Monitor;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
 use crate::compile_cache::CompileCache;
 use crate::machine::{Init, StartError};
@@ -24,7 +25,8 @@ const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// A template's reason why it can't be cloned is cut to this length.
 const MAX_REASON_BYTES: usize = 300;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
-const USUAL_DEATH: Duration = Duration::from_millis(100);
+/// It must be well under the 45 ms that a caller waits for the answer of a run that timed out.
+const USUAL_DEATH: Duration = Duration::from_millis(15);
 /// If init is still alive this long after the channel closed, it was the function that closed it.
 pub(crate) const CLOSED_CHANNEL_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -108,9 +110,8 @@ impl Sandbox {
         self.in_step
     }
 
-    /// `/tmp` and the kernel's share included. It reads a file, but waits for no lock.
-    pub fn memory_bytes(&self) -> u64 {
-        self.ward.memory_bytes()
+    pub fn monitor(&self) -> Monitor {
+        self.ward.monitor()
     }
 
     /// Returns when none of its code can run again. A tenant can make the rest of its death take seconds,
@@ -188,6 +189,7 @@ impl Sandbox {
     }
 
     async fn read_first_reply(&mut self, cache: Option<&CompileCache>) -> Result<(Kind, Bytes), Failure> {
+        let allowed = limits::init_timeout(self.timeout_s);
         let exchange = async {
             if let Some(cache) = cache {
                 let bytes = cache.get().cloned().unwrap_or_default();
@@ -196,7 +198,7 @@ impl Sandbox {
             }
             self.read_reply(Token::NONE).await
         };
-        timeout(limits::INIT_TIMEOUT, exchange).await.unwrap_or(Err(Failure::TimedOut))
+        timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut))
     }
 
     async fn end_init(&mut self, reply: Result<(Kind, Bytes), Failure>) -> Result<(), Outcome> {
@@ -248,7 +250,7 @@ impl Sandbox {
         self.in_step = false;
         let (error_type, message) = match (failure, request) {
             (Failure::TimedOut, _) => {
-                let seconds = limits::INIT_TIMEOUT.as_secs();
+                let seconds = limits::init_timeout(self.timeout_s).as_secs();
                 ("Sandbox.Timedout", format!("Init timed out after {seconds}.00 seconds"))
             }
             (Failure::Garbled(Garbled::TooLarge), _) => return channel::response_too_large(),

@@ -9,6 +9,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use crate::Monitor;
 use crate::cgroup::OwnedCgroup;
 
 /// A sandbox is frozen on the second round that finds it idle.
@@ -86,8 +87,8 @@ impl Ward {
         self.shared.state.store(IDLE, Relaxed);
     }
 
-    pub fn memory_bytes(&self) -> u64 {
-        self.shared.cgroup.memory_bytes().unwrap_or(0)
+    pub fn monitor(&self) -> Monitor {
+        Monitor(self.shared.cgroup.clone())
     }
 
     pub async fn ran_out_of_memory(&self) -> bool {

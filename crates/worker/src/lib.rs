@@ -1,54 +1,52 @@
 //! The worker role: it runs sandboxes for one or many logical hosts, on one event loop.
 //!
-//! [`lease::Host`] makes every decision about a lease, and this crate carries it out. An invoke arrives in
-//! `links`, is seen through by `run`, and reaches its sandbox by way of a `backend`.
+//! [`lease::Scheduler`] makes every decision about leases, starts and evictions, and `effects` carries them out. An
+//! invoke arrives in `links`, is seen through by `run`, and reaches its sandbox by way of a [`backend`].
 
-mod backend;
+pub mod backend;
 mod code;
-mod cold;
+mod effects;
 mod guard;
-mod hosts;
 mod links;
+mod memory;
 mod run;
-mod seat;
+mod starts;
 mod stopping;
 mod upkeep;
-mod waiting;
 
-use std::cell::Cell;
-use std::rc::{Rc, Weak};
+use std::cell::RefCell;
+use std::rc::Rc;
 
 use anyhow::Result;
-use backend::{Backend, Real, Simulated};
+use backend::{Backend, Real};
+use effects::State;
 use guard::Guard;
-use hosts::Hosts;
+use lease::message::Incarnation;
+use lease::{Scheduler, SchedulerConfig};
 use model::{Node, NodeConfig, Settings};
-use seat::{Occupant, Start};
-use waiting::Waiting;
-use wire::now;
+use wire::{Identity, now};
 
 /// Serves until it fails or gets SIGTERM. Must be called where [`tokio::task::spawn_local`] works.
 pub async fn run(config: NodeConfig) -> Result<()> {
-    let identity = wire::Identity::load(&config)?;
+    run_with(config, Real::open).await
+}
+
+/// The same, with another kind of sandbox.
+pub async fn run_with<B: Backend>(
+    config: NodeConfig,
+    open: impl FnOnce(&NodeConfig, &Identity) -> Result<B>,
+) -> Result<()> {
+    let identity = Identity::load(&config)?;
     // Bound first: a second worker of the same name must fail before it clears away the first's sandboxes.
     let listener = wire::Listener::bind(&identity, config.node.address)?;
-    let NodeConfig { node, settings, .. } = &config;
-    metrics::gauge!("lanternfish_simulated_sandboxes").set(u8::from(settings.simulated_sandboxes));
-    if settings.simulated_sandboxes {
-        links::serve(Worker::new(node, settings, Simulated::new()?), &config, &identity, listener).await
-    } else {
-        let backend = Real::open(&config, &identity)?;
-        links::serve(Worker::new(node, settings, backend), &config, &identity, listener).await
-    }
+    let worker = Worker::new(&config.node, &config.settings, open(&config, &identity)?);
+    links::serve(worker, &config, &identity, listener).await
 }
 
 struct Worker<B: Backend> {
     backend: B,
-    hosts: Hosts<B::Sandbox>,
-    waiting: Waiting<B::Sandbox>,
+    state: RefCell<State<B>>,
     guard: Guard,
-    /// False while memory is short and no idle sandbox is left to evict.
-    has_room: Cell<bool>,
     owed: stopping::Owed,
     tasks: wire::Tasks,
     runs: metrics::Counter,
@@ -56,27 +54,21 @@ struct Worker<B: Backend> {
 
 impl<B: Backend> Worker<B> {
     fn new(node: &Node, settings: &Settings, backend: B) -> Rc<Self> {
-        Rc::new_cyclic(|this: &Weak<Self>| {
-            let this = this.clone();
-            let starter = move |host, seat, serial, version| {
-                metrics::counter!("lanternfish_sandboxes_started_ahead_total").increment(1);
-                let worker = this.upgrade()?;
-                let ended = move |is_ready| worker.hosts.prepared(host, seat, serial, is_ready);
-                Some(Occupant::Starting(Start::begin(this.upgrade()?, version, None, ended)))
-            };
-            let hosts = Hosts::new(node, settings.sandboxes_per_host, Box::new(starter));
-            let runs = metrics::counter!("lanternfish_worker_runs_total");
-            let (guard, owed, tasks) = Default::default();
-            Self {
-                backend,
-                hosts,
-                waiting: Waiting::new(),
-                guard,
-                has_room: Cell::new(true),
-                owed,
-                tasks,
-                runs,
-            }
+        let config = SchedulerConfig {
+            address: node.address,
+            incarnation: Incarnation(rand::random()),
+            hosts: node.hosts.iter().map(|host| host.id).collect(),
+            seats_per_host: settings.sandboxes_per_host,
+            start_permits: backend.start_permits(),
+            cloned_runtimes: backend.cloned_runtimes(),
+        };
+        Rc::new(Self {
+            backend,
+            state: RefCell::new(State::new(Scheduler::new(config, now()))),
+            guard: Guard::default(),
+            owed: stopping::Owed::default(),
+            tasks: wire::Tasks::default(),
+            runs: metrics::counter!("lanternfish_worker_runs_total"),
         })
     }
 }

@@ -58,22 +58,26 @@ pub async fn serve<B: Backend>(
 }
 
 async fn follow<B: Backend>(
-    worker: &Worker<B>,
+    worker: &Rc<Worker<B>>,
     placement: PlacementId,
     hello: &FromWorker,
     sender: Sender<FromWorker>,
     mut receiver: Receiver<ToHost>,
 ) {
     sender.send(hello);
-    worker.hosts.link_made(placement, Box::new(move |message| sender.send(message)));
+    worker.state.borrow_mut().placements.insert(placement, Box::new(move |message| sender.send(message)));
     let error = loop {
         match receiver.recv().await {
-            Ok(message) => worker.hosts.handle(placement, message),
+            Ok(message) => {
+                worker.schedule(|scheduler, now, out| scheduler.handle(placement, message, now, out))
+            }
             Err(error) => break error,
         }
     };
     tracing::info!(%placement, %error, "lost the link to a placement node");
-    worker.hosts.link_lost(placement);
+    let mut state = worker.state.borrow_mut();
+    state.placements.remove(&placement);
+    state.scheduler.link_lost(placement);
 }
 
 /// Runs go on if the link breaks: killing a checkout half way helps nobody.

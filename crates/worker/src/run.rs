@@ -1,97 +1,138 @@
 //! One invoke, from its lease to its reply.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use lease::message::{Refusal, Reply, Run};
-use lease::{Seating, Time};
-use model::Outcome;
+use lease::{Failure, RunEnd, SandboxId, Seat, Time, Wait};
+use model::{Outcome, WorkerTiming};
+use tokio::sync::oneshot;
 
-use crate::backend::{Backend, Failure, Sandbox};
-use crate::seat::{Occupant, Start};
+use crate::backend::{Backend, Sandbox};
+use crate::effects::{Assignment, Body, State};
 use crate::{Worker, now};
 
+enum Admission {
+    Warm(SandboxId),
+    Waiting(oneshot::Receiver<Assignment>),
+}
+
 impl<B: Backend> Worker<B> {
-    /// Judges the lease at once, in the order of arrival. The future does the rest, and must be run to its end.
+    /// Checks the lease at once, in the order of arrival. The future does the rest, and must be run to its end.
     pub fn begin(self: &Rc<Self>, run: Box<Run>) -> impl Future<Output = Reply> + use<B> {
         let arrived = now();
-        let admitted = self.hosts.admit(&run.lease, run.start.is_some(), arrived);
-        let deadline = run.lease.end.min(arrived + run.budget);
+        let admitted = self.step(|state, out| {
+            let sandbox = state.scheduler.admit(&run, arrived, out)?;
+            Ok(sandbox.map_or_else(|| state.wait_in(Seat::of(&run.lease)), Admission::Warm))
+        });
         let worker = self.clone();
         async move {
             let result = match admitted {
-                Ok((seating, mut seat)) => {
-                    let result = worker.run_in(&mut seat, seating, &run, arrived, deadline).await;
-                    worker.hosts.finish(&run.lease, seat);
-                    result
-                }
+                Ok(admission) => worker.run(admission, &run, arrived).await,
                 Err(refusal) => Err(Failure::Refused(refusal)),
             };
-            match result {
-                Ok(outcome) => Reply::Done(run.ticket, outcome),
-                Err(Failure::Init(outcome)) => {
-                    let cold_start_us = Some((now() - arrived).as_micros() as u32);
-                    Reply::Done(run.ticket, Outcome { cold_start_us, ..outcome })
-                }
+            let after_waiting = |outcome| Outcome { cold_start_us: Some(micros(now() - arrived)), ..outcome };
+            let outcome = match result {
+                Ok(outcome) => outcome,
+                Err(Failure::Init(outcome)) => after_waiting(outcome),
+                Err(Failure::InitTooSlow { timeout_s }) => after_waiting(
+                    Outcome::timed_out(run.invocation.request_id, timeout_s).after(Duration::ZERO),
+                ),
                 Err(Failure::Refused(refusal)) => {
                     metrics::counter!("lanternfish_leases_refused_total", "reason" => format!("{refusal:?}"))
                         .increment(1);
-                    Reply::Refused(run.ticket, refusal)
+                    return Reply::Refused(run.ticket, refusal);
                 }
-            }
+            };
+            Reply::Done(run.ticket, outcome)
         }
     }
 
-    /// When this returns, the code has answered, is dead, or was never given the payload.
-    async fn run_in(
+    /// When this returns, the seat is free, and the code has answered, is dead, or was never given the payload.
+    async fn run(
         self: &Rc<Self>,
-        seat: &mut Option<Occupant<B::Sandbox>>,
-        seating: Seating,
+        mut admission: Admission,
         run: &Run,
         arrived: Time,
-        deadline: Time,
     ) -> Result<Outcome, Failure> {
-        let version = run.lease.version;
-        // A warm seat's sandbox may have died unnoticed, and then needs a start like any other.
-        let is_ours = |held: &mut Occupant<_>| seating == Seating::Warm && held.version() == version;
-        let occupant = seat.take_if(is_ours).and_then(Occupant::if_usable);
-        let is_cold = !matches!(occupant, Some(Occupant::Ready(..)));
-        let mut sandbox = match (occupant, &run.start) {
-            (Some(Occupant::Ready(_, sandbox)), _) => sandbox,
-            // Boxed, so that warm invokes don't carry the size of a cold one's state.
-            (Some(Occupant::Starting(start)), _) => {
-                Box::pin(self.wait_for(start, seat, run, deadline)).await?
+        let mut wait = None;
+        let (id, mut sandbox) = loop {
+            let id = match admission {
+                Admission::Warm(id) => id,
+                Admission::Waiting(assignment) => {
+                    let (id, waited) = assignment.await.expect("the worker outlives its runs")?;
+                    wait = Some(waited);
+                    id
+                }
+            };
+            let mut sandbox = self.state.borrow_mut().check_out(id);
+            if sandbox.is_usable() {
+                break (id, sandbox);
             }
-            (None, Some(_)) if !self.has_room.get() => return Err(Failure::Refused(Refusal::NoRoom)),
-            (None, Some(version)) => {
-                let displaced = seat.take().filter(|occupant| matches!(occupant, Occupant::Ready(..)));
-                let start = Start::begin(self.clone(), version.clone(), displaced, |_| {});
-                Box::pin(self.wait_for(start, seat, run, deadline)).await?
-            }
-            (None, None) => return Err(Failure::Refused(Refusal::Gone)),
+            admission = self.step(|state, out| {
+                state.scheduler.replace(run, id, arrived, now(), out);
+                state.wait_in(Seat::of(&run.lease))
+            });
         };
 
         // The order matters. Were we stopped between reading the clock and handing over the payload, only a
         // guard that was already set would end the run in time.
         let watch = self.guard.watch(run.lease.end, &self.backend);
-        let began = now();
+        let (began, deadline) = (now(), run.deadline(arrived));
         if began >= deadline {
-            *seat = Some(Occupant::Ready(version, sandbox));
+            self.finish(run, id, sandbox, RunEnd::Reusable);
             return Err(Failure::Refused(Refusal::Expired));
         }
         self.runs.increment(1);
         let outcome = sandbox.invoke(&run.invocation, deadline).await;
-
-        if sandbox.is_usable() {
-            *seat = self.waiting.trade(version, sandbox);
+        let end = if sandbox.is_usable() {
+            RunEnd::Reusable
         } else {
             Box::pin(sandbox.halt()).await;
-            // The guard kills every tenant's sandboxes, so it must not wait on a death that one can drag out.
-            drop(watch);
-            Box::pin(sandbox.destroy()).await;
-        }
-        let cold_start_us = is_cold.then(|| (began - arrived).as_micros() as u32);
-        let (total_us, start_us) = ((now() - arrived).as_micros() as u32, cold_start_us.unwrap_or(0));
-        let timing = model::WorkerTiming { total_us, start_us, ..Default::default() };
-        Ok(Outcome { cold_start_us, timing, ..outcome })
+            if outcome.timed_out_after_ms.is_some() { RunEnd::TimedOut } else { RunEnd::Broken }
+        };
+        drop(watch);
+        let ended = self.finish(run, id, sandbox, end);
+
+        let Wait { for_code, in_queue, for_start } = wait.unwrap_or_default();
+        let timing = WorkerTiming {
+            total_us: micros(ended - arrived),
+            queue_us: micros(in_queue),
+            code_us: micros(for_code),
+            start_us: micros(for_start),
+        };
+        Ok(Outcome { cold_start_us: wait.map(|_| micros(began - arrived)), timing, ..outcome })
     }
+
+    /// Returns the time.
+    fn finish(self: &Rc<Self>, run: &Run, id: SandboxId, sandbox: Box<B::Sandbox>, end: RunEnd) -> Time {
+        let now = now();
+        self.step(|state, out| {
+            state.entries.get_mut(&id).expect("a sandbox in use is never destroyed").body =
+                Body::Idle(sandbox);
+            state.scheduler.finish(&run.lease, id, end, now, out);
+        });
+        now
+    }
+}
+
+impl<B: Backend> State<B> {
+    fn wait_in(&mut self, seat: Seat) -> Admission {
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.insert(seat, sender);
+        Admission::Waiting(receiver)
+    }
+
+    fn check_out(&mut self, id: SandboxId) -> Box<B::Sandbox> {
+        let entry = self.entries.get_mut(&id).expect("the scheduler assigns only sandboxes that exist");
+        entry.is_measured = false;
+        match std::mem::replace(&mut entry.body, Body::InUse) {
+            Body::Idle(sandbox) => sandbox,
+            _ => panic!("sandbox {id:?} was given to a second invoke"),
+        }
+    }
+}
+
+fn micros(span: Duration) -> u32 {
+    span.as_micros() as u32
 }

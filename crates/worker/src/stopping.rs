@@ -35,7 +35,7 @@ impl<B: Backend> Worker<B> {
     pub async fn finish_up(self: &Rc<Self>) {
         tracing::info!("stopping, once every run has ended");
         metrics::gauge!(model::READY_GAUGE).set(0);
-        self.hosts.begin_stopping();
+        self.state.borrow_mut().scheduler.begin_stopping();
         self.owed.is_stopping.set(true);
         loop {
             let answered = self.owed.answered.get();

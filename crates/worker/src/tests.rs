@@ -1,64 +1,144 @@
-//! A worker without its sockets, on the real clock, with simulated sandboxes that a test can meddle with.
+//! A worker without its sockets, on the real clock, with fake sandboxes. The scheduler's decisions are tested in
+//! `lease`. These test that they are carried out.
 
-mod slow_starts;
-
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use lease::Time;
 use lease::message::*;
 use lease::time::GUARD_GRACE;
+use lease::{MemoryReading, StartError, Time};
 use model::*;
 use tokio::sync::Semaphore;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::backend::{Failure, Stage};
+use crate::backend::{Monitor, Sandbox, Template};
 
 const HOST: HostId = HostId(7);
 const OWNER: PlacementId = PlacementId(0);
 const AMPLE: Duration = Duration::from_secs(60);
 const BRIEF: Duration = Duration::from_millis(100);
 
-struct Meddled {
+struct Fake {
     code_arrives: Semaphore,
-    turn_comes: Semaphore,
-    building_ends: Semaphore,
     init_ends: Semaphore,
-    starts: Cell<u32>,
+    starts: Cell<u64>,
     kill_all_at: Cell<Option<Time>>,
     /// Reported once.
-    shortfall: Cell<u64>,
+    shortfall: Cell<i64>,
+    /// The sandboxes numbered up to this have died.
+    dead_up_to: Arc<AtomicU64>,
 }
 
-impl Backend for Meddled {
-    type Sandbox = <Simulated as Backend>::Sandbox;
+/// It answers with its number, after as many milliseconds as the payload says.
+#[derive(Clone)]
+struct FakeSandbox {
+    number: u64,
+    has_timed_out: bool,
+    dead_up_to: Arc<AtomicU64>,
+}
 
-    async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Self::Sandbox, Failure> {
-        self.starts.set(self.starts.get() + 1);
-        drop(self.code_arrives.acquire().await);
-        reach(Stage::AwaitingTurn);
-        drop(self.turn_comes.acquire().await);
-        reach(Stage::Building);
-        drop(self.building_ends.acquire().await);
-        reach(Stage::Init);
+impl Backend for Fake {
+    type Code = ();
+    type Template = FakeSandbox;
+    type Sandbox = FakeSandbox;
+    type Monitor = FakeSandbox;
+
+    async fn fetch(&self, _: &Arc<Version>) -> Option<()> {
+        self.code_arrives.acquire().await.ok().map(drop)
+    }
+
+    async fn start(
+        &self,
+        _: &Arc<Version>,
+        (): (),
+        _: Option<&FakeSandbox>,
+        on_init: impl FnOnce(FakeSandbox),
+    ) -> Result<FakeSandbox, StartError> {
+        self.starts.update(|starts| starts + 1);
+        let sandbox = FakeSandbox {
+            number: self.starts.get(),
+            has_timed_out: false,
+            dead_up_to: self.dead_up_to.clone(),
+        };
+        on_init(sandbox.clone());
         drop(self.init_ends.acquire().await);
-        Simulated::new().unwrap().start(version, reach).await
+        Ok(sandbox)
+    }
+
+    async fn build_template(
+        &self,
+        _: &Arc<Version>,
+        (): (),
+        _: impl FnOnce(FakeSandbox),
+    ) -> Result<FakeSandbox, StartError> {
+        unreachable!("no version here has a template")
+    }
+
+    fn start_permits(&self) -> usize {
+        1
     }
 
     fn kill_all_at(&self, time: Option<Time>) {
         self.kill_all_at.set(time);
     }
 
-    fn memory_shortfall(&self) -> u64 {
-        self.shortfall.take()
+    fn memory(&self) -> Option<MemoryReading> {
+        Some(MemoryReading { budget: 1000, free: -self.shortfall.take(), critical_shortfall: 0 })
     }
 }
 
+impl Sandbox for FakeSandbox {
+    type Monitor = Self;
+
+    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
+        let takes = Duration::from_millis(str::from_utf8(&invocation.payload).unwrap().parse().unwrap());
+        let allowed = end - now();
+        self.has_timed_out = timeout(allowed, sleep(takes)).await.is_err();
+        if self.has_timed_out {
+            return Outcome::timed_out(invocation.request_id, 1).after(allowed);
+        }
+        Outcome::success(self.number.to_string().into())
+    }
+
+    fn is_usable(&mut self) -> bool {
+        !self.has_timed_out && Template::is_usable(self)
+    }
+
+    fn monitor(&self) -> Self {
+        self.clone()
+    }
+}
+
+impl Template for FakeSandbox {
+    type Monitor = Self;
+
+    fn is_usable(&self) -> bool {
+        self.number > self.dead_up_to.load(Ordering::Relaxed)
+    }
+
+    fn monitor(&self) -> Self {
+        self.clone()
+    }
+}
+
+impl Monitor for FakeSandbox {
+    fn memory_bytes(&self) -> u64 {
+        10
+    }
+
+    fn cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn kill(&self) {}
+}
+
 struct Rig {
-    worker: Rc<Worker<Meddled>>,
+    worker: Rc<Worker<Fake>>,
     heard: Rc<RefCell<Vec<FromHost>>>,
     incarnation: Incarnation,
     serial: Cell<u64>,
@@ -75,52 +155,44 @@ async fn with_admitted_worker(test: impl AsyncFnOnce(Rig)) {
         metrics: address,
         hosts: vec![HostSpec { id: HOST, partition: PartitionId(0) }],
     };
-    let backend = Meddled {
+    let backend = Fake {
         code_arrives: Semaphore::new(1),
-        turn_comes: Semaphore::new(1),
-        building_ends: Semaphore::new(1),
         init_ends: Semaphore::new(1),
         starts: Cell::default(),
         kill_all_at: Cell::default(),
         shortfall: Cell::default(),
+        dead_up_to: Arc::default(),
     };
     let worker = Worker::new(&node, &Settings::default(), backend);
     let heard = Rc::<RefCell<Vec<FromHost>>>::default();
-    let ears = heard.clone();
-    worker.hosts.link_made(
-        OWNER,
-        Box::new(move |message| {
-            if let FromWorker::Host(message) = message {
-                ears.borrow_mut().push(message.clone());
-            }
-        }),
-    );
-    worker.hosts.tick(true, false);
+    let record = heard.clone();
+    let outbox = move |message: &FromWorker| {
+        if let FromWorker::Host(message) = message {
+            record.borrow_mut().push(message.clone());
+        }
+    };
+    worker.state.borrow_mut().placements.insert(OWNER, Box::new(outbox));
+    worker.schedule(|scheduler, now, out| scheduler.tick(Duration::ZERO, now, out));
     let incarnation = heard.borrow()[0].incarnation;
-    let rig = Rig { worker, heard, incarnation, serial: Cell::new(0) };
-    rig.order(Order::Fence { call: 1, stamp: Time(1) });
+    let order = Order::Fence { call: 1, stamp: Time(1) };
+    let fence = ToHost {
+        host: HOST,
+        incarnation: Some(incarnation),
+        partition: PartitionId(0),
+        epoch: Epoch(1),
+        order,
+    };
+    worker.schedule(|scheduler, now, out| scheduler.handle(OWNER, fence, now, out));
     let story = async {
-        rig.worker.start_upkeep();
-        test(rig).await
+        worker.start_upkeep();
+        test(Rig { worker, heard, incarnation, serial: Cell::new(0) }).await
     };
     timeout(AMPLE, LocalSet::new().run_until(story)).await.expect("the test is stuck");
 }
 
 impl Rig {
-    fn order(&self, order: Order) {
-        let message = ToHost {
-            host: HOST,
-            incarnation: Some(self.incarnation),
-            partition: PartitionId(0),
-            epoch: Epoch(1),
-            order,
-        };
-        self.worker.hosts.handle(OWNER, message);
-    }
-
     fn lease(&self, seat: SeatNumber, version: u64, takes: Duration, budget: Duration) -> Box<Run> {
         self.serial.set(self.serial.get() + 1);
-        let request = probe::Request { token: 1, sleep_us: takes.as_micros() as u64, ..Default::default() };
         let lease = Lease {
             epoch: Epoch(1),
             host: HOST,
@@ -128,33 +200,25 @@ impl Rig {
             seat,
             serial: Serial(self.serial.get()),
             version: VersionId(version),
-            claim: Claim { tenant: TenantId(1), function: FunctionId(1), reserved: false },
+            claim: Claim { tenant: TenantId(0), function: FunctionId(1), reserved: false },
             allowance: 100,
             end: now() + AMPLE,
         };
-        let payload = serde_json::to_vec(&request).unwrap().into();
+        let invocation = Invocation { payload: takes.as_millis().to_string().into(), ..Default::default() };
         let start = Some(Arc::new(Version { id: lease.version, timeout_s: 1, ..Version::default() }));
-        Box::new(Run {
-            ticket: 0,
-            lease,
-            start,
-            budget,
-            invocation: Invocation { payload, ..Default::default() },
-        })
+        Box::new(Run { ticket: 0, lease, start, budget, invocation })
     }
 
     /// Says which sandbox answered.
     async fn invoke(&self, seat: SeatNumber, version: u64) -> u64 {
         match self.worker.begin(self.lease(seat, version, Duration::ZERO, AMPLE)).await {
-            Reply::Done(_, outcome) => {
-                serde_json::from_slice::<probe::Evidence>(&outcome.payload).unwrap().sandbox
-            }
+            Reply::Done(_, outcome) => str::from_utf8(&outcome.payload).unwrap().parse().unwrap(),
             other => panic!("{other:?}"),
         }
     }
 
     /// What the owner was last told of the seat.
-    fn holds(&self, seat: SeatNumber) -> Option<VersionId> {
+    fn holds(&self, seat: SeatNumber) -> Holding {
         let freed = |message: &FromHost| match message.news {
             News::Free { seat: freed, holds, .. } if freed == seat => Some(holds),
             _ => None,
@@ -169,8 +233,9 @@ async fn until(condition: impl Fn() -> bool) {
     }
 }
 
-fn is_timeout(reply: &Reply) -> bool {
-    matches!(reply, Reply::Done(_, outcome) if outcome.payload == Outcome::timed_out(RequestId::default(), 1).payload)
+/// How long the handler had, if the run timed out.
+fn timed_out_after_ms(reply: &Reply) -> Option<u32> {
+    if let Reply::Done(_, outcome) = reply { outcome.timed_out_after_ms } else { None }
 }
 
 #[tokio::test]
@@ -179,18 +244,20 @@ async fn a_sandbox_is_reused_for_its_own_version_only() {
         let first = rig.invoke(0, 1).await;
         assert_eq!(rig.invoke(0, 1).await, first);
         assert_ne!(rig.invoke(0, 2).await, first);
-        assert_eq!(rig.holds(0), Some(VersionId(2)));
+        assert!(matches!(rig.holds(0), Holding::Idle { version: VersionId(2), .. }));
     })
     .await;
 }
 
 #[tokio::test]
-async fn a_run_is_killed_at_its_deadline_and_its_seat_emptied() {
+async fn a_run_is_killed_at_its_deadline_and_its_sandbox_replaced() {
     with_admitted_worker(async |rig| {
-        rig.invoke(0, 1).await;
+        let first = rig.invoke(0, 1).await;
         let reply = rig.worker.begin(rig.lease(0, 1, AMPLE * 2, BRIEF * 5)).await;
-        assert!(is_timeout(&reply), "{reply:?}");
-        assert_eq!(rig.holds(0), None);
+        assert!(timed_out_after_ms(&reply) > Some(0), "{reply:?}");
+
+        until(|| matches!(rig.holds(0), Holding::Idle { .. })).await;
+        assert_ne!(rig.invoke(0, 1).await, first);
     })
     .await;
 }
@@ -215,8 +282,8 @@ async fn the_guard_is_set_while_a_run_lives_and_only_then() {
 async fn an_init_that_outlasts_its_invoke_serves_the_next() {
     with_admitted_worker(async |rig| {
         let slow_init = rig.worker.backend.init_ends.acquire().await;
-        assert!(is_timeout(&rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF)).await));
-        assert_eq!(rig.holds(0), Some(VersionId(1)));
+        let reply = rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF * 5)).await;
+        assert_eq!((timed_out_after_ms(&reply), rig.holds(0)), (Some(0), Holding::Starting(VersionId(1))));
 
         drop(slow_init);
 
@@ -227,36 +294,13 @@ async fn an_init_that_outlasts_its_invoke_serves_the_next() {
 }
 
 #[tokio::test]
-async fn a_sandbox_started_ahead_serves_a_lease_that_comes_before_or_after_its_init() {
+async fn an_init_that_uses_no_cpu_lets_the_next_start_begin() {
     with_admitted_worker(async |rig| {
-        let version = Arc::new(Version { id: VersionId(1), ..Version::default() });
-        rig.serial.set(1);
-        for seat in [0, 1] {
-            rig.order(Order::Prepare { seat, serial: Serial(1), version: version.clone() });
+        let _blocked = rig.worker.backend.init_ends.acquire().await;
+        for seat in 0..3 {
+            spawn_local(rig.worker.begin(rig.lease(seat, 1, Duration::ZERO, AMPLE)));
         }
-        rig.invoke(0, 1).await;
-
-        let is_ready = News::Free { seat: 1, serial: Serial(1), holds: Some(VersionId(1)) };
-        until(|| rig.heard.borrow().iter().any(|message| message.news == is_ready)).await;
-        rig.invoke(1, 1).await;
-
-        assert_eq!(rig.worker.backend.starts.get(), 2);
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn an_invoke_that_waits_for_a_start_takes_a_sandbox_that_comes_free_first() {
-    with_admitted_worker(async |rig| {
-        let first = rig.invoke(0, 1).await;
-        let slow_init = rig.worker.backend.init_ends.acquire().await;
-
-        let (_, waiting) = tokio::join!(rig.worker.begin(rig.lease(0, 1, BRIEF, AMPLE)), rig.invoke(1, 1));
-
-        assert_eq!(waiting, first);
-        drop(slow_init);
-        assert_ne!(rig.invoke(0, 1).await, first);
-        assert_eq!(rig.worker.backend.starts.get(), 2);
+        until(|| rig.worker.backend.starts.get() == 3).await;
     })
     .await;
 }
@@ -266,8 +310,21 @@ async fn code_that_does_not_arrive_is_not_blamed_on_the_function() {
     with_admitted_worker(async |rig| {
         let _store_is_down = rig.worker.backend.code_arrives.acquire().await;
         let reply = rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF)).await;
-        assert_eq!(reply, Reply::Refused(0, Refusal::CodeUnavailable));
-        assert_eq!(rig.holds(0), None);
+        assert_eq!((reply, rig.holds(0)), (Reply::Refused(0, Refusal::CodeUnavailable), Holding::Nothing));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_invoke_whose_sandbox_died_while_idle_gets_a_new_one() {
+    with_admitted_worker(async |rig| {
+        let first = rig.invoke(0, 1).await;
+        rig.worker.backend.dead_up_to.store(first, Ordering::Relaxed);
+        let second = rig.invoke(0, 1).await;
+        assert_ne!(second, first);
+
+        rig.worker.backend.dead_up_to.store(second, Ordering::Relaxed);
+        until(|| rig.holds(0) == Holding::Nothing).await;
     })
     .await;
 }
@@ -275,14 +332,15 @@ async fn code_that_does_not_arrive_is_not_blamed_on_the_function() {
 #[tokio::test]
 async fn short_of_memory_the_longest_idle_goes_first() {
     with_admitted_worker(async |rig| {
-        for seat in [0, 1, 0] {
-            rig.invoke(seat, 1).await;
+        for (seat, version) in [(0, 1), (1, 2), (0, 1)] {
+            rig.invoke(seat, version).await;
+            sleep(Duration::from_millis(1)).await;
         }
 
         rig.worker.backend.shortfall.set(1);
 
-        until(|| rig.holds(1).is_none()).await;
-        assert_eq!(rig.holds(0), Some(VersionId(1)));
+        until(|| rig.holds(1) == Holding::Nothing).await;
+        assert!(matches!(rig.holds(0), Holding::Idle { .. }));
     })
     .await;
 }

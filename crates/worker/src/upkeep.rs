@@ -1,75 +1,56 @@
-//! What a worker does unasked: it beats, clears away dead sandboxes, and evicts when memory runs short.
+//! What a worker does unasked: it sends heartbeats, clears away dead sandboxes, and watches its memory.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use lease::time::HEARTBEAT;
 use tokio::task::spawn_local;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use crate::Worker;
-use crate::backend::{Backend, Sandbox};
-use crate::seat::Occupant;
+use crate::backend::Backend;
+use crate::effects::Entry;
+use crate::{Worker, now};
 
-const WEIGH_EVERY: Duration = Duration::from_millis(200);
-/// Only a retry is lost if a lease finds the dead sandbox first.
-const SWEEP_EVERY: Duration = Duration::from_secs(2);
-/// So that one round of evictions doesn't hold up invokes and heartbeats.
-const MOST_EVICTED_AT_ONCE: usize = 64;
+/// An invoke that finds a dead sandbox first only waits for another, so there is no hurry.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// So that no step of a sweep holds up invokes and heartbeats.
+const SWEPT_PER_STEP: usize = 400;
 
 impl<B: Backend> Worker<B> {
     pub fn start_upkeep(self: &Rc<Self>) {
-        spawn_local(self.clone().beat());
+        spawn_local(self.clone().send_heartbeats());
         spawn_local(self.clone().sweep());
         spawn_local(self.clone().watch_memory());
     }
 
-    async fn beat(self: Rc<Self>) {
+    async fn send_heartbeats(self: Rc<Self>) {
         let mut beats = interval(HEARTBEAT);
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let gauge = metrics::gauge!("lanternfish_worker_delay_seconds");
+        let mut delay = Duration::ZERO;
         loop {
-            beats.tick().await;
+            // A moving average of how late this timer is. The cap lets a worker recover soon after a pause.
+            delay = (delay * 7 + beats.tick().await.elapsed().min(4 * HEARTBEAT)) / 8;
+            gauge.set(delay);
             self.guard.relax(&self.backend);
-            self.hosts.tick(self.has_room.get(), self.backend.is_backlogged());
+            self.schedule(|scheduler, now, out| scheduler.tick(delay, now, out));
         }
     }
 
     async fn sweep(self: Rc<Self>) {
-        let hosts = self.hosts.ids();
-        for &host in hosts.iter().cycle() {
-            sleep(SWEEP_EVERY / hosts.len() as u32).await;
-            self.hosts.bury_the_dead(host);
-        }
-    }
-
-    async fn watch_memory(self: Rc<Self>) {
         loop {
-            let shortfall = self.backend.memory_shortfall();
-            let evicted = if shortfall > 0 { self.evict(shortfall).await } else { 0 };
-            if evicted == 0 {
-                self.has_room.set(shortfall == 0);
-            }
-            // The kernel may take a moment to free what the dead held, and we would evict for it twice.
-            if evicted < MOST_EVICTED_AT_ONCE {
-                sleep(WEIGH_EVERY).await;
-            }
-        }
-    }
-
-    /// Destroys those that have been idle longest, up to about `bytes`, and says how many.
-    async fn evict(&self, mut bytes: u64) -> usize {
-        let mut dying = Vec::new();
-        for (_, host, seat) in self.hosts.idle().into_iter().take(MOST_EVICTED_AT_ONCE) {
-            if let Some(Occupant::Ready(_, sandbox)) = self.hosts.evict(host, seat) {
-                bytes = bytes.saturating_sub(sandbox.memory_bytes());
-                dying.push(sandbox.destroy());
-            }
-            if bytes == 0 {
-                break;
+            let ids: Vec<_> = self.state.borrow().entries.keys().copied().collect();
+            let steps = ids.chunks(SWEPT_PER_STEP);
+            let pause = SWEEP_INTERVAL / (steps.len() as u32 + 1);
+            sleep(pause).await;
+            for ids in steps {
+                sleep(pause).await;
+                self.step(|state, out| {
+                    for &id in ids.iter().filter(|id| state.entries.get_mut(id).is_some_and(Entry::is_dead)) {
+                        state.scheduler.died(id, now(), out);
+                    }
+                });
             }
         }
-        metrics::counter!("lanternfish_sandboxes_evicted_for_memory_total").increment(dying.len() as u64);
-        join_all(dying).await.len()
     }
 }

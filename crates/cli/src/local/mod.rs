@@ -55,9 +55,6 @@ pub struct Up {
     /// Sandboxes on each host [default: 400]
     #[arg(long, value_name = "N", help_heading = "Size")]
     seats: Option<u16>,
-    /// Let timers stand in for sandboxes, for tests of scale
-    #[arg(long)]
-    simulated: bool,
     /// Change a setting, such as keep_alive_s=60; docs/operations.md lists them
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
     set: Vec<(String, toml::Value)>,
@@ -125,7 +122,6 @@ impl Up {
         file.partitions = self.partitions.unwrap_or(file.partitions);
         file.hosts_per_worker = self.hosts_per_worker.or(file.hosts_per_worker);
         file.settings.extend(self.seats.map(|seats| ("sandboxes_per_host".into(), i64::from(seats).into())));
-        file.settings.extend(self.simulated.then(|| ("simulated_sandboxes".into(), true.into())));
         file.settings.extend(self.set.clone());
         let machine = &mut file.machines[0];
         machine.port = self.port.unwrap_or(machine.port);

@@ -6,7 +6,7 @@ use store::gate::Permit;
 
 use super::Machine;
 use crate::output::say;
-use crate::{Folder, NodeIn, node};
+use crate::{Folder, NodeIn, WorkerRole, node};
 
 #[derive(Subcommand)]
 pub enum MachineCommand {
@@ -57,7 +57,7 @@ pub enum NodeCommand {
 }
 
 impl NodeCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, worker: WorkerRole) -> Result<()> {
         use NodeCommand::*;
         let (Start(it) | Stop(it) | Restart(it) | Run(it) | TrustDisk(it) | Monitor(it)) = &self;
         let (machine, name) = (it.folder.machine()?, &it.name);
@@ -66,7 +66,7 @@ impl NodeCommand {
             Start(_) => machine.start(|node| node.name == *name).map(drop),
             Stop(_) => machine.stop_gently(|node| node.name == *name),
             Restart(_) => restart(&machine, name).await,
-            Run(_) => node::run(&machine, name).await,
+            Run(_) => node::run(&machine, name, worker).await,
             TrustDisk(_) => Permit::TrustDisk.grant(&config.data_dir),
             Monitor(_) => node::nats::monitor(&config).await,
         }

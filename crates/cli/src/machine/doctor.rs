@@ -39,7 +39,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     report.need("ports", ports(&machine).await);
     report.need("disk space", free_space(scratch.path()));
     report.want("disk speed", sync_time(scratch.path()));
-    if let Some(worker) = first(Role::Worker).filter(|_| !machine.settings.simulated_sandboxes) {
+    if let Some(worker) = first(Role::Worker) {
         report.need("sandboxes", isolation(&machine, worker, scratch.path()));
         report.want("python3.11", version_of("python3.11".as_ref()));
         report.want("nodejs20.x", version_of("node".as_ref()));

@@ -13,9 +13,10 @@ use anyhow::{Context, Result, ensure};
 use model::Role;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::WorkerRole;
 use crate::machine::Machine;
 
-pub async fn run(machine: &Machine, name: &str) -> Result<()> {
+pub async fn run(machine: &Machine, name: &str, worker: WorkerRole) -> Result<()> {
     let node = machine.node(name)?;
     let config = machine.config(node);
     telemetry::start_logging();
@@ -42,7 +43,7 @@ pub async fn run(machine: &Machine, name: &str) -> Result<()> {
         Role::Nats => become_engine("nats-server", Some(nats::THRIFT), nats::prepare(machine, &config)).await,
         Role::Frontend => frontend::run(config).await,
         Role::Placement => placement::run(config).await,
-        Role::Worker => worker::run(config).await,
+        Role::Worker => worker(config).await,
     }
 }
 

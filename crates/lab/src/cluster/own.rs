@@ -131,10 +131,7 @@ impl OwnCluster {
 impl Shape {
     /// A later setting replaces an earlier one of the same name.
     fn all_settings(&self) -> Vec<String> {
-        let ours = [
-            format!("simulated_sandboxes={}", self.simulated),
-            format!("frontend_threads={}", self.frontend_threads),
-        ];
+        let ours = [format!("frontend_threads={}", self.frontend_threads)];
         let named =
             ours.iter().chain(&self.settings).map(|setting| (setting.split('=').next(), setting.clone()));
         named.collect::<std::collections::BTreeMap<_, _>>().into_values().collect()

@@ -12,15 +12,7 @@ use crate::Time;
 use crate::message::*;
 use crate::table::Table;
 
-/// One logical host of a worker.
-///
-/// The worker promises:
-/// - to make a `Host` only once every sandbox of its previous life is dead, with a new incarnation;
-/// - to call [`tick`](Self::tick) every [`HEARTBEAT`](crate::time::HEARTBEAT);
-/// - to call [`finish`](Self::finish) once for each admitted lease, when the code has answered, is dead or
-///   will never be given the payload, and to carry out its effects before it replies to the caller;
-/// - to start no run after its lease's end, to kill a run by then, and to have the kernel do so by
-///   [`GUARD_GRACE`](crate::time::GUARD_GRACE) later if the worker itself can't.
+/// One logical host of a worker. It knows what each seat stands for, and nothing of the sandboxes themselves.
 #[derive(Clone, Debug, Hash)]
 pub struct Host {
     id: HostId,
@@ -32,9 +24,10 @@ pub struct Host {
     partition: Option<PartitionId>,
     contact: Contact,
     seats: Vec<SeatReport>,
+    /// For each running seat, when its run times out.
+    deadlines: Vec<Time>,
     running: Table<Pool, u32>,
-    has_room: bool,
-    backlogged: bool,
+    capacity: Capacity,
     stopping: bool,
 }
 
@@ -44,18 +37,22 @@ pub enum HostEffect {
     Send(PlacementId, FromHost),
     /// Send to every placement node.
     Broadcast(FromHost),
-    /// Destroy the idle sandbox in this seat. The seat may be used again at once.
-    Stop(SeatNumber),
-    /// Destroy whatever the seat holds, start a sandbox there, and call [`Host::prepared`] when that ends.
-    Start(SeatNumber, Serial, Arc<Version>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Seating {
-    /// Run in the sandbox that the seat holds.
-    Warm,
-    /// Start a sandbox, in place of whatever the seat holds.
-    Cold,
+    /// The seat is empty now, and held this before.
+    Cleared(SeatNumber, SeatState),
+    /// The seat stands for a start of this version now, and `held` something else before.
+    Prewarm {
+        seat: SeatNumber,
+        held: SeatState,
+        version: Arc<Version>,
+        is_provisioned: bool,
+    },
+    Pin(Vec<(VersionId, u32)>),
+    BuildTemplate(Arc<Version>),
+    DropTemplate(VersionId),
+    /// The host has sent its owner a report.
+    Reported,
+    /// The host has left its partition.
+    Released,
 }
 
 impl Host {
@@ -68,96 +65,60 @@ impl Host {
             partition: None,
             contact: Contact::new(now),
             seats: vec![SeatReport::default(); seats.into()],
+            deadlines: vec![Time(0); seats.into()],
             running: Table::default(),
-            has_room: true,
-            backlogged: false,
+            capacity: Capacity::default(),
             stopping: false,
         }
     }
 
-    /// Decides whether a lease runs. `can_start` says that it came with a version to start.
+    /// Decides whether a lease runs. Returns what the seat held until now.
     pub fn admit(
         &mut self,
         lease: &Lease,
-        can_start: bool,
+        deadline: Time,
         now: Time,
         out: &mut Vec<HostEffect>,
-    ) -> Result<Seating, Refusal> {
+    ) -> Result<SeatState, Refusal> {
         let current = self.epoch() == Some(lease.epoch) && lease.incarnation == self.incarnation;
         let seat = self.seats.get_mut(usize::from(lease.seat)).filter(|_| current).ok_or(Refusal::Stale)?;
         if lease.serial <= seat.serial {
             return Err(Refusal::Stale);
         }
-        let warm = match seat.state {
-            SeatState::Running { .. } => return Err(Refusal::Overbooked),
-            SeatState::Idle { version, .. } => version == lease.version,
-            SeatState::Empty => false,
-        };
+        if matches!(seat.state, SeatState::Running { .. }) {
+            return Err(Refusal::Overbooked);
+        }
         seat.serial = lease.serial;
 
         let refusal = if now >= lease.end {
             Refusal::Expired
         } else if self.running.count(&lease.claim.pool()) >= lease.allowance {
             Refusal::Overbooked
-        } else if !warm && !can_start {
-            Refusal::Gone
         } else {
-            seat.state = SeatState::Running { version: lease.version, claim: lease.claim, end: lease.end };
             self.running.increment(lease.claim.pool());
-            return Ok(if warm { Seating::Warm } else { Seating::Cold });
+            self.deadlines[usize::from(lease.seat)] = deadline;
+            let running = SeatState::Running { version: lease.version, claim: lease.claim, end: lease.end };
+            return Ok(std::mem::replace(&mut seat.state, running));
         };
-        self.tell_free(lease.seat, out);
+        self.tell_free(lease.seat, now, out);
         Err(refusal)
     }
 
-    /// Ends the run in a seat. What it `holds` can take another, now or when its init ends. That is of
-    /// another version if a start was given up before it had destroyed the sandbox in its way.
-    pub fn finish(
-        &mut self,
-        seat: SeatNumber,
-        holds: Option<VersionId>,
-        now: Time,
-        out: &mut Vec<HostEffect>,
-    ) {
-        let state = &mut self.seats[usize::from(seat)].state;
-        let SeatState::Running { claim, .. } = *state else {
+    /// Ends the lease of a seat, which `holds` this from now on.
+    pub fn finish(&mut self, seat: SeatNumber, holds: SeatState, now: Time, out: &mut Vec<HostEffect>) {
+        let state = std::mem::replace(&mut self.seats[usize::from(seat)].state, holds);
+        let SeatState::Running { claim, .. } = state else {
             panic!("seat {seat} of host {} finished a run that it never began", self.id);
         };
-        *state = holds.map_or(SeatState::Empty, |version| SeatState::Idle { version, since: now });
         self.running.decrement(&claim.pool());
-        self.tell_free(seat, out);
+        self.tell_free(seat, now, out);
     }
 
-    /// Notes that an idle sandbox has died or been evicted. Does nothing if the seat is not idle.
-    pub fn vacate(&mut self, seat: SeatNumber, out: &mut Vec<HostEffect>) {
-        self.swap(seat, None, out);
-    }
-
-    /// Notes that an idle seat has been given something else to hold. Does nothing if the seat is not idle.
-    pub fn swap(&mut self, seat: SeatNumber, holds: Option<VersionId>, out: &mut Vec<HostEffect>) {
-        let state = &mut self.seats[usize::from(seat)].state;
-        if let SeatState::Idle { version, since } = *state
-            && holds != Some(version)
-        {
-            *state = holds.map_or(SeatState::Empty, |version| SeatState::Idle { version, since });
-            self.tell_free(seat, out);
-        }
-    }
-
-    /// Notes that a start which was ordered ahead has ended. Does nothing if a lease has come since.
-    pub fn prepared(
-        &mut self,
-        number: SeatNumber,
-        serial: Serial,
-        is_ready: bool,
-        out: &mut Vec<HostEffect>,
-    ) {
-        if !is_ready {
-            return self.clear(number, serial, out);
-        }
-        if self.seats[usize::from(number)].serial == serial {
-            self.tell_free(number, out);
-        }
+    /// Changes what a seat that is not leased stands for.
+    pub fn relabel(&mut self, seat: SeatNumber, holds: SeatState, now: Time, out: &mut Vec<HostEffect>) {
+        let state = std::mem::replace(&mut self.seats[usize::from(seat)].state, holds);
+        assert!(!matches!(state, SeatState::Running { .. }), "seat {seat} of host {} is leased", self.id);
+        self.tell_free(seat, now, out);
     }
 
     pub fn handle(&mut self, from: PlacementId, message: ToHost, now: Time, out: &mut Vec<HostEffect>) {
@@ -181,17 +142,30 @@ impl Host {
                 let heartbeat = self.heartbeat(now);
                 let report = Report { call, heartbeat, worker: self.worker, seats: self.seats.clone() };
                 self.tell_owner(News::Report(report), out);
+                out.push(HostEffect::Reported);
             }
             Order::Ack { stamp } => self.contact.heard(stamp),
-            Order::Revoke { seat, serial } => self.revoke(seat, serial, out),
-            Order::Clear { seat, serial } => self.clear(seat, serial, out),
-            Order::Prepare { seat, serial, version } => self.prepare(seat, serial, version, now, out),
+            Order::Revoke { seat, serial } => self.revoke(seat, serial, now, out),
+            Order::Clear { seat, serial } => self.clear(seat, serial, now, out),
+            Order::Prewarm { seat, serial, version, is_provisioned } => {
+                if let Some(report) = self.use_up(seat, serial) {
+                    let held =
+                        std::mem::replace(&mut report.state, SeatState::Starting { version: version.id });
+                    out.push(HostEffect::Prewarm { seat, held, version, is_provisioned });
+                }
+            }
+            Order::Pin(pinned) => out.push(HostEffect::Pin(pinned)),
+            Order::BuildTemplate(version) => out.push(HostEffect::BuildTemplate(version)),
+            Order::DropTemplate(version) => out.push(HostEffect::DropTemplate(version)),
             Order::Release => self.release(now, out),
-            Order::Recount { pool, round } => self.tell_owner(News::Recounted { pool, round }, out),
+            Order::Recount { pool, round } => {
+                self.tell_owner(News::Recounted { pool, round, overdue: self.overdue(pool, now) }, out)
+            }
         }
     }
 
-    pub fn tick(&mut self, now: Time, out: &mut Vec<HostEffect>) {
+    pub fn tick(&mut self, capacity: Capacity, now: Time, out: &mut Vec<HostEffect>) {
+        self.capacity = capacity;
         self.contact.tick(now);
         let heartbeat = self.heartbeat(now);
         if heartbeat.complaining || self.owner.is_none() {
@@ -207,21 +181,12 @@ impl Host {
         }
     }
 
-    /// Says whether the machine could start another sandbox, if need be by evicting idle ones.
-    pub fn set_room(&mut self, has_room: bool) {
-        self.has_room = has_room;
-    }
-
-    pub fn set_backlogged(&mut self, backlogged: bool) {
-        self.backlogged = backlogged;
-    }
-
     /// Asks the owner for no more leases. Those that are on their way are still honoured.
     pub fn begin_stopping(&mut self) {
         self.stopping = true;
     }
 
-    pub fn epoch(&self) -> Option<Epoch> {
+    fn epoch(&self) -> Option<Epoch> {
         self.owner.map(|(epoch, _)| epoch)
     }
 
@@ -229,38 +194,36 @@ impl Host {
         &self.seats
     }
 
-    fn revoke(&mut self, number: SeatNumber, serial: Serial, out: &mut Vec<HostEffect>) {
-        let Some(seat) = self.seats.get_mut(usize::from(number)) else { return };
-        if seat.serial < serial && !matches!(seat.state, SeatState::Running { .. }) {
-            seat.serial = serial;
-            self.tell_free(number, out);
+    /// Returns the seat, unless it is running or has used this serial already.
+    fn use_up(&mut self, number: SeatNumber, serial: Serial) -> Option<&mut SeatReport> {
+        let is_unused =
+            |seat: &&mut SeatReport| seat.serial < serial && !matches!(seat.state, SeatState::Running { .. });
+        let seat = self.seats.get_mut(usize::from(number)).filter(is_unused)?;
+        seat.serial = serial;
+        Some(seat)
+    }
+
+    fn revoke(&mut self, number: SeatNumber, serial: Serial, now: Time, out: &mut Vec<HostEffect>) {
+        if self.use_up(number, serial).is_some() {
+            self.tell_free(number, now, out);
         }
     }
 
-    fn prepare(
-        &mut self,
-        number: SeatNumber,
-        serial: Serial,
-        version: Arc<Version>,
-        now: Time,
-        out: &mut Vec<HostEffect>,
-    ) {
-        if !self.has_room {
-            return self.revoke(number, serial, out);
-        }
-        let Some(seat) = self.seats.get_mut(usize::from(number)) else { return };
-        if seat.serial < serial && !matches!(seat.state, SeatState::Running { .. }) {
-            *seat = SeatReport { serial, state: SeatState::Idle { version: version.id, since: now } };
-            out.push(HostEffect::Start(number, serial, version));
-        }
-    }
-
-    fn clear(&mut self, number: SeatNumber, serial: Serial, out: &mut Vec<HostEffect>) {
+    fn clear(&mut self, number: SeatNumber, serial: Serial, now: Time, out: &mut Vec<HostEffect>) {
         let Some(seat) = self.seats.get(usize::from(number)) else { return };
-        if seat.serial == serial && matches!(seat.state, SeatState::Idle { .. }) {
-            out.push(HostEffect::Stop(number));
-            self.vacate(number, out);
+        if seat.serial == serial && matches!(seat.state, SeatState::Idle { .. } | SeatState::Starting { .. })
+        {
+            out.push(HostEffect::Cleared(number, seat.state));
+            self.relabel(number, SeatState::Empty, now, out);
         }
+    }
+
+    /// Counts all of the tenant's runs if the limit is shared, since a function's runs follow it out of a reservation.
+    fn overdue(&self, pool: Pool, now: Time) -> u32 {
+        let counts =
+            |claim: Claim| [Pool::Reserved(claim.function), Pool::Shared(claim.tenant)].contains(&pool);
+        let is_overdue = |&(seat, &deadline): &(&SeatReport, &Time)| matches!(seat.state, SeatState::Running { claim, .. } if now >= deadline && counts(claim));
+        self.seats.iter().zip(&self.deadlines).filter(is_overdue).count() as u32
     }
 
     fn release(&mut self, now: Time, out: &mut Vec<HostEffect>) {
@@ -270,8 +233,9 @@ impl Host {
         (self.owner, self.partition, self.contact) = (None, None, Contact::new(now));
         self.incarnation = Incarnation(self.incarnation.0.wrapping_add(1));
         for number in 0..self.seats.len() {
-            self.clear(number as SeatNumber, self.seats[number].serial, out);
+            self.clear(number as SeatNumber, self.seats[number].serial, now, out);
         }
+        out.push(HostEffect::Released);
     }
 
     fn heartbeat(&self, now: Time) -> Heartbeat {
@@ -280,19 +244,24 @@ impl Host {
             stamp: now,
             echo: self.contact.echo,
             complaining,
-            has_room: self.has_room,
-            backlogged: self.backlogged,
+            capacity: self.capacity,
             stopping: self.stopping,
         }
     }
 
-    fn tell_free(&self, seat: SeatNumber, out: &mut Vec<HostEffect>) {
+    fn tell_free(&self, seat: SeatNumber, now: Time, out: &mut Vec<HostEffect>) {
         let SeatReport { serial, state } = self.seats[usize::from(seat)];
-        let holds = if let SeatState::Idle { version, .. } = state { Some(version) } else { None };
+        let holds = match state {
+            SeatState::Idle { version, since } => {
+                Holding::Idle { version, for_us: (now - since).as_micros() as u64 }
+            }
+            SeatState::Starting { version } => Holding::Starting(version),
+            SeatState::Empty | SeatState::Running { .. } => Holding::Nothing,
+        };
         self.tell_owner(News::Free { seat, serial, holds }, out);
     }
 
-    fn tell_owner(&self, news: News, out: &mut Vec<HostEffect>) {
+    pub fn tell_owner(&self, news: News, out: &mut Vec<HostEffect>) {
         if let Some((_, owner)) = self.owner {
             out.push(HostEffect::Send(owner, self.envelope(news)));
         }

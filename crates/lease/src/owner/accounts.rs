@@ -17,8 +17,13 @@ use crate::table::Table;
 pub struct Accounts {
     partition: PartitionId,
     in_force: Table<TenantId, Terms>,
-    versions: Table<VersionId, ()>,
+    versions: Table<VersionId, TenantId>,
     pub provisions: Table<VersionId, Provision>,
+    /// The `SnapStart` versions that keep templates without any traffic: each function's newest, and those that an
+    /// alias points at or can be rolled back to.
+    pub templated: BTreeMap<VersionId, Startable>,
+    /// Those of them that have appeared since this owner took over, and have not had a template ordered yet.
+    pub newly_templated: BTreeSet<VersionId>,
     /// Tenants whose record must grow, with the last revision at which we were up to date with them.
     pub unrecorded: BTreeMap<TenantId, Revision>,
     /// Tenants whose record can shrink, once the runs granted up to this time have ended.
@@ -50,6 +55,10 @@ impl Terms {
         function.reserved_concurrency.unwrap_or(self.shared_limit)
     }
 
+    pub fn startable(&self, function: &Function, version: &Arc<Version>) -> Startable {
+        Startable { version: version.clone(), pool: self.claim(function).pool(), limit: self.limit(function) }
+    }
+
     /// The most runs that a function's pool may have in the partition that the tenant came from (rule 11).
     pub fn left_behind(&self, function: &Function) -> u32 {
         let own = self.account.left_behind().and_then(|left| left.runs.get(&function.id));
@@ -60,13 +69,19 @@ impl Terms {
     }
 }
 
-/// How many sandboxes to keep for a version, through whichever aliases, and the pool that they would run in.
+/// A version, with what decides the hosts that it may run on.
 #[derive(Clone, Debug, Hash)]
-pub struct Provision {
+pub struct Startable {
     pub version: Arc<Version>,
-    pub sandboxes: u32,
     pub pool: Pool,
     pub limit: u32,
+}
+
+/// How many sandboxes to keep for a version, through whichever aliases.
+#[derive(Clone, Debug, Hash)]
+pub struct Provision {
+    pub of: Startable,
+    pub sandboxes: u32,
 }
 
 impl Accounts {
@@ -76,6 +91,8 @@ impl Accounts {
             in_force: Table::default(),
             versions: Table::default(),
             provisions: Table::default(),
+            templated: BTreeMap::new(),
+            newly_templated: BTreeSet::new(),
             unrecorded: BTreeMap::new(),
             unsettled: BTreeMap::new(),
             leaving: BTreeSet::new(),
@@ -85,6 +102,7 @@ impl Accounts {
         for account in catalog.accounts.values().filter(is_of_concern) {
             accounts.review(account.tenant.id, catalog, None, Revision(0), now);
         }
+        accounts.newly_templated.clear();
         accounts
     }
 
@@ -104,6 +122,11 @@ impl Accounts {
 
     pub fn terms(&self, tenant: TenantId) -> Option<&Terms> {
         self.in_force.get(&tenant)
+    }
+
+    /// Obsolete versions all get the default, which is no tenant's ID.
+    pub fn tenant_of(&self, version: VersionId) -> TenantId {
+        self.versions.get(&version).copied().unwrap_or_default()
     }
 
     pub fn tenants(&self) -> usize {
@@ -188,27 +211,45 @@ impl Accounts {
                 .flat_map(|function| function.versions())
                 .map(|version| version.id)
         }
+        let mut were_templated = BTreeSet::new();
         for version in self.in_force.remove(&tenant).iter().flat_map(versions) {
+            were_templated.extend(self.templated.remove(&version).map(|_| version));
             self.versions.remove(&version);
             self.provisions.remove(&version);
         }
         if let Some(terms) = terms {
-            self.versions.extend(versions(&terms).map(|version| (version, ())));
-            terms.account.functions.values().for_each(|function| self.note_provisions(&terms, function));
+            self.versions.extend(versions(&terms).map(|version| (version, tenant)));
+            for function in terms.account.functions.values() {
+                self.note_provisions(&terms, function);
+                for version in templated_versions(function) {
+                    if !were_templated.contains(&version.id) {
+                        self.newly_templated.insert(version.id);
+                    }
+                    self.templated.insert(version.id, terms.startable(function, version));
+                }
+            }
             self.in_force.insert(tenant, terms);
         }
     }
 
     fn note_provisions(&mut self, terms: &Terms, function: &Function) {
-        let (pool, limit) = (terms.claim(function).pool(), terms.limit(function));
         for (qualifier, provisioned) in &function.provisioned {
             for (version, share) in function.share_out(&qualifier.as_str().into(), provisioned.sandboxes) {
-                let none = Provision { version: version.clone(), sandboxes: 0, pool, limit };
+                let none = Provision { of: terms.startable(function, version), sandboxes: 0 };
                 let provision = self.provisions.entry(version.id).or_insert(none);
-                provision.sandboxes = provision.sandboxes.saturating_add(share).min(limit);
+                provision.sandboxes = provision.sandboxes.saturating_add(share).min(terms.limit(function));
             }
         }
     }
+}
+
+fn templated_versions(function: &Function) -> impl Iterator<Item = &Arc<Version>> {
+    let targets = |alias: &Alias| {
+        [Some(alias.version), alias.canary.map(|it| it.version), alias.history.last().copied()]
+    };
+    let aliased =
+        function.aliases.values().flat_map(targets).flatten().filter_map(|number| function.version(number));
+    aliased.chain(function.published.values().next_back()).filter(|version| version.snap_start)
 }
 
 /// The smallest record that covers an account, when no older run is left.

@@ -143,6 +143,6 @@ impl Owner {
         let is_allowed = self.allowed_hosts(pool, Spread::new(pool, waiter.limit, self.ring.len()), turn);
         let is_trusted = self.trusted_hosts(waiter.caller, turn);
         self.seats.stock(version).running > 0
-            && self.warm_seat(version, |index| is_allowed(index) && is_trusted(index)).is_none()
+            && self.free_seat(version, |index| is_allowed(index) && is_trusted(index)).is_none()
     }
 }

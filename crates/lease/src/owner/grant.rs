@@ -2,25 +2,17 @@
 
 use std::sync::Arc;
 
-use model::{Function, InvokeError, Qualifier, Version, VersionId};
+use model::{Function, InvokeError, Qualifier, Version};
 
 use super::Owner;
-use super::accounts::Terms;
-use super::ahead::IN_USE;
+use super::accounts::{Startable, Terms};
 use super::member::MemberIndex;
-use super::seats::{Run, SeatId, State};
+use super::seats::{Run, State};
 use crate::message::*;
 use crate::placement::Turn;
 use crate::spread::Spread;
 use crate::time::{LEASE_SLACK, surely_over};
-use crate::{CallerId, Effect, Time};
-
-/// How many idle seats are looked at before a cold start is preferred.
-const WARM_CHOICES: usize = 256;
-/// How many hosts with an empty seat are compared for a cold start.
-const COLD_CHOICES: usize = 4;
-/// A version is a hog beside another if it has twice as many sandboxes, and this many more.
-const HOG_MARGIN: u32 = 16;
+use crate::{CallerId, Effect};
 
 /// Where an acquire stands in the queue of those that found their pool full.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,7 +20,10 @@ pub enum Place {
     Newcomer,
     First,
     /// First, and the pool has been recounted since it arrived, in this round.
-    Recounted(u64),
+    Recounted {
+        round: u64,
+        overdue: u32,
+    },
     /// There is no room for it, behind this many.
     TurnedAway(usize),
 }
@@ -40,6 +35,12 @@ pub struct Wish<'a> {
     pub version: &'a Arc<Version>,
     pub claim: Claim,
     pub limit: u32,
+}
+
+impl Wish<'_> {
+    pub fn startable(&self) -> Startable {
+        self.terms.startable(self.function, self.version)
+    }
 }
 
 enum Setback {
@@ -66,7 +67,7 @@ impl Owner {
     ) -> Result<(), Pool> {
         let response = match self.grant(caller, acquire, place, turn) {
             Ok(grant) => {
-                self.follow_ramp(acquire, grant.lease.version, grant.start.is_some(), turn);
+                self.follow_demand(acquire, grant.lease.version, grant.start.is_some(), turn);
                 Response::Granted(self.partition, acquire.ticket, grant)
             }
             Err(Setback::Denied(denial)) => Response::Denied(acquire.ticket, denial),
@@ -89,7 +90,8 @@ impl Owner {
         let wish = self.resolve(acquire).map_err(Setback::Denied)?;
         self.admit(&wish, place, turn)?;
         let spread = Spread::new(wish.claim.pool(), wish.limit, self.ring.len());
-        let (id, cold) = self.choose(&wish, spread, caller, acquire.dice, turn).map_err(Setback::Denied)?;
+        let id = self.choose_seat(&wish, spread, caller, acquire.dice, turn).map_err(Setback::Denied)?;
+        let cold = !matches!(self.seats[id].state, State::Idle { version, .. } if version == wish.version.id);
 
         let Wish { version, claim, .. } = wish;
         let retry_on_host_loss = wish.function.retries_on_host_loss();
@@ -161,10 +163,12 @@ impl Owner {
         let alive = match place {
             Place::Newcomer | Place::First => return Err(Setback::Full(pool)),
             Place::TurnedAway(waiters) => waiters as u32,
-            Place::Recounted(round) => {
+            Place::Recounted { round, overdue } => {
                 let unheard =
                     self.hosts_of(wish).filter(|&(index, _)| !self.members[index].is_heard_in(round));
-                self.known_runs(wish).saturating_sub(unheard.map(|(_, runs)| runs).sum())
+                self.known_runs(wish)
+                    .saturating_sub(unheard.map(|(_, runs)| runs).sum())
+                    .saturating_sub(overdue)
             }
         };
         Err(Setback::Denied(Denial::Because(match pool {
@@ -204,31 +208,6 @@ impl Owner {
         [claim.pool()].into_iter().chain(left_shared.then_some(Pool::Shared(claim.tenant))).chain(lapsed)
     }
 
-    /// Picks a seat, and says whether it needs a cold start.
-    fn choose(
-        &self,
-        wish: &Wish,
-        spread: Spread,
-        caller: CallerId,
-        dice: u32,
-        turn: &Turn,
-    ) -> Result<(SeatId, bool), Denial> {
-        let version = wish.version.id;
-        let is_allowed = self.allowed_hosts(wish.claim.pool(), spread, turn);
-        let is_trusted = self.trusted_hosts(caller, turn);
-        let hosts = || spread.positions(dice).map(|position| self.ring[position]);
-        let among = |fit: &dyn Fn(MemberIndex) -> bool| match self.warm_seat(version, fit) {
-            Some(id) => Some((id, false)),
-            None => self.cold_seat(version, hosts(), fit, turn.now).map(|id| (id, true)),
-        };
-        // A host that callers complain of is chosen last, but chosen (rule 7).
-        match among(&|index| is_allowed(index) && is_trusted(index)).or_else(|| among(&is_allowed)) {
-            Some(choice) => Ok(choice),
-            None if hosts().any(is_allowed) => Err(Denial::Because(InvokeError::OutOfCapacity)),
-            None => Err(Denial::NotNow),
-        }
-    }
-
     /// Whether a host may be given another of the pool's runs.
     pub(super) fn allowed_hosts(
         &self,
@@ -254,38 +233,5 @@ impl Owner {
             !member.shunned
                 && !unreachable.zip(member.worker).is_some_and(|(all, worker)| all.contains(&worker))
         }
-    }
-
-    pub(super) fn warm_seat(&self, version: VersionId, fit: impl Fn(MemberIndex) -> bool) -> Option<SeatId> {
-        self.seats.idle(version).take(WARM_CHOICES).find(|id| fit(id.member()))
-    }
-
-    /// The best of a few hosts: one that need not evict, and then one with the least starting and running.
-    fn cold_seat(
-        &self,
-        version: VersionId,
-        hosts: impl Iterator<Item = MemberIndex> + Clone,
-        fit: impl Fn(MemberIndex) -> bool,
-        now: Time,
-    ) -> Option<SeatId> {
-        let is_usable = |&index: &MemberIndex| self.members[index].has_room && fit(index);
-        let busyness = |&index: &MemberIndex| {
-            let load = self.seats.load(index);
-            (self.members[index].backlogged, load.cold, load.leased, load.resident)
-        };
-        // A stampede that has filled the cell must not go on to take the sandboxes that others are using.
-        let ours = self.seats.stock(version).total();
-        let is_hog = |held| ours > 2 * self.seats.stock(held).total() + HOG_MARGIN;
-        let may_go = |held, since| !self.must_keep(held) && (now - since >= IN_USE || !is_hog(held));
-
-        let with_empty_seats = self.seats.with_empty_seats(hosts.clone()).filter(is_usable);
-        if let Some(index) = with_empty_seats.take(COLD_CHOICES).min_by_key(busyness) {
-            return self.seats.cheapest(index, may_go);
-        }
-        let with_idle_seats =
-            hosts.filter(|&index| self.seats.load(index).leased < self.seats.load(index).resident);
-        let mut choices: Vec<_> = with_idle_seats.filter(is_usable).take(2 * COLD_CHOICES).collect();
-        choices.sort_by_key(busyness);
-        choices.into_iter().find_map(|index| self.seats.cheapest(index, may_go))
     }
 }

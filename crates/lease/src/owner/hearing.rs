@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use model::{HostId, HostOrder, VersionId};
+use model::{HostId, HostOrder};
 
 use super::Owner;
+use super::accounts::Accounts;
 use super::host_clock::HostClock;
 use super::member::MemberIndex;
 use super::seats::{Run, SeatId, State};
 use crate::Time;
+use crate::eviction::Idleness;
 use crate::message::*;
 use crate::placement::Turn;
 use crate::time::surely_over;
@@ -29,7 +31,9 @@ impl Owner {
             News::Report(report) => self.report(index, message.incarnation, report, turn),
             _ if member.reported != Some(message.incarnation) => {}
             News::Free { seat, serial, holds } => self.freed(SeatId::new(index, seat), serial, holds, turn),
-            News::Recounted { pool, round } => self.recounted(index, pool, round, turn),
+            News::Recounted { pool, round, overdue } => self.recounted(index, pool, round, overdue, turn),
+            News::StartFailed(version) => self.prewarmer.back_off(version, turn.now),
+            News::Template(version, state) => self.hear_of_template(index, version, state, turn.now),
         }
     }
 
@@ -44,20 +48,27 @@ impl Owner {
         self.order(index, Order::Fence { call: self.members[index].call, stamp: turn.now }, turn);
     }
 
-    fn freed(&mut self, id: SeatId, serial: Serial, holds: Option<VersionId>, turn: &mut Turn) {
+    fn freed(&mut self, id: SeatId, serial: Serial, holds: Holding, turn: &mut Turn) {
         let Some(seat) = self.seats.get(id).filter(|seat| seat.serial == serial) else { return };
-        let was_spared = holds != seat.state.version();
-        let state =
-            holds.map_or(State::Empty, |version| State::Idle { version, since: turn.now, was_spared });
-        match self.seats.set(id, serial, state) {
-            State::Leased(run) => {
-                self.work_off(run.claim.pool(), run.version, turn);
-                self.serve_waiters(run.claim.pool(), turn);
+        let is_same = |version| seat.state.version() == Some(version);
+        let tenant_of = |version| match seat.state.tenant() {
+            Some(tenant) if is_same(version) => tenant,
+            _ => self.accounts.tenant_of(version),
+        };
+        let state = match holds {
+            Holding::Nothing => State::Empty,
+            Holding::Starting(version) => State::Starting { version, tenant: tenant_of(version) },
+            Holding::Idle { version, for_us } => {
+                // A sandbox that was to be evicted, by a start that was refused, keeps its place in the LRU order.
+                let idle_for = Duration::from_micros(if is_same(version) { 0 } else { for_us });
+                let is_prewarmed = is_same(version) && matches!(seat.state, State::Starting { .. });
+                let idleness = Idleness { since: turn.now.earlier_by(idle_for), is_prewarmed };
+                State::Idle { version, tenant: tenant_of(version), idleness }
             }
-            State::Starting { version } if holds != Some(version) => {
-                self.ahead.start_failed(version, turn.now)
-            }
-            _ => {}
+        };
+        if let State::Leased(run) = self.seats.set(id, serial, state) {
+            self.work_off(run.claim.pool(), run.version, turn);
+            self.serve_waiters(run.claim.pool(), turn);
         }
     }
 
@@ -114,7 +125,7 @@ impl Owner {
                 self.seats.set(
                     id,
                     reported.serial,
-                    translate(reported.state, report.heartbeat.stamp, turn.now),
+                    translate(reported.state, &self.accounts, report.heartbeat.stamp, turn.now),
                 );
             }
         }
@@ -122,12 +133,14 @@ impl Owner {
 }
 
 /// Moves a seat's times from the host's clock to ours.
-fn translate(state: SeatState, host_now: Time, now: Time) -> State {
+fn translate(state: SeatState, accounts: &Accounts, host_now: Time, now: Time) -> State {
     match state {
         SeatState::Empty => State::Empty,
         SeatState::Idle { version, since } => {
-            State::Idle { version, since: now.earlier_by(host_now - since), was_spared: false }
+            let idleness = Idleness { since: now.earlier_by(host_now - since), is_prewarmed: false };
+            State::Idle { version, tenant: accounts.tenant_of(version), idleness }
         }
+        SeatState::Starting { version } => State::Starting { version, tenant: accounts.tenant_of(version) },
         SeatState::Running { version, claim, end } => State::Leased(Run {
             version,
             claim,

@@ -6,7 +6,7 @@ use model::{HostId, HostOrder};
 
 use super::host_clock::HostClock;
 use crate::Time;
-use crate::message::{Heartbeat, Incarnation};
+use crate::message::{Capacity, Heartbeat, Incarnation};
 use crate::placement::Turn;
 
 pub type MemberIndex = usize;
@@ -40,8 +40,11 @@ pub struct Member {
     pub echo: Option<Time>,
     pub silent: bool,
     pub shunned: bool,
-    pub has_room: bool,
-    pub backlogged: bool,
+    pub capacity: Capacity,
+    /// Its worker's delay is far above the others'.
+    pub is_slow: bool,
+    /// It may have been told, by us or by a predecessor, that some of its sandboxes are provisioned.
+    pub has_pins: bool,
     pub stopping: bool,
     pub last_lease: Option<Time>,
     pub clock: HostClock,
@@ -68,8 +71,9 @@ impl Member {
             echo: None,
             silent: false,
             shunned: false,
-            has_room: true,
-            backlogged: false,
+            capacity: Capacity::default(),
+            is_slow: false,
+            has_pins: true,
             stopping: false,
             last_lease: None,
             clock: HostClock::default(),
@@ -90,9 +94,15 @@ impl Member {
         self.is_heard() && self.order.is_none() && !self.leaving && !self.stopping
     }
 
+    /// Whether it is a good place for work that no invoke is waiting for.
+    pub fn takes_new_work(&self) -> bool {
+        self.takes_leases() && !self.shunned && !self.capacity.is_out_of_memory
+    }
+
     /// We may have missed news of its seats, so we grant nothing there until it has reported again.
     pub fn lose_track(&mut self) {
         self.in_step = false;
+        self.has_pins = true;
         self.call += 1;
         self.called_at = None;
     }
@@ -104,8 +114,9 @@ impl Member {
         }
         self.clock.hear(heartbeat, turn.now);
         self.echo = self.echo.max(Some(heartbeat.echo));
-        (self.heard_at, self.silent, self.has_room) = (turn.awake, false, heartbeat.has_room);
-        self.backlogged = heartbeat.backlogged;
+        self.heard_at = turn.awake;
+        self.silent = false;
+        self.capacity = heartbeat.capacity;
         self.stopping = heartbeat.stopping;
     }
 }

@@ -2,42 +2,47 @@
 //!
 //! Each module adds one concern to [`Owner`]. Read them in this order:
 //!
-//! - an invoke: `grant`, by the limits in `accounts`, from `seats`; `recount` before a 429; `sweep` afterwards;
+//! - an invoke: `grant`, by the limits in `accounts`, with a `choice` from `seats`; `recount` before a 429; `sweep` afterwards;
 //! - hosts: `member`, `hearing`, `host_clock`, `suspicion`;
 //! - a takeover: `authority`, `inheritance`, `recording`, `backlog`;
-//! - the rest: starts `ahead` of demand and their `ration`, `moving`, `status`.
+//! - starts ahead of demand: `prewarm`, `provisioning`, `templates`;
+//! - the rest: `moving`, `status`.
 
 mod accounts;
-mod ahead;
 mod authority;
 mod backlog;
+mod choice;
 mod grant;
 mod hearing;
 mod host_clock;
 mod inheritance;
 mod member;
 mod moving;
-mod ration;
+mod prewarm;
+mod provisioning;
 mod recording;
 mod recount;
 mod seats;
 mod status;
 mod suspicion;
 mod sweep;
+mod templates;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use accounts::Accounts;
-use ahead::Ahead;
 use authority::Authority;
 use backlog::Backlog;
 use inheritance::Inheritance;
 use member::{Member, MemberIndex};
 use model::{Catalog, Epoch, HostId, HostOrder, HostSpec, PartitionId, Revision};
+use prewarm::Prewarmer;
+use provisioning::Provisioning;
 use recording::Recorder;
 use recount::Recounts;
 use seats::Seats;
+use templates::Templates;
 
 use crate::message::*;
 use crate::placement::Turn;
@@ -64,7 +69,9 @@ pub struct Owner {
     /// The committed roster, in the order that allowances refer to.
     ring: Vec<MemberIndex>,
     seats: Seats,
-    ahead: Ahead,
+    prewarmer: Prewarmer,
+    provisioning: Provisioning,
+    templates: Templates,
     backlog: Backlog,
     recounts: Recounts,
     /// While the first reports are coming in: when the last one did, on the awake clock.
@@ -95,7 +102,9 @@ impl Owner {
             member_index: Table::default(),
             ring: Vec::new(),
             seats: Seats::default(),
-            ahead: Ahead::default(),
+            prewarmer: Prewarmer::default(),
+            provisioning: Provisioning::default(),
+            templates: Templates::default(),
             backlog: Backlog::default(),
             recounts: Recounts::default(),
             gathering: Some(turn.awake),
@@ -134,8 +143,11 @@ impl Owner {
     pub fn tick(&mut self, turn: &mut Turn) {
         self.renew_authority(turn);
         self.suspect(turn);
+        self.mark_slow_hosts();
         self.sweep(turn);
+        self.prewarmer.expire(turn.now);
         self.provision(turn);
+        self.maintain_templates(turn);
         self.work_off_all(turn);
         self.advance_recounts(turn);
         self.record(turn);

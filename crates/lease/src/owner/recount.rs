@@ -38,6 +38,8 @@ struct Recount {
     /// How many of the waiters arrived before this round began.
     covered: usize,
     awaited: BTreeSet<MemberIndex>,
+    /// The runs that hosts are still killing. Their clients may have had an answer, so they justify no 429.
+    overdue: u32,
     not_before: Time,
 }
 
@@ -66,9 +68,17 @@ impl Owner {
         }
     }
 
-    pub(super) fn recounted(&mut self, index: MemberIndex, pool: Pool, round: u64, turn: &mut Turn) {
+    pub(super) fn recounted(
+        &mut self,
+        index: MemberIndex,
+        pool: Pool,
+        round: u64,
+        overdue: u32,
+        turn: &mut Turn,
+    ) {
         if let Some(recount) = self.recounts.pools.get_mut(&pool).filter(|recount| recount.round == round) {
             recount.awaited.remove(&index);
+            recount.overdue = recount.overdue.saturating_add(overdue);
             self.serve_waiters(pool, turn);
         }
     }
@@ -86,8 +96,11 @@ impl Owner {
         let Some(mut recount) = self.recounts.pools.remove(&pool) else { return };
         while let Some((caller, acquire)) = recount.waiters.front() {
             let is_over = recount.awaited.is_empty();
-            let place =
-                if is_over && recount.covered > 0 { Place::Recounted(recount.round) } else { Place::First };
+            let place = if is_over && recount.covered > 0 {
+                Place::Recounted { round: recount.round, overdue: recount.overdue }
+            } else {
+                Place::First
+            };
             if self.answer(*caller, acquire, place, turn).is_ok() {
                 recount.waiters.pop_front();
                 recount.covered = recount.covered.saturating_sub(1);
@@ -106,6 +119,7 @@ impl Owner {
         let now = turn.now;
         self.recounts.rounds += 1;
         (recount.round, recount.covered) = (self.recounts.rounds, recount.waiters.len());
+        recount.overdue = 0;
         // A function that has changed pool has runs in more than one.
         let mut pools = Vec::new();
         if let Ok(wish) = self.resolve(&recount.waiters[0].1) {

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 
 use model::{FunctionId, Runs, TenantId, VersionId};
 
-use super::ahead::IN_USE;
 use super::member::MemberIndex;
+use crate::eviction::Idleness;
 use crate::message::{Claim, Pool, SeatNumber, Serial};
 use crate::table::Table;
 use crate::{CallerId, Time};
@@ -33,19 +33,22 @@ struct HostSeats {
 pub struct Load {
     pub resident: u32,
     pub leased: u32,
-    /// Leases that began with a cold start.
-    pub cold: u32,
+    /// Seats that are starting, and leases that did not begin with an idle sandbox.
+    pub starts: u32,
 }
 
 /// One version's sandboxes.
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Stock {
-    /// The head of a circular list: idle seats from newest to oldest, then those starting, soonest first.
-    first: Option<SeatId>,
+    /// The heads of two circular lists: idle seats from newest to oldest, and starting ones from oldest to newest.
+    first: [Option<SeatId>; 2],
     pub idle: u32,
     pub starting: u32,
     pub running: u32,
 }
+
+const IDLE: usize = 0;
+const STARTING: usize = 1;
 
 impl Stock {
     pub fn total(self) -> u32 {
@@ -89,13 +92,13 @@ pub enum State {
     Empty,
     Idle {
         version: VersionId,
-        since: Time,
-        /// It was to be evicted, by a start that was given up. Its keep-alive begins again, but it is not in use.
-        was_spared: bool,
+        tenant: TenantId,
+        idleness: Idleness,
     },
-    /// Ordered ahead of any invoke. It can be leased, and the invoke then waits for the rest of its init.
+    /// No invoke is waiting for this start. It can be leased, and the invoke then waits for the rest of it.
     Starting {
         version: VersionId,
+        tenant: TenantId,
     },
     Leased(Run),
 }
@@ -104,8 +107,16 @@ impl State {
     pub fn version(self) -> Option<VersionId> {
         match self {
             Self::Empty => None,
-            Self::Idle { version, .. } | Self::Starting { version } => Some(version),
+            Self::Idle { version, .. } | Self::Starting { version, .. } => Some(version),
             Self::Leased(run) => Some(run.version),
+        }
+    }
+
+    pub fn tenant(self) -> Option<TenantId> {
+        match self {
+            Self::Empty => None,
+            Self::Idle { tenant, .. } | Self::Starting { tenant, .. } => Some(tenant),
+            Self::Leased(run) => Some(run.claim.tenant),
         }
     }
 }
@@ -182,36 +193,31 @@ impl Seats {
         self.load(member).resident as usize == self.of(member).len()
     }
 
-    /// Newest first, so that surplus sandboxes age out. Those that are still starting come last.
+    /// Newest first, so that surplus sandboxes age out.
     pub fn idle(&self, version: VersionId) -> impl Iterator<Item = SeatId> {
-        let newest = self.stock(version).first;
-        std::iter::successors(newest, move |&id| Some(self[id].older).filter(|&older| Some(older) != newest))
+        self.list(self.stock(version).first[IDLE])
+    }
+
+    /// Oldest first, since that start will end soonest.
+    pub fn starting(&self, version: VersionId) -> impl Iterator<Item = SeatId> {
+        self.list(self.stock(version).first[STARTING])
+    }
+
+    fn list(&self, first: Option<SeatId>) -> impl Iterator<Item = SeatId> {
+        std::iter::successors(first, move |&id| Some(self[id].older).filter(|&older| Some(older) != first))
     }
 
     /// Sends the idle seats that are newer than this one to the back, so they aren't looked at every time.
     pub fn skip_to(&mut self, id: SeatId) {
         if let State::Idle { version, .. } = self[id].state {
-            self.versions.entry(version).or_default().first = Some(id);
+            self.versions.entry(version).or_default().first[IDLE] = Some(id);
         }
     }
 
-    /// Where a new sandbox costs least: an empty seat, or else the one idle longest of those that `may_go`.
-    pub fn cheapest(&self, member: MemberIndex, may_go: impl Fn(VersionId, Time) -> bool) -> Option<SeatId> {
-        if !self.is_full(member) {
-            return self.ids(member).find(|&id| matches!(self[id].state, State::Empty));
-        }
-        // `may_go` is the costly part, so it is asked only about a seat that would be the oldest so far.
-        let mut oldest = None;
-        for (id, seat) in self.ids(member).zip(self.of(member)) {
-            if let State::Idle { version, since, was_spared } = seat.state
-                && let since = if was_spared { since.earlier_by(IN_USE) } else { since }
-                && oldest.is_none_or(|(earliest, _)| since < earliest)
-                && may_go(version, since)
-            {
-                oldest = Some((since, id));
-            }
-        }
-        oldest.map(|(_, id)| id)
+    pub fn empty_seat(&self, member: MemberIndex) -> Option<SeatId> {
+        self.ids(member)
+            .take_while(|_| !self.is_full(member))
+            .find(|&id| matches!(self[id].state, State::Empty))
     }
 
     /// In a full cell, which is the usual kind, this looks at none of the hosts.
@@ -245,8 +251,11 @@ impl Seats {
                 self.hosts[id.member()].load.resident += 1;
                 self.empty -= 1;
             }
-            State::Idle { version, .. } => self.unlink(id, version).idle -= 1,
-            State::Starting { version } => self.unlink(id, version).starting -= 1,
+            State::Idle { version, .. } => self.unlink(id, version, IDLE).idle -= 1,
+            State::Starting { version, .. } => {
+                self.unlink(id, version, STARTING).starting -= 1;
+                self.hosts[id.member()].load.starts -= 1;
+            }
             State::Leased(run) => self.uncount(id.member(), &run),
         }
         match state {
@@ -255,10 +264,14 @@ impl Seats {
                 self.empty += 1;
             }
             State::Idle { version, .. } => {
-                let stock = self.append(id, version);
-                (stock.first, stock.idle) = (Some(id), stock.idle + 1);
+                let stock = self.append(id, version, IDLE);
+                stock.first[IDLE] = Some(id);
+                stock.idle += 1;
             }
-            State::Starting { version } => self.append(id, version).starting += 1,
+            State::Starting { version, .. } => {
+                self.append(id, version, STARTING).starting += 1;
+                self.hosts[id.member()].load.starts += 1;
+            }
             State::Leased(run) => self.count(id.member(), &run),
         }
         if let Some(version) = previous.version()
@@ -273,9 +286,9 @@ impl Seats {
     }
 
     /// Puts a seat last in its version's list. The list is a circle, so that is also just before the first.
-    fn append(&mut self, id: SeatId, version: VersionId) -> &mut Stock {
+    fn append(&mut self, id: SeatId, version: VersionId, list: usize) -> &mut Stock {
         let stock = self.versions.entry(version).or_default();
-        let first = *stock.first.get_or_insert(id);
+        let first = *stock.first[list].get_or_insert(id);
         let last = if first == id { id } else { seat_in(&mut self.hosts, first).newer };
         let seat = seat_in(&mut self.hosts, id);
         (seat.older, seat.newer) = (first, last);
@@ -284,13 +297,13 @@ impl Seats {
         stock
     }
 
-    fn unlink(&mut self, id: SeatId, version: VersionId) -> &mut Stock {
+    fn unlink(&mut self, id: SeatId, version: VersionId, list: usize) -> &mut Stock {
         let Seat { older, newer, .. } = self[id];
         seat_in(&mut self.hosts, older).newer = newer;
         seat_in(&mut self.hosts, newer).older = older;
         let stock = self.versions.entry(version).or_default();
-        if stock.first == Some(id) {
-            stock.first = (older != id).then_some(older);
+        if stock.first[list] == Some(id) {
+            stock.first[list] = (older != id).then_some(older);
         }
         stock
     }
@@ -298,7 +311,7 @@ impl Seats {
     fn count(&mut self, member: MemberIndex, run: &Run) {
         let load = &mut self.hosts[member].load;
         load.leased += 1;
-        load.cold += u32::from(run.cold);
+        load.starts += u32::from(run.cold);
         let usage = self.pools.entry(run.claim.pool()).or_default();
         usage.total += 1;
         usage.by_host.increment(member);
@@ -309,7 +322,7 @@ impl Seats {
     fn uncount(&mut self, member: MemberIndex, run: &Run) {
         let load = &mut self.hosts[member].load;
         load.leased -= 1;
-        load.cold -= u32::from(run.cold);
+        load.starts -= u32::from(run.cold);
         let usage = self.pools.get_mut(&run.claim.pool()).expect("a run is counted in its pool");
         usage.total -= 1;
         usage.by_host.decrement(&member);

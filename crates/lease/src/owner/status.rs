@@ -20,7 +20,7 @@ impl Owner {
             seats: self.seats.of(index).len() as u32,
             resident: self.seats.load(index).resident,
             running: self.seats.load(index).leased,
-            backlogged: member.backlogged,
+            backlogged: !member.capacity.start_wait.is_zero(),
             since_last_lease: member.last_lease.map(|at| now - at),
         };
         let is_ours = |(_, member): &(usize, &Member)| !member.belongs_elsewhere || member.position.is_some();

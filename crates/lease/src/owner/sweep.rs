@@ -24,6 +24,7 @@ impl Owner {
         self.sweep_progress = (self.sweep_progress + 1) % TICKS_PER_ROUND;
         for index in (self.sweep_progress..self.members.len()).step_by(TICKS_PER_ROUND) {
             self.sweep_host(index, turn);
+            self.pin_provisioned(index, turn);
         }
     }
 
@@ -73,7 +74,7 @@ impl Owner {
                 State::Leased(run) if run.holder.is_some() && turn.now - run.granted_at >= UNUSED_AFTER => {
                     self.revoke(id, turn);
                 }
-                State::Idle { version, .. } | State::Starting { version } if member.is_heard() => {
+                State::Idle { version, .. } | State::Starting { version, .. } if member.is_heard() => {
                     let is_draining = member.order.is_some();
                     let is_obsolete = cleared < MOST_CLEARED_A_ROUND && self.accounts.is_obsolete(version);
                     let has_expired = self.has_expired(id, turn.now) && !self.must_keep(version);
@@ -90,8 +91,8 @@ impl Owner {
 
     fn has_expired(&self, id: SeatId, now: Time) -> bool {
         // An order to start may be long on its way, so a keep-alive begins only when the host says it is ready.
-        let State::Idle { since, .. } = self.seats[id].state else { return false };
-        let Some(overdue) = (now - since).checked_sub(self.keep_alive) else { return false };
+        let State::Idle { idleness, .. } = self.seats[id].state else { return false };
+        let Some(overdue) = (now - idleness.since).checked_sub(self.keep_alive) else { return false };
         // Reversed, consecutive numbers fall evenly over their whole range, however few they are.
         let spread = (self.keep_alive / 10).max(LEAST_SPREAD_OF_EXPIRY);
         overdue >= spread * id.number.reverse_bits().into() / u16::MAX.into()

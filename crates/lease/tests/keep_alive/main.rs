@@ -12,10 +12,10 @@ const SECOND: Duration = Duration::from_secs(1);
 #[test]
 fn a_keep_alive_begins_when_a_run_ends() {
     let mut rig = Rig::new();
-    rig.invoke(CHECKOUT, CHECKOUT);
+    rig.invoke(CHECKOUT);
     rig.wait(KEEP_ALIVE / 2);
 
-    rig.invoke(CHECKOUT, CHECKOUT);
+    rig.invoke(CHECKOUT);
 
     assert_keep_alive_begins_now(&mut rig);
 }
@@ -23,10 +23,10 @@ fn a_keep_alive_begins_when_a_run_ends() {
 #[test]
 fn or_when_a_lease_comes_back_unused() {
     let mut rig = Rig::new();
-    rig.invoke(CHECKOUT, CHECKOUT);
+    rig.invoke(CHECKOUT);
     rig.wait(KEEP_ALIVE / 2);
 
-    let lease = rig.acquire(CHECKOUT);
+    let lease = rig.acquire(CHECKOUT).lease;
     rig.give_back(lease);
 
     assert_keep_alive_begins_now(&mut rig);
@@ -35,10 +35,10 @@ fn or_when_a_lease_comes_back_unused() {
 #[test]
 fn a_sandbox_that_is_spared_eviction_does_not_go_early() {
     let mut rig = Rig::new();
-    rig.invoke(CHECKOUT, CHECKOUT);
+    rig.invoke(CHECKOUT);
 
-    // The start is given up before it has destroyed the sandbox in its way.
-    rig.invoke(THUMBNAIL, CHECKOUT);
+    // The start is refused before it has evicted the sandbox in its way.
+    rig.invoke_and_be_refused(THUMBNAIL);
 
     assert_keep_alive_begins_now(&mut rig);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lease::message::*;
 use lease::time::OWNER_TICK;
-use lease::{CallerId, Effect, Host, HostEffect, Placement, PlacementConfig, Time};
+use lease::*;
 use model::*;
 
 pub const KEEP_ALIVE: Duration = Duration::from_secs(15);
@@ -22,7 +22,9 @@ pub struct Rig {
     now: Time,
     catalog: Catalog,
     placement: Placement,
-    host: Host,
+    worker: Scheduler,
+    starting: Option<SandboxId>,
+    assigned: Option<SandboxId>,
     granted: Option<Grant>,
 }
 
@@ -41,42 +43,60 @@ impl Rig {
         let config =
             PlacementConfig { id: NODE, bid: 1, placements: 1, partitions: 1, keep_alive: KEEP_ALIVE };
         let placement = Placement::new(config, Arc::new(catalog.clone()), now);
-        let host = Host::new(HostId(0), Incarnation(1), ([127, 0, 0, 1], 1).into(), 1, now);
-        let mut rig = Self { now, catalog, placement, host, granted: None };
+        let config = SchedulerConfig {
+            address: ([127, 0, 0, 1], 1).into(),
+            incarnation: Incarnation(1),
+            hosts: vec![HostId(0)],
+            seats_per_host: 1,
+            start_permits: 1,
+            cloned_runtimes: Vec::new(),
+        };
+        let worker = Scheduler::new(config, now);
+        let mut rig = Self { now, catalog, placement, worker, starting: None, assigned: None, granted: None };
         rig.wait(Duration::from_secs(5));
         rig
     }
 
     pub fn holds(&self) -> Option<VersionId> {
-        match self.host.seats()[0].state {
-            SeatState::Empty => None,
-            SeatState::Idle { version, .. } | SeatState::Running { version, .. } => Some(version),
-        }
+        self.worker.seats(HostId(0))[0].state.version()
     }
 
     pub fn wait(&mut self, span: Duration) {
         let end = self.now + span;
         while self.now < end {
             self.now = self.now + OWNER_TICK;
-            self.at_host(Host::tick);
+            self.at_host(|worker, now, out| worker.tick(Duration::ZERO, now, out));
             self.at_placement(Placement::tick);
         }
     }
 
-    pub fn acquire(&mut self, version: VersionId) -> Lease {
+    pub fn acquire(&mut self, version: VersionId) -> Grant {
         let target = Target { tenant: TENANT, function: name(version), qualifier: None };
         let acquire = Acquire { ticket: 0, target, pass: Pass::default(), dice: 0 };
         self.request(Request::Acquire(PARTITION, acquire));
-        self.granted.take().expect("a lease is granted").lease
+        self.granted.take().expect("a lease is granted")
     }
 
-    /// Takes a lease to the host, whose seat `holds` this afterwards.
-    pub fn invoke(&mut self, version: VersionId, holds: VersionId) {
-        let lease = self.acquire(version);
-        self.at_host(|host, now, out| {
-            host.admit(&lease, true, now, out).expect("the lease is sound");
-            host.finish(lease.seat, Some(holds), now, out);
-        });
+    pub fn invoke(&mut self, version: VersionId) {
+        let run = self.run(version);
+        let mut idle = None;
+        self.at_host(|worker, now, out| idle = worker.admit(&run, now, out).expect("the lease is sound"));
+        if idle.is_none() {
+            self.start_ends();
+        }
+        let sandbox = idle.or(self.assigned.take()).expect("it has a sandbox");
+        self.at_host(|worker, now, out| worker.finish(&run.lease, sandbox, RunEnd::Reusable, now, out));
+    }
+
+    /// Takes a cold lease to the worker without the version that it would need to start a sandbox.
+    pub fn invoke_and_be_refused(&mut self, version: VersionId) {
+        let run = Run { start: None, ..self.run(version) };
+        self.at_host(|worker, now, out| assert_eq!(worker.admit(&run, now, out), Err(Refusal::Gone)));
+    }
+
+    fn run(&mut self, version: VersionId) -> Run {
+        let Grant { lease, start, .. } = self.acquire(version);
+        Run { ticket: 0, lease, start, budget: Duration::from_secs(3), invocation: Invocation::default() }
     }
 
     pub fn give_back(&mut self, lease: Lease) {
@@ -91,16 +111,17 @@ impl Rig {
     }
 
     pub fn start_ends(&mut self) {
-        self.at_host(|host, _, out| host.prepared(0, host.seats()[0].serial, true, out));
+        let id = self.starting.take().expect("a start is under way");
+        self.at_host(|worker, now, out| worker.started(id, Ok(0), now, out));
     }
 
     fn request(&mut self, request: Request) {
         self.at_placement(|placement, now, out| placement.request(CALLER, request, now, out));
     }
 
-    fn at_host(&mut self, step: impl FnOnce(&mut Host, Time, &mut Vec<HostEffect>)) {
+    fn at_host(&mut self, step: impl FnOnce(&mut Scheduler, Time, &mut Vec<WorkerEffect>)) {
         let mut effects = Vec::new();
-        step(&mut self.host, self.now, &mut effects);
+        step(&mut self.worker, self.now, &mut effects);
         effects.into_iter().for_each(|effect| self.obey_host(effect));
     }
 
@@ -110,15 +131,23 @@ impl Rig {
         effects.into_iter().for_each(|effect| self.obey_placement(effect));
     }
 
-    fn obey_host(&mut self, effect: HostEffect) {
-        if let HostEffect::Send(_, news) | HostEffect::Broadcast(news) = effect {
-            self.at_placement(|placement, now, out| placement.hear(PARTITION, news, now, out));
+    fn obey_host(&mut self, effect: WorkerEffect) {
+        match effect {
+            WorkerEffect::Send(_, news) | WorkerEffect::Broadcast(news) => {
+                self.at_placement(|placement, now, out| placement.hear(PARTITION, news, now, out))
+            }
+            WorkerEffect::Fetch(version) => {
+                self.at_host(|worker, now, out| worker.fetched(version.id, true, now, out))
+            }
+            WorkerEffect::Start { id, .. } => self.starting = Some(id),
+            WorkerEffect::Assign(_, id, _) => self.assigned = Some(id),
+            _ => {}
         }
     }
 
     fn obey_placement(&mut self, effect: Effect) {
         match effect {
-            Effect::ToHost(order) => self.at_host(|host, now, out| host.handle(NODE, order, now, out)),
+            Effect::ToHost(order) => self.at_host(|worker, now, out| worker.handle(NODE, order, now, out)),
             Effect::Respond(_, Response::Granted(_, _, grant)) => self.granted = Some(grant),
             Effect::Respond(..) | Effect::Announce(_) => {}
             Effect::Write(_, write) => self.write(write),

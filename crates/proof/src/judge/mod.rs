@@ -186,8 +186,8 @@ impl Judge {
         self.running.remove(&call);
     }
 
+    /// Its worker has begun to kill it. It counts as running until it is [`killed`](Self::killed).
     pub fn timed_out(&mut self, call: CallId, now: Time) {
-        self.killed(call);
         let Record { arrived, timeouts: (timeout, _), .. } = *self.call(call);
         if now - arrived + SHORT_MEASURE < timeout - timeout / DRIFT {
             let evidence = format!("{call} was timed out after {:?} of its {timeout:?}", now - arrived);

@@ -4,9 +4,10 @@ mod caller;
 mod client;
 mod hedge;
 mod placement;
+mod sandboxes;
 mod worker;
 
 pub use caller::Caller;
 pub use client::Client;
 pub use placement::PlacementNode;
-pub use worker::{Place, Worker};
+pub use worker::Worker;

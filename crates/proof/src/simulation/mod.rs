@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use model::TenantId;
+use model::{Runtime, TenantId};
 
 use crate::judge::Violation;
 use crate::world::{Change, Luck, Name, Setup, Weather, World};
@@ -111,6 +111,11 @@ fn populate(mut luck: Luck, second_runs: bool, traced: bool) -> World {
             late_message_percent: luck.pick(&[0, 1, 10]),
             failed_start_percent: luck.pick(&[0, 0, 10]),
         },
+        start_permits: luck.pick(&[4, 8, 16]),
+        snap_start: luck.percent(40),
+        cloned_runtimes: luck.percent(50).then_some(Runtime::Python).into_iter().collect(),
+        init_time: Duration::ZERO,
+        time_to_die: Duration::from_millis(luck.pick(&[0, 0, 300])),
         changes,
         traced,
     };

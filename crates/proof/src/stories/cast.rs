@@ -112,6 +112,7 @@ impl World {
     }
 
     pub fn sandboxes(&self) -> usize {
-        self.workers.values().map(|worker| worker.sandboxes.len()).sum()
+        let all = self.workers.values().flat_map(|worker| worker.sandboxes.values());
+        all.filter(|sandbox| !sandbox.is_template && !sandbox.is_dead).count()
     }
 }

@@ -56,6 +56,15 @@ fn a_host_that_returns_during_a_recount_is_not_taken_to_have_answered() {
 }
 
 #[test]
+fn a_run_that_is_slow_to_die_keeps_its_slot_but_causes_no_429() {
+    let mut world = World::selling(Setup { time_to_die: ms(300), ..workers(3) }, 1, 2);
+    let overrun = world.buy(FOR_GOOD);
+
+    assert_eq!(world.outcome(overrun), Ok(PlatformError));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
 fn a_lease_that_never_reached_its_caller_causes_no_429() {
     let mut world = World::selling(workers(3), 1, 1);
     world.inflict(Fault::Cut(vec![FIRST], vec![CALLER], FOR_GOOD));

@@ -53,7 +53,7 @@ impl World {
                 Arc::make_mut(catalog.accounts.entry(id).or_insert_with(new)).tenant.concurrency =
                     concurrency;
             }
-            Change::Deploy { name, timeout_s } => deploy(catalog, name, timeout_s),
+            Change::Deploy { name, timeout_s } => deploy(catalog, name, timeout_s, setup.snap_start),
             Change::Reserve(name, limit) => {
                 if let Some(function) = account(catalog, name.tenant).functions.get_mut(name.function) {
                     Arc::make_mut(function).reserved_concurrency = limit;
@@ -92,10 +92,17 @@ impl World {
 }
 
 /// The revision serves as the id of what is new, so a trace shows where each came from.
-fn deploy(catalog: &mut Catalog, name: Name, timeout_s: u32) {
+fn deploy(catalog: &mut Catalog, name: Name, timeout_s: u32, snap_start: bool) {
     let id = catalog.revision.0 as u64;
     let number = VersionNumber::Published(id as u32);
-    let version = Version { id: VersionId(id), tenant: name.tenant, number, timeout_s, ..Version::default() };
+    let version = Version {
+        id: VersionId(id),
+        tenant: name.tenant,
+        number,
+        timeout_s,
+        snap_start,
+        ..Version::default()
+    };
     let new = || Arc::new(Function { id: FunctionId(id), name: name.function.into(), ..Function::default() });
     let functions = &mut account(catalog, name.tenant).functions;
     let function = Arc::make_mut(functions.entry(name.function.into()).or_insert_with(new));

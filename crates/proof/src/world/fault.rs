@@ -108,7 +108,8 @@ impl World {
             Event::Tick(at)
             | Event::Watch(at)
             | Event::WorkerTends(at, _)
-            | Event::InitEnds(at, ..)
+            | Event::CodeArrives(at, _)
+            | Event::InitEnds(at, _)
             | Event::CallWakes(at, _) => at == node,
             Event::ReadEpoch(at, ..) | Event::EpochArrives(at, ..) => at == node,
             _ => false,

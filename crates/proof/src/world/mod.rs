@@ -17,16 +17,15 @@ use agenda::Agenda;
 pub use change::Change;
 use etcd::Etcd;
 pub use fault::Fault;
-use lease::Time;
-use lease::message::Serial;
+use lease::{SandboxId, Seat, Time};
 pub use luck::Luck;
-use model::{Epoch, PartitionId, Revision};
+use model::{Epoch, PartitionId, Revision, VersionId};
 use net::Net;
 pub use net::{Packet, Port};
 pub use setup::{Name, Setup, Weather};
 
 use crate::judge::{CallId, Judge};
-use crate::nodes::{Caller, Client, Place, PlacementNode, Worker};
+use crate::nodes::{Caller, Client, PlacementNode, Worker};
 
 #[derive(Clone, Debug, Hash)]
 pub struct World {
@@ -79,10 +78,11 @@ pub enum Event {
     Tick(Node),
     /// Links that have been silent too long are given up, and missing ones are dialled.
     Upkeep,
-    HandlerAnswers(Node, Place),
-    WorkerTends(Node, Place),
-    InitEnds(Node, Place, Serial),
-    GuardFires(Node, Place),
+    HandlerAnswers(Node, Seat),
+    WorkerTends(Node, Seat),
+    CodeArrives(Node, VersionId),
+    InitEnds(Node, SandboxId),
+    GuardFires(Node, Seat),
     CallWakes(Node, CallId),
     ClientSends(usize),
 }
@@ -155,9 +155,10 @@ impl World {
             Event::Tick(node @ Node::Worker(_)) => self.worker_ticks(node),
             Event::Tick(node) => self.caller_probes(node),
             Event::Upkeep => self.keep_links_up(),
-            Event::HandlerAnswers(node, place) => self.handler_answers(node, place),
-            Event::WorkerTends(node, place) => self.worker_tends(node, place),
-            Event::InitEnds(node, place, serial) => self.init_ends(node, place, serial),
+            Event::HandlerAnswers(node, seat) => self.handler_answers(node, seat),
+            Event::WorkerTends(node, seat) => self.worker_tends(node, seat),
+            Event::CodeArrives(node, version) => self.code_arrives(node, version),
+            Event::InitEnds(node, id) => self.init_ends(node, id),
             Event::GuardFires(node, _) => self.guard_fires(node),
             Event::CallWakes(node, call) => self.call_wakes(node, call),
             Event::ClientSends(client) => self.client_sends(client),
@@ -175,7 +176,8 @@ impl World {
             Event::Watch(node) => from_etcd(node).max(self.etcd.deaf_until(node)),
             Event::Tick(node)
             | Event::WorkerTends(node, _)
-            | Event::InitEnds(node, ..)
+            | Event::CodeArrives(node, _)
+            | Event::InitEnds(node, _)
             | Event::CallWakes(node, _) => awake(node),
             // Sandboxes and the kernel go on while their worker is stopped.
             Event::HandlerAnswers(..) | Event::GuardFires(..) => self.now,

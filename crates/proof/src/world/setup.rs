@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use model::{HostId, HostSpec, PartitionId, TenantId};
+use model::{HostId, HostSpec, PartitionId, Runtime, TenantId};
 
 use super::{Change, Node};
 
@@ -15,6 +15,14 @@ pub struct Setup {
     pub workers: u16,
     pub hosts_per_worker: u16,
     pub seats: u16,
+    pub start_permits: usize,
+    /// Whether deployed versions have `SnapStart`.
+    pub snap_start: bool,
+    pub cloned_runtimes: Vec<Runtime>,
+    /// The least that an ordinary start, or building a template, takes.
+    pub init_time: Duration,
+    /// How long a run that has timed out goes on before it is dead.
+    pub time_to_die: Duration,
     pub callers: u16,
     pub keep_alive: Duration,
     pub drift: bool,
@@ -48,6 +56,11 @@ impl Default for Setup {
             workers: 3,
             hosts_per_worker: 1,
             seats: 4,
+            start_permits: 4,
+            snap_start: false,
+            cloned_runtimes: Vec::new(),
+            init_time: Duration::ZERO,
+            time_to_die: Duration::ZERO,
             callers: 2,
             keep_alive: Duration::from_secs(600),
             drift: false,

@@ -26,7 +26,7 @@ use crate::compile_cache::CompileCache;
 use crate::helper::FAILED_CHECK;
 use crate::launch::{self, Folders};
 use crate::machine::Machine;
-use crate::{OutputSink, Sandbox, StartError, message};
+use crate::{Monitor, OutputSink, Sandbox, StartError, message};
 
 /// A template forks one clone at a time. Until a clone has moved out, it counts towards the template's limit on pids.
 const MAX_CONCURRENT_HANDSHAKES: usize = 16;
@@ -68,6 +68,7 @@ impl Machine {
         version: &Version,
         folders: Folders<'_>,
         sink: OutputSink,
+        on_init: impl FnOnce(Monitor),
     ) -> Result<Template, TemplateError> {
         if version.runtime == Runtime::Provided {
             return Err(TemplateError::NotCloneable(format!("{} has no templates", version.runtime.name())));
@@ -80,6 +81,7 @@ impl Machine {
             Ok((blank.launch(version, folders, sink, MIN_CPU_CAP_CORES).await?, family, spawner))
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
+        on_init(process.monitor());
         process.await_template_init().await?;
         Ok(Template(Rc::new(Inner {
             machine: self.clone(),
@@ -98,7 +100,11 @@ impl Machine {
 impl Template {
     /// Returns once the clone is ready for an invoke. Many may be under way, and dropping the future kills that clone.
     /// After [`StartError::Platform`], an ordinary start may still succeed.
-    pub async fn start_clone(&self, sink: OutputSink) -> Result<Sandbox, StartError> {
+    pub async fn start_clone(
+        &self,
+        sink: OutputSink,
+        on_init: impl FnOnce(Monitor),
+    ) -> Result<Sandbox, StartError> {
         let began = crate::now();
         let permit = self.0.handshakes.clone().acquire_owned().await.expect("it is never closed");
         if !self.is_usable() {
@@ -125,6 +131,7 @@ impl Template {
         let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, sink, ward)?;
         sandbox.set_membership(clone.membership);
+        on_init(sandbox.monitor());
         sandbox.await_init(self.0.compile_cache.clone()).await.map_err(StartError::Init)?;
         if version.snap_start {
             sandbox.set_restore_duration(crate::now() - began);
@@ -142,9 +149,9 @@ impl Template {
         self.0.failed_check.borrow().clone()
     }
 
-    /// Includes the pages that clones share with it, and which they keep in use after it has been dropped.
-    pub fn memory_bytes(&self) -> u64 {
-        self.0.process.borrow().memory_bytes() + self.0.family.cgroups.helpers.memory_bytes().unwrap_or(0)
+    /// Its memory includes the pages that clones share with it, and which they keep in use after it has been dropped.
+    pub fn monitor(&self) -> Monitor {
+        self.0.process.borrow().monitor()
     }
 }
 

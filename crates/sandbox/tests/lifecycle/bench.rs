@@ -70,12 +70,12 @@ impl Bench {
     ) -> Result<Template, TemplateError> {
         let (version, code) = self.deploy(file, source);
         let folders = Folders { code: &code, layers: None };
-        self.machine.build_template(&Version { snap_start, ..version }, folders, self.sink()).await
+        self.machine.build_template(&Version { snap_start, ..version }, folders, self.sink(), drop).await
     }
 
     pub async fn clone_of(&self, template: &Template) -> Sandbox {
         template
-            .start_clone(self.sink())
+            .start_clone(self.sink(), drop)
             .await
             .unwrap_or_else(|error| panic!("{error:?}: {:?}", self.printed))
     }
@@ -92,7 +92,7 @@ impl Bench {
     async fn try_start(&self, file: &str, source: &str) -> Result<Sandbox, StartError> {
         if let Some(snap_start) = self.clones_with_snap_start.get().filter(|_| file.starts_with("app.")) {
             return match self.template(file, source, snap_start).await {
-                Ok(template) => template.start_clone(self.sink()).await,
+                Ok(template) => template.start_clone(self.sink(), drop).await,
                 Err(TemplateError::Start(error)) => Err(error),
                 Err(error) => panic!("{error}"),
             };

@@ -27,7 +27,7 @@ async fn cheating(bench: &Bench, cheat: &str, honest_clones: u32) -> Template {
 }
 
 async fn assert_next_clone_fails(bench: &Bench, template: &Template) {
-    let started = template.start_clone(bench.sink()).await;
+    let started = template.start_clone(bench.sink(), drop).await;
     assert!(matches!(started, Err(StartError::Platform(_))) && !template.is_usable());
 }
 
@@ -110,7 +110,7 @@ async fn a_template_cannot_keep_a_killed_clone_from_ending(bench: &Bench) {
 async fn memory_that_dead_clones_left_with_the_template_is_limited(bench: &Bench) {
     let template = cheating(bench, "none", 0).await;
     for _ in 0..10 {
-        let Ok(mut clone) = template.start_clone(bench.sink()).await else { break };
+        let Ok(mut clone) = template.start_clone(bench.sink(), drop).await else { break };
         let outcome = invoke(&mut clone, json!({"leave_mb": 100})).await;
         clone.destroy().await;
         if outcome.ending != Ending::Success {

@@ -105,7 +105,7 @@ async fn an_idle_sandbox_is_frozen_measured_and_woken(bench: &Bench) {
         eventually("it is frozen", || is_frozen(&cgroup)).await;
         result(&invoke(&mut sandbox, json!("another")).await);
     }
-    assert!((1 << 20..128 << 20).contains(&sandbox.memory_bytes()));
+    assert!((1 << 20..128 << 20).contains(&sandbox.monitor().memory_bytes()));
     let memory = bench.machine.memory();
     assert!(memory.sandboxes > 1 << 20 && memory.available < memory.total, "{memory:?}");
 }

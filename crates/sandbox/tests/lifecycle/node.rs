@@ -92,7 +92,7 @@ async fn a_node_hook_that_fails_is_an_init_error(bench: &Bench) {
     assert_eq!(error_type(&outcome), "Runtime.BeforeSnapshotError");
 
     let template = bench.snap_start("app.js", &failing("registerAfterRestore")).await.unwrap();
-    let Err(StartError::Init(outcome)) = template.start_clone(bench.sink()).await else { panic!() };
+    let Err(StartError::Init(outcome)) = template.start_clone(bench.sink(), drop).await else { panic!() };
     assert_eq!(error_type(&outcome), "Runtime.AfterRestoreError");
 }
 
@@ -109,7 +109,7 @@ async fn a_versions_later_sandboxes_reuse_its_compiled_code(bench: &Bench) {
     let (version, code) = bench.deploy("app.js", &source);
     let folders = Folders { code: &code, layers: None };
     let other = Version { id: model::VersionId(rand::random()), ..version.clone() };
-    let template = bench.machine.build_template(&version, folders, bench.sink()).await.unwrap();
+    let template = bench.machine.build_template(&version, folders, bench.sink(), drop).await.unwrap();
 
     let mut sandboxes = [
         (bench.machine.start(&version, folders, bench.sink()).await.unwrap(), true),

@@ -78,7 +78,7 @@ async fn hooks_run_in_lambdas_order_and_their_errors_are_named(bench: &Bench) {
     }
     let template =
         bench.snap_start("app.py", &evaluating(&format!("{hooks}\nafter(int, 'x')"))).await.unwrap();
-    let Err(StartError::Init(outcome)) = template.start_clone(bench.sink()).await else { panic!() };
+    let Err(StartError::Init(outcome)) = template.start_clone(bench.sink(), drop).await else { panic!() };
     assert_eq!(error_type(&outcome), "Runtime.AfterRestoreError");
     assert!(template.is_usable());
 }
@@ -217,7 +217,7 @@ async fn clones_outlive_their_template_and_then_nothing_is_left(bench: &Bench) {
 
 async fn an_idle_template_is_frozen_while_its_clones_still_connect(bench: &Bench) {
     let (template, name) = (bench.snap_start("app.py", &evaluating(CONNECTS)).await.unwrap(), unique_name());
-    assert!((1 << 20..128 << 20).contains(&template.memory_bytes()));
+    assert!((1 << 20..128 << 20).contains(&template.monitor().memory_bytes()));
     let mut clone = bench.clone_of(&template).await;
     eval(&mut clone, &format!("leave_child({name:?})")).await;
     let family = cgroup_of(&name).await.parent().unwrap().to_owned();
@@ -235,8 +235,11 @@ async fn an_idle_template_is_frozen_while_its_clones_still_connect(bench: &Bench
 async fn a_start_that_is_abandoned_does_no_harm(bench: &Bench) {
     let template = bench.snap_start("app.py", &evaluating("")).await.unwrap();
     for milliseconds in (0..8).cycle().take(40) {
-        let _ = tokio::time::timeout(Duration::from_millis(milliseconds), template.start_clone(bench.sink()))
-            .await;
+        let _ = tokio::time::timeout(
+            Duration::from_millis(milliseconds),
+            template.start_clone(bench.sink(), drop),
+        )
+        .await;
     }
     assert_eq!(eval(&mut bench.clone_of(&template).await, "1").await, 1);
 }

@@ -1,28 +1,49 @@
 //! All that the worker asks of sandboxes. Another kind of isolation, a microVM say, would plug in here.
 
-mod alarms;
-mod crew;
 mod real;
-mod simulated;
-mod turns;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use lease::Time;
-use lease::message::Refusal;
-use model::{Invocation, Outcome, Version};
+use lease::{MemoryReading, StartError, Time};
+use model::{Invocation, Outcome, Runtime, Version};
 pub use real::Real;
-pub use simulated::Simulated;
 
+#[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
 pub trait Backend: 'static {
-    type Sandbox: Sandbox;
+    type Code;
+    type Template: Template<Monitor = Self::Monitor>;
+    type Sandbox: Sandbox<Monitor = Self::Monitor>;
+    type Monitor: Monitor;
 
-    /// Makes a sandbox and runs its init, telling `reach` of each stage. Dropping the future destroys it.
-    async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Self::Sandbox, Failure>;
+    /// Gets a version's code onto this machine. It is called again for every start, so must be quick if the code
+    /// is here already. `None` means that it can't be had.
+    async fn fetch(&self, version: &Arc<Version>) -> Option<Self::Code>;
 
-    /// Whether some tenant's next start would have to wait for its turn.
-    fn is_backlogged(&self) -> bool {
-        false
+    /// Makes a sandbox, as a clone if there is a template. `on_init` is called when the function's own code begins
+    /// to run. Dropping the future destroys the sandbox. [`StartError::NotCloneable`] condemns the template.
+    async fn start(
+        &self,
+        version: &Arc<Version>,
+        code: Self::Code,
+        template: Option<&Self::Template>,
+        on_init: impl FnOnce(Self::Monitor),
+    ) -> Result<Self::Sandbox, StartError>;
+
+    /// Makes a template, which has imported the handler only if the version has `snap_start`.
+    async fn build_template(
+        &self,
+        version: &Arc<Version>,
+        code: Self::Code,
+        on_init: impl FnOnce(Self::Monitor),
+    ) -> Result<Self::Template, StartError>;
+
+    /// How many starts may use the CPU at once.
+    fn start_permits(&self) -> usize;
+
+    /// The runtimes for which a template is worth building even without `snap_start`.
+    fn cloned_runtimes(&self) -> Vec<Runtime> {
+        Vec::new()
     }
 
     /// Answers another worker's request for code. Hanging up sends it elsewhere.
@@ -34,41 +55,43 @@ pub trait Backend: 'static {
     /// Has every sandbox killed at this time, even if this process is stopped. Replaces the last call.
     fn kill_all_at(&self, time: Option<Time>);
 
-    /// How many bytes sandboxes must give up for the machine to be safe.
-    fn memory_shortfall(&self) -> u64;
+    /// `None` if sandboxes take no memory.
+    fn memory(&self) -> Option<MemoryReading>;
+}
+
+/// Dropping one leaves its clones alive.
+pub trait Template: 'static {
+    type Monitor;
+
+    fn is_usable(&self) -> bool;
+
+    fn monitor(&self) -> Self::Monitor;
 }
 
 /// Dropping one kills it.
+#[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
 pub trait Sandbox: 'static {
-    /// Returns by `end`, and never hands over the payload after it.
-    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome;
+    type Monitor;
 
     /// False once it has died or been left in a doubtful state. Its code may be running even so.
     fn is_usable(&mut self) -> bool;
 
-    fn memory_bytes(&self) -> u64;
+    fn monitor(&self) -> Self::Monitor;
+
+    /// Returns by `end`, and never hands over the payload after it.
+    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome;
 
     /// Returns when none of its code can run again, which may be long before it is gone.
     async fn halt(&self) {}
-
-    /// Returns when it is gone, and its memory with it.
-    async fn destroy(self);
 }
 
-/// How far a start has come, which says who is to blame if time runs out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
-pub enum Stage {
-    #[default]
-    FetchingCode,
-    AwaitingTurn,
-    Building,
-    Init,
-}
+/// Observes or kills a sandbox from outside, while a start or an invoke has the sandbox itself.
+pub trait Monitor: Clone + Send + 'static {
+    /// Without what it shares with its template.
+    fn memory_bytes(&self) -> u64;
 
-/// Why an invoke never reached a handler.
-#[derive(Debug)]
-pub enum Failure {
-    /// The function's own doing, so another host would do no better.
-    Init(Outcome),
-    Refused(Refusal),
+    fn cpu_time(&self) -> Duration;
+
+    /// It may block.
+    fn kill(&self);
 }

@@ -1,22 +1,18 @@
 //! Sandboxes as isolated Linux processes, with their code from the cache and their output sent to the store.
 
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{OptionFuture, try_join};
-use futures::{FutureExt, TryFutureExt};
-use lease::Time;
 use lease::message::Refusal;
-use model::{Invocation, LogLine, NodeConfig, Outcome, TenantId, Version};
-use sandbox::{Blank, Folders, Machine, Output, StartError};
+use lease::{MemoryReading, StartError, Time};
+use model::{Invocation, LogLine, NodeConfig, Outcome, Runtime, Version};
+use sandbox::{Folders, Machine, Output, TemplateError};
 use store::nats::{CodeStore, LogSink};
 
-use super::crew::{Crews, Member};
-use super::turns::Turns;
-use super::{Backend, Failure, Sandbox, Stage};
+use super::{Backend, Monitor, Sandbox, Template};
 use crate::code::{self, Cache, Relay, Unpacked};
 
 const SPARES: usize = 8;
@@ -26,16 +22,27 @@ pub struct Real {
     machine: Machine,
     code: Rc<Cache<Arc<Relay>>>,
     relay: Arc<Relay>,
-    turns: Turns,
-    crews: Crews<Process>,
+    /// This worker's share of the machine's.
+    cores: usize,
+    workers_on_machine: u64,
     logs: LogSink,
     memory_limit: Option<u64>,
 }
 
+/// A version's unpacked zips, which the cache keeps for as long as this is held.
+pub struct Code {
+    function: Rc<Unpacked>,
+    layers: Option<Rc<Unpacked>>,
+}
+
 pub struct Process {
     sandbox: sandbox::Sandbox,
-    code: Rc<Unpacked>,
-    layers: Option<Rc<Unpacked>>,
+    code: Code,
+}
+
+pub struct TemplateProcess {
+    template: sandbox::Template,
+    code: Code,
 }
 
 impl Real {
@@ -51,15 +58,11 @@ impl Real {
             machine,
             code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,
-            turns: Turns::new(cores),
-            crews: Crews::new(cores),
+            cores,
+            workers_on_machine: config.workers_on_machine() as u64,
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })
-    }
-
-    async fn blank_for(&self, tenant: TenantId) -> Result<Blank, Failure> {
-        Ok(self.machine.prepare(tenant).await.map_err(StartError::Platform)?)
     }
 
     fn log_for(&self, version: &Arc<Version>) -> Rc<dyn Fn(Output)> {
@@ -79,33 +82,66 @@ impl Real {
 }
 
 impl Backend for Real {
-    type Sandbox = Member<Process>;
+    type Code = Code;
+    type Template = TemplateProcess;
+    type Sandbox = Process;
+    type Monitor = sandbox::Monitor;
 
-    async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Self::Sandbox, Failure> {
+    async fn fetch(&self, version: &Arc<Version>) -> Option<Code> {
         let get = |code| self.code.get_for(version, code);
         let layers = OptionFuture::from(version.layers.as_ref().map(|layers| get(layers.merged)));
-        let fetch = try_join(get(version.code), async { layers.await.transpose() });
-        let mut fetch = pin!(fetch.map_err(|_logged| Failure::Refused(Refusal::CodeUnavailable)));
-        let ((code, layers), blank) = tokio::select! {
-            biased;
-            code = &mut fetch => (code?, None),
-            // A blank needs no code, so it is built while that is on its way.
-            Ok(turn) = self.turns.take(version) => {
-                try_join(fetch, self.blank_for(version.tenant).map_ok(Some).inspect(|_| drop(turn))).await?
-            }
-        };
-        reach(Stage::AwaitingTurn);
-        let turn = self.turns.take(version).await?;
-        reach(Stage::Building);
-        let blank = if let Some(blank) = blank { blank } else { self.blank_for(version.tenant).await? };
-        reach(Stage::Init);
-        let folders = Folders { code: code.path(), layers: layers.as_deref().map(Unpacked::path) };
-        let sandbox = turn.end_with(blank.start(version, folders, self.log_for(version))).await?;
-        Ok(self.crews.enlist(version.id, Process { sandbox, code, layers }))
+        // The cache has logged any error.
+        let (function, layers) =
+            try_join(get(version.code), async { layers.await.transpose() }).await.ok()?;
+        Some(Code { function, layers })
     }
 
-    fn is_backlogged(&self) -> bool {
-        self.turns.are_used_up()
+    async fn start(
+        &self,
+        version: &Arc<Version>,
+        code: Code,
+        template: Option<&TemplateProcess>,
+        on_init: impl FnOnce(Self::Monitor),
+    ) -> Result<Process, StartError> {
+        if let Some(TemplateProcess { template, .. }) = template {
+            return match template.start_clone(self.log_for(version), on_init).await {
+                Ok(sandbox) => Ok(Process { sandbox, code }),
+                Err(sandbox::StartError::Platform(error)) if !template.is_usable() => {
+                    tracing::info!("a template can make no more clones: {error:#}");
+                    Err(template
+                        .not_cloneable_reason()
+                        .map_or(StartError::TemplateLost, StartError::NotCloneable))
+                }
+                Err(error) => Err(start_error(error)),
+            };
+        }
+        let blank = self.machine.prepare(version.tenant).await.map_err(|error| start_error(error.into()))?;
+        on_init(blank.monitor());
+        let sandbox =
+            blank.start(version, code.folders(), self.log_for(version)).await.map_err(start_error)?;
+        Ok(Process { sandbox, code })
+    }
+
+    async fn build_template(
+        &self,
+        version: &Arc<Version>,
+        code: Code,
+        on_init: impl FnOnce(Self::Monitor),
+    ) -> Result<TemplateProcess, StartError> {
+        match self.machine.build_template(version, code.folders(), self.log_for(version), on_init).await {
+            Ok(template) => Ok(TemplateProcess { template, code }),
+            Err(TemplateError::NotCloneable(reason)) => Err(StartError::NotCloneable(reason)),
+            Err(TemplateError::Start(error)) => Err(start_error(error)),
+        }
+    }
+
+    fn cloned_runtimes(&self) -> Vec<Runtime> {
+        vec![Runtime::Python]
+    }
+
+    /// One core is left for warm invokes. A start also spends part of its time waiting for the kernel.
+    fn start_permits(&self) -> usize {
+        self.cores.saturating_sub(1).max(2)
     }
 
     fn serve_peer(&self, peer: wire::Stream) {
@@ -120,28 +156,33 @@ impl Backend for Real {
         self.machine.kill_all_at(time.map(Into::into));
     }
 
-    fn memory_shortfall(&self) -> u64 {
-        let memory = self.machine.memory();
-        metrics::gauge!("lanternfish_sandbox_memory_bytes").set(memory.sandboxes as f64);
-        // The reserve is for what running sandboxes may take before the next look.
-        let too_little_left = (memory.total / 10).saturating_sub(memory.available);
-        let over_the_limit = match self.memory_limit.and_then(|limit| memory.sandboxes.checked_sub(limit)) {
+    fn memory(&self) -> Option<MemoryReading> {
+        let sandbox::Memory { total, available, sandboxes } = self.machine.memory();
+        metrics::gauge!("lanternfish_sandbox_memory_bytes").set(sandboxes as f64);
+        // The reserve is for what running sandboxes may allocate before the next reading.
+        let reserve = total / 10;
+        let share = (total - reserve) / self.workers_on_machine;
+        let under_the_limit = match self.memory_limit.map(|limit| limit as i64 - sandboxes as i64) {
             // Evicting frees no cached file, and the kernel drops those at need.
-            Some(excess) => excess.saturating_sub(self.machine.cached_file_bytes()),
-            None => 0,
+            Some(over @ ..0) => over.saturating_add_unsigned(self.machine.cached_file_bytes()),
+            left => left.unwrap_or(i64::MAX),
         };
-        too_little_left.max(over_the_limit)
+        // A worker that holds little is not the cause of its machine's trouble, so it kills nothing.
+        let is_to_blame = sandboxes > share / 2;
+        Some(MemoryReading {
+            budget: self.memory_limit.map_or(share, |limit| limit.min(share)),
+            free: under_the_limit.min(available as i64 - reserve as i64),
+            critical_shortfall: if is_to_blame { (reserve / 2).saturating_sub(available) } else { 0 },
+        })
     }
 }
 
-impl From<StartError> for Failure {
-    fn from(error: StartError) -> Self {
-        match error {
-            StartError::Init(outcome) => Self::Init(outcome),
-            StartError::Platform(error) => {
-                tracing::warn!("can't start a sandbox: {error:#}");
-                Self::Refused(Refusal::StartFailed)
-            }
+fn start_error(error: sandbox::StartError) -> StartError {
+    match error {
+        sandbox::StartError::Init(outcome) => StartError::Init(outcome),
+        sandbox::StartError::Platform(error) => {
+            tracing::warn!("can't start a sandbox: {error:#}");
+            StartError::Platform(Refusal::StartFailed)
         }
     }
 }
@@ -156,31 +197,64 @@ async fn keep_spares(machine: Machine) {
     }
 }
 
-impl Process {
-    fn folders(&self) -> impl Iterator<Item = &Unpacked> {
-        std::iter::once(&*self.code).chain(self.layers.as_deref())
+impl Code {
+    fn folders(&self) -> Folders<'_> {
+        Folders { code: self.function.path(), layers: self.layers.as_deref().map(Unpacked::path) }
+    }
+
+    /// The cache needs its room back.
+    fn is_recalled(&self) -> bool {
+        self.parts().any(Unpacked::is_recalled)
+    }
+
+    fn parts(&self) -> impl Iterator<Item = &Unpacked> {
+        std::iter::once(&*self.function).chain(self.layers.as_deref())
     }
 }
 
 impl Sandbox for Process {
+    type Monitor = sandbox::Monitor;
+
     async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
-        self.folders().for_each(Unpacked::note_run);
+        self.code.parts().for_each(Unpacked::note_run);
         self.sandbox.invoke(invocation, end.into()).await
     }
 
     fn is_usable(&mut self) -> bool {
-        self.sandbox.is_usable() && !self.folders().any(Unpacked::is_recalled)
+        self.sandbox.is_usable() && !self.code.is_recalled()
     }
 
-    fn memory_bytes(&self) -> u64 {
-        self.sandbox.memory_bytes()
+    fn monitor(&self) -> Self::Monitor {
+        self.sandbox.monitor()
     }
 
     async fn halt(&self) {
         self.sandbox.halt().await;
     }
+}
 
-    async fn destroy(self) {
-        self.sandbox.destroy().await;
+impl Template for TemplateProcess {
+    type Monitor = sandbox::Monitor;
+
+    fn is_usable(&self) -> bool {
+        self.template.is_usable() && !self.code.is_recalled()
+    }
+
+    fn monitor(&self) -> Self::Monitor {
+        self.template.monitor()
+    }
+}
+
+impl Monitor for sandbox::Monitor {
+    fn memory_bytes(&self) -> u64 {
+        self.memory_bytes()
+    }
+
+    fn cpu_time(&self) -> Duration {
+        self.cpu_time()
+    }
+
+    fn kill(&self) {
+        self.kill();
     }
 }

@@ -1,34 +1,50 @@
-//! Timers in place of processes, for tests of scale. Whatever a function's code, its sandboxes behave as
-//! the lab's handlers do (see [`model::probe`]), and echo any other payload.
+//! A worker backend with timers in place of processes, for tests of scale. Whatever a function's code, its
+//! sandboxes behave as the lab's handlers do (see [`model::probe`]), and echo any other payload.
+//!
+//! The rest of the worker, its scheduler included, is the code that ships. Start times are constants here, so
+//! they say nothing about real cold starts.
+
+mod alarms;
 
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lease::Time;
+use alarms::Alarms;
+use lease::{MemoryReading, StartError, Time};
 use model::probe::{self, Receipt, Witness};
-use model::{Invocation, Outcome, Runtime, Version};
+use model::{Invocation, NodeConfig, Outcome, Runtime, Version};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
+use wire::now;
+use worker::backend::{Backend, Monitor, Sandbox, Template};
 
-use super::alarms::Alarms;
-use super::{Backend, Failure, Sandbox, Stage};
-use crate::now;
+/// As many as eight real cores would allow, since a real partition has about that for each host.
+const START_PERMITS_PER_HOST: usize = 7;
+const CLONE_TIME: Duration = Duration::from_millis(12);
+const TEMPLATE_BUILD_TIME: Duration = Duration::from_millis(400);
 
-pub struct Simulated {
+pub async fn run_worker(config: NodeConfig) -> anyhow::Result<()> {
+    metrics::gauge!("lanternfish_simulated_sandboxes").set(1);
+    worker::run_with(config, |config, _| {
+        Ok(Simulated { alarms: Alarms::start()?, hosts: config.node.hosts.len() })
+    })
+    .await
+}
+
+struct Simulated {
     alarms: Rc<Alarms>,
+    hosts: usize,
 }
 
-impl Simulated {
-    pub fn new() -> std::io::Result<Self> {
-        Ok(Self { alarms: Alarms::start()? })
-    }
-}
+/// Stands in for a template, and for the monitor of a sandbox.
+#[derive(Clone)]
+struct NoProcess;
 
-pub struct Timer {
+struct Timer {
     alarms: Rc<Alarms>,
     witness: Witness,
     timeout_s: u32,
@@ -36,22 +52,76 @@ pub struct Timer {
 }
 
 impl Backend for Simulated {
+    type Code = ();
+    type Template = NoProcess;
     type Sandbox = Timer;
+    type Monitor = NoProcess;
 
-    async fn start(&self, version: &Arc<Version>, reach: impl Fn(Stage)) -> Result<Timer, Failure> {
-        reach(Stage::Init);
-        sleep(start_time(version.runtime).mul_f64(rand::random_range(0.8..1.4))).await;
+    async fn fetch(&self, _: &Arc<Version>) -> Option<()> {
+        Some(())
+    }
+
+    async fn start(
+        &self,
+        version: &Arc<Version>,
+        (): (),
+        template: Option<&NoProcess>,
+        on_init: impl FnOnce(NoProcess),
+    ) -> Result<Timer, StartError> {
+        on_init(NoProcess);
+        let usual = if template.is_some() { CLONE_TIME } else { start_time(version.runtime) };
+        sleep(usual.mul_f64(rand::random_range(0.8..1.4))).await;
         let stamp = version.environment.get(probe::STAMP_VARIABLE).and_then(|stamp| stamp.0.parse().ok());
         let witness = Witness::new(stamp.unwrap_or(0), rand::random());
         Ok(Timer { alarms: self.alarms.clone(), witness, timeout_s: version.timeout_s, timed_out: false })
     }
 
+    async fn build_template(
+        &self,
+        _: &Arc<Version>,
+        (): (),
+        on_init: impl FnOnce(NoProcess),
+    ) -> Result<NoProcess, StartError> {
+        on_init(NoProcess);
+        sleep(TEMPLATE_BUILD_TIME).await;
+        Ok(NoProcess)
+    }
+
+    fn start_permits(&self) -> usize {
+        START_PERMITS_PER_HOST * self.hosts.max(1)
+    }
+
     /// Timers stop when their process does, and a run that wakes after its end has timed out.
     fn kill_all_at(&self, _: Option<Time>) {}
 
-    fn memory_shortfall(&self) -> u64 {
+    fn memory(&self) -> Option<MemoryReading> {
+        None
+    }
+}
+
+impl Template for NoProcess {
+    type Monitor = Self;
+
+    fn is_usable(&self) -> bool {
+        true
+    }
+
+    fn monitor(&self) -> Self {
+        Self
+    }
+}
+
+impl Monitor for NoProcess {
+    fn memory_bytes(&self) -> u64 {
         0
     }
+
+    /// A simulated start counts as using the CPU all the time.
+    fn cpu_time(&self) -> Duration {
+        now().into()
+    }
+
+    fn kill(&self) {}
 }
 
 /// The targets for `lanternfish-lab run cold`. Real sandboxes take about a quarter less, on a quiet machine.
@@ -64,12 +134,15 @@ fn start_time(runtime: Runtime) -> Duration {
 }
 
 impl Sandbox for Timer {
+    type Monitor = NoProcess;
+
     async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
         let request = serde_json::from_slice::<probe::Request>(&invocation.payload);
         let Some(request) = request.ok().filter(|request| request.token != 0) else {
             return Outcome::success(invocation.payload.clone());
         };
-        let mut time = now();
+        let began = now();
+        let mut time = began;
         if time < end {
             let mut evidence = self.witness.begin(&request, time.0);
             let wake = end.min(time + Duration::from_micros(request.sleep_us));
@@ -91,18 +164,16 @@ impl Sandbox for Timer {
             }
         }
         self.timed_out = true;
-        Outcome::timed_out(invocation.request_id, self.timeout_s)
+        Outcome::timed_out(invocation.request_id, self.timeout_s).after(end - began)
     }
 
     fn is_usable(&mut self) -> bool {
         !self.timed_out
     }
 
-    fn memory_bytes(&self) -> u64 {
-        size_of::<Self>() as u64
+    fn monitor(&self) -> NoProcess {
+        NoProcess
     }
-
-    async fn destroy(self) {}
 }
 
 /// Once this returns the kernel has the receipt, and delivers it even if the worker is killed.

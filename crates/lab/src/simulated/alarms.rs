@@ -9,9 +9,7 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 
 use lease::Time;
-use wire::Alarm;
-
-use crate::now;
+use wire::{Alarm, now};
 
 /// Alarms within one step ring together, at its end.
 const STEP_US: u64 = 200;

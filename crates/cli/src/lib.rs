@@ -1,0 +1,153 @@
+//! The commands of the `lanternfish` program. They wire the other crates together and decide nothing themselves.
+
+mod api;
+mod exit;
+mod files;
+mod keys;
+mod local;
+mod machine;
+mod node;
+mod operator;
+mod output;
+mod plan;
+mod tenant;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::{Args, CommandFactory, Parser};
+use futures::future::LocalBoxFuture;
+use model::NodeConfig;
+
+use crate::machine::Machine;
+
+/// What a worker node runs. The lab passes one with simulated sandboxes, which so stay out of the shipped program.
+pub type WorkerRole = fn(NodeConfig) -> LocalBoxFuture<'static, Result<()>>;
+
+/// Lanternfish Functions: a serverless platform that speaks AWS Lambda's API
+#[derive(Parser)]
+#[command(name = "lanternfish", version, after_help = exit::HELP)]
+enum Command {
+    /// Start, or start again, a whole cluster on this machine
+    #[command(after_help = "Example:\n  lanternfish up --detach --workers 8")]
+    Up(local::Up),
+    /// Stop every node that runs from a folder
+    Down(Folder),
+    #[command(flatten)]
+    Function(tenant::FunctionCommand),
+    /// Print what a function's handler printed
+    #[command(after_help = "Example:\n  lanternfish logs checkout --follow --since 1h")]
+    Logs(tenant::Logs),
+    /// Manage access keys
+    #[command(subcommand)]
+    Key(keys::KeyCommand),
+    /// See to the asynchronous invokes that failed for good
+    #[command(after_help = "Example:\n  lanternfish events list")]
+    Events(tenant::Events),
+    /// Show the nodes, the partitions and their hosts
+    Status(operator::StatusCommand),
+    /// Manage tenants
+    #[command(subcommand)]
+    Tenant(operator::TenantCommand),
+    /// Take a worker out of service, or bring it back
+    #[command(subcommand)]
+    Worker(operator::WorkerCommand),
+    /// Choose who owns a partition, and which tenants and hosts it has
+    #[command(subcommand)]
+    Partition(operator::PartitionCommand),
+    /// Save the tenants, their keys, functions and code to a file
+    Backup(operator::Backup),
+    /// Fill a new cluster from a backup
+    #[command(
+        after_help = "Example:\n  lanternfish restore monday.backup --seal-key old/secrets/seal.key --dir new"
+    )]
+    Restore(operator::Restore),
+    /// Write a folder for each machine of a cluster file
+    #[command(after_help = "Example:\n  lanternfish configure cluster.toml --dir my-cluster")]
+    Configure(plan::Configure),
+    /// Check that this machine can run its nodes
+    Doctor(Folder),
+    /// Act on all the nodes of this machine
+    #[command(subcommand)]
+    Machine(machine::MachineCommand),
+    /// Act on one node of this machine
+    #[command(subcommand)]
+    Node(machine::NodeCommand),
+    /// Print a script that makes a shell complete these commands
+    #[command(after_help = "Example:\n  source <(lanternfish completions bash)")]
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Args)]
+pub(crate) struct Folder {
+    /// The folder that the cluster, or this machine's part of it, is kept in
+    #[arg(long, env = "LANTERNFISH_DIR", default_value = ".lanternfish")]
+    dir: PathBuf,
+}
+
+#[derive(Args)]
+pub(crate) struct NodeIn {
+    /// Such as worker-0
+    name: String,
+    #[command(flatten)]
+    folder: Folder,
+}
+
+pub fn main(worker: WorkerRole) -> ExitCode {
+    match run(Command::parse(), worker) {
+        Ok(()) => ExitCode::SUCCESS,
+        // Whoever read a stream of lines from us, `head` perhaps, has seen enough.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            output::note!("error: {error:#}");
+            let (code, advice) = exit::judge(&error);
+            advice.inspect(|advice| eprintln!("{advice}"));
+            code.into()
+        }
+    }
+}
+
+fn run(command: Command, worker: WorkerRole) -> Result<()> {
+    let _ = Arc::unwrap_or_clone(wire::crypto_provider()).install_default();
+    let runtime = wire::event_loop()?;
+    let outcome = runtime.block_on(dispatch(command, worker));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn dispatch(command: Command, worker: WorkerRole) -> Result<()> {
+    match command {
+        Command::Up(up) => up.run().await,
+        Command::Down(folder) => folder.machine()?.stop(|_| true),
+        Command::Function(command) => command.run().await,
+        Command::Key(command) => command.run().await,
+        Command::Logs(logs) => logs.run().await,
+        Command::Events(events) => events.run().await,
+        Command::Status(status) => status.run().await,
+        Command::Tenant(command) => command.run().await,
+        Command::Worker(command) => command.run().await,
+        Command::Partition(command) => command.run().await,
+        Command::Backup(backup) => backup.run().await,
+        Command::Restore(restore) => restore.run().await,
+        Command::Doctor(folder) => machine::doctor::run(&folder.dir).await,
+        Command::Configure(configure) => configure.run(),
+        Command::Machine(command) => command.run().await,
+        Command::Node(command) => command.run(worker).await,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "lanternfish", &mut script);
+            Ok(io::stdout().write_all(&script)?)
+        }
+    }
+}
+
+impl Folder {
+    fn machine(&self) -> Result<Machine> {
+        Machine::open(&self.dir)
+    }
+}

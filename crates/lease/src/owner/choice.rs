@@ -1,0 +1,168 @@
+//! Choosing the seat for a lease or a prewarm.
+//!
+//! An invoke gets an idle sandbox if there is one, else a start that is already under way, else a new start. A new
+//! start goes to the best of a few hosts ("the power of d choices"), by how soon it is expected to be ready there.
+
+use std::time::Duration;
+
+use model::{InvokeError, Version, VersionId};
+
+use super::Owner;
+use super::grant::Wish;
+use super::member::MemberIndex;
+use super::seats::{SeatId, State};
+use crate::eviction::{self, Requester, Resident, Victim};
+use crate::message::Denial;
+use crate::placement::Turn;
+use crate::spread::Spread;
+use crate::tuning::*;
+use crate::{CallerId, Time};
+
+impl Owner {
+    pub(super) fn choose_seat(
+        &self,
+        wish: &Wish,
+        spread: Spread,
+        caller: CallerId,
+        dice: u32,
+        turn: &Turn,
+    ) -> Result<SeatId, Denial> {
+        let is_allowed = self.allowed_hosts(wish.claim.pool(), spread, turn);
+        let is_trusted = self.trusted_hosts(caller, turn);
+        let hosts = self.hosts_in(spread, dice);
+        let among = |fit: &dyn Fn(MemberIndex) -> bool| {
+            self.idle_seat(wish.version.id, fit)
+                .or_else(|| self.cold_seat(wish.version, hosts.clone(), fit, turn.now))
+        };
+        // A host that callers complain of is chosen last, but chosen (rule 7).
+        match among(&|index| is_allowed(index) && is_trusted(index)).or_else(|| among(&is_allowed)) {
+            Some(id) => Ok(id),
+            None if hosts.clone().any(is_allowed) => Err(Denial::Because(InvokeError::OutOfCapacity)),
+            None => Err(Denial::NotNow),
+        }
+    }
+
+    /// A seat that already stands for a sandbox of this version, whether idle or starting.
+    pub(super) fn free_seat(&self, version: VersionId, fit: impl Fn(MemberIndex) -> bool) -> Option<SeatId> {
+        let seats = self.seats.idle(version).chain(self.seats.starting(version));
+        seats.take(MAX_SEATS_EXAMINED).find(|id| fit(id.member()))
+    }
+
+    /// The seat for a new start, on one of the `hosts` that `fit`. It may hold an idle sandbox, which is evicted.
+    pub(super) fn seat_to_start_in(
+        &self,
+        version: &Version,
+        hosts: impl Iterator<Item = MemberIndex> + Clone,
+        fit: impl Fn(MemberIndex) -> bool,
+        requester: Requester,
+        now: Time,
+    ) -> Option<SeatId> {
+        let holders = self.workers_with_template(version.id);
+        let has_template =
+            |index: MemberIndex| self.members[index].worker.is_some_and(|it| holders.contains(&it));
+        let hosts = hosts.filter(|&index| fit(index));
+        let has_free_seat =
+            |&index: &MemberIndex| (self.seats.load(index).leased as usize) < self.seats.of(index).len();
+
+        let with_template =
+            hosts.clone().take_while(|_| !holders.is_empty()).filter(|&index| has_template(index));
+        let mut choices: Vec<_> = with_template.filter(has_free_seat).take(HOST_CHOICES).collect();
+        choices.extend(self.seats.with_empty_seats(hosts.clone()).take(HOST_CHOICES));
+        choices.extend(hosts.filter(has_free_seat).take(HOST_CHOICES));
+        let template_cost = if version.snap_start { TEMPLATE_BUILD_TIME } else { RUNTIME_START_TIME };
+        let cost = |index| {
+            let without_template = if has_template(index) { Duration::ZERO } else { template_cost };
+            let eviction = if self.seats.is_full(index) { EVICTION_COST } else { Duration::ZERO };
+            self.expected_start_delay(index) + without_template + eviction
+        };
+        choices.sort_by_cached_key(|&index| {
+            (self.members[index].capacity.is_out_of_memory, cost(index), self.seats.load(index).resident)
+        });
+        choices.dedup();
+
+        // The first host that has an empty seat or a long-idle sandbox, or else the first that has any victim.
+        let mut fallback = None;
+        for index in choices {
+            if let Some(empty) = self.seats.empty_seat(index) {
+                return Some(empty);
+            }
+            match self.victim_on(index, version.id, requester, now) {
+                Some(victim) if !victim.rank.was_used_lately => return Some(victim.key),
+                victim => fallback = fallback.or(victim.map(|victim| victim.key)),
+            }
+        }
+        fallback
+    }
+
+    /// The hosts on which a pool may run, starting from one that `dice` picks.
+    pub(super) fn hosts_in(&self, spread: Spread, dice: u32) -> impl Iterator<Item = MemberIndex> + Clone {
+        spread.positions(dice).map(|position| self.ring[position])
+    }
+
+    /// Outlier detection: finds the hosts whose workers are much slower than most.
+    pub(super) fn mark_slow_hosts(&mut self) {
+        let mut delays: Vec<_> = self.members.iter().map(|member| member.capacity.delay).collect();
+        let Some(middle) = delays.len().checked_sub(1).map(|last| last / 2) else { return };
+        let median = *delays.select_nth_unstable(middle).1;
+        for member in &mut self.members {
+            member.is_slow = member.capacity.delay > 2 * median + SLOW_WORKER_MARGIN;
+        }
+    }
+
+    /// The most recently used, but on a slow host only if there is no other.
+    fn idle_seat(&self, version: VersionId, fit: impl Fn(MemberIndex) -> bool) -> Option<SeatId> {
+        let mut seats = self.seats.idle(version).take(MAX_SEATS_EXAMINED).filter(|id| fit(id.member()));
+        let is_slow = |id: &SeatId| self.members[id.member()].is_slow;
+        let newest = seats.next()?;
+        Some(if is_slow(&newest) { seats.find(|id| !is_slow(id)).unwrap_or(newest) } else { newest })
+    }
+
+    fn cold_seat(
+        &self,
+        version: &Version,
+        hosts: impl Iterator<Item = MemberIndex> + Clone,
+        fit: &dyn Fn(MemberIndex) -> bool,
+        now: Time,
+    ) -> Option<SeatId> {
+        let start_wait = |id: SeatId| self.members[id.member()].capacity.start_wait;
+        let starting = self.seats.starting(version.id).take(MAX_SEATS_EXAMINED).filter(|id| fit(id.member()));
+        let starting = starting.take(HOST_CHOICES).min_by_key(|&id| start_wait(id));
+        if starting.is_some_and(|id| start_wait(id) < TEMPLATE_BUILD_TIME) {
+            return starting;
+        }
+        let requester = Requester::Tenant { id: version.tenant, slack: FAIR_SHARE_SLACK_SEATS };
+        let new = self.seat_to_start_in(version, hosts, fit, requester, now);
+        starting.into_iter().chain(new).min_by_key(|&id| start_wait(id))
+    }
+
+    /// Heartbeats lag behind our own decisions, so each run and start on the host adds a millisecond, as does
+    /// each tenth of its memory that is in use.
+    fn expected_start_delay(&self, index: MemberIndex) -> Duration {
+        let (capacity, load) = (self.members[index].capacity, self.seats.load(index));
+        let load = load.leased + load.starts + u32::from(capacity.used_memory_percent / 10);
+        // A start needs the CPU many times over, and meets the worker's delay each time.
+        let delay = if self.members[index].is_slow { 10 * capacity.delay } else { Duration::ZERO };
+        capacity.start_wait + delay + Duration::from_millis(load.into())
+    }
+
+    fn victim_on(
+        &self,
+        index: MemberIndex,
+        wanted: VersionId,
+        requester: Requester,
+        now: Time,
+    ) -> Option<Victim<SeatId>> {
+        let resident = |key| {
+            let state = self.seats[key].state;
+            let idle = match state {
+                State::Idle { version, idleness, .. } if version != wanted && !self.must_keep(version) => {
+                    Some(idleness)
+                }
+                _ => None,
+            };
+            Some(Resident { key, tenant: state.tenant()?, size: 1, idle })
+        };
+        let residents = self.seats.ids(index).filter_map(resident).collect();
+        eviction::victims(residents, requester, now).into_iter().min_by_key(|victim| victim.rank)
+    }
+}

@@ -1,0 +1,143 @@
+//! Prewarming: starting sandboxes before invokes ask for them.
+//!
+//! While a version's concurrency rises, it is kept as many spare sandboxes as it rose by lately. No run comes of a
+//! prewarm, so no limit is touched and nothing here matters to safety.
+
+use model::VersionId;
+
+use super::Owner;
+use super::accounts::Startable;
+use super::member::MemberIndex;
+use super::seats::State;
+use crate::Time;
+use crate::eviction::Requester;
+use crate::message::{Acquire, Order, Serial};
+use crate::placement::Turn;
+use crate::spread::Spread;
+use crate::table::Table;
+use crate::tuning::*;
+
+/// For each new peak of concurrency: one to replace the spare that was taken, and two to get ahead.
+const MAX_PREWARMS_PER_PEAK: u32 = 3;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Prewarmer {
+    ramps: Table<VersionId, Ramp>,
+    paused_until: Table<VersionId, Time>,
+    /// Rotates, so that every host is considered equally often.
+    next_host: u32,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Ramp {
+    peak: u32,
+    peak_at: Time,
+    /// In thousandths of a run. Each new peak adds to it, and it decays over [`PREWARM_LEAD`].
+    recent_rise: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Ramp,
+    Provisioning,
+}
+
+impl Prewarmer {
+    pub fn back_off(&mut self, version: VersionId, now: Time) {
+        self.paused_until.insert(version, now + START_BACKOFF);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.ramps.retain(|_, ramp| now - ramp.peak_at < RAMP_TIMEOUT);
+        self.paused_until.retain(|_, until| now < *until);
+    }
+
+    fn next_host(&mut self) -> u32 {
+        self.next_host = self.next_host.wrapping_add(1);
+        self.next_host
+    }
+
+    /// How many spares a version should have, if `running` is a new peak.
+    fn spares_at(&mut self, version: VersionId, running: u32, cold: bool, now: Time) -> Option<u32> {
+        if cold && running > MIN_RAMP {
+            self.ramps.entry(version).or_insert(Ramp { peak: running, peak_at: now, recent_rise: 1000 });
+        }
+        let ramp = self.ramps.get_mut(&version).filter(|ramp| running > ramp.peak)?;
+        let elapsed = now - ramp.peak_at;
+        let decayed =
+            u128::from(ramp.recent_rise) * PREWARM_LEAD.as_micros() / (PREWARM_LEAD + elapsed).as_micros();
+        *ramp = Ramp { peak: running, peak_at: now, recent_rise: decayed as u64 + 1000 };
+        // Spares are capped at a third of the concurrency, because a single burst looks like a steep ramp.
+        Some(((ramp.recent_rise / 1000) as u32).min(running / 3 + MIN_RAMP))
+    }
+}
+
+impl Owner {
+    /// Called for every lease. Only real runs raise a peak, so starts that fail can't cause more starts.
+    pub(super) fn follow_demand(
+        &mut self,
+        acquire: &Acquire,
+        version: VersionId,
+        cold: bool,
+        turn: &mut Turn,
+    ) {
+        if cold {
+            self.templates.note_start(version, turn.now);
+        }
+        if self.has_backlog(turn.now) || !cold && !self.prewarmer.ramps.contains_key(&version) {
+            return;
+        }
+        let stock = self.seats.stock(version);
+        let Some(spares) = self.prewarmer.spares_at(version, stock.running, cold, turn.now) else { return };
+        let Ok(startable) = self.resolve(acquire).map(|wish| wish.startable()) else { return };
+        self.scale_out_templates(&startable, stock.running, turn);
+        let lacking = (stock.running + spares).min(startable.limit).saturating_sub(stock.total());
+        self.prewarm(&startable, lacking.min(MAX_PREWARMS_PER_PEAK), Purpose::Ramp, turn);
+    }
+
+    pub(super) fn prewarm(&mut self, startable: &Startable, count: u32, purpose: Purpose, turn: &mut Turn) {
+        let version = &startable.version;
+        if self.prewarmer.paused_until.contains_key(&version.id) {
+            return;
+        }
+        let spread = self.spread_of(startable);
+        for _ in 0..count {
+            let dice = self.prewarmer.next_host();
+            // A ramp's spare is soon leased, and its invoke must not then wait for a template to be built.
+            let holders = self.workers_with_template(version.id);
+            let needs_template =
+                purpose == Purpose::Ramp && version.snap_start && self.template_is_expected(version.id);
+            let fit = |index: MemberIndex| {
+                let has_template = self.members[index].worker.is_some_and(|worker| holders.contains(&worker));
+                (has_template || !needs_template) && self.takes_prewarm(index, version.id, spread)
+            };
+            let hosts = self.hosts_in(spread, dice);
+            let Some(id) = self.seat_to_start_in(version, hosts, fit, Requester::Prewarm, turn.now) else {
+                // A search costs the most when there is nothing to find.
+                self.prewarmer.paused_until.insert(version.id, turn.now + PROVISION_INTERVAL);
+                return;
+            };
+            let serial = Serial(self.seats[id].serial.0 + 1);
+            self.seats.set(id, serial, State::Starting { version: version.id, tenant: version.tenant });
+            self.templates.note_start(version.id, turn.now);
+            let is_provisioned = purpose == Purpose::Provisioning;
+            self.members[id.member()].has_pins |= is_provisioned;
+            let order = Order::Prewarm { seat: id.number, serial, version: version.clone(), is_provisioned };
+            self.order(id.member(), order, turn);
+        }
+    }
+
+    pub(super) fn spread_of(&self, startable: &Startable) -> Spread {
+        Spread::new(startable.pool, startable.limit, self.ring.len())
+    }
+
+    fn takes_prewarm(&self, index: MemberIndex, version: VersionId, spread: Spread) -> bool {
+        let member = &self.members[index];
+        // More sandboxes than a host's allowance could never all be leased.
+        let could_be_leased = || {
+            let held = self.seats.of(index).iter().filter(|seat| seat.state.version() == Some(version));
+            self.seats.load(index).resident < spread.allowance || held.count() < spread.allowance as usize
+        };
+        member.takes_new_work() && member.capacity.start_wait < PREWARM_LEAD && could_be_leased()
+    }
+}

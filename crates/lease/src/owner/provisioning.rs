@@ -1,0 +1,158 @@
+//! Provisioned concurrency: sandboxes that are kept initialized, and are never evicted.
+//!
+//! None of it is durable. A successor counts what the hosts report, and makes up the difference. A tenant's limit
+//! may be larger than its partition, so provisioning gets only a share of the seats, divided by max-min fairness.
+
+use std::time::Duration;
+
+use model::{TenantId, VersionId};
+
+use super::Owner;
+use super::accounts::Provision;
+use super::member::MemberIndex;
+use super::prewarm::Purpose;
+use crate::Time;
+use crate::message::Order;
+use crate::placement::Turn;
+use crate::table::Table;
+use crate::tuning::{MAX_PROVISIONED_PERCENT, PROVISION_INTERVAL};
+
+/// Provisioning is in no hurry, so a version has at most this many starts under way for each host.
+const STARTS_PER_HOST: u32 = 2;
+/// Provisioned sandboxes on a host that has been silent this long are replaced.
+const STRANDED_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Provisioning {
+    /// Each provisioned version's sandboxes on hosts that can't be used.
+    stranded: Table<VersionId, u32>,
+    /// What is kept for those provisioned versions that the partition is too small for.
+    caps: Table<VersionId, u32>,
+    last_round: Time,
+}
+
+impl Owner {
+    pub(super) fn provision(&mut self, turn: &mut Turn) {
+        if self.accounts.provisions.is_empty()
+            || turn.now - self.provisioning.last_round < PROVISION_INTERVAL
+            || !self.is_serving(turn.now)
+        {
+            return;
+        }
+        let seats = self.ring.iter().map(|&index| self.seats.of(index).len() as u64).sum();
+        self.provisioning = Provisioning {
+            stranded: self.count_stranded(turn),
+            caps: caps(&self.accounts.provisions, seats),
+            last_round: turn.now,
+        };
+        let at_once = STARTS_PER_HOST * self.ring.len() as u32;
+        let lacking = |(&version, provision): (_, &Provision)| {
+            let lacking = self.to_keep(provision).saturating_sub(self.usable(version));
+            let count = lacking.min(at_once.saturating_sub(self.seats.stock(version).starting));
+            (count > 0).then(|| (provision.of.clone(), count))
+        };
+        for (startable, count) in self.accounts.provisions.iter().filter_map(lacking).collect::<Vec<_>>() {
+            self.prewarm(&startable, count, Purpose::Provisioning, turn);
+        }
+    }
+
+    /// Tells a host how many of its sandboxes are provisioned, so that its worker does not evict them for memory.
+    pub(super) fn pin_provisioned(&mut self, index: MemberIndex, turn: &mut Turn) {
+        let member = &self.members[index];
+        if !member.in_step || !member.has_pins && self.accounts.provisions.is_empty() {
+            return;
+        }
+        let mut here = Table::default();
+        self.provisioned_versions_on(index).for_each(|version| here.increment(version));
+        let share = |(&version, &count): (&VersionId, &u32)| {
+            let to_keep = u64::from(self.to_keep(&self.accounts.provisions[&version]));
+            let pinned = (u64::from(count) * to_keep).div_ceil(self.usable(version).max(1).into());
+            (version, pinned.min(count.into()) as u32)
+        };
+        let pinned: Vec<_> = here.iter().map(share).collect();
+        let had_pins = std::mem::replace(&mut self.members[index].has_pins, !pinned.is_empty());
+        if had_pins || !pinned.is_empty() {
+            self.order(index, Order::Pin(pinned), turn);
+        }
+    }
+
+    /// True if giving up one of this version's sandboxes would leave fewer than are provisioned.
+    pub(super) fn must_keep(&self, version: VersionId) -> bool {
+        let provision = self.accounts.provisions.get(&version);
+        provision.is_some_and(|provision| self.usable(version) <= self.to_keep(provision))
+    }
+
+    /// How many of a version's sandboxes are initialized, whether idle or running.
+    pub fn initialized(&self, version: VersionId) -> u32 {
+        self.usable(version).saturating_sub(self.seats.stock(version).starting)
+    }
+
+    fn to_keep(&self, Provision { of, sandboxes }: &Provision) -> u32 {
+        self.provisioning.caps.get(&of.version.id).map_or(*sandboxes, |cap| *cap.min(sandboxes))
+    }
+
+    fn usable(&self, version: VersionId) -> u32 {
+        self.seats.stock(version).total().saturating_sub(self.provisioning.stranded.count(&version))
+    }
+
+    fn count_stranded(&self, turn: &Turn) -> Table<VersionId, u32> {
+        let mut stranded = Table::default();
+        for (index, member) in self.members.iter().enumerate() {
+            if member.order.is_some() || turn.awake - member.heard_at >= STRANDED_AFTER {
+                self.provisioned_versions_on(index).for_each(|version| stranded.increment(version));
+            }
+        }
+        stranded
+    }
+
+    /// A version is listed once for each of its seats.
+    fn provisioned_versions_on(&self, index: MemberIndex) -> impl Iterator<Item = VersionId> {
+        let versions = self.seats.of(index).iter().filter_map(|seat| seat.state.version());
+        versions.filter(|version| self.accounts.provisions.contains_key(version))
+    }
+}
+
+/// How many sandboxes to keep for each version that can't have all that were asked for. Those tenants that
+/// ask most go short first, so that nobody gains by asking for more.
+fn caps(provisions: &Table<VersionId, Provision>, seats: u64) -> Table<VersionId, u32> {
+    let mut asked = Table::<TenantId, u64>::default();
+    for provision in provisions.values() {
+        *asked.entry(provision.of.version.tenant).or_default() += u64::from(provision.sandboxes);
+    }
+    let room = (seats * MAX_PROVISIONED_PERCENT).div_ceil(100);
+    let share = fair_share(asked.values().copied().collect(), room);
+
+    let mut caps = Table::default();
+    for (&id, Provision { of, sandboxes }) in provisions.iter() {
+        let asked = asked[&of.version.tenant];
+        if asked > share {
+            caps.insert(id, (u64::from(*sandboxes) * share / asked) as u32);
+        }
+    }
+    caps
+}
+
+/// The most that any one may have, if what the modest leave over is divided among the rest.
+fn fair_share(mut wishes: Vec<u64>, mut room: u64) -> u64 {
+    wishes.sort_unstable();
+    for (served, wish) in wishes.iter().enumerate() {
+        let share = room / (wishes.len() - served) as u64;
+        if *wish > share {
+            return share;
+        }
+        room -= wish;
+    }
+    u64::MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_modest_get_all_they_ask_and_the_rest_share_alike() {
+        assert_eq!(fair_share(vec![60, 10, 30], 100), u64::MAX);
+        assert_eq!(fair_share(vec![1000, 10, 30], 100), 60);
+        assert_eq!(fair_share(vec![1000, 10, 50], 100), 45);
+    }
+}

@@ -1,0 +1,221 @@
+//! Which workers hold templates of which versions.
+//!
+//! A `SnapStart` version that may be invoked at any moment keeps [`TEMPLATE_COPIES`] of them, so that scaling from
+//! zero is one clone. More are ordered as its traffic rises, and dropped when no start has needed them for a while.
+//! Templates are a cache, and this is soft state: hosts report theirs again to a new owner.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use model::VersionId;
+
+use super::Owner;
+use super::accounts::Startable;
+use super::member::{Member, MemberIndex};
+use crate::Time;
+use crate::message::{Order, TemplateFailure, TemplateState};
+use crate::placement::Turn;
+use crate::tuning::*;
+
+/// How many versions are checked in one tick, so that no tick takes long.
+const VERSIONS_PER_TICK: usize = 16;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Templates {
+    versions: BTreeMap<VersionId, Copies>,
+    /// The last version that was checked for missing copies, and the last that was checked for surplus ones.
+    replenished_up_to: VersionId,
+    trimmed_up_to: VersionId,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Copies {
+    /// Oldest first, and at most one for each host.
+    copies: Vec<TemplateCopy>,
+    last_start: Time,
+    /// When a copy was last lost or refused. Missing ones are not ordered again at once.
+    lost_at: Option<Time>,
+    /// Why the last build failed. No more are ordered, until a worker that tries by itself succeeds.
+    failure: Option<TemplateFailure>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct TemplateCopy {
+    member: MemberIndex,
+    /// The member's [`call`](Member::call) at the time. When that changes, the host reports its templates afresh.
+    call: u64,
+    is_ready: bool,
+}
+
+impl Templates {
+    pub fn note_start(&mut self, version: VersionId, now: Time) {
+        self.versions.entry(version).and_modify(|copies| copies.last_start = now);
+    }
+
+    fn entry(&mut self, version: VersionId, now: Time) -> &mut Copies {
+        self.versions.entry(version).or_insert_with(|| Copies { last_start: now, ..Copies::default() })
+    }
+}
+
+impl Owner {
+    pub(super) fn hear_of_template(
+        &mut self,
+        member: MemberIndex,
+        version: VersionId,
+        state: TemplateState,
+        now: Time,
+    ) {
+        let call = self.members[member].call;
+        let entry = self.templates.entry(version, now);
+        let known = entry.copies.iter().position(|copy| copy.member == member);
+        let copy = TemplateCopy { member, call, is_ready: state == TemplateState::Ready };
+        if copy.is_ready {
+            entry.failure = None;
+        }
+        match (state, known) {
+            (TemplateState::Building | TemplateState::Ready, Some(index)) => entry.copies[index] = copy,
+            (TemplateState::Building | TemplateState::Ready, None) => entry.copies.push(copy),
+            (gone, _) => {
+                entry.copies.retain(|copy| copy.member != member);
+                entry.lost_at = Some(now);
+                if let TemplateState::Failed(failure) = gone {
+                    entry.failure = Some(TemplateFailure::new(failure.is_init_error, &failure.reason));
+                }
+            }
+        }
+    }
+
+    pub(super) fn maintain_templates(&mut self, turn: &mut Turn) {
+        if !self.is_serving(turn.now) {
+            return;
+        }
+        // A version that has just been published may evict other templates. One whose copies were lost may not, or
+        // templates that don't all fit would evict one another for ever.
+        let new: Vec<_> = self.accounts.newly_templated.iter().copied().take(VERSIONS_PER_TICK).collect();
+        for version in new {
+            self.accounts.newly_templated.remove(&version);
+            self.replenish_templates(version, |_| true, turn);
+        }
+        for version in next_keys(&self.accounts.templated, &mut self.templates.replenished_up_to) {
+            let has_spare_capacity =
+                |member: &Member| !member.capacity.templates_are_full && member.capacity.start_wait.is_zero();
+            self.replenish_templates(version, has_spare_capacity, turn);
+        }
+        for version in next_keys(&self.templates.versions, &mut self.templates.trimmed_up_to) {
+            self.trim_templates(version, turn);
+        }
+    }
+
+    /// Called at each new peak of a version's concurrency.
+    pub(super) fn scale_out_templates(&mut self, startable: &Startable, running: u32, turn: &mut Turn) {
+        let wanted = TEMPLATE_COPIES + (running / RUNS_PER_TEMPLATE) as usize;
+        if startable.version.snap_start && running.is_multiple_of(RUNS_PER_TEMPLATE) {
+            self.order_templates(startable, wanted, |_| true, turn);
+        }
+    }
+
+    pub(super) fn workers_with_template(&self, version: VersionId) -> Vec<SocketAddr> {
+        let ready = self.template_copies(version).filter(|copy| copy.is_ready);
+        ready.filter_map(|copy| self.members[copy.member].worker).collect()
+    }
+
+    /// Whether some worker has a template of this version, or is building one.
+    pub(super) fn template_is_expected(&self, version: VersionId) -> bool {
+        self.template_copies(version).next().is_some()
+    }
+
+    pub fn template_state(&self, version: VersionId) -> TemplateState {
+        let failure = self.templates.versions.get(&version).and_then(|entry| entry.failure.clone());
+        if !self.workers_with_template(version).is_empty() {
+            TemplateState::Ready
+        } else if let Some(failure) = failure {
+            TemplateState::Failed(failure)
+        } else if self.template_is_expected(version) || self.accounts.newly_templated.contains(&version) {
+            TemplateState::Building
+        } else {
+            TemplateState::Absent
+        }
+    }
+
+    /// Leaves out those on hosts that are out of touch or being drained.
+    fn template_copies(&self, version: VersionId) -> impl Iterator<Item = TemplateCopy> {
+        let copies = self.templates.versions.get(&version).into_iter().flat_map(|entry| &entry.copies);
+        copies.copied().filter(|copy| {
+            let member = &self.members[copy.member];
+            member.call == copy.call && member.order.is_none()
+        })
+    }
+
+    fn replenish_templates(&mut self, version: VersionId, fit: impl Fn(&Member) -> bool, turn: &mut Turn) {
+        if let Some(startable) = self.accounts.templated.get(&version).filter(|it| it.limit > 0).cloned() {
+            self.order_templates(&startable, TEMPLATE_COPIES, fit, turn);
+        }
+    }
+
+    fn order_templates(
+        &mut self,
+        startable: &Startable,
+        wanted: usize,
+        fit: impl Fn(&Member) -> bool,
+        turn: &mut Turn,
+    ) {
+        let version = &startable.version;
+        let is_backing_off = |entry: &Copies| {
+            entry.failure.is_some() || entry.lost_at.is_some_and(|at| turn.now - at < START_BACKOFF)
+        };
+        if self.templates.versions.get(&version.id).is_some_and(is_backing_off) {
+            return;
+        }
+        let mut holders: Vec<_> =
+            self.template_copies(version.id).filter_map(|copy| self.members[copy.member].worker).collect();
+        while holders.len() < wanted {
+            // Hashing the version spreads different versions' templates over different hosts.
+            let hosts = self.hosts_in(self.spread_of(startable), version.id.0 as u32);
+            let candidates = hosts.filter_map(|index| {
+                let member = &self.members[index];
+                let worker = member.worker.filter(|worker| !holders.contains(worker))?;
+                let shares_a_machine = holders.iter().any(|holder| holder.ip() == worker.ip());
+                let rank = (shares_a_machine, member.is_slow, member.capacity.templates_are_full);
+                (member.takes_new_work() && fit(member)).then_some((rank, index, worker))
+            });
+            let Some((_, index, worker)) = candidates.min_by_key(|&(rank, ..)| rank) else { return };
+            holders.push(worker);
+            self.hear_of_template(index, version.id, TemplateState::Building, turn.now);
+            self.order(index, Order::BuildTemplate(version.clone()), turn);
+            // Until its next heartbeat, the host must not look idle to the search for lost copies.
+            self.members[index].capacity.start_wait += RUNTIME_START_TIME;
+        }
+    }
+
+    fn trim_templates(&mut self, version: VersionId, turn: &mut Turn) {
+        let is_obsolete = self.accounts.is_obsolete(version);
+        let is_templated = self.accounts.templated.contains_key(&version);
+        let Some(entry) = self.templates.versions.get_mut(&version) else { return };
+        let is_idle = turn.now - entry.last_start >= TEMPLATE_IDLE_TIMEOUT;
+        let to_keep = match (is_obsolete, is_idle, is_templated) {
+            (true, ..) | (false, true, false) => 0,
+            (false, true, true) => TEMPLATE_COPIES,
+            (false, false, _) => usize::MAX,
+        };
+        entry.copies.retain(|copy| self.members[copy.member].call == copy.call);
+        let (mut kept, mut dropped) = (Vec::new(), Vec::new());
+        for copy in entry.copies.drain(..) {
+            let is_draining = self.members[copy.member].order.is_some();
+            if kept.len() < to_keep && !is_draining { kept.push(copy) } else { dropped.push(copy) }
+        }
+        entry.copies = kept;
+        if to_keep == 0 {
+            self.templates.versions.remove(&version);
+        }
+        for copy in dropped {
+            self.order(copy.member, Order::DropTemplate(version), turn);
+        }
+    }
+}
+
+/// The next few keys after `cursor`, which starts again from the first when it has reached the last.
+fn next_keys<V>(map: &BTreeMap<VersionId, V>, cursor: &mut VersionId) -> Vec<VersionId> {
+    let keys: Vec<_> = map.range(*cursor..).map(|(&key, _)| key).take(VERSIONS_PER_TICK).collect();
+    *cursor = keys.last().copied().filter(|_| keys.len() == VERSIONS_PER_TICK).unwrap_or_default();
+    keys
+}

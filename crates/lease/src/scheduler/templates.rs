@@ -1,0 +1,207 @@
+//! When a worker builds a version's template, and what it tells the owner about it.
+//!
+//! A `SnapStart` version gets one on the owner's order, or with its first start here. Any other version gets one
+//! with its second sandbox here, because most functions never need a second. The owner drops them when they are no
+//! longer used, and `memory` when they exceed their budget.
+
+use std::sync::Arc;
+
+use model::{HostId, Version, VersionId};
+
+use super::{SandboxId, Scheduler, StartError, StopReason, WorkerEffect};
+use crate::Time;
+use crate::message::{News, TemplateFailure, TemplateState};
+use crate::tuning::TEMPLATE_IDLE_TIMEOUT;
+
+/// `host` is the one through which the owner hears of it. It serves all of the worker's hosts.
+#[derive(Clone, Copy, Debug, Hash)]
+pub enum Template {
+    Absent,
+    Queued { host: HostId },
+    Building { host: HostId, id: SandboxId },
+    Ready { host: HostId, id: SandboxId, last_used: Time },
+    Failed { retry_at: Time },
+}
+
+impl Template {
+    pub fn host(self) -> Option<HostId> {
+        match self {
+            Self::Queued { host } | Self::Building { host, .. } | Self::Ready { host, .. } => Some(host),
+            Self::Absent | Self::Failed { .. } => None,
+        }
+    }
+
+    pub fn building(self) -> Option<SandboxId> {
+        if let Self::Building { id, .. } = self { Some(id) } else { None }
+    }
+
+    pub fn ready(self) -> Option<SandboxId> {
+        if let Self::Ready { id, .. } = self { Some(id) } else { None }
+    }
+
+    pub fn begin_building(&mut self, id: SandboxId) {
+        if let Self::Queued { host } = *self {
+            *self = Self::Building { host, id };
+        }
+    }
+
+    pub fn use_for_clone(&mut self, now: Time) -> Option<SandboxId> {
+        if let Self::Ready { last_used, .. } = self {
+            *last_used = now;
+        }
+        self.ready()
+    }
+
+    fn state(self) -> TemplateState {
+        match self {
+            Self::Queued { .. } | Self::Building { .. } => TemplateState::Building,
+            Self::Ready { .. } => TemplateState::Ready,
+            Self::Absent | Self::Failed { .. } => TemplateState::Absent,
+        }
+    }
+}
+
+impl Scheduler {
+    /// Called when a start has been queued.
+    pub(super) fn consider_template(
+        &mut self,
+        version: VersionId,
+        host: HostId,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) {
+        let pool = &self.pools[&version];
+        let has_several = pool.idle.len() + pool.busy + pool.starts() > 1;
+        let is_worthwhile =
+            pool.version.snap_start || has_several && self.cloned_runtimes.contains(&pool.version.runtime);
+        let may_try = match pool.template {
+            Template::Absent => true,
+            Template::Failed { retry_at } => now >= retry_at,
+            _ => false,
+        };
+        if is_worthwhile && may_try && !self.memory.capacity.is_out_of_memory {
+            self.set_template(version, Template::Queued { host }, out);
+        }
+    }
+
+    pub(super) fn order_template(
+        &mut self,
+        version: &Arc<Version>,
+        host: HostId,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) {
+        if !self.memory.admits_prewarm(false) {
+            return self.hosts.tell_owner(host, News::Template(version.id, TemplateState::Absent), out);
+        }
+        let template = match self.pool_or_new(version, out).template {
+            Template::Absent | Template::Failed { .. } | Template::Queued { .. } => Template::Queued { host },
+            Template::Building { id, .. } => Template::Building { host, id },
+            Template::Ready { id, last_used, .. } => Template::Ready { host, id, last_used },
+        };
+        self.set_template(version.id, template, out);
+        self.settle(version.id, now, out);
+    }
+
+    pub(super) fn template_built(
+        &mut self,
+        version: VersionId,
+        id: SandboxId,
+        result: Result<(), StartError>,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) {
+        let host = self.pool(version).template.host().expect("it was being built");
+        match result {
+            Ok(()) => self.set_template(version, Template::Ready { host, id, last_used: now }, out),
+            Err(error) => self.give_up_template(version, failure_to_report(error), now, out),
+        }
+    }
+
+    /// Several clones of one template may fail together. Only the first finds it still there.
+    pub(super) fn clone_failed(
+        &mut self,
+        version: VersionId,
+        error: StartError,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) {
+        if let Some(id) = self.pool(version).template.ready() {
+            self.destroy(id, StopReason::Broken, out);
+            self.give_up_template(version, failure_to_report(error), now, out);
+        }
+    }
+
+    pub(super) fn drop_template(
+        &mut self,
+        version: VersionId,
+        reason: StopReason,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) {
+        let Some(template) = self.pools.get(&version).map(|pool| pool.template) else { return };
+        if let Some(id) = template.ready().or(template.building()) {
+            self.destroy(id, reason, out);
+        }
+        match reason {
+            _ if template.host().is_none() => {}
+            // A template that does not fit would otherwise be built and evicted again for every start.
+            StopReason::EvictedForMemory => self.give_up_template(version, None, now, out),
+            _ => self.set_template(version, Template::Absent, out),
+        }
+        self.settle(version, now, out);
+    }
+
+    pub(super) fn drop_templates_of(&mut self, host: HostId, now: Time, out: &mut Vec<WorkerEffect>) {
+        for (version, _) in self.templates_of(host) {
+            self.drop_template(version, StopReason::Ordered(host), now, out);
+        }
+    }
+
+    /// An owner that has asked for a host's report knows nothing of its templates.
+    pub(super) fn report_templates(&mut self, host: HostId, out: &mut Vec<WorkerEffect>) {
+        for (version, template) in self.templates_of(host) {
+            self.hosts.tell_owner(host, News::Template(version, template.state()), out);
+        }
+    }
+
+    fn templates_of(&self, host: HostId) -> Vec<(VersionId, Template)> {
+        let all = self.pools.iter().map(|(&version, pool)| (version, pool.template));
+        all.filter(|(_, template)| template.host() == Some(host)).collect()
+    }
+
+    fn give_up_template(
+        &mut self,
+        version: VersionId,
+        failure: Option<TemplateFailure>,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) {
+        let failed = Template::Failed { retry_at: now + TEMPLATE_IDLE_TIMEOUT };
+        if let Some(host) = std::mem::replace(&mut self.pool(version).template, failed).host() {
+            let state = failure.map_or(TemplateState::Absent, TemplateState::Failed);
+            self.hosts.tell_owner(host, News::Template(version, state), out);
+        }
+    }
+
+    fn set_template(&mut self, version: VersionId, template: Template, out: &mut Vec<WorkerEffect>) {
+        let previous = std::mem::replace(&mut self.pool(version).template, template);
+        if let Some(host) = previous.host().filter(|&host| template.host() != Some(host)) {
+            self.hosts.tell_owner(host, News::Template(version, TemplateState::Absent), out);
+        }
+        if let Some(host) = template.host() {
+            self.hosts.tell_owner(host, News::Template(version, template.state()), out);
+        }
+    }
+}
+
+/// Only what the tenant can do something about.
+fn failure_to_report(error: StartError) -> Option<TemplateFailure> {
+    match error {
+        StartError::Init(outcome) => {
+            Some(TemplateFailure::new(true, &String::from_utf8_lossy(&outcome.payload)))
+        }
+        StartError::NotCloneable(reason) => Some(TemplateFailure::new(false, &reason)),
+        StartError::Platform(_) | StartError::TemplateLost => None,
+    }
+}

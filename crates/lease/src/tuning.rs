@@ -1,0 +1,80 @@
+//! The constants that govern cold starts. None affects safety. `docs/cold-starts.md` shows where each applies.
+
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+// Choosing a host.
+
+/// The owner compares this many hosts for a start ("the power of d choices").
+pub const HOST_CHOICES: usize = 4;
+/// The owner looks at no more than this many of a version's free seats for one that it may lease.
+pub const MAX_SEATS_EXAMINED: usize = 256;
+/// What the owner expects a `SnapStart` version's start to lose on a worker that has no template for it.
+pub const TEMPLATE_BUILD_TIME: Duration = ms(500);
+/// What the owner expects any other version's start to lose there.
+pub const RUNTIME_START_TIME: Duration = ms(12);
+/// What the owner adds for a host that must evict, since that is a likely cold start for somebody else.
+pub const EVICTION_COST: Duration = ms(250);
+/// A worker whose scheduling delay exceeds twice the median by this much is chosen last for warm invokes.
+pub const SLOW_WORKER_MARGIN: Duration = ms(5);
+
+// Waiting on a worker.
+
+/// An invoke waits for its start to begin for a third of its timeout, within these bounds. It is then refused,
+/// and at once if the queue is expected to take nearly that long.
+pub const MIN_QUEUE_TIMEOUT: Duration = ms(1000);
+pub const MAX_QUEUE_TIMEOUT: Duration = ms(3000);
+/// An invoke that still waits on the platform this near its deadline is refused, so that its caller can say
+/// that nothing ran.
+pub const REFUSAL_MARGIN: Duration = ms(200);
+/// A queued start that no invoke waits for is dropped after this long, unless it is for provisioned concurrency.
+pub const UNCLAIMED_START_TIMEOUT: Duration = ms(1000);
+
+// Eviction.
+
+/// A sandbox that has been idle this long is evicted before any that has not.
+pub const LONG_IDLE: Duration = ms(60_000);
+/// A sandbox used this recently is not evicted for a prewarm, or for a tenant that holds over twice as much.
+pub const RECENTLY_USED: Duration = ms(10_000);
+/// When seats are compared for that rule, this many more are tolerated, so that it spares small bursts.
+pub const FAIR_SHARE_SLACK_SEATS: u64 = 16;
+
+// Prewarming and provisioned concurrency.
+
+/// A rising version is kept as many spare sandboxes as its concurrency rose in about this long.
+pub const PREWARM_LEAD: Duration = ms(500);
+/// Up to this many concurrent runs are not taken for a ramp.
+pub const MIN_RAMP: u32 = 3;
+/// A ramp is forgotten when its concurrency has reached no new peak for this long.
+pub const RAMP_TIMEOUT: Duration = ms(5000);
+/// After a version's start fails, the owner orders no sandbox or template for it for this long.
+pub const START_BACKOFF: Duration = ms(2000);
+/// How often the owner orders missing provisioned sandboxes, and looks again for a seat after finding none.
+pub const PROVISION_INTERVAL: Duration = ms(100);
+/// Provisioned sandboxes may take this share of a partition's seats, and of a worker's memory.
+pub const MAX_PROVISIONED_PERCENT: u64 = 75;
+
+// Templates.
+
+/// How many workers keep a template for a `SnapStart` version that has no traffic.
+pub const TEMPLATE_COPIES: usize = 2;
+/// A rising version gets one more template for each this many concurrent runs, until every worker has one.
+pub const RUNS_PER_TEMPLATE: u32 = 4;
+/// Further templates are dropped after this long without a start. A worker that could not build one also waits
+/// this long before it tries again.
+pub const TEMPLATE_IDLE_TIMEOUT: Duration = ms(60_000);
+/// Templates may take this share of a worker's memory.
+pub const TEMPLATE_MEMORY_PERCENT: u64 = 25;
+
+const _: () = {
+    assert!(MIN_QUEUE_TIMEOUT.as_millis() <= MAX_QUEUE_TIMEOUT.as_millis());
+    // A clone on a full host must be preferred to building a template on one that has room.
+    assert!(EVICTION_COST.as_millis() < TEMPLATE_BUILD_TIME.as_millis());
+    assert!(RECENTLY_USED.as_millis() < LONG_IDLE.as_millis());
+    // A prewarm must be able to wait out the lead that it is meant to have.
+    assert!(PREWARM_LEAD.as_millis() < UNCLAIMED_START_TIMEOUT.as_millis());
+    assert!(MAX_PROVISIONED_PERCENT + TEMPLATE_MEMORY_PERCENT <= 100);
+};

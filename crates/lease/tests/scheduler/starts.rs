@@ -1,0 +1,132 @@
+//! Who gets the start permits, and who is refused when there are far too few.
+
+use lease::message::Refusal;
+use lease::{Failure, RunEnd};
+use model::VersionId;
+
+use crate::rig::*;
+
+fn stampede(rig: &mut Rig, seats: std::ops::Range<u16>, tenant: u64, id: u64) {
+    seats.for_each(|seat| rig.invoke(seat, &version(tenant, id)));
+}
+
+fn is_starting(rig: &Rig, id: u64) -> bool {
+    rig.starts.iter().any(|start| start.version == VersionId(id))
+}
+
+#[test]
+fn a_stampede_starts_no_more_at_once_than_there_are_permits() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 0..20, 1, 1);
+    assert_eq!(rig.starts.len(), PERMITS);
+
+    (0..10).for_each(|_| rig.end_starts_after(ms(20)));
+
+    assert_eq!(rig.assigned.len(), 20);
+}
+
+#[test]
+fn a_bystander_does_not_wait_behind_one_or_two_stampedes() {
+    for stampedes in [1, 2] {
+        let mut rig = Rig::new();
+        (0..stampedes).for_each(|it| stampede(&mut rig, 10 * it..10 * it + 10, it.into(), it.into()));
+
+        rig.invoke(99, &version(9, 9));
+
+        assert!(is_starting(&rig, 9));
+    }
+}
+
+#[test]
+fn a_new_version_gets_the_next_permit_behind_its_tenants_stampede_of_which_none_is_refused() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 0..500, 1, 1);
+    rig.invoke(500, &version(1, 2));
+
+    rig.end_start(0, Ok(MB));
+    assert!(is_starting(&rig, 2));
+
+    (0..250).for_each(|_| rig.end_starts_after(ms(10)));
+    assert_eq!((rig.assigned.len(), rig.failed.len()), (501, 0));
+}
+
+#[test]
+fn a_start_that_an_invoke_waits_for_goes_before_a_prewarm() {
+    let mut rig = Rig::new();
+    (0..10).for_each(|seat| rig.prewarm(seat, &version(1, 1), false));
+    rig.invoke(10, &version(1, 2));
+
+    rig.end_start(0, Ok(MB));
+
+    assert!(is_starting(&rig, 2));
+}
+
+#[test]
+fn an_init_keeps_its_permit_until_it_blocks() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 0..10, 1, 1);
+    rig.wait(ms(900));
+    assert_eq!(rig.starts.len(), PERMITS);
+
+    let blocked = rig.starts[0].id;
+    rig.step(|scheduler, now, out| scheduler.init_blocked(blocked, now, out));
+
+    assert_eq!(rig.starts.len(), PERMITS + 1);
+}
+
+#[test]
+fn when_slow_inits_fall_far_behind_a_newcomer_is_refused_at_once_and_evicts_nothing() {
+    let mut rig = Rig::new();
+    let neighbour = rig.run_and_finish(99, &version(2, 2), MB);
+    stampede(&mut rig, 0..60, 1, 1);
+    (0..5).for_each(|_| rig.end_starts_after(ms(400)));
+
+    rig.invoke(99, &version(1, 1));
+
+    assert_eq!(rig.failed[&99], Failure::Refused(Refusal::NoRoom));
+    assert_eq!(rig.run(99, &version(2, 2), MB), neighbour);
+}
+
+#[test]
+fn but_not_if_short_runs_keep_the_queue_moving() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 0..60, 1, 1);
+    rig.end_starts_after(ms(400));
+    for seat in 0..10 {
+        rig.wait(ms(5));
+        rig.finish(seat, RunEnd::Reusable);
+    }
+
+    rig.invoke(99, &version(1, 1));
+
+    assert!(rig.failed.is_empty());
+}
+
+#[test]
+fn of_too_many_versions_the_excess_is_refused_at_once_and_the_rest_succeed() {
+    for tenants in [1, 500] {
+        let mut rig = Rig::new();
+        stampede(&mut rig, 900..940, 999, 999);
+        (0..20).for_each(|_| rig.end_starts_after(ms(20)));
+        rig.assigned.clear();
+
+        (0..500).for_each(|id| rig.invoke(id as u16, &version(id % tenants, id)));
+        let refused = rig.failed.len();
+        (0..150).for_each(|_| rig.end_starts_after(ms(20)));
+
+        assert!(refused > 0 && rig.assigned.len() > 50, "{refused} were refused");
+        assert_eq!((rig.failed.len(), rig.assigned.len()), (refused, 500 - refused));
+    }
+}
+
+#[test]
+fn one_tenants_many_versions_do_not_get_a_neighbours_start_refused() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 900..940, 1, 999);
+    (0..20).for_each(|_| rig.end_starts_after(ms(100)));
+    (0..500).for_each(|id| rig.invoke(id as u16, &version(1, id)));
+
+    (600..603).for_each(|id| rig.invoke(id as u16, &version(2, id)));
+
+    assert!((600..603).all(|seat| !rig.failed.contains_key(&seat)));
+}

@@ -1,0 +1,127 @@
+//! A simulated worker's sandboxes and templates: how they start, fail, use memory and are destroyed.
+
+use lease::message::Refusal;
+use lease::{MemoryReading, SandboxId, StartError, StopReason, Time};
+use model::{Outcome, VersionId};
+
+use crate::judge::Promise;
+use crate::world::{Event, Node, World};
+
+const SANDBOX_BYTES: u64 = 10 << 20;
+/// Room for more sandboxes than any host has seats, but for only a few templates.
+const MEMORY_BUDGET: u64 = 1 << 30;
+const TEMPLATE_BYTES: u64 = 100 << 20;
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Sandbox {
+    pub version: VersionId,
+    pub is_template: bool,
+    pub is_clone: bool,
+    pub is_ready: bool,
+    /// It has been killed, and its worker may not have noticed.
+    pub is_dead: bool,
+    pub used_at: Time,
+}
+
+impl World {
+    pub fn code_arrives(&mut self, node: Node, version: VersionId) {
+        let is_here = !self.luck.percent(self.setup.weather.failed_start_percent);
+        self.schedule(node, |scheduler, now, out| scheduler.fetched(version, is_here, now, out));
+    }
+
+    pub fn init_ends(&mut self, node: Node, id: SandboxId) {
+        let now = self.now;
+        let sandbox = self.sandbox(node, id);
+        sandbox.is_ready = true;
+        sandbox.used_at = now;
+        let Sandbox { is_template, is_clone, .. } = *sandbox;
+        let result = if self.luck.percent(self.setup.weather.failed_start_percent) {
+            Err(match self.luck.below(4) {
+                0 => StartError::Init(Outcome::function_error("ImportError", "it failed by chance")),
+                1 if is_template || is_clone => StartError::NotCloneable("it failed by chance".into()),
+                2 if is_clone => StartError::TemplateLost,
+                _ => StartError::Platform(Refusal::StartFailed),
+            })
+        } else {
+            Ok(if is_template { TEMPLATE_BYTES } else { SANDBOX_BYTES })
+        };
+        self.schedule(node, |scheduler, now, out| scheduler.started(id, result, now, out));
+    }
+
+    /// Memory runs short by one byte.
+    pub fn evict(&mut self, node: Node) {
+        if self.workers.contains_key(&node) && self.is_running(node) {
+            self.review_memory(node, -1);
+            self.review_memory(node, MEMORY_BUDGET as i64);
+        }
+    }
+
+    /// What a real worker does in the background: it finds dead sandboxes, and reads its memory.
+    pub(super) fn look_after_sandboxes(&mut self, node: Node) {
+        let dead = self.workers[&node].sandboxes.iter().filter(|(_, sandbox)| sandbox.is_dead);
+        for id in dead.map(|(&id, _)| id).collect::<Vec<_>>() {
+            // Sometimes a lease finds it first.
+            if !self.luck.percent(80) {
+                self.schedule(node, |scheduler, now, out| scheduler.died(id, now, out));
+            }
+        }
+        let is_crowded = self.machines[&node].crowded_until > self.now;
+        self.review_memory(node, if is_crowded { -(MEMORY_BUDGET as i64) } else { MEMORY_BUDGET as i64 });
+    }
+
+    pub(super) fn begin_sandbox(
+        &mut self,
+        node: Node,
+        id: SandboxId,
+        version: VersionId,
+        template: Option<SandboxId>,
+    ) {
+        // A clone runs whatever its template holds.
+        let template = template.map(|id| self.workers[&node].sandboxes[&id]);
+        if template.is_some_and(|template| !template.is_template || !template.is_ready) {
+            self.judge.condemn(Promise::OneRunASandbox, format!("{template:?} was cloned"));
+        }
+        let sandbox = Sandbox {
+            version: template.map_or(version, |template| template.version),
+            is_template: false,
+            is_clone: template.is_some(),
+            is_ready: false,
+            is_dead: false,
+            used_at: self.now,
+        };
+        self.worker(node).sandboxes.insert(id, sandbox);
+        self.worker(node).scheduler.init_began(id);
+        let init = if sandbox.is_clone {
+            self.luck.span(&[10])
+        } else {
+            self.setup.init_time + self.luck.span(&[100])
+        };
+        self.after(init, Event::InitEnds(node, id));
+    }
+
+    pub(super) fn destroy_sandbox(&mut self, node: Node, id: SandboxId, reason: StopReason) {
+        self.agenda.cancel(Event::InitEnds(node, id));
+        if let Some(seat) = self.seat_using(node, id) {
+            self.judge
+                .condemn(Promise::NoRunCutShort, format!("the sandbox that {seat:?} uses was destroyed"));
+        }
+        let sandbox = self.worker(node).sandboxes.remove(&id).expect("a sandbox is destroyed once");
+        let is_early = self.now - sandbox.used_at < lease::time::at_least(self.setup.keep_alive);
+        if let StopReason::Ordered(host) = reason
+            && is_early
+            && !sandbox.is_template
+            && !sandbox.is_dead
+        {
+            self.judge.stopped_early(host, sandbox.version);
+        }
+    }
+
+    pub(super) fn sandbox(&mut self, node: Node, id: SandboxId) -> &mut Sandbox {
+        self.worker(node).sandboxes.get_mut(&id).expect("the scheduler names only sandboxes that exist")
+    }
+
+    fn review_memory(&mut self, node: Node, free: i64) {
+        let reading = MemoryReading { budget: MEMORY_BUDGET, free, critical_shortfall: 0 };
+        self.schedule(node, |scheduler, now, out| scheduler.review_memory(reading, now, out));
+    }
+}

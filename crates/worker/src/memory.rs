@@ -1,0 +1,81 @@
+//! Measures memory for the scheduler, which decides what to evict.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lease::Time;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::backend::{Backend, Monitor};
+use crate::effects::Body;
+use crate::{Worker, now};
+
+/// The worker's reserve of memory must cover what running sandboxes can allocate in this time.
+const READING_INTERVAL: Duration = Duration::from_millis(100);
+/// The kernel has normally freed a killed sandbox's memory after this long.
+const TEARDOWN_TIME: Duration = Duration::from_secs(1);
+
+/// Sandboxes that were destroyed while memory was short. What they still hold counts as free, or others would be
+/// evicted for the same shortfall.
+pub struct Dying<M> {
+    is_memory_short: bool,
+    monitors: VecDeque<(Time, M)>,
+}
+
+impl<M> Default for Dying<M> {
+    fn default() -> Self {
+        Self { is_memory_short: false, monitors: VecDeque::new() }
+    }
+}
+
+impl<M> Dying<M> {
+    pub fn extend(&mut self, monitor: Option<M>) {
+        if self.is_memory_short {
+            self.monitors.extend(monitor.map(|monitor| (now(), monitor)));
+        }
+    }
+}
+
+impl<B: Backend> Worker<B> {
+    pub async fn watch_memory(self: Rc<Self>) {
+        while let Some(mut reading) = self.backend.memory() {
+            let is_short = reading.free < 0;
+            if is_short {
+                let dying = self.measure_sandboxes().await;
+                reading.free = reading.free.saturating_add_unsigned(dying).min(0);
+                reading.critical_shortfall = reading.critical_shortfall.saturating_sub(dying);
+            }
+            self.step(|state, out| {
+                state.dying.is_memory_short = is_short;
+                while state.dying.monitors.pop_front_if(|(since, _)| now() - *since > TEARDOWN_TIME).is_some()
+                {
+                }
+                state.scheduler.review_memory(reading, now(), out);
+            });
+            sleep(READING_INTERVAL).await;
+        }
+    }
+
+    /// Measures, off the event loop, those that may have grown. Returns what the dying still hold.
+    async fn measure_sandboxes(&self) -> u64 {
+        let (mut living, mut dying) = (Vec::new(), Vec::new());
+        {
+            let state = &mut *self.state.borrow_mut();
+            for (&id, entry) in state.entries.iter_mut().filter(|(_, entry)| !entry.is_measured) {
+                living.extend(entry.monitor.clone().map(|monitor| (id, monitor)));
+                entry.is_measured = matches!(entry.body, Body::Idle(_) | Body::Template(_));
+            }
+            dying.extend(state.dying.monitors.iter().map(|(_, monitor)| monitor.clone()));
+        }
+        let measure = move || {
+            let dying: u64 = dying.iter().map(Monitor::memory_bytes).sum();
+            (living.into_iter().map(|(id, monitor)| (id, monitor.memory_bytes())).collect::<Vec<_>>(), dying)
+        };
+        let (living, dying) = spawn_blocking(measure).await.unwrap_or_default();
+        let scheduler = &mut self.state.borrow_mut().scheduler;
+        living.into_iter().for_each(|(id, bytes)| scheduler.measured(id, bytes));
+        dying
+    }
+}

@@ -1,0 +1,101 @@
+//! The tasks that fetch code, start sandboxes and build templates for the scheduler.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lease::message::Refusal;
+use lease::{SandboxId, StartError};
+use model::Version;
+use tokio::time::{Instant, sleep};
+
+use crate::backend::{Backend, Monitor, Sandbox, Template};
+use crate::effects::Body;
+use crate::{Worker, now};
+
+/// An init that uses under 2% of a core for this long is taken to be blocked, and gives its permit back.
+const BLOCKED_AFTER: Duration = Duration::from_millis(50);
+
+impl<B: Backend> Worker<B> {
+    pub async fn fetch(self: Rc<Self>, version: Arc<Version>) {
+        let is_here = self.backend.fetch(&version).await.is_some();
+        self.schedule(|scheduler, now, out| scheduler.fetched(version.id, is_here, now, out));
+    }
+
+    pub async fn start(
+        self: Rc<Self>,
+        id: SandboxId,
+        version: Arc<Version>,
+        template: Option<Rc<B::Template>>,
+    ) {
+        let start = async |code| {
+            let on_init = |monitor| self.init_began(id, monitor);
+            let sandbox = self.backend.start(&version, code, template.as_deref(), on_init).await?;
+            Ok((sandbox.monitor(), Body::Idle(Box::new(sandbox))))
+        };
+        self.run_start(id, &version, if template.is_some() { "clone" } else { "ordinary" }, start).await;
+    }
+
+    pub async fn build_template(self: Rc<Self>, id: SandboxId, version: Arc<Version>) {
+        let build = async |code| {
+            let template =
+                self.backend.build_template(&version, code, |monitor| self.init_began(id, monitor)).await?;
+            Ok((template.monitor(), Body::Template(Rc::new(template))))
+        };
+        self.run_start(id, &version, "template", build).await;
+    }
+
+    async fn run_start(
+        self: &Rc<Self>,
+        id: SandboxId,
+        version: &Arc<Version>,
+        kind: &'static str,
+        start: impl AsyncFnOnce(B::Code) -> Result<(B::Monitor, Body<B>), StartError>,
+    ) {
+        let began = Instant::now();
+        let start = async {
+            start(self.backend.fetch(version).await.ok_or(StartError::Platform(Refusal::CodeUnavailable))?)
+                .await
+        };
+        let result = tokio::select! {
+            biased;
+            result = start => result,
+            never = self.release_permit_when_blocked(id) => never,
+        };
+        let labels = [("runtime", version.runtime.name()), ("kind", kind)];
+        match result {
+            Ok(_) => {
+                metrics::histogram!("lanternfish_sandbox_start_seconds", &labels).record(began.elapsed())
+            }
+            Err(_) => metrics::counter!("lanternfish_sandbox_start_failures_total", &labels).increment(1),
+        }
+        self.step(|state, out| {
+            let Some(entry) = state.entries.get_mut(&id) else { return };
+            let bytes = result.map(|(monitor, body)| {
+                entry.body = body;
+                entry.monitor.insert(monitor).memory_bytes()
+            });
+            state.scheduler.started(id, bytes, now(), out);
+        });
+    }
+
+    fn init_began(&self, id: SandboxId, monitor: B::Monitor) {
+        let mut state = self.state.borrow_mut();
+        state.entries.entry(id).and_modify(|entry| entry.monitor = Some(monitor));
+        state.scheduler.init_began(id);
+    }
+
+    async fn release_permit_when_blocked<Never>(self: &Rc<Self>, id: SandboxId) -> Never {
+        let cpu_time = || Some(self.state.borrow().entries.get(&id)?.monitor.as_ref()?.cpu_time());
+        let mut before = None;
+        loop {
+            sleep(BLOCKED_AFTER).await;
+            let used = cpu_time();
+            if before.zip(used).is_some_and(|(before, used)| used < before + BLOCKED_AFTER / 50) {
+                self.schedule(|scheduler, now, out| scheduler.init_blocked(id, now, out));
+                return std::future::pending().await;
+            }
+            before = used;
+        }
+    }
+}
