@@ -69,9 +69,9 @@ def test_onsale():
     assert metrics["peak_concurrency"] > 20
 
 
-def sale(*flags):
-    """A sale of ten concurrent runs."""
-    return lab("onsale", "--scale", 0.0005, "--stretch", 0.2, *flags)
+def sale(*flags, buyers=10):
+    """A sale that peaks at this many concurrent runs."""
+    return lab("onsale", "--scale", buyers / 20_000, "--stretch", 0.2, *flags)
 
 
 @pytest.mark.parametrize("flags", ["python", "node", "python --snapstart", "node --snapstart"])
@@ -94,6 +94,12 @@ def test_onsale_beside_a_hostile_tenant():
     metrics = sale("--variant", "hostile")
     assert metrics["hostile_runs"] > 0
     assert metrics["sale_failed_share"] == metrics["bystander_failed_share"] == 0
+
+
+@pytest.mark.parametrize("variant", ["worker-dies", "worker-freezes"])
+def test_no_buyer_fails_if_the_checkout_may_run_again(variant):
+    metrics = sale("--variant", variant, "--retry-on-host-loss", buyers=40)
+    assert metrics["second_runs"] > 0 and metrics["sale_failed_share"] == 0
 
 
 def test_onsale_with_a_slow_worker():

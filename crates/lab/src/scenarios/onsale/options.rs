@@ -55,9 +55,9 @@ pub enum Variant {
     Hostile,
     /// Buyers come through a function URL, over HTTP/1.1, each on a new TLS connection.
     Url,
-    /// A worker dies at the peak.
+    /// The busiest worker dies at the peak.
     WorkerDies,
-    /// A worker freezes at the peak, until the sale is over.
+    /// The busiest worker freezes at the peak, until the sale is over.
     WorkerFreezes,
     /// The partition's owner dies at the peak.
     OwnerDies,

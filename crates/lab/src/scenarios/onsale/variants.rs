@@ -1,6 +1,6 @@
 //! What the variants do before a sale, and at its peak.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use model::Role;
 use serde_json::{Value, json};
 
@@ -82,7 +82,10 @@ impl Sale<'_> {
 
     async fn inject_faults(&self, start: Start) -> Result<Option<u64>> {
         let lab = self.lab;
-        let (mut workers, mut faults) = (lab.cluster.names(&[Role::Worker])?, Vec::new());
+        let (mut workers, mut faults) = (Vec::new(), Vec::new());
+        if self.has(Variant::WorkerDies) || self.has(Variant::WorkerFreezes) {
+            workers = workers_busiest_last(lab).await?;
+        }
         if self.has(Variant::WorkerDies) {
             faults.extend(workers.pop().map(Fault::Kill));
         }
@@ -114,6 +117,21 @@ impl Sale<'_> {
         self.report("provisioning_s", waited_s());
         Ok(())
     }
+}
+
+/// A fault goes to the busiest worker, because one that has no buyers would test nothing.
+async fn workers_busiest_last(lab: &Lab) -> Result<Vec<String>> {
+    let hosts =
+        lab.cluster.partitions().await?.swap_remove(0).live.context("the partition has no owner")?.hosts;
+    let mut workers = lab.cluster.with_role(Role::Worker)?;
+    workers.sort_by_cached_key(|worker| {
+        hosts
+            .iter()
+            .filter(|host| worker.hosts().contains(&host.host.0))
+            .map(|host| host.running)
+            .sum::<u32>()
+    });
+    Ok(workers.into_iter().map(|worker| worker.name).collect())
 }
 
 /// Ten tenants each have a burst of long runs, which leaves their sandboxes behind.
