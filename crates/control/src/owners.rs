@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use lease::message::{Answer, PartitionStatus, Query, Ticket};
+use lease::message::{Answer, PartitionStatus, Query, TemplateState, Ticket};
 use model::{Figures, PartitionId, PlacementId, Revision, Role, TenantId, Topology, VersionId};
 use tokio::sync::broadcast;
 use tokio::time::timeout;
@@ -22,6 +22,7 @@ pub struct Owners {
     queries: broadcast::Sender<Query>,
     statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
     counts: broadcast::Sender<(VersionId, u32)>,
+    templates: broadcast::Sender<(VersionId, TemplateState)>,
     figures: broadcast::Sender<(Ticket, Arc<Figures>)>,
     applied: broadcast::Sender<(PartitionId, TenantId, Revision)>,
 }
@@ -32,6 +33,7 @@ impl Owners {
             queries: broadcast::Sender::new(4096),
             statuses: broadcast::Sender::new(256),
             counts: broadcast::Sender::new(4096),
+            templates: broadcast::Sender::new(4096),
             figures: broadcast::Sender::new(4096),
             applied: broadcast::Sender::new(4096),
         };
@@ -74,17 +76,31 @@ impl Owners {
 
     /// How many of a version's sandboxes are initialized. With no owner to say, none count.
     pub async fn initialized(&self, partition: PartitionId, version: VersionId) -> u32 {
-        let mut counts = self.counts.subscribe();
-        _ = self.queries.send(Query::Initialized { partition, version });
+        self.ask_about(version, Query::Initialized { partition, version }, &self.counts).await.unwrap_or(0)
+    }
+
+    /// The best state of any of a version's templates, unless no owner answers in time.
+    pub async fn template(&self, partition: PartitionId, version: VersionId) -> Option<TemplateState> {
+        self.ask_about(version, Query::Template { partition, version }, &self.templates).await
+    }
+
+    async fn ask_about<T: Clone>(
+        &self,
+        version: VersionId,
+        query: Query,
+        answers: &broadcast::Sender<(VersionId, T)>,
+    ) -> Option<T> {
+        let mut answers = answers.subscribe();
+        _ = self.queries.send(query);
         let ours = async {
             loop {
-                match counts.recv().await {
-                    Ok((counted, sandboxes)) if counted == version => return sandboxes,
+                match answers.recv().await {
+                    Ok((about, answer)) if about == version => return answer,
                     _ => {}
                 }
             }
         };
-        timeout(STATUS_WITHIN, ours).await.unwrap_or(0)
+        timeout(STATUS_WITHIN, ours).await.ok()
     }
 
     /// The owner's figures for a tenant, or another node's while there is no owner.
@@ -134,7 +150,7 @@ impl Owners {
                         _ = self.applied.send((partition, tenant, revision));
                     }
                     Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
-                    Ok(Answer::Template { .. }) => {}
+                    Ok(Answer::Template { version, state }) => _ = self.templates.send((version, state)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::Figures(ticket, figures)) => _ = self.figures.send((ticket, figures)),
                     Err(_closed) => return,

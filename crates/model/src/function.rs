@@ -107,6 +107,9 @@ pub struct Version {
     /// The SnapStart setting itself (`ApplyOn` is `PublishedVersions`). Only the control plane reads it.
     #[serde(default)]
     pub snap_start_on_publish: bool,
+    /// Changes after a version is published. Only the control plane reads it.
+    #[serde(default)]
+    pub state: VersionState,
     pub environment: BTreeMap<String, Secret>,
     pub role: String,
     pub description: String,
@@ -127,6 +130,19 @@ impl Version {
     pub fn compiled_from(&self, upload: Code) -> Option<&Compiled> {
         self.compiled.iter().find(|compiled| compiled.is_of(upload, self.runtime))
     }
+}
+
+/// What the API reports of a version. Only one with SnapStart is ever anything but active, and all can be invoked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum VersionState {
+    #[default]
+    Active,
+    /// No template is known to have been built yet.
+    Pending { until_unix_ms: u64 },
+    /// Its sandboxes start the ordinary way, for this reason.
+    FellBack(String),
+    /// Its init has never been seen to succeed, and failed with this error.
+    InitFailed(String),
 }
 
 /// The result of compiling an uploaded zip's sources for a runtime.

@@ -7,8 +7,8 @@ use model::{Code, Layers, Runtime, Secret, Version, limits};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
-use super::layers;
 use super::upload::Zip;
+use super::{layers, state};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{in_range, no_longer_than};
@@ -213,7 +213,7 @@ fn check_variables(variables: &BTreeMap<String, Secret>) -> Result<()> {
     Ok(())
 }
 
-/// Lambda's FunctionConfiguration. A change is complete when it is acknowledged, so there is one state.
+/// Lambda's FunctionConfiguration. A change is complete when it is acknowledged, so no update is ever in progress.
 pub fn describe(version: &Version, arn: String) -> Value {
     let mut described = json!({
         "FunctionName": version.function_name,
@@ -229,17 +229,13 @@ pub fn describe(version: &Version, arn: String) -> Value {
         "Timeout": version.timeout_s,
         "MemorySize": version.memory_mb,
         "EphemeralStorage": { "Size": version.tmp_mb },
-        "State": "Active",
         "LastUpdateStatus": "Successful",
         "PackageType": "Zip",
         "Architectures": [ARCHITECTURE],
         "TracingConfig": { "Mode": "PassThrough" },
-        "SnapStart": {
-            "ApplyOn": if version.snap_start_on_publish { "PublishedVersions" } else { "None" },
-            "OptimizationStatus": if version.snap_start { "On" } else { "Off" },
-        },
         "LoggingConfig": { "LogFormat": "Text", "LogGroup": log_group(&version.function_name) },
     });
+    state::describe(version, &mut described);
     if !version.handler.is_empty() {
         described["Handler"] = json!(version.handler);
     }

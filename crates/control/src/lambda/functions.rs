@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::{get, put};
-use model::{Account, Function, FunctionId, Qualifier, Version, VersionId, limits};
+use model::{Account, Function, FunctionId, Qualifier, Version, VersionId, VersionState, limits};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
@@ -13,7 +13,7 @@ use wire::unix_ms;
 use super::configuration::{Settings, Unsupported, describe};
 use super::named::Named;
 use super::upload::{self, Source};
-use super::{Created, Reply, check_revision_id, created, new_revision_id, tags, versions};
+use super::{Created, Reply, check_revision_id, created, new_revision_id, state, tags, versions};
 use crate::Routes;
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
@@ -81,7 +81,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
 }
 
 async fn read(named: Named) -> Reply {
-    let function = named.read().await?;
+    let function = read_with_state(&named).await?;
     let configuration = describe(named.version_in(&function)?, named.arn());
     let mut answer = json!({ "Configuration": configuration, "Code": { "RepositoryType": "Lanternfish" } });
     if !function.tags.is_empty() {
@@ -94,7 +94,11 @@ async fn read(named: Named) -> Reply {
 }
 
 async fn read_configuration(named: Named) -> Reply {
-    Ok(Json(describe(named.version_in(&*named.read().await?)?, named.arn())))
+    Ok(Json(describe(named.version_in(&*read_with_state(&named).await?)?, named.arn())))
+}
+
+async fn read_with_state(named: &Named) -> Result<Arc<Function>> {
+    named.read_refreshed(|function| Ok(vec![named.version_in(function)?])).await
 }
 
 /// Terraform asks this of every function.
@@ -115,6 +119,9 @@ async fn list(caller: Caller, Query(listing): Query<Listing>, Query(paging): Que
         Some(_) => return Err(Error::malformed("functionVersion", "be ALL")),
     };
     let account = caller.account().await?;
+    let is_pending = |version: &&Arc<Version>| all && matches!(version.state, VersionState::Pending { .. });
+    let pending: Vec<_> = account.versions().filter(is_pending).collect();
+    let account = state::refresh(&caller, &account, pending).await?;
     let each = if all { usize::MAX } else { 1 };
     let versions = account.functions.values().flat_map(|function| function.versions().take(each));
     let describe = |version: &Arc<Version>| {

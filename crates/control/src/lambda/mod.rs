@@ -8,6 +8,7 @@ mod functions;
 mod layers;
 mod named;
 mod provisioned;
+mod state;
 mod tags;
 mod upload;
 mod urls;

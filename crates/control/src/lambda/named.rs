@@ -38,7 +38,21 @@ impl Named {
     }
 
     pub async fn read(&self) -> Result<Arc<Function>> {
-        self.caller.account().await?.functions.get(&self.name).cloned().ok_or_else(|| self.not_found())
+        self.found_in(&*self.caller.account().await?)
+    }
+
+    /// As [`Self::read`], after the state of the versions that `choose` picks has been brought up to date.
+    pub async fn read_refreshed(
+        &self,
+        choose: impl Fn(&Function) -> Result<Vec<&Arc<Version>>>,
+    ) -> Result<Arc<Function>> {
+        let account = self.caller.account().await?;
+        let function = self.found_in(&account)?;
+        self.found_in(&*super::state::refresh(&self.caller, &account, choose(&function)?).await?)
+    }
+
+    fn found_in(&self, account: &Account) -> Result<Arc<Function>> {
+        account.functions.get(&self.name).cloned().ok_or_else(|| self.not_found())
     }
 
     /// See [`Caller::edit`].

@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::configuration::{describe, sha256};
 use super::named::Named;
-use super::{Created, Reply, check_revision_id, created, new_revision_id};
+use super::{Created, Reply, check_revision_id, created, new_revision_id, state};
 use crate::Routes;
 use crate::error::{Error, Result, within_quota};
 use crate::request::{Body, Paging, Query, no_longer_than};
@@ -50,9 +50,11 @@ pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc
     let latest =
         Version { snap_start: function.latest.snap_start_on_publish, ..Version::clone(&function.latest) };
     if let Some(newest) = function.published.get(&function.last_published) {
-        let Version { id, number, revision_id, modified_unix_ms, compiled, .. } = Version::clone(newest);
+        let Version { id, number, revision_id, modified_unix_ms, compiled, state, .. } =
+            Version::clone(newest);
         // It may also have been changed and changed back, which leaves only these fields different.
-        let renamed = Version { id, number, revision_id, modified_unix_ms, compiled, ..latest.clone() };
+        let renamed =
+            Version { id, number, revision_id, modified_unix_ms, compiled, state, ..latest.clone() };
         if latest.modified_unix_ms == modified_unix_ms || renamed == **newest {
             return Ok(newest.clone());
         }
@@ -62,6 +64,7 @@ pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc
         id: VersionId(rand::random()),
         number: VersionNumber::Published(function.last_published),
         revision_id: new_revision_id(),
+        state: state::initial(&latest),
         description: no_longer_than("description", description.unwrap_or(&latest.description), 256)?,
         ..latest
     });
@@ -88,7 +91,7 @@ pub fn delete(function: &mut Function, number: VersionNumber) -> Result<()> {
 }
 
 async fn list(named: Named, Query(paging): Query<Paging>) -> Reply {
-    let function = named.read().await?;
+    let function = named.read_refreshed(|function| Ok(function.published.values().rev().collect())).await?;
     let versions = function.versions().map(|version| (marker(version), version));
     paging.page("Versions", versions, |version| describe(version, named.arn_of(version.number))).map(Json)
 }

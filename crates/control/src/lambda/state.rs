@@ -1,0 +1,144 @@
+//! The `State` of a SnapStart version, which follows its template.
+//!
+//! Only the partition's owner knows about templates, and it forgets them when they are evicted or it is replaced.
+//! So a read asks the owner, saves any news in the version's record, and reports what is saved. That way all
+//! control nodes agree, and a version that has been `Active` stays so.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lease::message::TemplateState;
+use model::{Account, Version, VersionNumber, VersionState};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+use wire::unix_ms;
+
+use crate::caller::Caller;
+use crate::error::Result;
+
+/// A version works without a template, so it becomes `Active` after this even if no worker has built one.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(60);
+/// A read that can't save its news in this time reports the older state.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many versions one listing asks about. Their news must fit in one transaction.
+const MAX_REFRESHED: usize = 32;
+const MAX_REASON_BYTES: usize = 512;
+
+/// The state of a version that is being published.
+pub fn initial(version: &Version) -> VersionState {
+    match version.snap_start {
+        true => VersionState::Pending { until_unix_ms: unix_ms() + PENDING_TIMEOUT.as_millis() as u64 },
+        false => VersionState::Active,
+    }
+}
+
+/// Asks the owner about some of the account's versions, and returns the account with what was learned.
+pub async fn refresh(
+    caller: &Caller,
+    account: &Arc<Account>,
+    versions: Vec<&Arc<Version>>,
+) -> Result<Arc<Account>> {
+    let asked: Vec<_> =
+        versions.into_iter().filter(|it| it.snap_start).take(MAX_REFRESHED).cloned().collect();
+    let answers =
+        join_all(asked.iter().map(|it| caller.control.owners.template(account.home(), it.id))).await;
+    let mut news: Vec<_> = asked.into_iter().zip(answers).collect();
+    news.retain(|(version, template)| next_state(&version.state, template.as_ref()).is_some());
+    if news.is_empty() {
+        return Ok(account.clone());
+    }
+    let edit = |account: &mut Account| {
+        for (asked, template) in &news {
+            if let Some(version) = find_mut(account, asked)
+                && let Some(state) = next_state(&version.state, template.as_ref())
+            {
+                version.state = state;
+            }
+        }
+        Ok(())
+    };
+    // The data plane does not read the state, so there is no need to wait for the owner's confirmation.
+    match timeout(SAVE_TIMEOUT, caller.save(&[], edit)).await {
+        Ok(Ok(_)) => caller.account().await,
+        _ => Ok(account.clone()),
+    }
+}
+
+/// Adds the fields of Lambda's FunctionConfiguration that tell the state.
+pub fn describe(version: &Version, described: &mut Value) {
+    let (state, code, reason) = match &version.state {
+        VersionState::Pending { until_unix_ms } if unix_ms() < *until_unix_ms => {
+            ("Pending", Some("Creating"), Some("The SnapStart template is being built.".to_owned()))
+        }
+        VersionState::Pending { .. } | VersionState::Active => ("Active", None, None),
+        VersionState::FellBack(reason) => {
+            ("Active", None, Some(format!("SnapStart fell back to ordinary starts: {reason}")))
+        }
+        VersionState::InitFailed(error) => {
+            ("Failed", Some("FunctionError"), Some(format!("The function's init failed: {error}")))
+        }
+    };
+    let has_failed = matches!(version.state, VersionState::FellBack(_) | VersionState::InitFailed(_));
+    described["State"] = json!(state);
+    code.into_iter().for_each(|code| described["StateReasonCode"] = json!(code));
+    reason.into_iter().for_each(|reason| described["StateReason"] = json!(reason));
+    described["SnapStart"] = json!({
+        "ApplyOn": if version.snap_start_on_publish { "PublishedVersions" } else { "None" },
+        "OptimizationStatus": if version.snap_start && !has_failed { "On" } else { "Off" },
+    });
+}
+
+/// `template` is the owner's answer, if it gave one. Returns `None` if the state stays. A new reason alone is no
+/// change, because it is the tenant's text and may differ at every try.
+fn next_state(state: &VersionState, template: Option<&TemplateState>) -> Option<VersionState> {
+    let has_been_active = matches!(state, VersionState::Active | VersionState::FellBack(_));
+    let next = match (template, state) {
+        (Some(TemplateState::Ready), _) => VersionState::Active,
+        (Some(TemplateState::Failed(failure)), _) => {
+            let reason = &failure.reason[..failure.reason.floor_char_boundary(MAX_REASON_BYTES)];
+            match (failure.is_init_error, has_been_active) {
+                (true, false) => VersionState::InitFailed(reason.to_owned()),
+                (true, true) => VersionState::FellBack(format!("the template's init failed: {reason}")),
+                (false, _) => VersionState::FellBack(reason.to_owned()),
+            }
+        }
+        (_, VersionState::Pending { until_unix_ms }) if unix_ms() >= *until_unix_ms => VersionState::Active,
+        _ => return None,
+    };
+    (std::mem::discriminant(&next) != std::mem::discriminant(state)).then_some(next)
+}
+
+/// The account's copy of a published version, unless that has been deleted meanwhile.
+fn find_mut<'a>(account: &'a mut Account, version: &Version) -> Option<&'a mut Version> {
+    let VersionNumber::Published(number) = version.number else { return None };
+    let function = Arc::make_mut(account.functions.get_mut(&version.function_name)?);
+    function.published.get_mut(&number).filter(|found| found.id == version.id).map(Arc::make_mut)
+}
+
+#[cfg(test)]
+mod tests {
+    use lease::message::TemplateFailure;
+
+    use super::*;
+
+    #[test]
+    fn a_version_with_no_template_in_sight_is_pending_only_for_a_time() {
+        for template in [None, Some(&TemplateState::Absent), Some(&TemplateState::Building)] {
+            assert_eq!(next_state(&VersionState::Pending { until_unix_ms: u64::MAX }, template), None);
+            let overdue = VersionState::Pending { until_unix_ms: 0 };
+            assert_eq!(next_state(&overdue, template), Some(VersionState::Active));
+        }
+    }
+
+    #[test]
+    fn a_version_that_has_been_active_never_becomes_failed() {
+        let failed = TemplateState::Failed(TemplateFailure::new(true, "the database is down"));
+
+        let next = next_state(&VersionState::Active, Some(&failed)).unwrap();
+
+        assert!(matches!(next, VersionState::FellBack(_)));
+        assert_eq!(next_state(&next, Some(&failed)), None);
+        assert_eq!(next_state(&next, Some(&TemplateState::Ready)), Some(VersionState::Active));
+    }
+}
