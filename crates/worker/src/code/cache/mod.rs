@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::future::{FutureExt, LocalBoxFuture, Shared};
 use model::{Code, TenantId, Version};
 use package::ChunkSender;
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use store::parcel::Parcel;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -23,7 +24,7 @@ pub use self::name::Name;
 use super::PORTERS;
 use super::loading::LoadingRoom;
 
-const MOST_UNPACKERS: usize = 4;
+const MAX_UNPACKERS: usize = 4;
 
 pub struct Cache<S> {
     source: S,
@@ -105,6 +106,8 @@ type Load = Shared<LocalBoxFuture<'static, Result<Rc<Unpacked>, Rc<anyhow::Error
 impl<S: Source> Cache<S> {
     pub fn open(root: PathBuf, limit_bytes: u64, cores: usize, source: S) -> Result<Rc<Self>> {
         fs::create_dir_all(&root)?;
+        // Other file systems lack the flag, and don't need it.
+        _ = spread_subfolders(&root);
         let mut entries = HashMap::new();
         for file in fs::read_dir(&root)? {
             let file = file?;
@@ -121,7 +124,7 @@ impl<S: Source> Cache<S> {
             root,
             limit_bytes,
             // A machine's workers all unpack a sale's code at once, and must not take every core to do it.
-            unpackers: (cores / 2).min(MOST_UNPACKERS),
+            unpackers: cores.div_ceil(2).min(MAX_UNPACKERS),
             used_bytes: entries.values().map(|entry| entry.bytes).sum::<u64>().into(),
             entries: entries.into(),
             leaving: RefCell::default(),
@@ -174,6 +177,13 @@ impl<S: Source> Cache<S> {
     fn change(&self, name: Name, change: impl FnOnce(&mut Entry)) {
         change(self.entries.borrow_mut().get_mut(&name).expect("an entry is not evicted while it loads"));
     }
+}
+
+/// Has ext4 put each zip's files in a block group of their own, as `chattr +T` does. Otherwise all unpacking on the
+/// machine competes for one group's inodes, and without a journal, ext4 searches past every recently freed one.
+fn spread_subfolders(folder: &Path) -> std::io::Result<()> {
+    let folder = File::open(folder)?;
+    Ok(ioctl_setflags(&folder, ioctl_getflags(&folder)? | IFlags::TOPDIR)?)
 }
 
 fn remove_later(path: PathBuf) {
