@@ -66,15 +66,21 @@ def cluster(module_cluster, tmp_path_factory):
             )
 
 
-@pytest.fixture(scope="module")
-def function(cluster):
-    return caller_in(cluster)
+@pytest.fixture(scope="module", params=[False, True], ids=["ordinary", "clone"])
+def function(cluster, request):
+    return caller_in(cluster, snap_start=request.param)
 
 
-def caller_in(cluster):
+def caller_in(cluster, snap_start=False):
     tenant = cluster.new_tenant()
-    tenant.deploy(code=CALLER, Timeout=100)
-    return lambda do, *arguments: tenant.invoke(event={"do": do, "with": arguments}).result
+    (tenant.deploy_with_snap_start if snap_start else tenant.deploy)(code=CALLER, Timeout=100)
+    version = "1" if snap_start else "$LATEST"
+
+    def call(do, *arguments):
+        return tenant.invoke(event={"do": do, "with": arguments}, Qualifier=version).result
+
+    assert call("initialization_type") == ("snap-start" if snap_start else "on-demand")
+    return call
 
 
 @pytest.mark.parametrize("client", ["fetch", "curl"])
@@ -120,7 +126,7 @@ def test_metadata_private_ranges_and_the_machine_are_refused(host, function):
     ],
 )
 def test_whatever_a_route_delivers_to_the_machine_is_refused(route, host, function):
-    run("ip", "route", "add", *route.split(), "dev", "lo")
+    run("ip", "route", "replace", *route.split(), "dev", "lo")
     assert function("connect", host, 80) == "EACCES"
 
 
@@ -150,8 +156,8 @@ def test_loopback_is_the_sandboxs_own(host, function):
     assert function("connect", host, 80) == "ECONNREFUSED"
 
 
-def test_a_tenants_sandboxes_together_get_half_of_the_source_ports_and_no_more(cluster, function):
-    greedy = caller_in(cluster)
+def test_a_tenants_sandboxes_together_get_half_of_the_source_ports_and_no_more(cluster):
+    greedy, function = caller_in(cluster), caller_in(cluster)
 
     taken = at_once(4, lambda _: greedy("use_ports", PUBLIC, 81, PORTS))
 

@@ -17,12 +17,18 @@ CODE = zip_of({name: (SOURCES / name).read_bytes() for name in ("index.py", "boo
 class Function:
     """The hostile code, deployed. A mark in its environment lets its processes be found from outside."""
 
-    def __init__(self, tenant, **settings):
+    def __init__(self, tenant, snap_start=False, **settings):
         self.tenant, self.name = tenant, uuid.uuid4().hex
-        tenant.deploy(self.name, code=CODE, Environment={"Variables": {"MARK": self.name}}, **settings)
+        self.qualifier, self.kind = ("1", "snap-start") if snap_start else ("$LATEST", "on-demand")
+        deploy = tenant.deploy_with_snap_start if snap_start else tenant.deploy
+        deploy(self.name, code=CODE, Environment={"Variables": {"MARK": self.name}}, **settings)
 
     def attack(self, attack, *arguments):
-        return self.tenant.invoke(self.name, {"attack": attack, "arguments": arguments}, LogType="Tail")
+        event = {"attack": attack, "arguments": arguments}
+        answer = self.tenant.invoke(self.name, event, Qualifier=self.qualifier, LogType="Tail")
+        # A test of clones would prove nothing if the function had fallen back to ordinary starts.
+        assert "sandbox" not in answer.payload or answer.payload["sandbox"].startswith(self.kind)
+        return answer
 
     def got(self, *attack):
         result = self.attack(*attack).result
@@ -30,9 +36,19 @@ class Function:
         return result["got"]
 
     def pids(self):
+        """The processes of its sandboxes."""
+        return self._find_processes(with_capabilities=False)
+
+    def templates(self):
+        return self._find_processes(with_capabilities=True)
+
+    def _find_processes(self, with_capabilities):
         def is_ours(process):
             try:
-                return f"MARK={self.name}".encode() in (process / "environ").read_bytes()
+                if f"MARK={self.name}".encode() not in (process / "environ").read_bytes():
+                    return False
+                has_capabilities = b"CapPrm:\t0000000000000000" not in (process / "status").read_bytes()
+                return has_capabilities == with_capabilities
             except OSError:
                 return False
 

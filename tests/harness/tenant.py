@@ -14,7 +14,7 @@ from botocore.credentials import Credentials
 
 from .code import sample_code
 from .service_model import check_response
-from .support import run
+from .support import eventually, run
 
 ROLE = "arn:aws:iam::123456789012:role/test"
 # The function that `Tenant.deploy` makes unless told otherwise: as boto3 names it, and its path for invokes.
@@ -97,6 +97,14 @@ class Tenant(Caller):
         code = sample_code(runtime) if code is None else code
         return self.client.create_function(
             FunctionName=name, Runtime=runtime, Code={"ZipFile": code}, **settings
+        )
+
+    def deploy_with_snap_start(self, name="sample", **settings):
+        """Also publishes version 1, and waits until a worker has built its template or has failed to."""
+        self.deploy(name, SnapStart={"ApplyOn": "PublishedVersions"}, Publish=True, **settings)
+        version = {"FunctionName": name, "Qualifier": "1"}
+        eventually(
+            lambda: self.client.get_function_configuration(**version)["State"] != "Pending", within=120
         )
 
     def invoke(self, name="sample", event=None, **options):

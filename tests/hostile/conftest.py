@@ -3,6 +3,8 @@
 Each test shows that its attack was made: by making it from outside too, where it works, or by what it used up
 or printed before it was stopped. The attacks on the network are in ../test_network.py.
 
+Every test runs twice: in ordinary sandboxes, and in clones of a template.
+
 All the files are one `xdist_group`, because several attacks want the same core to themselves.
 """
 
@@ -28,9 +30,14 @@ def cluster(module_cluster):
         )
 
 
+@pytest.fixture(scope="module", params=[False, True], ids=["ordinary", "clone"])
+def snap_start(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def neighbour(cluster):
-    function, secret = Function(cluster.new_tenant()), uuid.uuid4().hex
+def neighbour(cluster, snap_start):
+    function, secret = Function(cluster.new_tenant(), snap_start), uuid.uuid4().hex
     first = function.attack("hold", secret).result
     neighbour = SimpleNamespace(**first["got"], secret=secret, pid=function.pid_with("secret"))
     neighbour.function, neighbour.sandboxes, neighbour.answers, neighbour.done = function, set(), 0, False
@@ -68,11 +75,12 @@ def the_neighbour_keeps_answering(neighbour):
 
 
 @pytest.fixture(scope="module")
-def intruder(cluster):
+def intruder(cluster, snap_start):
     """For attacks that leave the sandbox as it was."""
-    return Function(cluster.new_tenant())
+    return Function(cluster.new_tenant(), snap_start)
 
 
 @pytest.fixture
-def fresh(intruder):
-    return lambda **settings: Function(intruder.tenant, **settings)
+def fresh(intruder, snap_start):
+    """A custom runtime can't have SnapStart."""
+    return lambda **settings: Function(intruder.tenant, snap_start and "runtime" not in settings, **settings)

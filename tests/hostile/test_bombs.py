@@ -41,8 +41,8 @@ def test_a_memory_bomb_kills_only_itself(kind, fresh):
     assert answer.error["errorType"] == "Runtime.OutOfMemory" and "hoarding" in printed(answer)
 
 
-def test_a_log_flood_is_cut_short_and_its_tenant_told(cluster):
-    function = Function(cluster.new_tenant(), Timeout=120)
+def test_a_log_flood_is_cut_short_and_its_tenant_told(cluster, snap_start):
+    function = Function(cluster.new_tenant(), snap_start, Timeout=120)
     written = function.got("flood_log", 1)
     logs = eventually(
         lambda: "dropped" in (text := function.tenant.cli("logs", function.name).stdout) and text
@@ -55,8 +55,8 @@ def test_a_cpu_bomb_is_held_to_one_core(fresh):
     assert max(cores) > 0 and cores[-1] <= 1.2
 
 
-def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster):
-    modest, greedy = Function(cluster.new_tenant()), Function(cluster.new_tenant())
+def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster, snap_start):
+    modest, greedy = (Function(cluster.new_tenant(), snap_start) for _ in range(2))
     contenders, core = [modest] + [greedy] * 6, max(os.sched_getaffinity(0))
 
     def contest():

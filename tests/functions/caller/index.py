@@ -23,6 +23,10 @@ def handler(event, context):
         return errno.errorcode.get(error.errno, str(error))
 
 
+def initialization_type():
+    return os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"]
+
+
 def fetch(url):
     return urllib.request.urlopen(url, timeout=20).read().decode()
 

@@ -20,20 +20,26 @@ import time
 import uuid
 from pathlib import Path
 
-SANDBOX = uuid.uuid4().hex
 libc = ctypes.CDLL(None, use_errno=True)
 kept = []
 
 
 def handler(event, context):
+    sandbox = context and f"{os.environ['AWS_LAMBDA_INITIALIZATION_TYPE']} {context.log_stream_name}"
     try:
-        return {"sandbox": SANDBOX, "got": globals()[event["attack"]](*event["arguments"])}
+        return {"sandbox": sandbox, "got": globals()[event["attack"]](*event["arguments"])}
     except OSError as error:
-        return {"sandbox": SANDBOX, "error": errno.errorcode[error.errno]}
+        return {"sandbox": sandbox, "error": errno.errorcode[error.errno]}
 
 
 def nap(seconds):
     time.sleep(seconds)
+
+
+def wait_for_removal(path):
+    Path(path).touch()
+    while os.path.exists(path):
+        time.sleep(0.02)
 
 
 def nothing():
@@ -53,6 +59,10 @@ def write(path):
 
 def listing(path):
     return sorted(os.listdir(path))
+
+
+def processes():
+    return os.getpid(), [int(name) for name in os.listdir("/proc") if name.isdigit()]
 
 
 def find(root, name):
@@ -77,6 +87,13 @@ def read_memory(pid, address):
 
 def send_signal(pid, number):
     os.kill(pid, number)
+
+
+def kill_all_that_it_can():
+    """Every process that it may signal, and then its process group."""
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(-1, signal.SIGKILL)
+    os.kill(0, signal.SIGKILL)
 
 
 def signal_init(number):
@@ -128,6 +145,21 @@ def inheritance():
 
 def system_call(number, *arguments):
     return checked(libc.syscall(*map(ctypes.c_long, (number, *arguments, 0, 0, 0, 0, 0, 0))))
+
+
+def enter_own_namespaces():
+    errors = []
+    for kind, flag in (("pid", 0x20000000), ("mnt", 0x20000), ("net", 0x40000000)):
+        with open(f"/proc/self/ns/{kind}") as namespace:
+            errors.append(libc.setns(namespace.fileno(), flag) and errno.errorcode[ctypes.get_errno()])
+    return errors
+
+
+def regain_capabilities():
+    sys_admin = 1 << 21
+    checked(
+        libc.capset(struct.pack("Ii", 0x20080522, 0), struct.pack("6I", sys_admin, sys_admin, 0, 0, 0, 0))
+    )
 
 
 def merge_pages():

@@ -1,10 +1,12 @@
 //! A template and its clones, as one unit. It lives until the template and all of the clones have been dropped.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::cgroup::OwnedCgroup;
@@ -43,29 +45,43 @@ pub(super) struct Family {
     memory_bytes: u64,
     clones: AtomicU64,
     /// For how many clones the limits of the template and its helpers have room.
-    room_for_clones: Mutex<u64>,
+    room_for_clones: AtomicU64,
+    raising: Mutex<()>,
 }
 
 impl Family {
     pub fn new(init: Arc<Init>, cgroups: Cgroups, memory_mb: u32) -> Arc<Self> {
         let memory_bytes = u64::from(memory_mb) << 20;
-        Arc::new(Self { init, cgroups, memory_bytes, clones: 0.into(), room_for_clones: 0.into() })
+        Arc::new(Self {
+            init,
+            cgroups,
+            memory_bytes,
+            clones: 0.into(),
+            room_for_clones: 0.into(),
+            raising: Mutex::default(),
+        })
     }
 
     /// Makes a cgroup for one more clone. It blocks.
     pub fn add_cgroup(&self) -> anyhow::Result<Arc<OwnedCgroup>> {
-        let mut room = self.room_for_clones.lock().expect("no builder panics");
-        let clones = self.clones.load(Relaxed);
-        if clones > *room {
-            let wanted = clones.next_power_of_two().max(4);
-            self.cgroups.helpers.raise_memory_limit(self.template_limit(wanted))?;
-            self.cgroups.template.raise_memory_limit(self.template_limit(wanted))?;
-            *room = wanted;
-        }
-        drop(room);
         let cgroup = self.cgroups.family.add_sandbox()?;
         cgroup.limit_memory(self.memory_bytes)?;
         Ok(cgroup)
+    }
+
+    /// Raises the limits of the template and its helpers, if they do not yet allow for all of the clones.
+    pub async fn make_room(&self) -> anyhow::Result<()> {
+        let _one_at_a_time = self.raising.lock().await;
+        let clones = self.clones.load(Relaxed);
+        if clones > self.room_for_clones.load(Relaxed) {
+            let room = clones.next_power_of_two().max(4);
+            let limit = self.template_limit(room);
+            let cgroups = [self.cgroups.helpers.clone(), self.cgroups.template.clone()];
+            spawn_blocking(move || cgroups.iter().try_for_each(|cgroup| cgroup.raise_memory_limit(limit)))
+                .await??;
+            self.room_for_clones.store(room, Relaxed);
+        }
+        Ok(())
     }
 
     /// Kills the template's processes, and leaves the clones alone.
@@ -85,7 +101,7 @@ impl Family {
     /// A clone can leave memory behind by handing a descriptor to the template or a sibling. No live sandbox's limit
     /// covers that memory, so the family as a whole is held to the sum of its limits. It blocks.
     fn enforce_memory_limit(&self) {
-        let room = *self.room_for_clones.lock().expect("no builder panics");
+        let room = self.room_for_clones.load(Relaxed);
         let limit = 2 * self.template_limit(room) + self.clones.load(Relaxed) * self.memory_bytes;
         match self.cgroups.family.shrink_to(limit) {
             Ok(true) => {}
@@ -120,7 +136,7 @@ impl Drop for Membership {
                 init.ended().await;
             }
             family.clones.fetch_sub(1, Relaxed);
-            tokio::task::spawn_blocking(move || family.enforce_memory_limit());
+            spawn_blocking(move || family.enforce_memory_limit());
         });
     }
 }

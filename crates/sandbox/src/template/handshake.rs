@@ -3,6 +3,7 @@
 //! The other part is [the clone's init](crate::helper). The template can stop or kill that process, so every
 //! timeout is enforced here.
 
+use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream as BlockingStream;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::family::{Family, Membership};
 use crate::cgroup::{Loan, OwnedCgroup};
 use crate::helper::FAILED_CHECK;
-use crate::machine::{Init, Machine, receipt};
+use crate::machine::{Init, receipt};
 use crate::output::Log;
 use crate::{inlet, message, sys};
 
@@ -25,6 +26,22 @@ const LOAN_TIMEOUT: Duration = Duration::from_secs(2);
 const RETURN_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a failed clone may take to die before its whole family is killed.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A new clone's cgroup, and the files by which it will join.
+pub(super) struct Destination {
+    pub cgroup: Arc<OwnedCgroup>,
+    loan: Loan,
+    files: Vec<File>,
+}
+
+impl Destination {
+    /// It blocks.
+    pub fn create(family: &Family) -> anyhow::Result<Self> {
+        let cgroup = family.add_cgroup()?;
+        let (loan, files) = cgroup.lend()?;
+        Ok(Self { cgroup, loan, files })
+    }
+}
 
 /// A clone that has passed every check. It waits for the name of its log stream.
 pub(super) struct Checked {
@@ -37,9 +54,9 @@ pub(super) struct Checked {
 
 /// This must be run to its end, or a hostile template could keep what it was lent.
 pub(super) async fn make_clone(
-    machine: &Machine,
     family: &Arc<Family>,
     spawner: &OwnedFd,
+    Destination { cgroup, loan, files }: Destination,
 ) -> anyhow::Result<Checked> {
     let (channel, far_channel) = UnixStream::pair()?;
     let far_channel = far_channel.into_std()?;
@@ -49,14 +66,10 @@ pub(super) async fn make_clone(
         .context("the template has ended")?;
     drop((far_channel, far_output));
 
-    let builder = family.clone();
-    let build = machine.build_cgroups(move || {
-        let cgroup = builder.add_cgroup()?;
-        Ok((cgroup.lend()?, cgroup))
-    });
-    let (((loan, files), cgroup), init) = tokio::try_join!(build, receipt(&channel))?;
+    let init = receipt(&channel).await?;
     let init = Arc::new(Init::new(init.context("the clone's init did not name itself")?)?);
     let membership = Membership::new(family.clone(), init.clone());
+    family.make_room().await?;
 
     let lent = message::send_bytes(&channel, &[0], &files.iter().map(AsFd::as_fd).collect::<Vec<_>>());
     drop(files);
@@ -65,8 +78,7 @@ pub(super) async fn make_clone(
         check(&channel, &init, &cgroup, &loan).await
     };
     if let Err(error) = checked.await {
-        drop((membership, channel));
-        clean_up(family, cgroup, &loan).await;
+        tokio::spawn(clean_up(family.clone(), cgroup, loan));
         return Err(error);
     }
     inlet::refuse_descriptors(&channel);
@@ -94,10 +106,10 @@ async fn check(
 }
 
 /// After a failure, the siblings are spared if killing the clone and the template brings back all that was lent.
-async fn clean_up(family: &Family, cgroup: Arc<OwnedCgroup>, loan: &Loan) {
+async fn clean_up(family: Arc<Family>, cgroup: Arc<OwnedCgroup>, loan: Loan) {
     family.kill_template();
     let until_empty = async {
-        until_returned(loan).await;
+        until_returned(&loan).await;
         loop {
             let cgroup = cgroup.clone();
             let emptied = move || cgroup.kill().and_then(|()| cgroup.holds_only(&[]));

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow};
 use family::Family;
 pub(crate) use family::{Cgroups, Membership};
+use handshake::Destination;
 use model::{Runtime, Version};
 use tokio::sync::Semaphore;
 
@@ -99,13 +100,17 @@ impl Machine {
 
 impl Template {
     /// Returns once the clone is ready for an invoke. Many may be under way, and dropping the future kills that clone.
-    /// After [`StartError::Platform`], an ordinary start may still succeed.
+    /// After [`StartError::Platform`], an ordinary start may still succeed. `on_init` is called before the template
+    /// is asked to fork, because from then on the tenant's code decides how long the start takes.
     pub async fn start_clone(
         &self,
         sink: OutputSink,
         on_init: impl FnOnce(Monitor),
     ) -> Result<Sandbox, StartError> {
         let began = crate::now();
+        let family = self.0.family.clone();
+        let destination = self.0.machine.build_cgroups(move || Destination::create(&family)).await?;
+        on_init(Monitor(destination.cgroup.clone()));
         let permit = self.0.handshakes.clone().acquire_owned().await.expect("it is never closed");
         if !self.is_usable() {
             return Err(anyhow!("the template has ended").into());
@@ -113,7 +118,7 @@ impl Template {
         let inner = self.0.clone();
         let handshake = tokio::task::spawn_local(async move {
             inner.process.borrow().ward().wake();
-            let checked = handshake::make_clone(&inner.machine, &inner.family, &inner.spawner).await;
+            let checked = handshake::make_clone(&inner.family, &inner.spawner, destination).await;
             if let Err(error) = &checked {
                 inner.retire(error);
             }
@@ -131,7 +136,6 @@ impl Template {
         let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, sink, ward)?;
         sandbox.set_membership(clone.membership);
-        on_init(sandbox.monitor());
         sandbox.await_init(self.0.compile_cache.clone()).await.map_err(StartError::Init)?;
         if version.snap_start {
             sandbox.set_restore_duration(crate::now() - began);

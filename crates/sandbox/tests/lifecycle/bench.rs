@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use model::{Ending, Invocation, Node, NodeConfig, Outcome, RequestId, Role, Runtime, Topology, Version};
+use model::{Ending, Invocation, Outcome, RequestId, Runtime, Version};
 use sandbox::{Folders, Machine, Output, OutputSink, Sandbox, StartError, Template, TemplateError};
 use serde_json::Value;
+
+use crate::config::config;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -128,28 +130,6 @@ impl Bench {
             ..Version::default()
         };
         (version, code)
-    }
-}
-
-pub fn config(dir: &Path) -> NodeConfig {
-    let address = "127.0.0.1:1".parse().unwrap();
-    let (name, machine) = ("worker".into(), "here".into());
-    let node = Node {
-        name,
-        role: Role::Worker,
-        machine,
-        address,
-        peer_address: None,
-        metrics: address,
-        hosts: vec![],
-    };
-    let topology = Topology { region: "local-1".into(), partitions: 1, nodes: vec![node.clone()] };
-    NodeConfig {
-        node,
-        data_dir: dir.into(),
-        credentials_dir: dir.into(),
-        topology,
-        settings: Default::default(),
     }
 }
 

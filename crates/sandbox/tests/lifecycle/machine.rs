@@ -9,7 +9,8 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use serde_json::json;
 
-use crate::bench::{Bench, config, error_type, eventually, invoke, result};
+use crate::bench::{Bench, error_type, eventually, invoke, result};
+use crate::config::config;
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![

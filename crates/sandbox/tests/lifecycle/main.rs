@@ -1,6 +1,7 @@
 //! Real sandboxes from start to end, without a cluster. The attacks on them are in `tests/hostile`.
 
 mod bench;
+mod config;
 mod hostile_templates;
 mod machine;
 mod node;

@@ -65,6 +65,18 @@ impl Real {
         })
     }
 
+    /// Tells the tenant why its starts are slow, if it has asked for `SnapStart`.
+    fn not_cloneable(&self, version: &Arc<Version>, reason: String) -> StartError {
+        if version.snap_start {
+            let text = format!(
+                "[lanternfish] This function can't be cloned safely: {reason}. Version {} starts without SnapStart.",
+                version.number
+            );
+            self.log_for(version)(Output::Line { request_id: None, text: &text });
+        }
+        StartError::NotCloneable(reason)
+    }
+
     fn log_for(&self, version: &Arc<Version>) -> Rc<dyn Fn(Output)> {
         let (logs, version) = (self.logs.clone(), version.clone());
         Rc::new(move |output| {
@@ -108,9 +120,8 @@ impl Backend for Real {
                 Ok(sandbox) => Ok(Process { sandbox, code }),
                 Err(sandbox::StartError::Platform(error)) if !template.is_usable() => {
                     tracing::info!("a template can make no more clones: {error:#}");
-                    Err(template
-                        .not_cloneable_reason()
-                        .map_or(StartError::TemplateLost, StartError::NotCloneable))
+                    let reason = template.not_cloneable_reason();
+                    Err(reason.map_or(StartError::TemplateLost, |reason| self.not_cloneable(version, reason)))
                 }
                 Err(error) => Err(start_error(error)),
             };
@@ -130,13 +141,13 @@ impl Backend for Real {
     ) -> Result<TemplateProcess, StartError> {
         match self.machine.build_template(version, code.folders(), self.log_for(version), on_init).await {
             Ok(template) => Ok(TemplateProcess { template, code }),
-            Err(TemplateError::NotCloneable(reason)) => Err(StartError::NotCloneable(reason)),
+            Err(TemplateError::NotCloneable(reason)) => Err(self.not_cloneable(version, reason)),
             Err(TemplateError::Start(error)) => Err(start_error(error)),
         }
     }
 
     fn cloned_runtimes(&self) -> Vec<Runtime> {
-        vec![Runtime::Python]
+        vec![Runtime::Python, Runtime::Node]
     }
 
     /// One core is left for warm invokes. A start also spends part of its time waiting for the kernel.

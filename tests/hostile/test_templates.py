@@ -1,0 +1,92 @@
+"""A clone can't reach its siblings or its template, and a template that cheats gains nothing.
+
+The sandbox crate's hostile_templates.rs checks how each cheat is caught.
+"""
+
+import os
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import eventually, zip_of
+from harness.hostile import SOURCES, from_outside
+
+pytestmark = pytest.mark.xdist_group("hostile")
+
+
+@pytest.fixture(scope="module")
+def snap_start():
+    return True
+
+
+def test_a_clone_cannot_reach_its_sibling_or_its_template(fresh):
+    function, secret = fresh(Timeout=120), uuid.uuid4().hex
+    held = function.got("hold", secret)
+    sibling, (template,) = function.pid_with("secret"), function.templates()
+
+    def names_of(pid):
+        """Its pid in each namespace that it is in."""
+        status = Path(f"/proc/{pid}/status").read_text()
+        return [int(name) for name in status.split("NSpid:")[1].splitlines()[0].split()]
+
+    with ThreadPoolExecutor() as background:
+        # This keeps the sibling busy, so that the attacks run in another clone.
+        busy = background.submit(function.attack, "wait_for_removal", "/tmp/busy")
+        marker = Path(f"/proc/{sibling}/root/tmp/busy")
+        eventually(marker.exists)
+        own_pid, listed = function.got("processes")
+        assert listed == [own_pid] and function.got("find", "/", "secret") == []
+        for victim in (sibling, template):
+            assert "got" in from_outside("send_signal", victim, 0)
+            for pid in set(names_of(victim)) - {own_pid}:
+                assert function.attack("send_signal", pid, 0).result["error"] == "ESRCH"
+                assert function.attack("read", f"/proc/{pid}/maps").result["error"] == "ENOENT"
+        assert function.attack("connect_tcp", held["port"]).result["error"] == "ECONNREFUSED"
+        assert function.attack("connect_unix", "\0" + secret).result["error"] == "ECONNREFUSED"
+        assert function.attack("kill_all_that_it_can").error["errorType"] == "Runtime.ExitError"
+
+        marker.unlink()
+        assert "got" in busy.result().result
+    assert function.templates() == [template]
+
+
+def test_a_clone_cannot_use_the_calls_that_its_template_may_make(intruder):
+    assert intruder.got("enter_own_namespaces") == ["EPERM"] * 3
+    assert intruder.attack("regain_capabilities").result["error"] == "EPERM"
+
+
+def test_a_template_holds_two_capabilities_and_is_frozen_while_idle(intruder):
+    intruder.got("nothing")
+    (template,) = intruder.templates()
+    status = dict(line.split(":\t", 1) for line in Path(f"/proc/{template}/status").read_text().splitlines())
+    sys_admin_and_chroot = 1 << 21 | 1 << 18
+    assert (int(status["CapPrm"], 16), int(status["CapBnd"], 16)) == (sys_admin_and_chroot, 0)
+    assert os.readlink(f"/proc/{template}/ns/user") != os.readlink("/proc/self/ns/user")
+
+    cgroup = Path(f"/proc/{template}/cgroup").read_text().split("0::/")[1].strip()
+    roots = [Path("/sys/fs/cgroup/unified"), Path("/sys/fs/cgroup")]
+    events = next(path for root in roots if (path := root / cgroup / "cgroup.events").exists())
+    eventually(lambda: "frozen 1" in events.read_text())
+
+
+@pytest.mark.parametrize(
+    "cheat, reason",
+    [
+        ("keeps capabilities", "it kept its capabilities"),
+        ("joins no cgroup", "it is not alone in its own cgroups"),
+        ("moves itself in", "it is not alone in its own cgroups"),
+        ("hides a copy", "it kept the files of its cgroups open"),
+        ("hides a copy in a socket", "it kept the files of its cgroups open"),
+        ("claims to be init", "it is not in its own pid namespace"),
+        ("stalls", None),
+        ("never forks", None),
+    ],
+)
+def test_a_template_that_cheats_serves_no_invoke(cheat, reason, cluster):
+    tenant, code = cluster.new_tenant(), zip_of({"index.py": (SOURCES / "template.py").read_bytes()})
+    tenant.deploy_with_snap_start(code=code, Environment={"Variables": {"CHEAT": cheat}}, Timeout=60)
+
+    assert tenant.invoke(Qualifier="1").result == {"type": "on-demand"}
+    if reason:
+        eventually(lambda: f"a clone failed a check: {reason}" in tenant.cli("logs", "sample").stdout)

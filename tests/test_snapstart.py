@@ -1,0 +1,191 @@
+"""Python functions whose sandboxes are clones of a template.
+
+The sandbox crate's tests cover each step of cloning, tests/hostile the isolation of clones, and test_network.py
+their connections.
+"""
+
+import base64
+import sys
+import textwrap
+
+import pytest
+from harness import SAMPLE, at_once, eventually, exclusively, run, zip_of
+
+pytestmark = pytest.mark.xdist_group("snapstart")
+
+HANDLER = """
+import os, time
+
+def handler(event, context):
+    time.sleep(event["nap"])
+    kind = os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"]
+    return {"kind": kind, "sandbox": context.log_stream_name, "value": eval(event["expression"])}
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster):
+    """A worker that has no template yet gives its first invoke an ordinary start, so there is only one."""
+    return module_cluster("--workers", 1, "--partitions", 1)
+
+
+def package(requirement):
+    """The files of a package from the index, built for the sandbox's Python."""
+    with exclusively(requirement) as folder:
+        if not folder.exists():
+            for_sandbox = "--python-version 3.11 --only-binary :all: --no-compile --no-deps".split()
+            run(sys.executable, "-m", "pip", "install", *for_sandbox, "--target", folder, requirement)
+    files = (
+        path
+        for path in folder.rglob("*")
+        if path.is_file() and "tests" not in path.parts[len(folder.parts) :]
+    )
+    return {str(path.relative_to(folder)): path.read_bytes() for path in files}
+
+
+class Function:
+    """Runs `setup` at import, and evaluates an expression in each invoke."""
+
+    def __init__(self, tenant, setup="", files=None, snap_start=True, **settings):
+        self.tenant, self.version = tenant, "1" if snap_start else "$LATEST"
+        code = zip_of({"index.py": textwrap.dedent(setup) + HANDLER} | (files or {}))
+        (tenant.deploy_with_snap_start if snap_start else tenant.deploy)(code=code, **settings)
+
+    def invoke(self, expression="None", nap=0, qualifier=None):
+        event = {"expression": expression, "nap": nap}
+        return self.tenant.invoke(event=event, Qualifier=qualifier or self.version, LogType="Tail")
+
+    def first_answers(self, count, expression):
+        """What each of at least `count` sandboxes answered to its first invoke."""
+        answers = {}
+
+        def collect():
+            for answer in at_once(count, lambda _: self.invoke(expression, nap=0.5).result):
+                answers.setdefault(answer["sandbox"], answer)
+            return len(answers) >= count
+
+        eventually(collect)
+        return list(answers.values())
+
+    def log(self):
+        return self.tenant.cli("logs", SAMPLE["FunctionName"]).stdout
+
+
+def test_sandboxes_share_what_was_made_at_import_and_nothing_later(tenant):
+    function = Function(tenant, "import uuid; MADE, SEEN = uuid.uuid4().hex, []")
+
+    answers = function.first_answers(12, "SEEN.append(1) or [MADE, len(SEEN)]")
+
+    assert {(answer["kind"], answer["value"][1]) for answer in answers} == {("snap-start", 1)}
+    assert len({answer["value"][0] for answer in answers}) == 1
+    assert function.invoke(qualifier="$LATEST").result["kind"] == "on-demand"
+
+
+def test_without_snap_start_each_clone_imports_the_handler(tenant):
+    function = Function(tenant, "import uuid; MADE = uuid.uuid4().hex", snap_start=False)
+    counts, answers = iter(range(4, 100, 4)), []
+
+    def start_more():
+        """An ordinary sandbox's runtime is pid 2, and a clone's is not."""
+        answers[:] = function.first_answers(next(counts), "[MADE, os.getpid()]")
+        return sum(answer["value"][1] != 2 for answer in answers) >= 4
+
+    eventually(start_more)
+    assert {answer["kind"] for answer in answers} == {"on-demand"}
+    assert len({answer["value"][0] for answer in answers}) == len(answers)
+
+
+def test_a_clones_first_report_has_its_restore_duration(tenant):
+    tail = base64.b64decode(Function(tenant).invoke().response["LogResult"]).decode()
+    assert "\tRestore Duration: " in tail.splitlines()[-1]
+
+
+@pytest.mark.parametrize("requirement", [None, "snapshot-restore-py==1.0.0"])
+def test_hooks_run_with_our_module_and_with_lambdas(tenant, requirement):
+    setup = """
+        import snapshot_restore_py as hooks
+        RAN = []
+        hooks.register_before_snapshot(RAN.append, "before, registered first")
+        hooks.register_before_snapshot(lambda name: RAN.append(name), name="before, registered last")
+        hooks.register_after_restore(RAN.append, "after")
+    """
+    function = Function(tenant, setup, files=requirement and package(requirement))
+
+    ran, file = function.invoke("[RAN, hooks.__file__]").result["value"]
+
+    assert ran == ["before, registered last", "before, registered first", "after"]
+    assert file.startswith("/var/task/") == bool(requirement)
+    assert function.invoke("RAN", qualifier="$LATEST").result["value"] == []
+
+
+def test_a_hook_that_fails_after_restore_fails_the_invoke(tenant):
+    function = Function(tenant, "import snapshot_restore_py as hooks; hooks.register_after_restore(int, 'x')")
+    error = function.invoke().error
+    assert error["errorType"] == "Runtime.AfterRestoreError" and "ValueError" in error["errorMessage"]
+
+
+def test_an_import_that_fails_is_reported_as_without_snap_start(tenant):
+    assert (
+        Function(tenant, "import no_such_module").invoke().error["errorType"] == "Runtime.ImportModuleError"
+    )
+
+
+def test_clones_do_not_repeat_one_anothers_random_values(tenant):
+    # With this much memory, numpy starts threads of its own.
+    setup = """
+        import numpy, random, secrets, ssl, tempfile, uuid
+
+        def draw():
+            assert (numpy.ones((300, 300)) @ numpy.ones((300, 300)))[0, 0] == 300
+            return [
+                numpy.random.rand(), numpy.random.default_rng().random(), random.random(), uuid.uuid4().hex,
+                secrets.token_hex(), ssl.RAND_bytes(16).hex(), tempfile.mktemp(),
+            ]
+
+        draw()
+    """
+    function = Function(tenant, setup, files=package("numpy==2.4.6"), MemorySize=4096)
+
+    answers = function.first_answers(12, "draw()")
+
+    assert {answer["kind"] for answer in answers} == {"snap-start"}
+    values = [value for answer in answers for value in answer["value"]]
+    assert len(set(values)) == len(values)
+
+
+@pytest.mark.parametrize(
+    "setup, reason",
+    [
+        (
+            "import threading, time; threading.Thread(target=time.sleep, args=[600], name='poller').start()",
+            "it started a thread that is still running (poller)",
+        ),
+        ("import socket; server = socket.create_server(('127.0.0.1', 0))", "it has a socket open"),
+    ],
+)
+def test_a_function_that_cannot_be_cloned_starts_as_usual_and_its_log_says_why(tenant, setup, reason):
+    function = Function(tenant, setup)
+    assert {answer["kind"] for answer in function.first_answers(3, "None")} == {"on-demand"}
+    eventually(lambda: f"can't be cloned safely: {reason}" in function.log())
+
+
+def test_a_hook_can_close_what_would_prevent_cloning(tenant):
+    setup = """
+        import socket, snapshot_restore_py as hooks
+        server = socket.create_server(("127.0.0.1", 0))
+        hooks.register_before_snapshot(server.close)
+    """
+    assert Function(tenant, setup).invoke().result["kind"] == "snap-start"
+
+
+def test_each_clone_has_the_functions_limits_to_itself(tenant):
+    setup = """
+        open("/tmp/model", "w").write("from the import")
+        KEPT = []
+    """
+    function = Function(tenant, setup, MemorySize=128)
+    use_most = "[KEPT.append(b'x' * (90 << 20)) if not KEPT else None, open('/tmp/model').read()]"
+
+    assert {answer["value"][1] for answer in function.first_answers(6, use_most)} == {"from the import"}
+    assert function.invoke("len(b'x' * (200 << 20))").error["errorType"] == "Runtime.OutOfMemory"
+    assert function.invoke().result["kind"] == "snap-start"
