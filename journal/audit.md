@@ -173,7 +173,7 @@ and none of them ran. Four had bad keys, and one was an upload that the client g
 3 s pause ended, 352 s after an earlier one had. So those connections were probably last needed for that earlier backlog, and
 reached their [350 s of idleness](../docs/security.md#floods-and-slow-clients) during this pause, with a request waiting unread. That is
 inferred from the times. It was later reproduced: when a stopped process resumes, its overdue timers fire before it has polled
-its sockets. Now each such timer gives the thread 100 ms to read first (`frontend/src/timers.rs`, `tests/test_floods.py`).
+its sockets. Now each such timer gives the thread 100 ms to read first (`frontend/src/admission/timers.rs`, `tests/test_floods.py`).
 
 ## Every earlier run
 

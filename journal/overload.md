@@ -51,7 +51,7 @@ Refusing at once failed for a like reason: a thread that reads all that has arri
 cache, and there a refusal took 17 µs. Nothing helps once a request has been parsed, so the limit must be on reading.
 
 We had [put that off](region.md#shedding-or-not), because it hides the wait in the client's buffers. The answer is to go on emptying
-the socket, into a queue of bytes that knows when each piece came ([`intake.rs`](../crates/frontend/src/intake.rs)). The delay is then exact,
+the socket, into a queue of bytes that knows when each piece came ([`intake.rs`](../crates/frontend/src/admission/intake.rs)). The delay is then exact,
 counts against the timeout, and belongs to one connection, so a quiet neighbour never queues. Two simpler signs were rejected on
 paper. "The socket has not been empty for a second" is also true of closed loops that are served well, and a kernel's buffer
 is often too small to show 200 ms.

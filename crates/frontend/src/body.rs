@@ -12,8 +12,8 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use model::ApiError;
 use sigv4::BodyHash;
 
-use crate::budget::{Charge, Holder, Standing};
-use crate::connection::{Connection, Running};
+use crate::admission::connections::{Connection, Running};
+use crate::admission::memory::{Charge, Holder, Standing};
 use crate::error;
 
 /// What a request costs beyond its body: its task, its headers, and its place in the invoker.

@@ -15,10 +15,10 @@ use store::Mirror;
 use store::nats::events::EventQueue;
 use tokio_rustls::TlsAcceptor;
 
+use crate::admission::connections::Connection;
+use crate::admission::memory::{Budget, Charge, Holder, Standing};
 use crate::auth::{Caller, Keys};
 use crate::body::{Download, OVERHEAD_BYTES, Upload};
-use crate::budget::{Budget, Charge, Holder, Standing};
-use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error;
 use crate::invoke::{self, Invokes, Order, Sender};

@@ -6,24 +6,18 @@
 //! One thread accepts connections and deals them out. Each serving thread has its own [`Gateway`], with its
 //! own links, caches and budget, so that a request never crosses threads or takes a lock.
 
+mod admission;
 mod auth;
 mod body;
-mod budget;
-mod busy;
-mod connection;
 mod console;
 mod cork;
 mod directory;
 mod error;
 mod gateway;
-mod handshakes;
-mod intake;
 mod invoke;
-mod pacing;
 pub mod proxy;
 pub mod route;
 mod server;
-mod timers;
 mod timing;
 mod tls;
 pub mod url;

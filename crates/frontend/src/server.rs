@@ -18,12 +18,12 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
-use crate::connection::{Connection, Connections};
+use crate::admission::connections::{Connection, Connections};
+use crate::admission::handshakes::Handshakes;
+use crate::admission::pacing::Paced;
+use crate::admission::timers::read_timeout;
 use crate::cork::Corked;
 use crate::gateway::Gateway;
-use crate::handshakes::Handshakes;
-use crate::pacing::Paced;
-use crate::timers::read_timeout;
 use crate::url::FromHandler;
 
 const MAX_HEADER_BYTES: usize = 32 << 10;

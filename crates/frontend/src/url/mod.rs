@@ -17,10 +17,10 @@ use model::{
 use sigv4::NormalizedRequest;
 
 use self::forwarding::Peer;
+use crate::admission::connections::Connection;
+use crate::admission::memory::Holder;
 use crate::auth::{Caller, Keys};
 use crate::body::Upload;
-use crate::budget::Holder;
-use crate::connection::Connection;
 use crate::directory::Directory;
 use crate::error;
 use crate::invoke::{self, Invokes, Order, Sender, off_thread_if_large};

@@ -1,7 +1,7 @@
 //! A quota on busy connections: those that wait for an answer.
 //!
 //! Only idle connections are evicted when a thread has too many, so without this quota one tenant's slow
-//! invokes could occupy them all. It is a dynamic threshold, as in [`crate::budget`].
+//! invokes could occupy them all. It is a dynamic threshold, as in [`crate::admission::memory`].
 
 use std::cell::{Cell, RefCell};
 use std::collections::hash_map::Entry;
@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 
-use crate::budget::Holder;
+use crate::admission::memory::Holder;
 
 /// A tenant may have this many busy connections for each one that is not busy, so 7/8 of them if it is alone.
 const MAX_BUSY_PER_FREE: usize = 7;

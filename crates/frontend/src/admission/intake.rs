@@ -130,7 +130,7 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 
     use super::*;
-    use crate::pacing::{Conduct, Debt, Paced, Verdict};
+    use crate::admission::pacing::{Conduct, Debt, Paced, Verdict};
 
     const REQUEST_BYTES: usize = 1000;
 

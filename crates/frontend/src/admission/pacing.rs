@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until};
 
-use crate::intake::{Intake, Pressure};
+use crate::admission::intake::{Intake, Pressure};
 
 /// What a new or offending connection may send before the thread's other tasks have had their turn.
 const SMALLEST_TURN_BYTES: usize = 4 << 10;

@@ -13,11 +13,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::budget::Holder;
-use crate::busy::{BusyConnections, RunningRequests};
-use crate::intake::Pressure;
-use crate::pacing::{Conduct, Debt};
-use crate::timers::sleep_and_read;
+use crate::admission::busy::{BusyConnections, RunningRequests};
+use crate::admission::intake::Pressure;
+use crate::admission::memory::Holder;
+use crate::admission::pacing::{Conduct, Debt};
+use crate::admission::timers::sleep_and_read;
 
 /// How long a connection may take to show a good signature.
 const STRANGER_PATIENCE: Duration = Duration::from_secs(20);

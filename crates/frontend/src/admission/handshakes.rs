@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::{spawn_local, yield_now};
 
-use crate::budget::Holder;
+use crate::admission::memory::Holder;
 
 /// What handshakes may take of a lap, however short the rest of it is.
 const LEAST_SHARE: Duration = Duration::from_micros(300);
