@@ -56,9 +56,9 @@ class Function:
 
     def mark_sandbox(self):
         """Starts a sandbox, and puts a file in its /tmp by which its processes can be told from a later one's."""
-        self.got("nothing")
+        self.got("write", "/tmp/marked")
         [pid] = self.pids()
-        Path(f"/proc/{pid}/root/tmp/marked").touch()
+        assert os.path.exists(f"/proc/{pid}/root/tmp/marked")
 
     def until_marked_sandbox_is_gone(self):
         """A sandbox that timed out is replaced at once, so one fresh process may be left. Nothing else may."""

@@ -18,7 +18,6 @@ TRESPASSES = {
     "the cluster's keys": lambda c, n: ("ENOENT", "read", str(c.dir / "operator.json")),
     "a path above the root": lambda c, n: ("ENOENT", "read", f"/tmp/../../..{c.dir}/operator.json"),
     "a link out of /tmp": lambda c, n: ("ENOENT", "read_through_link", str(c.dir / "operator.json")),
-    "init's process": lambda c, n: ("ENOENT", "read", "/proc/1/cmdline"),
     "the kernel's settings": lambda c, n: ("ENOENT", "read", "/proc/sys/kernel/core_pattern"),
     "the machine's statistics": lambda c, n: ("ENOENT", "read", "/proc/interrupts"),
     "the cgroups": lambda c, n: ("ENOENT", "listing", "/sys/fs/cgroup"),
@@ -43,6 +42,14 @@ def test_what_works_from_outside_fails_inside(target, intruder, cluster, neighbo
     error, *attack = TRESPASSES[target](cluster, neighbour)
     assert "got" in from_outside(*attack)
     assert intruder.attack(*attack).result["error"] == error
+
+
+def test_inits_process_is_out_of_reach(intruder, snap_start):
+    """A clone's init has opened its own folder in /proc. While the kernel caches that name, it gives another error."""
+    assert "got" in from_outside("read", "/proc/1/cmdline")
+    errors = ("ENOENT", "EPERM") if snap_start else ("ENOENT",)
+    for file in ("cmdline", "environ", "maps", "mem", "root/etc/passwd", "fdinfo/0"):
+        assert intruder.attack("read", f"/proc/1/{file}").result["error"] in errors
 
 
 def test_the_neighbours_sockets_are_out_of_reach(intruder, neighbour):
