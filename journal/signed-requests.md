@@ -3,7 +3,7 @@
 **The decision.** A front-end turns each request into a `sigv4::NormalizedRequest` before it does anything else. That
 type hides the URI, and offers one host, one path, the canonical query and canonical `x-amz-` headers. The signature
 check, the router, the invoke and the proxy to the control plane can read nothing else. A request is refused if it has an
-unsigned `x-amz-` header, lacks a header that it signed, or is scoped to another service than the one it calls.
+unsigned `x-amz-` header that could change its meaning, lacks a header that it signed, or is scoped to another service than the one it calls.
 
 ## The problem
 
@@ -32,7 +32,9 @@ wrong guess: the comparison was a third reading of the host, and it ignored case
 
 For unsigned headers, the choice was to ignore them or to refuse them. Ignoring `X-Amz-Invocation-Type: DryRun` would
 run a function that the caller meant only to check, so they are refused, as S3 does. Five that change nothing are exempt,
-because SDKs and CloudFront may add them after signing. Two of our own clients, the console and the lab, were sending
+because SDKs and CloudFront may add them after signing. So is a value that means exactly what the header's absence means
+(`X-Amz-Invocation-Type: RequestResponse`, `X-Amz-Log-Type: None`): hand-written clients often sign only the host and the date,
+and adding a default changes nothing. Replacing a signed value with the default still breaks the signature. Two of our own clients, the console and the lab, were sending
 unsigned headers, and now sign them. Control nodes used to get every header and the raw query. They now get only the signed
 `x-amz-` headers and the canonical query, so a new call can't come to depend on something unsigned.
 

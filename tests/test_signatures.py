@@ -103,6 +103,18 @@ def test_a_header_that_was_added_after_signing_is_refused(tenant, name, value):
     assert tenant.invoke().result["runs"] == 1
 
 
+def test_an_unsigned_header_is_accepted_only_where_it_repeats_the_default(tenant):
+    tenant.deploy()
+    defaults = {"X-Amz-Invocation-Type": "RequestResponse", "X-Amz-Log-Type": "None"}
+
+    answer = replay(tenant.sign("POST", INVOKE), headers=defaults)
+
+    assert (answer.status, answer.json()["runs"]) == (200, 1)
+    assert "X-Amz-Log-Result" not in answer.headers
+    dry_run = tenant.sign("POST", INVOKE, headers={"X-Amz-Invocation-Type": "DryRun"})
+    assert replay(dry_run, headers=defaults).status == 403
+
+
 def signed_for(service, tenant, path, headers=None):
     request = AWSRequest("POST", tenant.cluster.endpoints[0] + path, headers=headers)
     credentials = Credentials(tenant.access_key_id, tenant.secret_access_key)

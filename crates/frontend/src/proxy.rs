@@ -224,7 +224,7 @@ pub fn forwarded(request: &NormalizedRequest) -> Result<Request<()>, ApiError> {
         query => format!("{}?{query}", request.path()),
     };
     let head = Request::builder().method(request.method()).uri(uri).header(header::HOST, "control");
-    let signed = request.headers().iter().filter(|(name, _)| sigv4::is_always_signed(name));
+    let signed = request.headers().iter().filter(|(name, value)| sigv4::must_be_signed(name, value));
     let head = signed.fold(head, |head, (name, value)| head.header(name, value));
     head.body(()).map_err(|error| ApiError::invalid(format!("The request's URI can't be used: {error}")))
 }

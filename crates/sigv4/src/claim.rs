@@ -1,7 +1,7 @@
 //! The server's side: reading a signature, then checking it.
 
 use http::header::AUTHORIZATION;
-use http::{HeaderMap, HeaderName, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
@@ -19,11 +19,17 @@ const MAX_SIGNED_HEADERS: usize = 64;
 /// acts on them, except that the date is signed as a line of its own.
 const MAY_BE_UNSIGNED: [&str; 5] =
     ["x-amz-cf-id", "x-amz-content-sha256", "x-amz-date", "x-amz-security-token", "x-amz-user-agent"];
+/// Values that mean exactly what the header's absence means, so that adding one unsigned changes nothing.
+const DEFAULT_VALUES: [(&str, &str); 2] =
+    [("x-amz-invocation-type", "RequestResponse"), ("x-amz-log-type", "None")];
 
 /// Whether a request verifies only if its signature covers this header. Only such a header may choose what
 /// a call does.
-pub fn is_always_signed(name: &HeaderName) -> bool {
-    name.as_str().starts_with(AMZ_PREFIX) && !MAY_BE_UNSIGNED.contains(&name.as_str())
+pub fn must_be_signed(name: &HeaderName, value: &HeaderValue) -> bool {
+    let name = name.as_str();
+    name.starts_with(AMZ_PREFIX)
+        && !MAY_BE_UNSIGNED.contains(&name)
+        && !DEFAULT_VALUES.iter().any(|default| default.0 == name && default.1 == value)
 }
 
 /// What a request says about who signed it. Nothing is proved until [`Claim::verify`] passes.
@@ -157,8 +163,8 @@ fn check_signed_headers(names: &str, headers: &HeaderMap) -> Result<(), Rejectio
         return Err(Rejection::Mismatch);
     }
     let is_signed = |name: &HeaderName| split(names, b';').any(|signed| signed == name.as_str());
-    match headers.keys().find(|name| is_always_signed(name) && !is_signed(name)) {
-        Some(name) => Err(Rejection::UnsignedHeader(name.clone())),
+    match headers.iter().find(|(name, value)| must_be_signed(name, value) && !is_signed(name)) {
+        Some((name, _)) => Err(Rejection::UnsignedHeader(name.clone())),
         None => Ok(()),
     }
 }

@@ -9,7 +9,7 @@ mod normalized;
 mod signer;
 
 pub use canonical::{BodyHash, SigningKey};
-pub use claim::{Claim, Rejection, is_always_signed};
+pub use claim::{Claim, Rejection, must_be_signed};
 pub use normalized::NormalizedRequest;
 pub use signer::Signer;
 

@@ -16,7 +16,10 @@ const CALLS: [(&str, &str); 5] = [
 ];
 const QUERIES: [&str; 5] =
     ["", "Qualifier=live", "Qualifier=1&Qualifier=2", "b=x%20y&Qualifier=%24LATEST&a", "Marker=a%2Bb"];
-const HEADERS: [(&str, &str); 10] = [
+/// What Lambda's API reference says that an invoke does without these headers.
+const DEFAULTS: [(&str, &str); 2] =
+    [("x-amz-invocation-type", "RequestResponse"), ("x-amz-log-type", "None")];
+const HEADERS: [(&str, &str); 13] = [
     ("x-amz-invocation-type", "Event"),
     ("x-amz-invocation-type", "DryRun,Event"),
     ("x-amz-log-type", "Tail"),
@@ -27,6 +30,9 @@ const HEADERS: [(&str, &str); 10] = [
     ("x-amz-user-agent", "sdk"),
     ("x-lanternfish-principal", "operator"),
     ("content-type", "text/plain"),
+    DEFAULTS[0],
+    DEFAULTS[1],
+    ("x-amz-target", "None"),
 ];
 
 /// Panics if the altered request verifies and means something else. Returns whether it verified.
@@ -146,7 +152,12 @@ impl Draft {
         let mut headers: Vec<_> = forwarded.iter().flat_map(|request| request.headers()).collect();
         headers.sort_by_key(|(name, _)| name.as_str());
         let line = forwarded.as_ref().map(|request| (request.method(), request.uri()));
-        let options = HEADERS[..6].iter().map(|(name, _)| request.headers().get(*name)).collect::<Vec<_>>();
+        let option = |name: &str| {
+            let default =
+                DEFAULTS.iter().find(|default| default.0 == name).map(|default| default.1.as_bytes());
+            request.headers().get(name).map(HeaderValue::as_bytes).or(default)
+        };
+        let options = HEADERS[..6].iter().map(|(name, _)| option(name)).collect::<Vec<_>>();
         Some(format!("{route:?} {} {target:?} {options:?} {line:?} {headers:?}", route.service(&request)))
     }
 }
