@@ -95,15 +95,19 @@ impl Connection {
 
     /// Returns when it is time to ask the client to leave.
     pub async fn outstayed(&self) {
+        let idle_timeout = || match self.holder() {
+            Holder::Stranger(_) => STRANGER_PATIENCE,
+            Holder::Known(_) => IDLE_PATIENCE,
+        };
+        let idle_deadline = || self.last_served.get() + idle_timeout();
         loop {
-            let patience = match self.holder() {
-                Holder::Stranger(_) => STRANGER_PATIENCE,
-                Holder::Known(_) => IDLE_PATIENCE,
-            };
-            match self.last_served.get() + patience {
-                deadline if deadline > Instant::now() => sleep_and_read(deadline - Instant::now()).await,
-                _ if !self.running.is_empty() => sleep(patience).await,
-                _ => return,
+            // The socket is read even if the deadline has already passed, since a pause of ours may be why.
+            let deadline = idle_deadline();
+            sleep_and_read(deadline.saturating_duration_since(Instant::now())).await;
+            if !self.running.is_empty() {
+                sleep(idle_timeout()).await;
+            } else if idle_deadline() == deadline {
+                return;
             }
         }
     }
@@ -261,6 +265,14 @@ mod tests {
         drop(running);
         assert!(timeout(IDLE_PATIENCE / 2, connection.outstayed()).await.is_err());
         assert!(timeout(IDLE_PATIENCE, connection.outstayed()).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_before_the_timer_is_set_still_leaves_time_to_read() {
+        let connection = Connections::new(1).admit(NEIGHBOUR).unwrap();
+        tokio::time::advance(STRANGER_PATIENCE * 2).await;
+
+        assert!(timeout(Duration::from_millis(10), connection.outstayed()).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]
