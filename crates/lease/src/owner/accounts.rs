@@ -26,6 +26,8 @@ pub struct Accounts {
     pub newly_templated: BTreeSet<VersionId>,
     /// Tenants whose record must grow, with the last revision at which we were up to date with them.
     pub unrecorded: BTreeMap<TenantId, Revision>,
+    /// The versions in those tenants' newest configurations, which are not in force yet but soon will be.
+    pending_versions: Table<TenantId, BTreeSet<VersionId>>,
     /// Tenants whose record can shrink, once the runs granted up to this time have ended.
     pub unsettled: BTreeMap<TenantId, Time>,
     /// Tenants that are to move, and have no runs left from a move before.
@@ -94,6 +96,7 @@ impl Accounts {
             templated: BTreeMap::new(),
             newly_templated: BTreeSet::new(),
             unrecorded: BTreeMap::new(),
+            pending_versions: Table::default(),
             unsettled: BTreeMap::new(),
             leaving: BTreeSet::new(),
             departed: BTreeMap::new(),
@@ -139,7 +142,8 @@ impl Accounts {
 
     /// True if no invoke can ever ask for this version again.
     pub fn is_obsolete(&self, version: VersionId) -> bool {
-        self.unrecorded.is_empty() && !self.versions.contains_key(&version)
+        !self.versions.contains_key(&version)
+            && !self.pending_versions.values().any(|ids| ids.contains(&version))
     }
 
     /// Grants the tenant nothing more.
@@ -181,6 +185,7 @@ impl Accounts {
             || proposed.is_some_and(|(_, record)| !covers(&record.clone().unwrap_or_default()))
         {
             self.unrecorded.entry(tenant).or_insert(seen);
+            self.pending_versions.insert(tenant, version_ids(account).collect());
             self.unsettled.remove(&tenant);
             return;
         }
@@ -203,22 +208,15 @@ impl Accounts {
     }
 
     fn put_in_force(&mut self, tenant: TenantId, terms: Option<Terms>) {
-        fn versions(terms: &Terms) -> impl Iterator<Item = VersionId> {
-            terms
-                .account
-                .functions
-                .values()
-                .flat_map(|function| function.versions())
-                .map(|version| version.id)
-        }
+        self.pending_versions.remove(&tenant);
         let mut were_templated = BTreeSet::new();
-        for version in self.in_force.remove(&tenant).iter().flat_map(versions) {
+        for version in self.in_force.remove(&tenant).iter().flat_map(|terms| version_ids(&terms.account)) {
             were_templated.extend(self.templated.remove(&version).map(|_| version));
             self.versions.remove(&version);
             self.provisions.remove(&version);
         }
         if let Some(terms) = terms {
-            self.versions.extend(versions(&terms).map(|version| (version, tenant)));
+            self.versions.extend(version_ids(&terms.account).map(|version| (version, tenant)));
             for function in terms.account.functions.values() {
                 self.note_provisions(&terms, function);
                 for version in templated_versions(function) {
@@ -241,6 +239,10 @@ impl Accounts {
             }
         }
     }
+}
+
+fn version_ids(account: &Account) -> impl Iterator<Item = VersionId> {
+    account.functions.values().flat_map(|function| function.versions()).map(|version| version.id)
 }
 
 fn templated_versions(function: &Function) -> impl Iterator<Item = &Arc<Version>> {

@@ -53,6 +53,26 @@ fn a_change_that_waits_for_its_record_delays_no_other_tenants() {
 }
 
 #[test]
+fn a_change_that_waits_for_its_record_keeps_no_sandbox_of_another_tenants_deleted_function() {
+    let mut world = World::selling(workers(3), 1, 30);
+    let neighbour = Name { tenant: TenantId(4), function: "thumbnail" };
+    world.change(Change::Tenant { id: neighbour.tenant, concurrency: 10 });
+    world.change(Change::Deploy { name: neighbour, timeout_s: 3 });
+    world.wait(secs(3));
+    world.invoke_at(CALLER, neighbour, ms(1));
+    world.wait(secs(1));
+    assert_eq!(world.sandboxes(), 1);
+    world.inflict(Fault::Cut(vec![FIRST], vec![Node::Etcd], FOR_GOOD));
+
+    world.reserve(Some(8));
+    world.change(Change::Delete(neighbour));
+    world.wait(ms(1500));
+
+    assert!(!world.judge.history.has_acknowledged(TOLLGATE));
+    assert_eq!(world.sandboxes(), 0);
+}
+
+#[test]
 fn the_records_of_the_largest_accounts_are_written_in_pieces_that_etcd_accepts() {
     let mut world = World::selling(workers(3), 1, 30);
     let tenants = [10, 11, 12].map(TenantId);
