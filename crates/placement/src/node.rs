@@ -12,6 +12,7 @@ use lease::{CallerId, Effect, Placement, PlacementConfig, Time};
 use model::{Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role, TenantId};
 use rustc_hash::FxHashMap;
 use store::Etcd;
+use store::nats::report_failure;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 use wire::{Sender, now};
@@ -159,8 +160,9 @@ impl Node {
     }
 
     async fn write(self: Rc<Self>, partition: PartitionId, write: CellWrite) {
-        if let Ok(Err(error)) = timeout(ETCD_PATIENCE, self.etcd.swap_cell(partition, &write)).await {
-            tracing::debug!(%partition, %error, "a write to etcd failed");
+        let result = timeout(ETCD_PATIENCE, self.etcd.swap_cell(partition, &write)).await;
+        if let Err(error) = result.context("etcd did not answer").flatten() {
+            report_failure("write_partition", "etcd", &error.context(format!("partition {partition}")));
         }
     }
 
