@@ -45,8 +45,9 @@ their wardens, and goes by the majority, so that one full disk stops no upload.
 
 The first version let a tenant hold as much code as there was room left, as front-ends do with memory. On 400 MB disks the tenant
 stopped at 153 MB. But code stays, so each tenant that came later would halve the rest. With a quarter, each takes a fifth. That
-is slower, but still finite: by arithmetic, about fifty tenants at their bounds leave a 1 GiB catalog no room for a small one.
-The `CatalogFilling` alert fires before anybody's share shrinks.
+is slower, but still finite: by arithmetic, about fifty tenants at their bounds left a 1 GiB catalog no room for a small one.
+So the catalog's last eighth is now reserved for accounts of up to 256 KiB, and it takes over 500 tenants at their bounds to fill
+it. The `CatalogFilling` alert fires at 70%, which is about when the largest tenants' share begins to shrink.
 
 Replaced code has room beyond the quota, as much again. Counting it within the quota would be simpler, but a tenant that is told to
 delete old versions, and does, would then be refused for another 90 minutes. The figure is an estimate of what the collector will

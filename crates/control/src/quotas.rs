@@ -27,6 +27,10 @@ const VERSIONS_PER_EXTRA_CHANGE: usize = 1000;
 /// Quotas may add up to more than the catalog or the stores' disks can hold. So a tenant may also hold no more than their free
 /// space divided by this. As they fill, the largest tenants are stopped first, and each leaves room for smaller ones.
 const FREE_SPACE_DIVISOR: u64 = 4;
+/// Enough tenants at their bounds would still leave no room for anybody. So this share of the catalog is reserved for accounts
+/// of up to `SMALL_ACCOUNT_BYTES`.
+const CATALOG_RESERVE_DIVISOR: u64 = 8;
+const SMALL_ACCOUNT_BYTES: u64 = 256 << 10;
 const CATALOG_MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 /// A deletion holds one of a front-end's connections to control while it is slowed down.
 const MAX_DELETION_DELAY: Duration = Duration::from_secs(1);
@@ -195,9 +199,7 @@ impl Quotas {
             );
             return Err(refusal("record_bytes", Error::invalid(message)));
         }
-        let free =
-            (self.settings.catalog_mb << 20).saturating_sub(self.catalog_bytes.load(Ordering::Relaxed));
-        let limit = (self.settings.catalog_quota_mb << 20).min(free / FREE_SPACE_DIVISOR);
+        let limit = catalog_limit(&self.settings, self.catalog_bytes.load(Ordering::Relaxed));
         if stored > limit {
             let message = format!(
                 "The account's configuration would take {stored} bytes, and its limit is {limit}; \
@@ -252,4 +254,28 @@ pub fn zip_bytes<'a>(zips: impl IntoIterator<Item = &'a Code>) -> u64 {
 fn refusal(quota: &'static str, error: Error) -> Error {
     metrics::counter!("lanternfish_quota_refusals_total", "quota" => quota).increment(1);
     error
+}
+
+/// The most that one tenant may have in a catalog of which all tenants together use `used` bytes.
+fn catalog_limit(settings: &Settings, used: u64) -> u64 {
+    let size = settings.catalog_mb << 20;
+    let free = size.saturating_sub(used);
+    let for_any_account = free.saturating_sub(size / CATALOG_RESERVE_DIVISOR) / FREE_SPACE_DIVISOR;
+    let for_a_small_account = SMALL_ACCOUNT_BYTES.min(free / FREE_SPACE_DIVISOR);
+    for_any_account.max(for_a_small_account).min(settings.catalog_quota_mb << 20)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn five_hundred_tenants_at_their_bounds_leave_room_for_a_small_account() {
+        let settings = Settings::default();
+        assert_eq!(catalog_limit(&settings, 0), settings.catalog_quota_mb << 20);
+
+        let used = (0..500).fold(0, |used, _| used + catalog_limit(&settings, used));
+
+        assert_eq!(catalog_limit(&settings, used), SMALL_ACCOUNT_BYTES);
+    }
 }
