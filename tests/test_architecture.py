@@ -3,7 +3,7 @@
 import re
 import tomllib
 
-from harness import ROOT
+from harness import BINARY, ROOT, run
 
 MANIFESTS = {path.parent.name: tomllib.loads(path.read_text()) for path in ROOT.glob("crates/*/Cargo.toml")}
 
@@ -23,3 +23,13 @@ def test_only_the_sandbox_crate_may_have_unsafe_code():
     assert all(manifest["lints"] == {"workspace": True} for manifest in MANIFESTS.values())
     excused = [path for path in ROOT.glob("crates/**/*.rs") if "allow(unsafe_code)" in path.read_text()]
     assert [path for path in excused if not path.is_relative_to(ROOT / "crates/sandbox")] == []
+
+
+def test_the_shipped_program_cannot_simulate_sandboxes(tmp_path):
+    for flags, complaint in [
+        (["--simulated"], "unexpected argument"),
+        (["--set", "simulated_sandboxes=true"], "part of lanternfish-lab"),
+    ]:
+        attempt = run(BINARY, "up", "--dir", tmp_path, "--port", 0, "--detach", *flags, check=False)
+        run(BINARY, "down", "--dir", tmp_path, check=False)
+        assert attempt.returncode != 0 and complaint in attempt.stderr

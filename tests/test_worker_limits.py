@@ -1,0 +1,89 @@
+"""One tenant takes all of a worker's seats or memory, and its neighbour keeps its warm sandbox."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import SAMPLE, Hold, eventually, refused, returning, zip_of
+from harness.code import SAMPLES
+
+ONE_HOST = ["--workers", 1, "--partitions", 1]
+
+
+def hoarding(megabytes):
+    """The sample function, with a heap that it fills at import."""
+    hoard = f"\nHOARD = b'x' * ({megabytes} << 20)\n"
+    return zip_of({"index.py": (SAMPLES / "python/index.py").read_text() + hoard})
+
+
+class Neighbour:
+    def __init__(self, cluster):
+        self.tenant = cluster.new_tenant()
+        self.tenant.deploy()
+        self.sandbox = self.tenant.invoke().result["sandbox"]
+
+    def is_warm(self):
+        return self.tenant.invoke().result["sandbox"] == self.sandbox
+
+    def can_start_another_function(self):
+        self.tenant.deploy("another")
+        return self.tenant.invoke("another").result
+
+
+def test_a_tenant_whose_runs_take_all_the_memory_is_refused_and_its_neighbour_is_not(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--set", "worker_memory_mb=200")
+    hog = cluster.new_tenant()
+    hog.deploy(code=hoarding(300), MemorySize=512, Timeout=100)
+    hog.deploy("small", Timeout=3)
+    neighbour = Neighbour(cluster)
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        run = pool.submit(hog.invoke, event=hold.event)
+        eventually(lambda: neighbour.is_warm() and hold.runs)
+        eventually(
+            lambda: (
+                neighbour.is_warm()
+                and cluster.metric("worker", "lanternfish_sandbox_memory_bytes") > 300 << 20
+            )
+        )
+        with refused(503, "OutOfCapacityException"):
+            hog.invoke("small")
+        assert neighbour.can_start_another_function()
+
+    assert run.result().result
+
+
+def test_a_tenant_that_cycles_through_many_functions_evicts_only_its_own_sandboxes(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--seats", 8)
+    hog, names = cluster.new_tenant(), [f"f{number}" for number in range(20)]
+    for name in names:
+        hog.deploy(name, code=returning(1))
+    neighbour = Neighbour(cluster)
+
+    for _ in range(2):
+        assert all(hog.invoke(name).result for name in names)
+        assert neighbour.is_warm()
+
+    assert cluster.metric("worker", "lanternfish_sandboxes_evicted_for_seats_total") >= len(names)
+
+
+def test_provisioning_more_than_fits_in_memory_does_not_start_sandboxes_without_end(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--set", "worker_memory_mb=200")
+    hog, provisioned = cluster.new_tenant(), 6
+    hog.deploy(code=hoarding(100), MemorySize=256, Publish=True)
+    neighbour = Neighbour(cluster)
+
+    hog.client.put_provisioned_concurrency_config(
+        **SAMPLE, Qualifier="1", ProvisionedConcurrentExecutions=provisioned
+    )
+    eventually(
+        lambda: (
+            neighbour.is_warm() and cluster.metric("worker", "lanternfish_sandbox_memory_bytes") > 200 << 20
+        )
+    )
+
+    # An owner replaces missing provisioned sandboxes ten times a second, so this is thirty chances to go wrong.
+    for _ in range(30):
+        time.sleep(0.1)
+        assert neighbour.is_warm()
+    assert cluster.metric("worker", "lanternfish_sandboxes_started_ahead_total") <= provisioned
+    assert neighbour.can_start_another_function()
