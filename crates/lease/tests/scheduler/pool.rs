@@ -58,6 +58,22 @@ fn an_invoke_takes_an_idle_sandbox_rather_than_wait_and_the_owner_is_told() {
 }
 
 #[test]
+fn neither_a_broken_sandbox_nor_another_versions_goes_to_an_invoke_that_waits() {
+    let (mut rig, checkout) = (Rig::new(), version(1, 1));
+    rig.run_and_finish(0, &version(1, 2), MB);
+    rig.run(1, &version(1, 3), MB);
+    rig.run(2, &checkout, MB);
+    rig.run(3, &checkout, MB);
+    rig.invoke(4, &checkout);
+
+    rig.finish(1, RunEnd::Reusable);
+    rig.finish(2, RunEnd::Broken);
+    rig.finish(3, RunEnd::TimedOut);
+
+    assert!(rig.assigned.is_empty() && rig.failed.is_empty());
+}
+
+#[test]
 fn a_prewarmed_sandbox_serves_a_lease_that_comes_before_or_after_its_init() {
     let (mut rig, checkout) = (Rig::new(), version(1, 1));
     rig.prewarm(0, &checkout, false);

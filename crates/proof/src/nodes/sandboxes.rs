@@ -45,6 +45,7 @@ impl World {
         } else {
             Ok(if is_template { TEMPLATE_BYTES } else { SANDBOX_BYTES })
         };
+        self.sandbox(node, id).is_dead |= result.is_err();
         self.schedule(node, |scheduler, now, out| scheduler.started(id, result, now, out));
     }
 
@@ -106,6 +107,9 @@ impl World {
                 .condemn(Promise::NoRunCutShort, format!("the sandbox that {seat:?} uses was destroyed"));
         }
         let sandbox = self.worker(node).sandboxes.remove(&id).expect("a sandbox is destroyed once");
+        if reason == StopReason::Broken && !sandbox.is_template && !sandbox.is_dead {
+            self.judge.condemn(Promise::NoWarmSandboxLost, format!("{sandbox:?} was destroyed as broken"));
+        }
         let is_early = self.now - sandbox.used_at < lease::time::at_least(self.setup.keep_alive);
         if let StopReason::Ordered(host) = reason
             && is_early

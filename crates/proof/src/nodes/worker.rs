@@ -111,6 +111,7 @@ impl World {
                 return self.after(self.setup.time_to_die, Event::WorkerTends(node, seat));
             }
             Phase::Dying => {
+                self.sandbox(node, id).is_dead = true;
                 self.judge.killed(call);
                 (Reply::Done(ticket, Outcome::timed_out(Default::default(), 0)), RunEnd::TimedOut)
             }
