@@ -31,12 +31,12 @@ export function logs(name, signal) {
       AbortSignal.any([signal, reading.signal]),
       RANGES[range.value],
     ];
-    const line = ({ unix_ms, request_id, message }) =>
+    const line = ({ unix_ms, request_id, level, message }) =>
       h(
         "p",
         h("time", (ago ? dateAndTime : clock)(unix_ms)),
         h("button", { title: "Only this request", onclick: () => search(request_id) }, request_id?.slice(0, 8)),
-        h("span", message),
+        h("span", level ? `${level} ${message}` : message),
       );
     view.lastChild.replaceWith(list);
     if (ago) leaf(list, read, line, { from: now() - ago });

@@ -25,6 +25,7 @@ gone from the tree; where it was built, its file names the commit.
 - [region](region.md): the whole workload on many machines, and what gave way.
 - [overload](overload.md): why a few invokes too many cost most of the rest, and a queue of bytes.
 - [invoke-cost](invoke-cost.md): a second try at half a million a second on one machine, which gained 5%.
+- [run-reports](run-reports.md): START, END and REPORT without a cost on every invoke.
 
 **Storage**
 

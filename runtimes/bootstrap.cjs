@@ -27,14 +27,18 @@ const inbox = Buffer.allocUnsafeSlow(16 * 1024);
 // Copied, because each look at `process.env` is a call into C++.
 const SETTINGS = { ...process.env };
 
+const LOG_LEVELS = ["TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"];
+const MUTED_LEVELS = LOG_LEVELS.slice(0, Math.max(0, LOG_LEVELS.indexOf(SETTINGS.AWS_LAMBDA_LOG_LEVEL?.toUpperCase())));
+const LOGS_JSON = SETTINGS.AWS_LAMBDA_LOG_FORMAT === "JSON";
+const [RECORD_MARK, RECORD_LINE_BREAK] = [0xff, 0xfe];
+
 const hooks = { beforeSnapshot: [], afterRestore: [] };
 let current = { token: Buffer.alloc(8), trace: "" };
 let whenLoopEmpties = () => {};
 
 async function main() {
-  for (const method of ["log", "info", "debug", "warn", "error"]) {
-    console[method] = (...values) => writeAll(1, Buffer.from(format(...values) + "\n"));
-  }
+  for (const level of LOG_LEVELS) console[level.toLowerCase()] = (...values) => log(level, values);
+  console.log = console.info;
   process.on("uncaughtException", die);
   process.on("unhandledRejection", (reason) => die(fault("UnhandledPromiseRejection", String(reason))));
   process.on("beforeExit", () => whenLoopEmpties());
@@ -213,8 +217,34 @@ function report(error) {
     error instanceof Error
       ? { errorType: error.name, errorMessage: error.message, trace: String(error.stack).split("\n") }
       : { errorType: typeof error, errorMessage: format(error), trace: [] };
-  writeAll(2, Buffer.from(`ERROR ${body.trace.join("\n") || body.errorMessage}\n`));
+  log("ERROR", [LOGS_JSON ? error : body.trace.join("\n") || body.errorMessage]);
   return JSON.stringify(body);
+}
+
+/** Writes one record, however many lines it has. README.md describes the marks. */
+function log(level, values) {
+  if (MUTED_LEVELS.includes(level)) return;
+  const bytes = Buffer.from(LOGS_JSON ? ` -${jsonRecord(level, values)}\n` : ` ${level[0]}${format(...values)}\n`);
+  bytes[0] = RECORD_MARK;
+  for (let at = bytes.indexOf(10); at < bytes.length - 1; at = bytes.indexOf(10, at)) bytes[at] = RECORD_LINE_BREAK;
+  writeAll(1, bytes);
+}
+
+/** As on Lambda, a lone value keeps its structure, and several are formatted as text. */
+function jsonRecord(level, values) {
+  const error = values.find((value) => value instanceof Error);
+  const errorFields = error && {
+    errorType: error.name,
+    errorMessage: error.message,
+    stackTrace: String(error.stack).split("\n"),
+  };
+  const record = { timestamp: new Date().toISOString(), level, requestId: current.requestId };
+  try {
+    if (values.length === 1) return JSON.stringify({ ...record, message: errorFields ?? values[0] });
+  } catch {
+    // It holds itself, or a BigInt.
+  }
+  return JSON.stringify({ ...record, message: format(...values), ...errorFields });
 }
 
 function die(error) {

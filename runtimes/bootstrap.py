@@ -18,6 +18,7 @@ NO_TOKEN = bytes(8)
 EVENT_HEADER = Struct("<II8sQ36s")
 REPLY_HEADER = Struct("<II")
 FLUSHES = (sys.stdout.flush, sys.stderr.flush)
+LOGS_JSON = os.environ.get("AWS_LAMBDA_LOG_FORMAT") == "JSON"
 running = SimpleNamespace(request_id="")
 
 
@@ -223,9 +224,28 @@ def report(error, request_id):
     ]
     stack = traceback.format_list(frames)
     trace = "Traceback (most recent call last):\n" + "".join(stack) if stack else ""
-    os.write(2, f"[ERROR] {error_type}: {error}\n{trace}".encode(errors="replace"))
     body = {"errorMessage": str(error), "errorType": error_type, "requestId": request_id, "stackTrace": stack}
+    write_record(
+        json_record("ERROR", time.time(), body) if LOGS_JSON else f"[ERROR] {error_type}: {error}\n{trace}"
+    )
     return encode(body)
+
+
+def write_record(text):
+    """Logs one record, however many lines it has. README.md describes the two marks."""
+    flush_output()
+    message = b"\xff-" + text.rstrip("\n").encode(errors="replace").replace(b"\n", b"\xfe") + b"\n"
+    while message:
+        message = message[os.write(1, message) :]
+
+
+def json_record(level, unix_time, fields):
+    import json
+
+    timestamp = (
+        time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(unix_time)) + f".{int(unix_time % 1 * 1000):03}Z"
+    )
+    return json.dumps({"timestamp": timestamp, "level": level, **fields}, default=str, ensure_ascii=False)
 
 
 def flush_output():
@@ -262,8 +282,34 @@ class LoggingSetup:
     @classmethod
     def configure(cls, logging):
         layout = "[%(levelname)s]\t%(asctime)s.%(msecs)03dZ\t%(aws_request_id)s\t%(message)s"
-        logging.basicConfig(stream=sys.stdout, format=layout, datefmt="%Y-%m-%dT%H:%M:%S")
-        logging.root.handlers[0].addFilter(cls.add_request_id)
+        handler = logging.StreamHandler(SimpleNamespace(write=write_record))
+        handler.addFilter(cls.add_request_id)
+        handler.setFormatter(
+            cls.json_formatter(logging) if LOGS_JSON else logging.Formatter(layout, "%Y-%m-%dT%H:%M:%S")
+        )
+        logging.root.addHandler(handler)
+        if level := os.environ.get("AWS_LAMBDA_LOG_LEVEL", "").upper():
+            logging.root.setLevel(getattr(logging, level.replace("TRACE", "DEBUG"), logging.WARNING))
+
+    @staticmethod
+    def json_formatter(logging):
+        standard_fields = {*vars(logging.LogRecord("", 0, "", 0, "", (), None)), "message", "aws_request_id"}
+
+        class JsonFormatter(logging.Formatter):
+            def format(self, record):
+                fields = {
+                    "message": record.getMessage(),
+                    "logger": record.name,
+                    "requestId": running.request_id,
+                }
+                if record.exc_info and (error := record.exc_info[1]):
+                    fields["errorType"] = type(error).__name__
+                    fields["errorMessage"] = str(error)
+                    fields["stackTrace"] = logging.traceback.format_tb(error.__traceback__)
+                extras = {name: value for name, value in vars(record).items() if name not in standard_fields}
+                return json_record(record.levelname, record.created, extras | fields)
+
+        return JsonFormatter()
 
     @staticmethod
     def add_request_id(record):

@@ -1,10 +1,7 @@
 //! The failures that only control has.
 
-use axum::Json;
-use axum::http::{Method, StatusCode, Uri};
-use axum::response::{IntoResponse, Response};
+use axum::http::{Method, Uri};
 pub use model::ApiError as Error;
-use serde_json::json;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -14,23 +11,8 @@ pub fn unavailable(message: &str, cause: &anyhow::Error) -> Error {
     Error::unavailable(message)
 }
 
-/// The same failure, as CloudWatch Logs' clients expect it.
-pub fn for_cloudwatch(error: Error) -> Response {
-    let kind = match error.kind {
-        "ServiceException" => "ServiceUnavailableException",
-        _ if error.status == StatusCode::BAD_REQUEST => "InvalidParameterException",
-        kind => kind,
-    };
-    (error.status, Json(json!({ "__type": kind, "message": error.message }))).into_response()
-}
-
-/// Not a 404, which tools take to mean that a resource is gone, nor a 501, which they retry.
 pub async fn unsupported(method: Method, uri: Uri) -> Error {
-    let message = format!(
-        "Lanternfish Functions does not support {method} {}. docs/compatibility.md lists what it does.",
-        uri.path()
-    );
-    Error::new(StatusCode::BAD_REQUEST, "UnsupportedOperationException", message)
+    Error::unsupported(format!("{method} {}", uri.path()))
 }
 
 /// Fails if a collection has grown beyond its quota.

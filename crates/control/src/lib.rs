@@ -52,6 +52,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         owners: owners::Owners::link(&config.topology, &identity),
         code,
         logs: LogReader::connect(&config)?,
+        log_retention_hours: config.settings.log_retention_hours,
         dispatchers: Bus::connect(&config)?,
         etcd: Etcd::connect(&config).await?,
         mirror: Mirror::start(&config).await?,
@@ -98,6 +99,7 @@ struct Control {
     mirror: Mirror,
     code: CodeStore,
     logs: LogReader,
+    log_retention_hours: u32,
     dispatchers: Bus,
     owners: owners::Owners,
     quotas: Arc<quotas::Quotas>,
@@ -144,12 +146,12 @@ impl Control {
 async fn other_services(caller: Caller, request: Request) -> Result<Response> {
     let (request, body) = request.into_parts();
     let body = request::read(body, request::BODY_BYTES).await?;
-    match request.headers.get("x-amz-target") {
-        None => Ok(sts::serve(&caller, &request.headers, &body)),
-        Some(target) if target == "Logs_20140328.FilterLogEvents" => {
-            Ok(logs::filter_log_events(&caller, &body).await.unwrap_or_else(error::for_cloudwatch))
-        }
-        Some(_) => Err(error::unsupported(request.method, request.uri).await),
+    let Some(target) = request.headers.get("x-amz-target") else {
+        return Ok(sts::serve(&caller, &request.headers, &body));
+    };
+    match target.to_str().ok().and_then(|target| target.strip_prefix(logs::cloudwatch::TARGET_PREFIX)) {
+        Some(operation) => Ok(logs::cloudwatch::serve(&caller, operation, &body).await),
+        None => Err(error::unsupported(request.method, request.uri).await),
     }
 }
 

@@ -43,6 +43,14 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, "InvalidRequestContentException", message)
     }
 
+    /// Not a 404, which tools take to mean that a resource is gone, nor a 501, which they retry.
+    pub fn unsupported(what: impl Display) -> Self {
+        let message = format!(
+            "Lanternfish Functions does not support {what}. docs/compatibility.md lists what it does."
+        );
+        Self::new(StatusCode::BAD_REQUEST, "UnsupportedOperationException", message)
+    }
+
     pub fn bad_signature(message: impl Display) -> Self {
         Self::new(StatusCode::FORBIDDEN, "InvalidSignatureException", message)
     }

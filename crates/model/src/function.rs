@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CodeHash, EventPolicy, FunctionId, FunctionUrl, Layers, LogId, Secret, TenantId, VersionId};
+use crate::{
+    CodeHash, EventPolicy, FunctionId, FunctionUrl, JsonLogging, Layers, LogId, Secret, TenantId, VersionId,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Function {
@@ -110,6 +112,9 @@ pub struct Version {
     /// Changes after a version is published. Only the control plane reads it.
     #[serde(default)]
     pub state: VersionState,
+    /// `None` for the text format.
+    #[serde(default)]
+    pub json_logging: Option<JsonLogging>,
     pub environment: BTreeMap<String, Secret>,
     pub role: String,
     pub description: String,

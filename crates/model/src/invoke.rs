@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Qualifier, RequestId, TenantId, VersionNumber};
+use crate::{Qualifier, RequestId, RunStatus, TenantId, VersionNumber};
 
 /// What the client asked to run. The partition's owner turns it into a version.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -109,6 +109,38 @@ impl Outcome {
     pub fn unknown(reason: &str) -> Self {
         let message = format!("{reason}. The function may have run; check its effects before you retry.");
         Self::error(Ending::PlatformError, "Lanternfish.OutcomeUnknown", &message)
+    }
+
+    /// The status and message of an error that the platform wrote, rather than the function's runtime.
+    pub fn platform_failure(&self) -> Option<(RunStatus, String)> {
+        let error = self.small_error()?;
+        let (error_type, message) = (error["errorType"].as_str()?, error["errorMessage"].as_str()?);
+        let status = match error_type {
+            "Sandbox.Timedout" => RunStatus::Timeout,
+            "Runtime.ExitError"
+            | "Runtime.OutOfMemory"
+            | "Runtime.InvalidResponse"
+            | "Function.ResponseSizeTooLarge"
+            | "Lanternfish.OutcomeUnknown" => RunStatus::Error(error_type.into()),
+            _ => return None,
+        };
+        Some((status, message.into()))
+    }
+
+    /// A failed init's outcome, as the answer to one of the invokes that waited for it.
+    pub fn of_init_for(mut self, invocation: &Invocation) -> Self {
+        if let (Some((_, message)), Some(mut error)) = (self.platform_failure(), self.small_error()) {
+            error["errorMessage"] = format!("RequestId: {} Error: {message}", invocation.request_id).into();
+            self.payload = error.to_string().into();
+        }
+        Self { log_tail: self.log_tail.filter(|_| invocation.wants_log_tail), ..self }
+    }
+
+    /// The platform's own errors are all small, and a tenant's may be too large to parse on an event loop.
+    fn small_error(&self) -> Option<serde_json::Value> {
+        const MAX_BYTES: usize = 1024;
+        (self.ending != Ending::Success && self.payload.len() <= MAX_BYTES)
+            .then(|| serde_json::from_slice(&self.payload).ok())?
     }
 
     fn error(ending: Ending, error_type: &str, message: &str) -> Self {

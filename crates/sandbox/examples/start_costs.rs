@@ -44,7 +44,12 @@ fn main() -> Result<()> {
         if mode != "ordinary" {
             let (began, Function { machine, version, code, .. }) = (Instant::now(), &function);
             let template = machine
-                .build_template(version, Folders { code, layers: None }, Rc::new(|_| ()), drop)
+                .build_template(
+                    version,
+                    Folders { code, layers: None },
+                    sandbox::LogWriter::new(version, None, drop),
+                    drop,
+                )
                 .await?;
             println!("template: {:.1?}, {} MB", began.elapsed(), template.monitor().memory_bytes() >> 20);
             function.template = Some(template);
@@ -100,7 +105,8 @@ async fn measure(function: Rc<Function>, event: &str, count: u32, at_once: u32) 
 
 impl Function {
     async fn start(&self) -> Result<Sandbox> {
-        let (folders, sink) = (Folders { code: &self.code, layers: None }, Rc::new(|_: sandbox::Output| ()));
+        let folders = Folders { code: &self.code, layers: None };
+        let sink = sandbox::LogWriter::new(&self.version, None, drop);
         Ok(match &self.template {
             Some(template) => template.start_clone(sink, drop).await?,
             None => self.machine.start(&self.version, folders, sink).await?,

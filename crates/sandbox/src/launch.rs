@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use model::{Runtime, TenantId, Version};
+use model::{LogStream, Runtime, TenantId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::helper::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_API, RUNTIME_DIR};
@@ -63,6 +63,15 @@ impl Launch {
         })
     }
 
+    pub fn log_to(&mut self, stream: LogStream, version: &Version) {
+        let mut set = |name: &str, value: String| self.environment.insert(name.into(), value);
+        set("AWS_LAMBDA_LOG_STREAM_NAME", stream.to_string());
+        if let Some(json) = version.json_logging {
+            set("AWS_LAMBDA_LOG_FORMAT", "JSON".into());
+            set("AWS_LAMBDA_LOG_LEVEL", json.application_level.to_string());
+        }
+    }
+
     /// Tells the runtime to become a template. `runtimes/README.md` has the protocol.
     pub fn make_template(&mut self, version: &Version) {
         let mut set = |name: &str, value: &str| self.environment.insert(name.into(), value.into());
@@ -78,11 +87,6 @@ impl Launch {
 }
 
 const TEMPLATE_VARIABLE: &str = "LANTERNFISH_TEMPLATE";
-
-/// A new one each time.
-pub fn log_stream_name(version: &Version) -> String {
-    format!("[{}]{:032x}", version.number, rand::random::<u128>())
-}
 
 fn node_arguments(version: &Version, image: &Image) -> Vec<String> {
     /// What Node needs outside V8's heap.
@@ -147,7 +151,6 @@ fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<
     let threads = thread_count(version).to_string();
     let chosen = version.environment.iter().map(|(name, value)| (name.as_str(), value.0.as_str()));
     let chosen = chosen.filter(|(name, _)| *name != TEMPLATE_VARIABLE);
-    let stream = log_stream_name(version);
     let reserved = [
         ("_HANDLER", version.handler.as_str()),
         ("AWS_REGION", region),
@@ -158,7 +161,6 @@ fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<
         ("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", &version.memory_mb.to_string()),
         ("AWS_LAMBDA_INITIALIZATION_TYPE", "on-demand"),
         ("AWS_LAMBDA_LOG_GROUP_NAME", &format!("/aws/lambda/{}", version.function_name)),
-        ("AWS_LAMBDA_LOG_STREAM_NAME", &stream),
         ("LAMBDA_TASK_ROOT", CODE_DIR),
         ("LAMBDA_RUNTIME_DIR", RUNTIME_DIR),
         ("LANTERNFISH_FUNCTION_ARN", function_arn),

@@ -27,7 +27,7 @@ use crate::launch::{Folders, Launch};
 use crate::output::Log;
 use crate::template::Cgroups;
 use crate::warden::Warden;
-use crate::{Monitor, OutputSink, Sandbox, inlet, message, sys};
+use crate::{LogWriter, Monitor, Sandbox, inlet, message, sys};
 
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;
@@ -129,9 +129,9 @@ impl Machine {
         &self,
         version: &Version,
         folders: Folders<'_>,
-        sink: OutputSink,
+        log: LogWriter,
     ) -> Result<Sandbox, StartError> {
-        self.prepare(version.tenant).await?.start(version, folders, sink).await
+        self.prepare(version.tenant).await?.start(version, folders, log).await
     }
 
     /// Builds the part of a sandbox that doesn't depend on the function: cgroups, namespaces and filters.
@@ -320,10 +320,10 @@ impl Blank {
         self,
         version: &Version,
         folders: Folders<'_>,
-        sink: OutputSink,
+        log: LogWriter,
     ) -> Result<Sandbox, StartError> {
         let compile_cache = self.machine.compile_cache(version);
-        let mut sandbox = self.launch(version, folders, sink, 1.0).await?;
+        let mut sandbox = self.launch(version, folders, log, 1.0).await?;
         sandbox.await_init(compile_cache).await.map_err(StartError::Init)?;
         Ok(sandbox)
     }
@@ -337,12 +337,13 @@ impl Blank {
         mut self,
         version: &Version,
         folders: Folders<'_>,
-        sink: OutputSink,
+        log: LogWriter,
         min_cores: f64,
     ) -> anyhow::Result<Sandbox> {
         assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
         let machine = &self.machine.0;
         let mut launch = Launch::new(version, folders, &machine.image, &machine.region)?;
+        launch.log_to(log.stream(), version);
         if self.is_template {
             launch.make_template(version);
         }
@@ -350,7 +351,7 @@ impl Blank {
         receipt(&self.channel).await?;
 
         let ward = machine.warden.admit(self.cgroup, version.memory_mb, min_cores);
-        Sandbox::new(version, self.init, self.channel, self.output, sink, ward)
+        Sandbox::new(version, self.init, self.channel, self.output, log, ward)
     }
 }
 

@@ -1,14 +1,15 @@
-//! What a sandbox prints: cut into lines, attributed to requests, and limited in rate.
+//! What a sandbox prints: cut into lines and records, and limited in rate.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use model::{RequestId, limits};
+use model::{LogContent, LogLevel};
 use tokio::io::Interest;
 
+use crate::LogWriter;
 use crate::inlet::{self, Inlet};
 
 /// Longer lines are split.
@@ -22,15 +23,12 @@ const LINE_COST_BYTES: usize = 64;
 /// Even throwing output away takes the worker's time, so a flood is read slowly.
 const FLOOD_PAUSE: Duration = Duration::from_millis(1);
 
-/// Called on the worker's loop, so it must not block.
-pub type OutputSink = Rc<dyn Fn(Output<'_>)>;
-
-/// The request is the latest to have begun. There is none during init.
-#[derive(Debug, PartialEq)]
-pub enum Output<'a> {
-    Line { request_id: Option<RequestId>, text: &'a str },
-    Dropped { request_id: Option<RequestId>, bytes: u64 },
-}
+/// A runtime starts a record with this byte and a letter for its level, and replaces the record's own line
+/// breaks with the other byte. Neither occurs in UTF-8.
+const RECORD_MARK: u8 = 0xff;
+const RECORD_LINE_BREAK: u8 = 0xfe;
+/// In place of a level's first letter, for a record that the runtime has formatted completely.
+const NO_LEVEL: u8 = b'-';
 
 /// A sandbox's standard output and error.
 pub(crate) struct Log {
@@ -50,21 +48,19 @@ impl Log {
     }
 
     /// Reads in the background until the last writer is gone.
-    pub fn follow(socket: UnixStream, sink: OutputSink) -> io::Result<Rc<Self>> {
+    pub fn follow(socket: UnixStream, writer: LogWriter) -> io::Result<Rc<Self>> {
         socket.set_nonblocking(true)?;
         let inlet = Inlet::new(socket.into())?;
-        let log = Rc::new(Self { inlet, lines: RefCell::new(Lines::new(sink)) });
+        let log = Rc::new(Self { inlet, lines: RefCell::new(Lines::new(writer)) });
         tokio::task::spawn_local(log.clone().read_to_end());
         Ok(log)
     }
 
-    pub fn begin(&self, request_id: RequestId, wants_tail: bool) {
+    /// First passes on any unfinished line, so that it comes before whatever is written next.
+    pub fn writer(&self) -> RefMut<'_, LogWriter> {
         let mut lines = self.lines.borrow_mut();
         lines.flush();
-        // As on Lambda, the first tail also has what init printed.
-        let earlier = lines.tail.take().unwrap_or_default();
-        lines.tail = wants_tail.then_some(earlier);
-        lines.request_id = Some(request_id);
+        RefMut::map(lines, |lines| &mut lines.writer)
     }
 
     /// Takes in all that was printed before now.
@@ -72,16 +68,6 @@ impl Log {
         // Most often there is nothing. Any other error will reach the background reader.
         let _ = self.read();
         self.lines.borrow_mut().flush();
-    }
-
-    /// Returns the end of what this run printed, if it was wanted.
-    pub fn end(&self) -> Vec<u8> {
-        self.catch_up();
-        let mut tail = self.lines.borrow_mut().tail.take().unwrap_or_default();
-        if tail.last().is_some_and(|last| *last != b'\n') {
-            tail.push(b'\n');
-        }
-        tail
     }
 
     async fn read_to_end(self: Rc<Self>) {
@@ -106,22 +92,21 @@ impl Log {
 }
 
 struct Lines {
-    sink: OutputSink,
-    request_id: Option<RequestId>,
+    writer: LogWriter,
     unfinished: Vec<u8>,
-    tail: Option<Vec<u8>>,
+    /// Set if the unfinished bytes are part of a record, to that record's level.
+    record: Option<Option<LogLevel>>,
     allowance_bytes: f64,
     refilled: Instant,
     dropped_bytes: u64,
 }
 
 impl Lines {
-    fn new(sink: OutputSink) -> Self {
+    fn new(writer: LogWriter) -> Self {
         Self {
-            sink,
-            request_id: None,
+            writer,
             unfinished: Vec::new(),
-            tail: Some(Vec::new()),
+            record: None,
             allowance_bytes: BURST_BYTES,
             refilled: Instant::now(),
             dropped_bytes: 0,
@@ -129,10 +114,6 @@ impl Lines {
     }
 
     fn take(&mut self, bytes: &[u8], now: Instant) {
-        if let Some(tail) = &mut self.tail {
-            tail.extend(&bytes[bytes.len().saturating_sub(limits::LOG_TAIL_BYTES)..]);
-            tail.drain(..tail.len().saturating_sub(limits::LOG_TAIL_BYTES));
-        }
         let earned = (now - mem::replace(&mut self.refilled, now)).as_secs_f64() * BYTES_PER_SECOND;
         self.allowance_bytes = BURST_BYTES.min(self.allowance_bytes + earned);
 
@@ -140,6 +121,7 @@ impl Lines {
         let least = if self.dropped_bytes > 0 { CHUNK_BYTES as f64 } else { 0.0 };
         if self.allowance_bytes < least {
             self.dropped_bytes += (mem::take(&mut self.unfinished).len() + bytes.len()) as u64;
+            self.record = None;
             return;
         }
         self.report_dropped();
@@ -159,46 +141,93 @@ impl Lines {
     }
 
     fn finish_line(&mut self) {
-        let line = &self.unfinished;
+        let mut line = mem::take(&mut self.unfinished);
+        let is_whole = line.ends_with(b"\n");
+        let mut text_start = 0;
+        if let Some((mark, level)) = find_record(&line) {
+            // Something was printed without a line break, just before the record.
+            if mark > 0 {
+                self.write(&mut line[..mark]);
+            }
+            self.record = Some(level);
+            text_start = mark + 2;
+        }
+        self.write(&mut line[text_start..]);
+        self.record.take_if(|_| is_whole);
+        line.clear();
+        line.shrink_to(1024);
+        self.unfinished = line;
+    }
+
+    fn write(&mut self, line: &mut [u8]) {
         if self.allowance_bytes < 0.0 {
             self.dropped_bytes += line.len() as u64;
-        } else {
-            let text = String::from_utf8_lossy(line.strip_suffix(b"\n").unwrap_or(line));
-            self.allowance_bytes -= (text.len() + LINE_COST_BYTES) as f64;
-            (self.sink)(Output::Line { request_id: self.request_id, text: &text });
+            return;
         }
-        self.unfinished.clear();
-        self.unfinished.shrink_to(1024);
+        let length = line.len() - usize::from(line.ends_with(b"\n"));
+        if self.record.is_some() {
+            line.iter_mut().filter(|byte| **byte == RECORD_LINE_BREAK).for_each(|byte| *byte = b'\n');
+        }
+        let text = String::from_utf8_lossy(&line[..length]).into_owned();
+        self.allowance_bytes -= (text.len() + LINE_COST_BYTES) as f64;
+        self.writer.write(LogContent::Text { level: self.record.flatten(), text });
     }
 
     fn report_dropped(&mut self) {
         if let bytes @ 1.. = mem::take(&mut self.dropped_bytes) {
-            (self.sink)(Output::Dropped { request_id: self.request_id, bytes });
+            let notice = format!("{bytes} bytes were dropped: they were printed too fast");
+            self.writer.write(LogContent::notice(&notice));
         }
     }
 }
 
+/// Where a record starts in a line, and its level.
+fn find_record(line: &[u8]) -> Option<(usize, Option<LogLevel>)> {
+    let mark = memchr::memchr(RECORD_MARK, line)?;
+    let letter = *line.get(mark + 1)?;
+    let level = LogLevel::ALL.into_iter().find(|level| level.name().as_bytes()[0] == letter);
+    (level.is_some() || letter == NO_LEVEL).then_some((mark, level))
+}
+
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use model::{LogEntry, LogLine, Version};
 
     use super::*;
 
+    fn read(print: impl FnOnce(&mut Lines)) -> Vec<LogLine> {
+        let written = Rc::new(RefCell::new(Vec::new()));
+        let list = written.clone();
+        let store = move |entry: LogEntry| list.borrow_mut().extend(entry.into_lines());
+        let mut lines = Lines::new(LogWriter::new(&Version::default(), None, store));
+        print(&mut lines);
+        lines.flush();
+        written.take()
+    }
+
     #[test]
     fn every_byte_of_a_flood_is_either_kept_or_counted() {
-        let totals = Rc::new((Cell::new(0), Cell::new(0)));
-        let (kept, dropped) = &*totals.clone();
-        let mut lines = Lines::new(Rc::new(move |output| match output {
-            Output::Line { text, .. } => totals.0.update(|kept| kept + text.len() as u64 + 1),
-            Output::Dropped { bytes, .. } => totals.1.update(|dropped| dropped + bytes),
-        }));
         let (chunk, start) = ("a line of twenty by\n".repeat(3000), Instant::now());
-        for millisecond in 0..1000 {
-            lines.take(chunk.as_bytes(), start + Duration::from_millis(millisecond));
-        }
-        lines.flush();
+        let written = read(|lines| {
+            (0..1000).for_each(|ms| lines.take(chunk.as_bytes(), start + Duration::from_millis(ms)))
+        });
 
-        assert_eq!(kept.get() + dropped.get(), 1000 * chunk.len() as u64);
-        assert!((kept.get() as f64) < BURST_BYTES + BYTES_PER_SECOND);
+        let (mut kept, mut dropped) = (0, 0);
+        for LogLine { message, .. } in written {
+            match message.strip_prefix("[lanternfish] ") {
+                Some(notice) => dropped += notice.split(' ').next().unwrap().parse::<usize>().unwrap(),
+                None => kept += message.len() + 1,
+            }
+        }
+        assert_eq!(kept + dropped, 1000 * chunk.len());
+        assert!((kept as f64) < BURST_BYTES + BYTES_PER_SECOND);
+    }
+
+    #[test]
+    fn a_record_is_kept_whole_and_apart_from_an_unfinished_line() {
+        let written = read(|lines| lines.take(b"loading...\xffWone\xfetwo\nplain\n", Instant::now()));
+
+        let written: Vec<_> = written.iter().map(|line| (line.level, line.message.as_str())).collect();
+        assert_eq!(written, [(None, "loading..."), (Some(LogLevel::Warn), "one\ntwo"), (None, "plain")]);
     }
 }

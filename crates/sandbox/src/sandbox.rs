@@ -8,18 +8,21 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use model::{Ending, Invocation, Outcome, RequestId, Version, VersionNumber, limits};
+use model::{
+    Ending, Invocation, LogContent, Outcome, RequestId, RunReport, RunStatus, Startup, Version, limits,
+};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
-use crate::Monitor;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
 use crate::compile_cache::CompileCache;
 use crate::machine::{Init, StartError};
-use crate::output::{Log, OutputSink};
+use crate::output::Log;
+use crate::peak_memory::PeakMemory;
 use crate::socket::Socket;
 use crate::template::{Membership, TemplateError};
 use crate::warden::Ward;
+use crate::{LogWriter, Monitor};
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// A template's reason why it can't be cloned is cut to this length.
@@ -35,8 +38,9 @@ pub struct Sandbox {
     init: Arc<Init>,
     /// Only a clone has one.
     membership: Option<Membership>,
-    /// How long a `SnapStart` clone took to start, until its first invoke has reported that.
-    restore_duration: Option<Duration>,
+    /// How long it took to start, until its first invoke has reported that.
+    startup: Option<Startup>,
+    peak_memory: PeakMemory,
     channel: Socket,
     log: Rc<Log>,
     ward: Ward,
@@ -44,7 +48,6 @@ pub struct Sandbox {
     _compile_cache: Option<CompileCache>,
     /// Its last reply was in order, and it has not been sent anything since.
     in_step: bool,
-    version: VersionNumber,
     timeout_s: u32,
     memory_mb: u32,
 }
@@ -72,7 +75,7 @@ impl Sandbox {
         };
         self.in_step = false;
         self.ward.wake();
-        self.log.begin(id, invocation.wants_log_tail);
+        self.log.writer().begin_run(id, invocation.wants_log_tail);
 
         let token = Token::random();
         let event = channel::event_head(invocation, token, SystemTime::now() + allowed);
@@ -96,11 +99,7 @@ impl Sandbox {
         } else {
             self.init.kill();
         }
-        let printed = self.log.end();
-        if invocation.wants_log_tail {
-            outcome.log_tail = Some(self.tail(id, &printed, crate::now() - began));
-        }
-        self.restore_duration = None;
+        outcome.log_tail = self.report(&outcome, began, invocation.wants_log_tail);
         outcome
     }
 
@@ -135,19 +134,19 @@ impl Sandbox {
         init: Arc<Init>,
         channel: UnixStream,
         output: std::os::unix::net::UnixStream,
-        sink: OutputSink,
+        log: LogWriter,
         ward: Ward,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             init,
             membership: None,
-            restore_duration: None,
+            startup: None,
+            peak_memory: PeakMemory::new(ward.cgroup()),
             channel: Socket::new(channel)?,
-            log: Log::follow(output, sink)?,
+            log: Log::follow(output, log)?,
             ward,
             _compile_cache: None,
             in_step: false,
-            version: version.number,
             timeout_s: version.timeout_s,
             memory_mb: version.memory_mb,
         })
@@ -158,7 +157,7 @@ impl Sandbox {
     }
 
     pub(crate) fn set_restore_duration(&mut self, duration: Duration) {
-        self.restore_duration = Some(duration);
+        self.startup = Some(Startup::Restore { duration_us: duration.as_micros() as u32 });
     }
 
     pub(crate) fn ward(&self) -> &Ward {
@@ -167,6 +166,7 @@ impl Sandbox {
 
     /// A runtime that uses a compile cache is sent it first, and may fill it if it is empty.
     pub(crate) async fn await_init(&mut self, compile_cache: Option<CompileCache>) -> Result<(), Outcome> {
+        let began = crate::now();
         let reply = self.read_first_reply(compile_cache.as_ref()).await;
         if let (Some(cache), Ok((Kind::Ready, offered))) = (&compile_cache, &reply)
             && !offered.is_empty()
@@ -174,17 +174,18 @@ impl Sandbox {
             cache.get_or_init(|| offered.clone());
         }
         self._compile_cache = compile_cache;
-        self.end_init(reply).await
+        self.end_init(reply, began).await
     }
 
     pub(crate) async fn await_template_init(&mut self) -> Result<(), TemplateError> {
+        let began = crate::now();
         match self.read_first_reply(None).await {
             Ok((Kind::NotCloneable, reason)) => {
                 self.log.catch_up();
                 let reason = String::from_utf8_lossy(&reason[..reason.len().min(MAX_REASON_BYTES)]);
                 Err(TemplateError::NotCloneable(reason.replace(char::is_control, " ")))
             }
-            reply => Ok(self.end_init(reply).await.map_err(StartError::Init)?),
+            reply => Ok(self.end_init(reply, began).await.map_err(StartError::Init)?),
         }
     }
 
@@ -201,18 +202,26 @@ impl Sandbox {
         timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut))
     }
 
-    async fn end_init(&mut self, reply: Result<(Kind, Bytes), Failure>) -> Result<(), Outcome> {
+    async fn end_init(
+        &mut self,
+        reply: Result<(Kind, Bytes), Failure>,
+        began: Duration,
+    ) -> Result<(), Outcome> {
+        let duration_us = (crate::now() - began).as_micros() as u32;
         let mut outcome = match reply {
             Ok((Kind::Ready, _)) if self.in_step => {
                 self.log.catch_up();
                 self.ward.rest();
+                self.startup = Some(Startup::Init { duration_us });
                 return Ok(());
             }
             Ok((Kind::Fatal, body)) => reported_error(body),
             Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), None).await,
             Err(failure) => self.explain(failure, None).await,
         };
-        outcome.log_tail = Some(self.log.end().into());
+        let status = self.log_ending(&outcome);
+        self.log.writer().write(LogContent::InitFailure { duration_us, status });
+        outcome.log_tail = self.log.writer().take_tail();
         Err(outcome)
     }
 
@@ -270,19 +279,33 @@ impl Sandbox {
         Outcome::function_error(error_type, &(prefix + &message))
     }
 
-    fn tail(&self, id: RequestId, printed: &[u8], took: Duration) -> Bytes {
-        let start = format!("START RequestId: {id} Version: {}\n", self.version);
-        let restore = self
-            .restore_duration
-            .map(|took| format!("Restore Duration: {:.2} ms\t", took.as_secs_f64() * 1e3));
-        let end = format!(
-            "END RequestId: {id}\nREPORT RequestId: {id}\tDuration: {:.2} ms\tMemory Size: {} MB\t{}\n",
-            took.as_secs_f64() * 1e3,
-            self.memory_mb,
-            restore.unwrap_or_default(),
-        );
-        let whole = Bytes::from([start.as_bytes(), printed, end.as_bytes()].concat());
-        whole.slice(whole.len().saturating_sub(limits::LOG_TAIL_BYTES)..)
+    /// Logs the end of a run, and returns its tail if it asked for one.
+    fn report(&mut self, outcome: &Outcome, began: Duration, wants_tail: bool) -> Option<Bytes> {
+        let now = crate::now();
+        let status = self.log_ending(outcome);
+        let must_measure = wants_tail || !self.in_step;
+        let used_mb = self.peak_memory.after_run(self.ward.cgroup(), now - began, must_measure, now);
+        self.log.writer().end_run(RunReport {
+            duration_us: (now - began).as_micros() as u32,
+            memory_mb: self.memory_mb,
+            max_memory_used_mb: Some(used_mb.min(self.memory_mb)),
+            startup: self.startup.take(),
+            status,
+            ..RunReport::default()
+        })
+    }
+
+    /// Takes in the last of the output. A runtime logs its own errors, but can't log a timeout or a crash.
+    fn log_ending(&self, outcome: &Outcome) -> RunStatus {
+        self.log.catch_up();
+        match outcome.platform_failure() {
+            Some((status, message)) => {
+                self.log.writer().write(LogContent::notice(&message));
+                status
+            }
+            None if outcome.ending == Ending::Success => RunStatus::Success,
+            None => RunStatus::HandlerError,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use crate::Monitor;
-use crate::cgroup::OwnedCgroup;
+use crate::cgroup::{Cgroup, OwnedCgroup};
 
 /// A sandbox is frozen on the second round that finds it idle.
 const ROUND: Duration = Duration::from_millis(400);
@@ -89,6 +89,10 @@ impl Ward {
 
     pub fn monitor(&self) -> Monitor {
         Monitor(self.shared.cgroup.clone())
+    }
+
+    pub fn cgroup(&self) -> &Cgroup {
+        &self.shared.cgroup
     }
 
     pub async fn ran_out_of_memory(&self) -> bool {

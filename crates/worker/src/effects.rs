@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use lease::message::FromWorker;
 use lease::{Failure, SandboxId, Scheduler, Seat, StopReason, Time, Wait, WorkerEffect};
-use model::PlacementId;
+use model::{PlacementId, RequestId, VersionId};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::task::{spawn_blocking, spawn_local};
@@ -20,7 +20,7 @@ pub struct State<B: Backend> {
     effects: Vec<WorkerEffect>,
     pub placements: FxHashMap<PlacementId, Outbox>,
     pub entries: FxHashMap<SandboxId, Entry<B>>,
-    pub waiters: FxHashMap<Seat, oneshot::Sender<Assignment>>,
+    pub waiters: FxHashMap<Seat, (RequestId, oneshot::Sender<Assignment>)>,
     pub dying: Dying<B::Monitor>,
 }
 
@@ -56,6 +56,12 @@ impl<B: Backend> State<B> {
             waiters: FxHashMap::default(),
             dying: Dying::default(),
         }
+    }
+
+    /// The request under which a start's output is logged.
+    pub fn request_awaiting(&self, version: VersionId, start: SandboxId) -> Option<RequestId> {
+        let (request_id, _) = self.waiters.get(&self.scheduler.seat_awaiting(version, start)?)?;
+        Some(*request_id)
     }
 }
 
@@ -137,7 +143,7 @@ fn starting<B: Backend>(start: impl Future<Output = ()> + 'static) -> Entry<B> {
 }
 
 fn wake<B: Backend>(state: &mut State<B>, seat: Seat, assignment: Assignment) {
-    let waiter = state.waiters.remove(&seat).expect("an invoke waits in that seat");
+    let (_, waiter) = state.waiters.remove(&seat).expect("an invoke waits in that seat");
     // This fails only while the worker shuts down.
     let _ = waiter.send(assignment);
 }

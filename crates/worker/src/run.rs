@@ -23,7 +23,7 @@ impl<B: Backend> Worker<B> {
         let arrived = now();
         let admitted = self.step(|state, out| {
             let sandbox = state.scheduler.admit(&run, arrived, out)?;
-            Ok(sandbox.map_or_else(|| state.wait_in(Seat::of(&run.lease)), Admission::Warm))
+            Ok(sandbox.map_or_else(|| state.enqueue(&run), Admission::Warm))
         });
         let worker = self.clone();
         async move {
@@ -31,10 +31,10 @@ impl<B: Backend> Worker<B> {
                 Ok(admission) => worker.run(admission, &run, arrived).await,
                 Err(refusal) => Err(Failure::Refused(refusal)),
             };
-            let after_waiting = |outcome| Outcome { cold_start_us: Some(micros(now() - arrived)), ..outcome };
+            let after_waiting = |outcome| worker.fail_in_init(&run, outcome, now() - arrived);
             let outcome = match result {
                 Ok(outcome) => outcome,
-                Err(Failure::Init(outcome)) => after_waiting(outcome),
+                Err(Failure::Init(outcome)) => after_waiting(outcome.of_init_for(&run.invocation)),
                 Err(Failure::InitTooSlow { timeout_s }) => after_waiting(
                     Outcome::timed_out(run.invocation.request_id, timeout_s).after(Duration::ZERO),
                 ),
@@ -46,6 +46,15 @@ impl<B: Backend> Worker<B> {
             };
             Reply::Done(run.ticket, outcome)
         }
+    }
+
+    /// No sandbox saw this invoke, so none has logged it.
+    fn fail_in_init(&self, run: &Run, outcome: Outcome, waited: Duration) -> Outcome {
+        let state = self.state.borrow();
+        if let Some(version) = run.start.as_ref().or_else(|| state.scheduler.version(run.lease.version)) {
+            self.backend.log_failure_in_init(version, run.invocation.request_id, &outcome, waited);
+        }
+        Outcome { cold_start_us: Some(micros(waited)), ..outcome }
     }
 
     /// When this returns, the seat is free, and the code has answered, is dead, or was never given the payload.
@@ -71,7 +80,7 @@ impl<B: Backend> Worker<B> {
             }
             admission = self.step(|state, out| {
                 state.scheduler.replace(run, id, arrived, now(), out);
-                state.wait_in(Seat::of(&run.lease))
+                state.enqueue(run)
             });
         };
 
@@ -117,9 +126,9 @@ impl<B: Backend> Worker<B> {
 }
 
 impl<B: Backend> State<B> {
-    fn wait_in(&mut self, seat: Seat) -> Admission {
+    fn enqueue(&mut self, run: &Run) -> Admission {
         let (sender, receiver) = oneshot::channel();
-        self.waiters.insert(seat, sender);
+        self.waiters.insert(Seat::of(&run.lease), (run.invocation.request_id, sender));
         Admission::Waiting(receiver)
     }
 

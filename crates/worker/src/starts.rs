@@ -30,7 +30,8 @@ impl<B: Backend> Worker<B> {
     ) {
         let start = async |code| {
             let on_init = |monitor| self.init_began(id, monitor);
-            let sandbox = self.backend.start(&version, code, template.as_deref(), on_init).await?;
+            let cause = self.state.borrow().request_awaiting(version.id, id);
+            let sandbox = self.backend.start(&version, code, template.as_deref(), cause, on_init).await?;
             Ok((sandbox.monitor(), Body::Idle(Box::new(sandbox))))
         };
         self.run_start(id, &version, if template.is_some() { "clone" } else { "ordinary" }, start).await;
@@ -38,8 +39,9 @@ impl<B: Backend> Worker<B> {
 
     pub async fn build_template(self: Rc<Self>, id: SandboxId, version: Arc<Version>) {
         let build = async |code| {
-            let template =
-                self.backend.build_template(&version, code, |monitor| self.init_began(id, monitor)).await?;
+            let on_init = |monitor| self.init_began(id, monitor);
+            let cause = self.state.borrow().request_awaiting(version.id, id);
+            let template = self.backend.build_template(&version, code, cause, on_init).await?;
             Ok((template.monitor(), Body::Template(Rc::new(template))))
         };
         self.run_start(id, &version, "template", build).await;

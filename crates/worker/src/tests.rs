@@ -56,6 +56,7 @@ impl Backend for Fake {
         _: &Arc<Version>,
         (): (),
         _: Option<&FakeSandbox>,
+        _: Option<model::RequestId>,
         on_init: impl FnOnce(FakeSandbox),
     ) -> Result<FakeSandbox, StartError> {
         self.starts.update(|starts| starts + 1);
@@ -73,6 +74,7 @@ impl Backend for Fake {
         &self,
         _: &Arc<Version>,
         (): (),
+        _: Option<model::RequestId>,
         _: impl FnOnce(FakeSandbox),
     ) -> Result<FakeSandbox, StartError> {
         unreachable!("no version here has a template")

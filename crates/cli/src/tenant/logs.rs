@@ -34,9 +34,12 @@ pub struct Logs {
     /// Only what one invoke printed
     #[arg(long, value_name = "ID")]
     request_id: Option<RequestId>,
-    /// Only lines that have all these words
+    /// Only lines that have all these words, or that match a pattern such as '{ $.seats > 2 }'
     #[arg(long, value_name = "WORDS")]
     filter: Option<String>,
+    /// Also print each run's START, END and REPORT, with its duration and memory
+    #[arg(long)]
+    reports: bool,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
@@ -48,6 +51,7 @@ struct Query<'a> {
     until: Option<u64>,
     request_id: Option<RequestId>,
     pattern: Option<&'a str>,
+    reports: bool,
     next: Option<String>,
 }
 
@@ -65,6 +69,8 @@ struct Line {
     unix_ms: u64,
     time: String,
     request_id: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    level: Option<String>,
     message: String,
 }
 
@@ -97,7 +103,14 @@ impl Logs {
         printed: &mut BTreeSet<(u64, String)>,
     ) -> Result<()> {
         let pattern = self.filter.as_deref();
-        let mut query = Query { from, until: self.until, request_id: self.request_id, pattern, next: None };
+        let mut query = Query {
+            from,
+            until: self.until,
+            request_id: self.request_id,
+            pattern,
+            reports: self.reports,
+            next: None,
+        };
         loop {
             let path =
                 format!("/lanternfish/v1/functions/{function}/logs?{}", serde_urlencoded::to_string(&query)?);
@@ -106,9 +119,10 @@ impl Logs {
                 let text = match self.json {
                     true => serde_json::to_string(line)?,
                     false => format!(
-                        "{} {} {}",
+                        "{} {} {}{}",
                         line.time,
                         line.request_id.as_deref().unwrap_or("-"),
+                        line.level.as_ref().map_or(String::new(), |level| format!("{level} ")),
                         line.message.trim_end_matches('\r')
                     ),
                 };

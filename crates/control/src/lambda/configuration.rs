@@ -7,8 +7,9 @@ use model::{Code, Layers, Runtime, Secret, Version, limits};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
+use super::logging::LoggingConfig;
 use super::upload::Zip;
-use super::{layers, state};
+use super::{layers, logging, state};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{in_range, no_longer_than};
@@ -49,6 +50,7 @@ pub struct Settings {
     environment: Option<Environment>,
     layers: Option<Vec<String>>,
     snap_start: Option<SnapStart>,
+    logging_config: Option<LoggingConfig>,
     #[serde(skip)]
     attached: Option<Layers>,
     #[serde(flatten)]
@@ -83,7 +85,7 @@ impl Settings {
     }
 
     pub fn apply(&self, version: &mut Version) -> Result<()> {
-        self.unsupported.refuse(&version.function_name)?;
+        self.unsupported.refuse()?;
         if let Some(name) = &self.runtime {
             version.runtime = runtime(name)?;
         }
@@ -116,6 +118,9 @@ impl Settings {
         if self.layers.is_some() {
             version.layers = self.attached.clone();
         }
+        if let Some(logging) = &self.logging_config {
+            logging.apply(version)?;
+        }
         if let Some(snap_start) = &self.snap_start {
             version.snap_start_on_publish = match snap_start.apply_on.as_deref() {
                 Some("PublishedVersions") => true,
@@ -145,7 +150,7 @@ impl Settings {
 pub struct Unsupported(Map<String, Value>);
 
 impl Unsupported {
-    pub fn refuse(&self, function_name: &str) -> Result<()> {
+    pub fn refuse(&self) -> Result<()> {
         fn is_off(value: &Value, defaults: &[&str]) -> bool {
             match value {
                 Value::Null | Value::Bool(false) => true,
@@ -155,7 +160,7 @@ impl Unsupported {
                 Value::Bool(true) | Value::Number(_) => false,
             }
         }
-        let defaults = ["", "Zip", "PassThrough", "None", "Text", ARCHITECTURE, &log_group(function_name)];
+        let defaults = ["", "Zip", "PassThrough", "None", ARCHITECTURE];
         match self.0.iter().find(|(_, value)| !is_off(value, &defaults)) {
             Some((field, value)) => Err(Error::invalid(format!(
                 "Lanternfish Functions does not support {field} {value}. See docs/compatibility.md."
@@ -233,7 +238,7 @@ pub fn describe(version: &Version, arn: String) -> Value {
         "PackageType": "Zip",
         "Architectures": [ARCHITECTURE],
         "TracingConfig": { "Mode": "PassThrough" },
-        "LoggingConfig": { "LogFormat": "Text", "LogGroup": log_group(&version.function_name) },
+        "LoggingConfig": logging::describe(version),
     });
     state::describe(version, &mut described);
     if !version.handler.is_empty() {
@@ -251,8 +256,4 @@ pub fn describe(version: &Version, arn: String) -> Value {
 
 pub fn sha256(code: Code) -> String {
     BASE64_STANDARD.encode(code.hash.0)
-}
-
-fn log_group(function_name: &str) -> String {
-    format!("/aws/lambda/{function_name}")
 }

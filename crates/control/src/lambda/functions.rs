@@ -169,7 +169,7 @@ async fn update_code(named: Named, body: axum::body::Body) -> Reply {
     let named = named.unqualified()?;
     let (request, zip) =
         upload::receive(&named.caller, body, |request: &mut UpdateCode| &mut request.source).await?;
-    request.unsupported.refuse(&named.name)?;
+    request.unsupported.refuse()?;
     let code = zip.code;
     let edit = |account: &mut Account| -> Result<Json<Value>> {
         let function = named.function_in(account)?;

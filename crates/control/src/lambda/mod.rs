@@ -6,6 +6,7 @@ mod configuration;
 mod event_policies;
 mod functions;
 mod layers;
+mod logging;
 mod named;
 mod provisioned;
 mod state;

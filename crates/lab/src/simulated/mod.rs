@@ -66,6 +66,7 @@ impl Backend for Simulated {
         version: &Arc<Version>,
         (): (),
         template: Option<&NoProcess>,
+        _: Option<model::RequestId>,
         on_init: impl FnOnce(NoProcess),
     ) -> Result<Timer, StartError> {
         on_init(NoProcess);
@@ -80,6 +81,7 @@ impl Backend for Simulated {
         &self,
         _: &Arc<Version>,
         (): (),
+        _: Option<model::RequestId>,
         on_init: impl FnOnce(NoProcess),
     ) -> Result<NoProcess, StartError> {
         on_init(NoProcess);

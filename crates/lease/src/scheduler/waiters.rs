@@ -1,13 +1,14 @@
 //! Invokes that wait for a sandbox, and when they stop waiting.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use model::VersionId;
+use model::{Version, VersionId};
 
 use super::hosts::Seat;
 use super::pool::{QueuedStart, SandboxPool};
 use super::starts::Starts;
-use super::{Failure, Scheduler, WorkerEffect};
+use super::{Failure, SandboxId, Scheduler, WorkerEffect};
 use crate::Time;
 use crate::message::{Refusal, SeatState};
 use crate::time::HEARTBEAT;
@@ -88,6 +89,18 @@ impl Waiter {
 }
 
 impl Scheduler {
+    /// The seat of the invoke that a start or a template of this version is meant for, if one is waiting.
+    pub fn seat_awaiting(&self, version: VersionId, start: SandboxId) -> Option<Seat> {
+        let pool = self.pools.get(&version)?;
+        let position = pool.starting.iter().position(|id| *id == start).unwrap_or(0);
+        pool.waiters.get(position).map(|waiter| waiter.seat)
+    }
+
+    /// `None` if this worker has no sandbox of that version, and is starting none.
+    pub fn version(&self, version: VersionId) -> Option<&Arc<Version>> {
+        self.pools.get(&version).map(|pool| &pool.version)
+    }
+
     pub(super) fn await_sandbox(
         &mut self,
         version: VersionId,

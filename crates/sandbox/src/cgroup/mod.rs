@@ -109,6 +109,12 @@ impl Cgroup {
         read_number(&self.memory, file, "")
     }
 
+    /// Version 2 has it from Linux 5.19.
+    pub fn peak_memory_bytes(&self) -> anyhow::Result<u64> {
+        let file = if self.memory == self.unified { "memory.peak" } else { "memory.max_usage_in_bytes" };
+        read_number(&self.memory, file, "")
+    }
+
     pub fn cached_file_bytes(&self) -> u64 {
         let prefix = if self.memory == self.unified { "" } else { "total_" };
         let list = |name| read_number(&self.memory, "memory.stat", &format!("{prefix}{name} ")).unwrap_or(0);

@@ -25,9 +25,9 @@ use tokio::sync::Semaphore;
 
 use crate::compile_cache::CompileCache;
 use crate::helper::FAILED_CHECK;
-use crate::launch::{self, Folders};
+use crate::launch::Folders;
 use crate::machine::Machine;
-use crate::{Monitor, OutputSink, Sandbox, StartError, message};
+use crate::{LogWriter, Monitor, Sandbox, StartError, message};
 
 /// A template forks one clone at a time. Until a clone has moved out, it counts towards the template's limit on pids.
 const MAX_CONCURRENT_HANDSHAKES: usize = 16;
@@ -68,7 +68,7 @@ impl Machine {
         &self,
         version: &Version,
         folders: Folders<'_>,
-        sink: OutputSink,
+        log: LogWriter,
         on_init: impl FnOnce(Monitor),
     ) -> Result<Template, TemplateError> {
         if version.runtime == Runtime::Provided {
@@ -79,7 +79,7 @@ impl Machine {
             rustix::io::ioctl_fionbio(&spawner, true)?;
             let (blank, cgroups) = self.prepare_template(version.tenant, far_spawner).await?;
             let family = Family::new(blank.init(), cgroups, version.memory_mb);
-            Ok((blank.launch(version, folders, sink, MIN_CPU_CAP_CORES).await?, family, spawner))
+            Ok((blank.launch(version, folders, log, MIN_CPU_CAP_CORES).await?, family, spawner))
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
         on_init(process.monitor());
@@ -104,7 +104,7 @@ impl Template {
     /// is asked to fork, because from then on the tenant's code decides how long the start takes.
     pub async fn start_clone(
         &self,
-        sink: OutputSink,
+        log: LogWriter,
         on_init: impl FnOnce(Monitor),
     ) -> Result<Sandbox, StartError> {
         let began = crate::now();
@@ -131,10 +131,9 @@ impl Template {
         let clone = handshake.await.context("the worker is stopping")??;
 
         let version = &self.0.version;
-        message::send(&clone.channel, &launch::log_stream_name(version), &[])
-            .context("the clone has ended")?;
+        message::send(&clone.channel, &log.stream().to_string(), &[]).context("the clone has ended")?;
         let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
-        let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, sink, ward)?;
+        let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward)?;
         sandbox.set_membership(clone.membership);
         sandbox.await_init(self.0.compile_cache.clone()).await.map_err(StartError::Init)?;
         if version.snap_start {

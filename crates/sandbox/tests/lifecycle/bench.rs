@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use model::{Ending, Invocation, Outcome, RequestId, Runtime, Version};
-use sandbox::{Folders, Machine, Output, OutputSink, Sandbox, StartError, Template, TemplateError};
+use model::{Ending, Invocation, LogContent, Outcome, RequestId, Runtime, Version};
+use sandbox::{Folders, LogWriter, Machine, Sandbox, StartError, Template, TemplateError};
 use serde_json::Value;
 
 use crate::config::config;
@@ -82,11 +82,11 @@ impl Bench {
             .unwrap_or_else(|error| panic!("{error:?}: {:?}", self.printed))
     }
 
-    pub fn sink(&self) -> OutputSink {
+    pub fn sink(&self) -> LogWriter {
         let printed = self.printed.clone();
-        Rc::new(move |output: Output| {
-            if let Output::Line { request_id, text } = output {
-                printed.borrow_mut().push((request_id, text.into()));
+        LogWriter::new(&Version::default(), None, move |entry| {
+            if let LogContent::Text { text, .. } = entry.content {
+                printed.borrow_mut().push((entry.request_id, text));
             }
         })
     }

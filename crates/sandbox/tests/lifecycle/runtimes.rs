@@ -97,9 +97,10 @@ async fn output_is_attributed_to_the_request_that_printed_it(bench: &Bench) {
             let sent = Invocation { wants_log_tail: number == 9, ..invocation(json!(number)) };
             if let Some(tail) = sandbox.invoke(&sent, sandbox::now() + PATIENCE).await.log_tail {
                 let id = sent.request_id;
-                assert!(
-                    tail.starts_with(format!("START RequestId: {id} Version: $LATEST\n9\nEND").as_bytes())
-                );
+                let lines: Vec<_> = str::from_utf8(&tail).unwrap().lines().collect();
+                assert_eq!(lines[0], format!("START RequestId: {id} Version: $LATEST"));
+                assert!(lines[1] == "9" || lines[1].ends_with(&format!("Z\t{id}\tERROR\t9")), "{}", lines[1]);
+                assert_eq!(lines[2], format!("END RequestId: {id}"));
             }
             expected.push((Some(sent.request_id), number.to_string()));
         }

@@ -20,7 +20,7 @@ mod warden;
 pub use code::CodeStore;
 pub use code_upkeep::unused_code_lifetime;
 pub use failures::report_failure;
-pub use logs::{LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, StoredLine};
+pub use logs::{LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, LogStreamSpan, StoredLine};
 pub use room::CodeRoom;
 pub use session::Extent;
 pub use upkeep::start_upkeep;

@@ -1,4 +1,4 @@
-use model::{LogId, LogLine, RequestId, Role};
+use model::{LogContent, LogEntry, LogId, LogLine, RequestId, Role};
 use store::nats::{LogQuery, LogReader, LogSink};
 use wire::unix_ms;
 
@@ -11,9 +11,10 @@ fn checkout() -> LogQuery {
 }
 
 fn print(sink: &LogSink, message: &str) -> LogLine {
-    let line = LogLine { unix_ms: unix_ms(), request_id: Some(RequestId::random()), message: message.into() };
-    sink.push(TOLLGATE, "checkout", line.clone());
-    line
+    let content = LogContent::Text { level: None, text: message.into() };
+    let entry = LogEntry { unix_ms: unix_ms(), request_id: Some(RequestId::random()), stream: None, content };
+    sink.push(TOLLGATE, "checkout", entry.clone());
+    entry.into_lines().remove(0)
 }
 
 async fn read_all(reader: &LogReader, mut query: LogQuery) -> Option<Vec<LogLine>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lease::{MemoryReading, StartError, Time};
-use model::{Invocation, Outcome, Runtime, Version};
+use model::{Invocation, Outcome, RequestId, Runtime, Version};
 pub use real::Real;
 
 #[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
@@ -22,11 +22,13 @@ pub trait Backend: 'static {
 
     /// Makes a sandbox, as a clone if there is a template. `on_init` is called when the function's own code begins
     /// to run. Dropping the future destroys the sandbox. [`StartError::NotCloneable`] condemns the template.
+    /// `cause` is the request that waits for it, if one does.
     async fn start(
         &self,
         version: &Arc<Version>,
         code: Self::Code,
         template: Option<&Self::Template>,
+        cause: Option<RequestId>,
         on_init: impl FnOnce(Self::Monitor),
     ) -> Result<Self::Sandbox, StartError>;
 
@@ -35,6 +37,7 @@ pub trait Backend: 'static {
         &self,
         version: &Arc<Version>,
         code: Self::Code,
+        cause: Option<RequestId>,
         on_init: impl FnOnce(Self::Monitor),
     ) -> Result<Self::Template, StartError>;
 
@@ -48,6 +51,9 @@ pub trait Backend: 'static {
 
     /// Answers another worker's request for code. Hanging up sends it elsewhere.
     fn serve_peer(&self, _peer: wire::Stream) {}
+
+    /// Logs an invoke that waited this long for an init, which failed or was too slow.
+    fn log_failure_in_init(&self, _: &Arc<Version>, _: RequestId, _: &Outcome, _waited: Duration) {}
 
     /// Called before an orderly stop.
     async fn save_logs(&self) {}

@@ -8,8 +8,8 @@ use anyhow::Result;
 use futures::future::{OptionFuture, try_join};
 use lease::message::Refusal;
 use lease::{MemoryReading, StartError, Time};
-use model::{Invocation, LogLine, NodeConfig, Outcome, Runtime, Version};
-use sandbox::{Folders, Machine, Output, TemplateError};
+use model::{Invocation, LogContent, NodeConfig, Outcome, RequestId, RunReport, RunStatus, Runtime, Version};
+use sandbox::{Folders, LogWriter, Machine, TemplateError};
 use store::nats::{CodeStore, LogSink};
 
 use super::{Backend, Monitor, Sandbox, Template};
@@ -69,27 +69,17 @@ impl Real {
     fn not_cloneable(&self, version: &Arc<Version>, reason: String) -> StartError {
         if version.snap_start {
             let text = format!(
-                "[lanternfish] This function can't be cloned safely: {reason}. Version {} starts without SnapStart.",
+                "This function can't be cloned safely: {reason}. Version {} starts without SnapStart.",
                 version.number
             );
-            self.log_for(version)(Output::Line { request_id: None, text: &text });
+            self.log_for(version, None).write(LogContent::notice(&text));
         }
         StartError::NotCloneable(reason)
     }
 
-    fn log_for(&self, version: &Arc<Version>) -> Rc<dyn Fn(Output)> {
-        let (logs, version) = (self.logs.clone(), version.clone());
-        Rc::new(move |output| {
-            let (request_id, message) = match output {
-                Output::Line { request_id, text } => (request_id, text.to_owned()),
-                Output::Dropped { request_id, bytes } => (
-                    request_id,
-                    format!("[lanternfish] {bytes} bytes were dropped: they were printed too fast"),
-                ),
-            };
-            let unix_ms = wire::unix_ms();
-            logs.push(version.log, &version.function_name, LogLine { unix_ms, request_id, message });
-        })
+    fn log_for(&self, version: &Arc<Version>, cause: Option<RequestId>) -> LogWriter {
+        let (logs, owner) = (self.logs.clone(), version.clone());
+        LogWriter::new(version, cause, move |entry| logs.push(owner.log, &owner.function_name, entry))
     }
 }
 
@@ -113,10 +103,11 @@ impl Backend for Real {
         version: &Arc<Version>,
         code: Code,
         template: Option<&TemplateProcess>,
+        cause: Option<RequestId>,
         on_init: impl FnOnce(Self::Monitor),
     ) -> Result<Process, StartError> {
         if let Some(TemplateProcess { template, .. }) = template {
-            return match template.start_clone(self.log_for(version), on_init).await {
+            return match template.start_clone(self.log_for(version, cause), on_init).await {
                 Ok(sandbox) => Ok(Process { sandbox, code }),
                 Err(sandbox::StartError::Platform(error)) if !template.is_usable() => {
                     tracing::info!("a template can make no more clones: {error:#}");
@@ -129,7 +120,7 @@ impl Backend for Real {
         let blank = self.machine.prepare(version.tenant).await.map_err(|error| start_error(error.into()))?;
         on_init(blank.monitor());
         let sandbox =
-            blank.start(version, code.folders(), self.log_for(version)).await.map_err(start_error)?;
+            blank.start(version, code.folders(), self.log_for(version, cause)).await.map_err(start_error)?;
         Ok(Process { sandbox, code })
     }
 
@@ -137,9 +128,14 @@ impl Backend for Real {
         &self,
         version: &Arc<Version>,
         code: Code,
+        cause: Option<RequestId>,
         on_init: impl FnOnce(Self::Monitor),
     ) -> Result<TemplateProcess, StartError> {
-        match self.machine.build_template(version, code.folders(), self.log_for(version), on_init).await {
+        match self
+            .machine
+            .build_template(version, code.folders(), self.log_for(version, cause), on_init)
+            .await
+        {
             Ok(template) => Ok(TemplateProcess { template, code }),
             Err(TemplateError::NotCloneable(reason)) => Err(self.not_cloneable(version, reason)),
             Err(TemplateError::Start(error)) => Err(start_error(error)),
@@ -157,6 +153,29 @@ impl Backend for Real {
 
     fn serve_peer(&self, peer: wire::Stream) {
         code::serve_peer(self.relay.clone(), peer);
+    }
+
+    fn log_failure_in_init(
+        &self,
+        version: &Arc<Version>,
+        id: RequestId,
+        outcome: &Outcome,
+        waited: Duration,
+    ) {
+        let mut log = self.log_for(version, Some(id));
+        if outcome.timed_out_after_ms.is_some() {
+            let seconds = version.timeout_s;
+            let text = format!(
+                "Task timed out after {seconds}.00 seconds, while its sandbox was still initializing"
+            );
+            log.write(LogContent::notice(&text));
+        }
+        log.write(LogContent::Report(RunReport {
+            duration_us: waited.as_micros() as u32,
+            memory_mb: version.memory_mb,
+            status: outcome.platform_failure().map_or(RunStatus::HandlerError, |(status, _)| status),
+            ..RunReport::default()
+        }));
     }
 
     async fn save_logs(&self) {

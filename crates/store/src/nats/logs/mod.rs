@@ -1,11 +1,17 @@
 //! What handlers print. Workers write it in batches through a [`LogSink`], and control reads it back with a
-//! [`LogReader`]. Each function has a subject of its own in one stream.
+//! [`LogReader`]. Each function has subjects of its own in one stream.
 
+mod batch;
+mod json_pattern;
+mod page;
 mod pattern;
 pub(super) mod quota;
 mod reader;
 mod sink;
+mod streams;
 
+pub use page::{LogCursor, LogPage, StoredLine};
 pub use pattern::LogPattern;
-pub use reader::{LogCursor, LogPage, LogQuery, LogReader, StoredLine};
+pub use reader::{LogQuery, LogReader};
 pub use sink::LogSink;
+pub use streams::LogStreamSpan;

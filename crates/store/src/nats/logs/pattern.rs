@@ -1,8 +1,10 @@
-//! CloudWatch's patterns for plain text: `error "out of seats" -test ?card ?voucher`.
+//! CloudWatch's filter patterns. Those for plain text look like `error "out of seats" -test ?card ?voucher`.
 
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+
+use super::json_pattern::JsonPattern;
 
 /// A line matches if it has every plain term, no `-term`, and one `?term` if there are any.
 #[derive(Clone, Debug, Default)]
@@ -10,14 +12,20 @@ pub struct LogPattern {
     all: Vec<String>,
     none: Vec<String>,
     any: Vec<String>,
+    json: Option<JsonPattern>,
 }
 
 impl LogPattern {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty() && self.none.is_empty() && self.any.is_empty() && self.json.is_none()
+    }
+
     pub fn matches(&self, line: &str) -> bool {
         let has = |term: &String| line.contains(term);
         self.all.iter().all(has)
             && !self.none.iter().any(has)
             && (self.any.is_empty() || self.any.iter().any(has))
+            && self.json.as_ref().is_none_or(|json| json.matches(line))
     }
 }
 
@@ -26,9 +34,12 @@ impl FromStr for LogPattern {
 
     fn from_str(text: &str) -> Result<Self> {
         let (mut pattern, mut rest) = (Self::default(), text.trim_start());
+        if rest.starts_with('{') {
+            return Ok(Self { json: Some(rest.parse()?), ..pattern });
+        }
         ensure!(
-            !rest.starts_with(['{', '[', '%']),
-            "Patterns may hold only terms, \"phrases\", -terms and ?terms"
+            !rest.starts_with(['[', '%']),
+            "Regular expressions and space-delimited patterns are not supported"
         );
         while !rest.is_empty() {
             let (terms, text) = match rest.split_at_checked(1) {
@@ -60,6 +71,8 @@ mod tests {
         for pattern in ["Error", "error card", "\"of out\"", "error -\"out of\"", "?card ?voucher"] {
             assert!(!matches(pattern), "{pattern}");
         }
-        assert!("{ $.level = 1 }".parse::<LogPattern>().is_err() && "\"open".parse::<LogPattern>().is_err());
+        assert!(
+            "[ip, status = 404]".parse::<LogPattern>().is_err() && "\"open".parse::<LogPattern>().is_err()
+        );
     }
 }

@@ -1,16 +1,17 @@
 //! Deletes the oldest lines of a tenant that is over its quota, or over its fair share of a store that is
 //! filling up. A full stream deletes its oldest lines whoever printed them, so this keeps it from getting full.
+//! A tenant's routine reports are counted and trimmed as a log of their own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use model::{LogId, LogLine, Settings};
+use model::{LogEntry, LogId, Settings};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 use wire::unix_ms;
 
-use super::sink::{BATCH_BYTES, Batch};
+use super::batch::{BATCH_BYTES, Batch, REPORTS_SUFFIX};
 use crate::nats::report_failure;
 use crate::nats::servers::{Server, within};
 use crate::nats::session::{Extent, Session};
@@ -81,32 +82,43 @@ async fn trim(server: &Server, session: &Session, limits: LogLimits, stream_byte
     let share = fair_share(&sizes, limits.all_tenants as f64 / stream_bytes as f64);
     let limit = limits.per_tenant.min(share.max(BATCH_BYTES as u64));
     tenants.retain(|(_, usage)| usage.bytes > limit);
-    for (log, usage) in tenants.iter().rev() {
+    for ((log, is_reports), usage) in tenants.iter().rev() {
         let delete_oldest = async {
             // A little under, so that there is room for the notice and the next lines.
             let keep = (limit * 7 / 8 / usage.bytes.div_ceil(usage.batches)).max(1);
-            session.purge("LOGS", json!({ "filter": format!("log.{log}.>"), "keep": keep })).await?;
+            let suffix = if *is_reports { REPORTS_SUFFIX } else { "" };
+            session
+                .purge("LOGS", json!({ "filter": format!("log.{log}.*.*{suffix}"), "keep": keep }))
+                .await?;
+            if *is_reports {
+                return Ok(());
+            }
             let (subject, notice) = notice(limit).message(&format!("log.{log}.{}", usage.loudest_function.1));
-            session.append(subject, notice).await
+            session.append(subject, notice).await.map(drop)
         };
         // One tenant's failure must not leave the others untrimmed.
         match within(TIMEOUT, delete_oldest).await {
             Err(error) if !session.is_open() => return Err(error),
             Err(error) => report_failure("trim_logs", &server.name, &error),
-            Ok(_) => {}
+            Ok(()) => {}
         }
     }
     Ok(!tenants.is_empty())
 }
 
-fn usage_by_tenant(subjects: &BTreeMap<String, u64>) -> BTreeMap<LogId, Usage<'_>> {
+/// By log, and by whether it is the routine reports of that log.
+fn usage_by_tenant(subjects: &BTreeMap<String, u64>) -> BTreeMap<(LogId, bool), Usage<'_>> {
     let mut tenants = BTreeMap::<_, Usage>::new();
     for (subject, batches) in subjects {
+        let reports = subject.strip_suffix(REPORTS_SUFFIX);
+        let subject = reports.unwrap_or(subject);
         let ["log", log, function, size] = subject.split('.').collect::<Vec<_>>()[..] else { continue };
         // A worker can write anything here, and a wildcard would have us purge every tenant's lines.
         let Ok(log) = log.parse::<LogId>() else { continue };
-        let (usage, bytes) =
-            (tenants.entry(log).or_default(), batches * u64::from(size.parse::<u32>().unwrap_or(0)));
+        let (usage, bytes) = (
+            tenants.entry((log, reports.is_some())).or_default(),
+            batches * u64::from(size.parse::<u32>().unwrap_or(0)),
+        );
         usage.batches += batches;
         usage.bytes += bytes;
         usage.loudest_function = usage.loudest_function.max((bytes, function));
@@ -130,9 +142,8 @@ fn fair_share(ascending: &[u64], fraction: f64) -> u64 {
 /// Those of one minute have one ID, so that readers show them once, whichever servers hold them.
 fn notice(limit: u64) -> Batch {
     let (now, limit_mb) = (unix_ms(), limit.div_ceil(1 << 20));
-    let message =
-        format!("[lanternfish] your oldest lines were deleted: your logs are limited to {limit_mb} MB");
-    Batch { sent_ms: now, id: now / 60_000, lines: vec![LogLine { unix_ms: now, request_id: None, message }] }
+    let message = format!("your oldest lines were deleted: your logs are limited to {limit_mb} MB");
+    Batch { sent_ms: now, id: now / 60_000, entries: vec![LogEntry::notice(now, &message)] }
 }
 
 #[cfg(test)]

@@ -1,21 +1,20 @@
 //! Reading a function's log back, a page at a time, from the union of the servers.
 
-use std::collections::{BTreeMap, HashSet};
-use std::fmt;
-use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use model::{LogId, LogLine, NodeConfig, RequestId};
+use model::{LogContent, LogEntry, LogId, LogLine, NodeConfig, RequestId, stream_name};
 
-use super::LogPattern;
-use super::sink::{Batch, WRITE_PATIENCE};
+use super::batch::Batch;
+use super::page::PageBuilder;
+use super::sink::WRITE_PATIENCE;
+use super::streams::Streams;
+use super::{LogCursor, LogPage, LogPattern, LogStreamSpan};
 use crate::nats::servers::{Server, Servers, within};
 use crate::nats::session::Start;
 
-const PAGE_BYTES: usize = 1 << 20;
 /// How far a worker's clock may be from a server's before reads by time miss lines at their edges.
 const SKEW_MS: u64 = 2000;
 /// For each step of a scan, and for all of it. One page of a burst takes reading the whole burst.
@@ -37,31 +36,31 @@ pub struct LogQuery {
     pub from_ms: Option<u64>,
     pub until_ms: Option<u64>,
     pub request_id: Option<RequestId>,
+    /// Prefixes of the names of the streams to read. If there are none, all are read.
+    pub streams: Vec<String>,
     pub pattern: LogPattern,
+    /// Whether to include the platform's START, END and REPORT lines.
+    pub with_reports: bool,
     /// The most lines in a page.
     pub limit: Option<usize>,
     pub after: Option<LogCursor>,
+    pub before: Option<LogCursor>,
+    /// Whether the page has the last lines that match, rather than the first.
+    pub from_end: bool,
 }
 
-#[derive(Debug)]
-pub struct LogPage {
-    pub lines: Vec<StoredLine>,
-    pub next: Option<LogCursor>,
-}
+/// What a read builds from the lines that match: first on each server, and then from all the servers' results.
+pub(super) trait Collector {
+    fn new(query: &LogQuery) -> Self;
 
-#[derive(Debug)]
-pub struct StoredLine {
-    /// Unique, and the same in every read.
-    pub id: String,
-    pub line: LogLine,
-}
+    fn insert(&mut self, cursor: LogCursor, line: LogLine);
 
-/// A line's place in its function's log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LogCursor {
-    sent_ms: u64,
-    batch: u64,
-    index: usize,
+    fn merge(&mut self, other: Self);
+
+    /// Whether no batch that was sent at this time or later could change the result.
+    fn is_complete_at(&self, _sent_ms: u64) -> bool {
+        false
+    }
 }
 
 impl LogReader {
@@ -70,14 +69,23 @@ impl LogReader {
         Ok(Self { servers: Servers::connect(config)? })
     }
 
-    /// Needs a majority of the servers, since any other set could lack lines.
     pub async fn read(&self, query: &LogQuery) -> Result<LogPage> {
+        self.collect(query).await.map(PageBuilder::finish)
+    }
+
+    /// The streams that have matching lines, or the most recent of them if there are very many.
+    pub async fn streams(&self, query: &LogQuery) -> Result<Vec<LogStreamSpan>> {
+        self.collect(query).await.map(Streams::finish)
+    }
+
+    /// Needs a majority of the servers, since any other set could lack lines.
+    async fn collect<C: Collector>(&self, query: &LogQuery) -> Result<C> {
         // Anything else could be a wildcard, or not a subject at all.
         ensure!(model::is_name(&query.function, 64), "not a function's name");
 
         let scan = |server| within(READ_PATIENCE, scan(server, query));
         let mut scans: FuturesUnordered<_> = self.servers.iter().map(scan).collect();
-        let (mut page, mut answers) = (Earliest::new(query), 0);
+        let (mut page, mut answers) = (C::new(query), 0);
         loop {
             let (enough, up) = (answers >= self.servers.majority(), self.servers_up());
             let patience = match (enough, answers < up) {
@@ -95,7 +103,7 @@ impl LogReader {
             }
         }
         ensure!(answers >= self.servers.majority(), "only {answers} of the log stores answered");
-        Ok(page.finish())
+        Ok(page)
     }
 
     fn servers_up(&self) -> usize {
@@ -103,28 +111,23 @@ impl LogReader {
     }
 }
 
-/// One server's first page. It holds batches in order of arrival, which is near to the order of
+/// Reads one server. It holds batches in order of arrival, which is near to the order of
 /// `sent_ms`, so the scan starts a little early and ends a little late.
-async fn scan(server: &Server, query: &LogQuery) -> Result<Earliest> {
+async fn scan<C: Collector>(server: &Server, query: &LogQuery) -> Result<C> {
     let session = within(STEP_PATIENCE, server.session().map(Ok)).await?;
-    let filter = format!("log.{}.{}.*", query.log, query.function);
+    let filter =
+        format!("log.{}.{}.{}", query.log, query.function, if query.with_reports { ">" } else { "*" });
     let from_ms = query.from_ms.max(query.after.map(|cursor| cursor.sent_ms));
     let mut start = from_ms.map_or(Start::Sequence(1), |ms| Start::UnixMs(ms.saturating_sub(SKEW_MS)));
-    let mut page = Earliest::new(query);
+    let mut page = C::new(query);
     loop {
         let messages = within(STEP_PATIENCE, session.read("LOGS", &filter, start)).await?;
-        for message in &messages {
-            let Ok(Batch { sent_ms, id, lines }) = postcard::from_bytes(&message.payload) else { continue };
-            for (index, line) in lines.into_iter().enumerate() {
-                let cursor = LogCursor { sent_ms, batch: id, index };
-                if Some(cursor) > query.after && query.matches(&line) {
-                    page.insert(cursor, line);
-                }
-            }
+        for batch in messages.iter().filter_map(|message| Batch::decode(&message.payload)) {
+            query.lines_in(batch).for_each(|(cursor, line)| page.insert(cursor, line));
         }
         let Some(last) = messages.last() else { return Ok(page) };
         let sent_since = last.unix_ms.saturating_sub(SKEW_MS + WRITE_PATIENCE.as_millis() as u64);
-        if page.left_out.is_some_and(|cursor| cursor.sent_ms < sent_since) {
+        if page.is_complete_at(sent_since) {
             return Ok(page);
         }
         start = Start::Sequence(last.sequence + 1);
@@ -132,77 +135,30 @@ async fn scan(server: &Server, query: &LogQuery) -> Result<Earliest> {
 }
 
 impl LogQuery {
-    fn matches(&self, line: &LogLine) -> bool {
-        (self.from_ms.unwrap_or(0)..=self.until_ms.unwrap_or(u64::MAX)).contains(&line.unix_ms)
-            && self.request_id.is_none_or(|id| line.request_id == Some(id))
-            && self.pattern.matches(&line.message)
-    }
-}
-
-/// The earliest of the lines it was given that fit in a page.
-struct Earliest {
-    lines: BTreeMap<LogCursor, LogLine>,
-    bytes: usize,
-    limit: usize,
-    /// The first line that did not fit. Nothing after it may be kept, or the page would have a gap.
-    left_out: Option<LogCursor>,
-}
-
-impl Earliest {
-    fn new(query: &LogQuery) -> Self {
-        let limit = query.limit.unwrap_or(usize::MAX).clamp(1, 10_000);
-        Self { lines: BTreeMap::new(), bytes: 0, limit, left_out: None }
+    fn lines_in(&self, batch: Batch) -> impl Iterator<Item = (LogCursor, LogLine)> {
+        let Batch { sent_ms, id, entries } = batch;
+        let wanted = entries.into_iter().enumerate().filter(|(_, entry)| self.may_match(entry));
+        let lines = wanted.flat_map(move |(position, entry)| {
+            let indexes = position * LogEntry::MAX_LINES..;
+            indexes.map(move |index| LogCursor { sent_ms, batch: id, index }).zip(entry.into_lines())
+        });
+        lines.filter(|(cursor, line)| self.matches(*cursor, line))
     }
 
-    fn insert(&mut self, cursor: LogCursor, line: LogLine) {
-        if self.left_out.is_some_and(|left_out| cursor >= left_out) || self.lines.contains_key(&cursor) {
-            return;
-        }
-        self.bytes += line.message.len();
-        self.lines.insert(cursor, line);
-        while (self.bytes > PAGE_BYTES || self.lines.len() > self.limit)
-            && let Some((&last, _)) = self.lines.last_key_value()
-        {
-            self.cut_at(last);
-        }
+    /// The checks that can be made before an entry is turned into text.
+    fn may_match(&self, entry: &LogEntry) -> bool {
+        (self.with_reports || matches!(entry.content, LogContent::Text { .. }))
+            && self.request_id.is_none_or(|id| entry.request_id == Some(id))
+            && (self.streams.is_empty() || {
+                let name = stream_name(entry.stream);
+                self.streams.iter().any(|prefix| name.starts_with(prefix))
+            })
     }
 
-    fn merge(&mut self, other: Self) {
-        if let Some(cursor) = other.left_out {
-            self.cut_at(cursor);
-        }
-        other.lines.into_iter().for_each(|(cursor, line)| self.insert(cursor, line));
-    }
-
-    fn cut_at(&mut self, cursor: LogCursor) {
-        self.bytes -= self.lines.split_off(&cursor).values().map(|line| line.message.len()).sum::<usize>();
-        self.left_out = Some(self.left_out.map_or(cursor, |left_out| left_out.min(cursor)));
-    }
-
-    fn finish(self) -> LogPage {
-        let next = self.left_out.and(self.lines.keys().next_back().copied());
-        // A batch that was sent again is here twice, with two times.
-        let mut seen = HashSet::new();
-        let once = self.lines.into_iter().filter(|(cursor, _)| seen.insert((cursor.batch, cursor.index)));
-        let id = |cursor: LogCursor| format!("{:016x}{:04x}", cursor.batch, cursor.index);
-        let mut lines: Vec<_> = once.map(|(cursor, line)| StoredLine { id: id(cursor), line }).collect();
-        lines.sort_by_key(|stored| stored.line.unix_ms);
-        LogPage { lines, next }
-    }
-}
-
-impl fmt::Display for LogCursor {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}-{}", self.sent_ms, self.batch, self.index)
-    }
-}
-
-impl FromStr for LogCursor {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let mut parts = text.splitn(3, '-');
-        let mut part = || parts.next().context("the token is cut short");
-        Ok(Self { sent_ms: part()?.parse()?, batch: part()?.parse()?, index: part()?.parse()? })
+    fn matches(&self, cursor: LogCursor, line: &LogLine) -> bool {
+        Some(cursor) > self.after
+            && self.before.is_none_or(|before| cursor < before)
+            && (self.from_ms.unwrap_or(0)..=self.until_ms.unwrap_or(u64::MAX)).contains(&line.unix_ms)
+            && (self.pattern.is_empty() || self.pattern.matches(&line.lambda_text()))
     }
 }

@@ -1,4 +1,7 @@
-//! The way out of a worker for what its handlers print.
+//! The way out of a worker for its functions' logs.
+//!
+//! Every batch costs three writes, and without them a run that prints nothing would cost none. So the reports of such
+//! runs have a queue of their own, which is flushed seldom and keeps only so many of each function's.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -6,73 +9,91 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use model::{FairShare, LogId, LogLine, NodeConfig, TokenBucket};
-use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use model::{FairShare, LogContent, LogEntry, LogId, NodeConfig, TokenBucket};
+use tokio::sync::{Notify, oneshot};
 use wire::unix_ms;
 
+use super::batch::{BATCH_BYTES, Batch};
 use crate::nats::servers::{Servers, spawn, within};
 
-const FLUSH_EVERY: Duration = Duration::from_millis(100);
+const LINES: Policy = Policy {
+    flush_interval: Duration::from_millis(100),
+    max_batches_in_flight: 128,
+    max_entries_per_function: usize::MAX,
+    when_dropped: "lines were dropped: they were printed faster than they could be stored",
+};
+const ROUTINE_REPORTS: Policy = Policy {
+    flush_interval: Duration::from_secs(5),
+    max_batches_in_flight: 8,
+    max_entries_per_function: 500,
+    when_dropped: "more runs succeeded without printing anything. Their reports were not kept",
+};
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// What may wait in a worker, for one tenant and for all. Lines beyond it are dropped.
 const TENANT_BYTES: usize = 8 << 20;
 const TOTAL_BYTES: FairShare = FairShare { capacity: 64 << 20, guaranteed: 256 << 10 };
 /// A tenant may print this much of its rate limit at once.
 const BURST: Duration = Duration::from_secs(2);
-pub(super) const BATCH_BYTES: usize = 256 << 10;
-const BATCHES_IN_FLIGHT: usize = 128;
 /// How long after its `sent_ms` a batch may still be stored.
 pub(super) const WRITE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
-pub struct LogSink(Arc<Mutex<Waiting>>);
+pub struct LogSink {
+    lines: Arc<Mutex<Waiting>>,
+    routine_reports: Arc<Mutex<Waiting>>,
+}
 
 impl LogSink {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
-        let waiting = Arc::new(Mutex::new(Waiting::new(config.settings.log_write_mb_per_s << 20)));
-        spawn(flush_forever(Servers::connect(config)?, Arc::downgrade(&waiting)));
-        Ok(Self(waiting))
+        let servers = Servers::connect(config)?;
+        let queue = |policy| {
+            let waiting =
+                Arc::new(Mutex::new(Waiting::new(policy, config.settings.log_write_mb_per_s << 20)));
+            spawn(flush_forever(servers.clone(), policy, Arc::downgrade(&waiting)));
+            waiting
+        };
+        Ok(Self { lines: queue(LINES), routine_reports: queue(ROUTINE_REPORTS) })
     }
 
-    /// Never waits. A line that finds no room is counted, and the function's log says so.
-    pub fn push(&self, log: LogId, function: &str, line: LogLine) {
-        lock(&self.0).push(log, function, line, Instant::now());
+    /// Never waits. An entry that finds no room is counted, and the function's log says so.
+    pub fn push(&self, log: LogId, function: &str, entry: LogEntry) {
+        let queue = if entry.is_routine_report() { &self.routine_reports } else { &self.lines };
+        lock(queue).push(log, function, entry, Instant::now());
     }
 
-    /// Gives the lines that were pushed before this call a moment to be stored.
+    /// Gives the entries that were pushed before this call a moment to be stored.
     pub async fn flush(&self) {
-        let (stored, done) = oneshot::channel();
-        lock(&self.0).flushes.push(stored);
-        let _ = tokio::time::timeout(WRITE_PATIENCE, done).await;
+        let flushes = [&self.lines, &self.routine_reports].map(|queue| {
+            let (stored, done) = oneshot::channel();
+            let mut waiting = lock(queue);
+            waiting.flushes.push(stored);
+            waiting.flush_now.notify_one();
+            done
+        });
+        let _ = tokio::time::timeout(WRITE_PATIENCE, futures::future::join_all(flushes)).await;
     }
 }
 
-/// Some of one function's lines: the unit that is stored, and that readers tell apart by `id`.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Batch {
-    pub sent_ms: u64,
-    pub id: u64,
-    pub lines: Vec<LogLine>,
+#[derive(Clone, Copy)]
+struct Policy {
+    flush_interval: Duration,
+    max_batches_in_flight: usize,
+    /// Between two flushes.
+    max_entries_per_function: usize,
+    /// Follows the number of entries that were dropped.
+    when_dropped: &'static str,
 }
 
-impl Batch {
-    /// JetStream counts a subject's messages but not its bytes, so the subject ends in the size.
-    pub fn message(&self, log_subject: &str) -> (String, Bytes) {
-        let payload = postcard::to_stdvec(self).expect("lines can be encoded");
-        (format!("{log_subject}.{}", payload.len().next_power_of_two()), payload.into())
-    }
-}
-
-#[derive(Default)]
 struct Waiting {
+    policy: Policy,
     bytes: usize,
     tenants: HashMap<LogId, TenantLines>,
     /// Dropped once these lines are stored.
     flushes: Vec<oneshot::Sender<()>>,
+    flush_now: Arc<Notify>,
     bytes_per_s: u64,
     /// Of the tenants that have printed lately.
     rates: HashMap<LogId, TokenBucket>,
@@ -86,22 +107,29 @@ struct TenantLines {
 
 #[derive(Default)]
 struct FunctionLines {
-    lines: Vec<LogLine>,
+    lines: Vec<LogEntry>,
     dropped: u64,
 }
 
 impl Waiting {
-    fn new(bytes_per_s: u64) -> Self {
-        Self { bytes_per_s, ..Self::default() }
+    fn new(policy: Policy, bytes_per_s: u64) -> Self {
+        let (bytes, tenants, flushes, flush_now, rates) = Default::default();
+        Self { policy, bytes, tenants, flushes, flush_now, bytes_per_s, rates }
     }
 
-    fn push(&mut self, log: LogId, function: &str, mut line: LogLine, now: Instant) {
-        line.message.truncate(line.message.floor_char_boundary(BATCH_BYTES));
+    fn push(&mut self, log: LogId, function: &str, mut line: LogEntry, now: Instant) {
+        if let LogContent::Text { text, .. } = &mut line.content {
+            text.truncate(text.floor_char_boundary(BATCH_BYTES));
+        }
         let tenant = self.tenants.entry(log).or_default();
         let function = match tenant.functions.get_mut(function) {
             Some(lines) => lines,
             None => tenant.functions.entry(function.to_owned()).or_default(),
         };
+        if function.lines.len() >= self.policy.max_entries_per_function {
+            function.dropped += 1;
+            return;
+        }
         let bytes = weight(&line);
         let has_room = tenant.bytes + bytes <= TENANT_BYTES
             && TOTAL_BYTES.admits(tenant.bytes as u64, self.bytes as u64);
@@ -117,29 +145,25 @@ impl Waiting {
     }
 
     /// Removes each function's batches, in order, with the start of their subject. Quiet tenants come first.
-    fn take_batches(&mut self, now: Instant) -> impl Iterator<Item = (String, Vec<Vec<LogLine>>)> + use<> {
+    fn take_batches(&mut self, now: Instant) -> impl Iterator<Item = (String, Vec<Vec<LogEntry>>)> + use<> {
         self.rates.retain(|_, rate| !rate.is_full(now));
         self.bytes = 0;
         let mut tenants: Vec<_> = self.tenants.drain().collect();
         tenants.sort_unstable_by_key(|(_, lines)| lines.bytes);
-        let of_tenant = |(log, lines): (LogId, TenantLines)| {
+        let policy = self.policy;
+        let of_tenant = move |(log, lines): (LogId, TenantLines)| {
             let functions = lines.functions.into_iter();
-            functions.map(move |(function, lines)| (format!("log.{log}.{function}"), lines.into_batches()))
+            functions
+                .map(move |(function, lines)| (format!("log.{log}.{function}"), lines.into_batches(policy)))
         };
         tenants.into_iter().flat_map(of_tenant)
     }
 }
 
 impl FunctionLines {
-    fn into_batches(self) -> Vec<Vec<LogLine>> {
-        let notice = (self.dropped > 0).then(|| LogLine {
-            unix_ms: unix_ms(),
-            request_id: None,
-            message: format!(
-                "[lanternfish] {} lines were dropped: they were printed faster than they could be stored",
-                self.dropped
-            ),
-        });
+    fn into_batches(self, policy: Policy) -> Vec<Vec<LogEntry>> {
+        let notice = || LogEntry::notice(unix_ms(), &format!("{} {}", self.dropped, policy.when_dropped));
+        let notice = (self.dropped > 0).then(notice);
         let (mut batches, mut room) = (Vec::<Vec<_>>::new(), 0);
         for line in self.lines.into_iter().chain(notice) {
             let bytes = weight(&line);
@@ -156,33 +180,38 @@ impl FunctionLines {
     }
 }
 
-fn weight(line: &LogLine) -> usize {
-    size_of::<LogLine>() + line.message.len()
+fn weight(line: &LogEntry) -> usize {
+    let text_bytes = if let LogContent::Text { text, .. } = &line.content { text.len() } else { 0 };
+    size_of::<LogEntry>() + text_bytes
 }
 
 fn lock(waiting: &Mutex<Waiting>) -> MutexGuard<'_, Waiting> {
     waiting.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-async fn flush_forever(servers: Servers, waiting: Weak<Mutex<Waiting>>) {
+async fn flush_forever(servers: Servers, policy: Policy, waiting: Weak<Mutex<Waiting>>) {
     // Rising IDs keep one worker's batches in order within a millisecond.
     let ids = AtomicU64::new(rand::random::<u64>() >> 1);
     let (servers, ids) = (&servers, &ids);
     let take = |waiting: Arc<Mutex<Waiting>>| {
         let mut waiting = lock(&waiting);
-        (waiting.take_batches(Instant::now()), std::mem::take(&mut waiting.flushes))
+        (
+            waiting.take_batches(Instant::now()),
+            std::mem::take(&mut waiting.flushes),
+            waiting.flush_now.clone(),
+        )
     };
-    while let Some((batches, flushes)) = waiting.upgrade().map(take) {
+    while let Some((batches, flushes, flush_now)) = waiting.upgrade().map(take) {
         let batches: Vec<_> = batches.collect();
         let store_in_order = |(subject, batches): (String, Vec<_>)| async move {
-            for lines in batches {
+            for entries in batches {
                 let id = ids.fetch_add(1, Ordering::Relaxed);
-                store(servers, &subject, Batch { sent_ms: 0, id, lines }).await;
+                store(servers, &subject, Batch { sent_ms: 0, id, entries }).await;
             }
         };
-        stream::iter(batches).for_each_concurrent(BATCHES_IN_FLIGHT, store_in_order).await;
+        stream::iter(batches).for_each_concurrent(policy.max_batches_in_flight, store_in_order).await;
         drop(flushes);
-        tokio::time::sleep(FLUSH_EVERY).await;
+        let _ = tokio::time::timeout(policy.flush_interval, flush_now.notified()).await;
     }
 }
 
@@ -209,7 +238,7 @@ async fn store(servers: &Servers, subject: &str, mut batch: Batch) {
                 return;
             }
         }
-        tokio::time::sleep(FLUSH_EVERY).await;
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }
 
@@ -217,13 +246,16 @@ async fn store(servers: &Servers, subject: &str, mut batch: Batch) {
 mod tests {
     use super::*;
 
-    fn line(message: &str) -> LogLine {
-        LogLine { unix_ms: 0, request_id: None, message: message.to_owned() }
+    fn line(message: &str) -> LogEntry {
+        LogEntry {
+            content: LogContent::Text { level: None, text: message.into() },
+            ..LogEntry::notice(0, "")
+        }
     }
 
     #[test]
     fn a_flood_loses_only_its_own_lines_and_is_told_how_many() {
-        let (mut waiting, now) = (Waiting::new(8 << 20), Instant::now());
+        let (mut waiting, now) = (Waiting::new(LINES, 8 << 20), Instant::now());
         for _ in 0..100 {
             waiting.push(LogId(1), "flood", line(&"x".repeat(200_000)), now);
         }
@@ -234,12 +266,16 @@ mod tests {
         assert_eq!(logs["log.2.quiet"], [[line("hello")]]);
         let flood = logs["log.1.flood"].concat();
         let (notice, kept) = flood.split_last().unwrap();
-        assert!(notice.message.contains(&format!(" {} lines were dropped", 100 - kept.len())));
+        assert!(
+            notice.clone().into_lines()[0]
+                .message
+                .contains(&format!(" {} lines were dropped", 100 - kept.len()))
+        );
     }
 
     #[test]
     fn the_floods_of_twenty_tenants_leave_room_for_a_neighbour_whose_lines_go_first() {
-        let (mut waiting, now) = (Waiting::new(8 << 20), Instant::now());
+        let (mut waiting, now) = (Waiting::new(LINES, 8 << 20), Instant::now());
         for tenant in 100..120 {
             (0..9000).for_each(|_| waiting.push(LogId(tenant), "flood", line(&"x".repeat(1000)), now));
         }

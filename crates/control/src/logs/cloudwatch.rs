@@ -1,0 +1,204 @@
+//! The calls of CloudWatch Logs that read. A function's group is `/aws/lambda/NAME`, and each sandbox is a stream.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use model::{LogLine, stream_name};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use store::nats::{LogQuery, LogStreamSpan, StoredLine};
+
+use super::{cursor, pattern, read_page, read_streams};
+use crate::caller::Caller;
+use crate::error::{Error, Result};
+use crate::request::{in_range, parse};
+
+pub const TARGET_PREFIX: &str = "Logs_20140328.";
+const GROUP_PREFIX: &str = "/aws/lambda/";
+const MAX_LISTED: usize = 50;
+const MAX_NAMED_STREAMS: usize = 100;
+
+pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Response {
+    let answer = async {
+        let request = parse(body)?;
+        match operation {
+            "FilterLogEvents" => filter_events(caller, request).await,
+            "GetLogEvents" => get_events(caller, request).await,
+            "DescribeLogGroups" => describe_groups(caller, request).await,
+            "DescribeLogStreams" => describe_streams(caller, request).await,
+            _ => Err(Error::unsupported(format!("CloudWatch Logs' {operation}"))),
+        }
+    };
+    answer.await.map_or_else(error_response, |answer| Json(answer).into_response())
+}
+
+/// The four calls have most of their fields in common.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Request {
+    #[serde(alias = "logGroupIdentifier")]
+    log_group_name: String,
+    log_group_name_prefix: String,
+    log_group_name_pattern: String,
+    log_stream_name: Option<String>,
+    log_stream_names: Vec<String>,
+    log_stream_name_prefix: Option<String>,
+    start_time: Option<u64>,
+    end_time: Option<u64>,
+    filter_pattern: String,
+    start_from_head: bool,
+    order_by: String,
+    descending: bool,
+    limit: Option<usize>,
+    next_token: Option<String>,
+}
+
+impl Request {
+    fn query(&self) -> Result<LogQuery> {
+        let function =
+            self.log_group_name.split_once(GROUP_PREFIX).map(|(_, name)| name.trim_end_matches(":*"));
+        let function =
+            function.ok_or_else(|| Error::not_found("A function's log group is /aws/lambda/NAME"))?;
+        in_range("logStreamNames", self.log_stream_names.len(), 0..=MAX_NAMED_STREAMS)?;
+        let streams =
+            self.log_stream_names.iter().chain(&self.log_stream_name).chain(&self.log_stream_name_prefix);
+        let mut streams: Vec<_> = streams.cloned().collect();
+        // A request's ID may stand in for a stream's name.
+        let request_id = if let [only] = &streams[..] { only.parse().ok() } else { None };
+        streams.retain(|_| request_id.is_none());
+        Ok(LogQuery {
+            function: function.into(),
+            from_ms: self.start_time,
+            until_ms: self.end_time,
+            request_id,
+            streams,
+            pattern: pattern(&self.filter_pattern)?,
+            with_reports: true,
+            limit: self.limit,
+            ..LogQuery::default()
+        })
+    }
+
+    /// One page of a sorted list. The token is the sort key of the last item, so it survives changes to the list.
+    fn page(&self, field: &str, items: impl Iterator<Item = (String, Value)>) -> Result<Value> {
+        let limit = in_range("limit", self.limit.unwrap_or(MAX_LISTED), 1..=MAX_LISTED)?;
+        let is_past_token = |(key, _): &(String, Value)| {
+            self.next_token
+                .as_ref()
+                .is_none_or(|token| if self.descending { key < token } else { key > token })
+        };
+        let mut rest = items.filter(is_past_token);
+        let (mut keys, page): (Vec<_>, Vec<_>) = rest.by_ref().take(limit).unzip();
+        let mut answer = json!({ field: page });
+        if rest.next().is_some() {
+            answer["nextToken"] = keys.pop().into();
+        }
+        Ok(answer)
+    }
+}
+
+async fn filter_events(caller: &Caller, request: Request) -> Result<Value> {
+    let after = request.next_token.as_deref().map(cursor).transpose()?;
+    let page = read_page(caller, LogQuery { after, ..request.query()? }).await?;
+    let describe = |StoredLine { id, line, .. }| {
+        let mut event = describe_event(&line);
+        event["eventId"] = Value::String(id);
+        event["logStreamName"] = stream_name(line.stream).into();
+        event
+    };
+    let mut answer = json!({ "events": page.lines.into_iter().map(describe).collect::<Vec<_>>() });
+    if let Some(next) = page.next {
+        answer["nextToken"] = next.to_string().into();
+    }
+    Ok(answer)
+}
+
+/// Both tokens are always given. A client knows that it has reached an end when it gets its own token back.
+async fn get_events(caller: &Caller, request: Request) -> Result<Value> {
+    if request.log_stream_name.is_none() {
+        return Err(Error::malformed("logStreamName", "not be null"));
+    }
+    let mut query = request.query()?;
+    // Unlike FilterLogEvents, this call leaves out the end of its range.
+    query.until_ms = query.until_ms.map(|end| end.saturating_sub(1));
+    match request.next_token.as_deref().map(|token| (token, token.strip_prefix("b/"))) {
+        None => query.from_end = !request.start_from_head,
+        Some((_, Some(backward))) => query.before = Some(cursor(backward)?),
+        Some((forward, None)) => query.after = Some(cursor(forward.trim_start_matches("f/"))?),
+    }
+    query.from_end |= query.before.is_some();
+    let given = query.after.or(query.before).unwrap_or_default();
+    let lines = read_page(caller, query).await?.lines;
+    let cursors = || lines.iter().map(|stored| stored.cursor);
+    Ok(json!({
+        "events": lines.iter().map(|stored| describe_event(&stored.line)).collect::<Vec<_>>(),
+        "nextForwardToken": format!("f/{}", cursors().max().unwrap_or(given)),
+        "nextBackwardToken": format!("b/{}", cursors().min().unwrap_or(given)),
+    }))
+}
+
+fn describe_event(line: &LogLine) -> Value {
+    json!({ "timestamp": line.unix_ms, "ingestionTime": line.unix_ms, "message": line.lambda_text() })
+}
+
+/// Lists the groups of the functions that exist. A deleted function's group can still be read by its name.
+async fn describe_groups(caller: &Caller, request: Request) -> Result<Value> {
+    let account = caller.account().await?;
+    let names = account.functions.keys().map(|function| format!("{GROUP_PREFIX}{function}"));
+    let is_wanted = |name: &String| {
+        name.starts_with(&request.log_group_name_prefix) && name.contains(&request.log_group_name_pattern)
+    };
+    let describe = |name: String| {
+        let arn = group_arn(caller, &name);
+        let group = json!({
+            "logGroupName": name,
+            "arn": format!("{arn}:*"),
+            "logGroupArn": arn,
+            "logGroupClass": "STANDARD",
+            "metricFilterCount": 0,
+            "retentionInDays": caller.control.log_retention_hours.div_ceil(24),
+        });
+        (name, group)
+    };
+    request.page("logGroups", names.filter(is_wanted).map(describe))
+}
+
+async fn describe_streams(caller: &Caller, request: Request) -> Result<Value> {
+    let query = request.query()?;
+    let group = group_arn(caller, &format!("{GROUP_PREFIX}{}", query.function));
+    let with_key = |span: LogStreamSpan| match (request.order_by.as_str(), stream_name(span.stream)) {
+        ("LastEventTime", name) => (format!("{:020}/{name}", span.last_ms), span),
+        (_, name) => (name, span),
+    };
+    let mut spans: Vec<_> = read_streams(caller, query).await?.into_iter().map(with_key).collect();
+    spans.sort_by(|(a, _), (b, _)| if request.descending { b.cmp(a) } else { a.cmp(b) });
+    let describe = |(key, LogStreamSpan { stream, first_ms, last_ms })| {
+        let name = stream_name(stream);
+        let stream = json!({
+            "logStreamName": name,
+            "arn": format!("{group}:log-stream:{name}"),
+            "creationTime": first_ms,
+            "firstEventTimestamp": first_ms,
+            "lastEventTimestamp": last_ms,
+            "lastIngestionTime": last_ms,
+            "storedBytes": 0,
+        });
+        (key, stream)
+    };
+    request.page("logStreams", spans.into_iter().map(describe))
+}
+
+fn group_arn(caller: &Caller, name: &str) -> String {
+    format!("arn:aws:logs:{}:{}:log-group:{name}", caller.region(), caller.id)
+}
+
+/// The same failure, as CloudWatch Logs' clients expect it.
+fn error_response(error: Error) -> Response {
+    let kind = match error.kind {
+        "ServiceException" => "ServiceUnavailableException",
+        "UnsupportedOperationException" => error.kind,
+        _ if error.status == StatusCode::BAD_REQUEST => "InvalidParameterException",
+        kind => kind,
+    };
+    (error.status, Json(json!({ "__type": kind, "message": error.message }))).into_response()
+}

@@ -1,0 +1,112 @@
+//! Reading functions' logs: by our own route here, and by CloudWatch Logs' calls in [`cloudwatch`].
+//!
+//! Logs go by a function's name, and outlive the function.
+
+pub mod cloudwatch;
+
+use axum::Json;
+use axum::routing::get;
+use model::{Account, RequestId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use store::nats::{LogCursor, LogPage, LogPattern, LogQuery, LogStreamSpan, StoredLine};
+
+use crate::Routes;
+use crate::caller::Caller;
+use crate::error::{Error, Result, unavailable};
+use crate::request::{Path, Query, no_longer_than, plain_name};
+
+pub fn routes() -> Routes {
+    Routes::new().route("/lanternfish/v1/functions/{function}/logs", get(lines))
+}
+
+#[derive(Deserialize)]
+struct Wanted {
+    from: Option<u64>,
+    until: Option<u64>,
+    request_id: Option<RequestId>,
+    #[serde(default)]
+    pattern: String,
+    /// Whether to include START, END and REPORT.
+    #[serde(default)]
+    reports: bool,
+    limit: Option<usize>,
+    next: Option<String>,
+}
+
+async fn lines(
+    caller: Caller,
+    Path(function): Path<String>,
+    Query(wanted): Query<Wanted>,
+) -> Result<Json<Value>> {
+    let query = LogQuery {
+        function,
+        from_ms: wanted.from,
+        until_ms: wanted.until,
+        request_id: wanted.request_id,
+        pattern: pattern(&wanted.pattern)?,
+        with_reports: wanted.reports,
+        limit: wanted.limit,
+        after: wanted.next.as_deref().map(cursor).transpose()?,
+        ..LogQuery::default()
+    };
+    let page = read_page(&caller, query).await?;
+    let describe = |StoredLine { id, line, .. }| {
+        json!({
+            "id": id,
+            "time": model::log_time(line.unix_ms),
+            "unix_ms": line.unix_ms,
+            "request_id": line.request_id,
+            "level": line.level,
+            "message": line.message,
+        })
+    };
+    let lines: Vec<_> = page.lines.into_iter().map(describe).collect();
+    Ok(Json(json!({ "lines": lines, "next": page.next.map(|next| next.to_string()) })))
+}
+
+fn pattern(text: &str) -> Result<LogPattern> {
+    no_longer_than("filterPattern", text, 1024)?.parse().map_err(Error::invalid)
+}
+
+fn cursor(token: &str) -> Result<LogCursor> {
+    token.parse().map_err(|_| Error::invalid("The token for the next page is not valid"))
+}
+
+async fn read_page(caller: &Caller, query: LogQuery) -> Result<LogPage> {
+    let query = in_own_log(caller, query).await?;
+    read(caller, &query, caller.control.logs.read(&query), |page| page.lines.is_empty()).await
+}
+
+async fn read_streams(caller: &Caller, query: LogQuery) -> Result<Vec<LogStreamSpan>> {
+    let query = in_own_log(caller, query).await?;
+    read(caller, &query, caller.control.logs.streams(&query), Vec::is_empty).await
+}
+
+async fn in_own_log(caller: &Caller, query: LogQuery) -> Result<LogQuery> {
+    plain_name("functionName", &query.function, 64)?;
+    Ok(LogQuery { log: caller.tenant().await?.log, ..query })
+}
+
+/// Runs a scan of the stores, when no other of this tenant's is running.
+async fn read<T>(
+    caller: &Caller,
+    query: &LogQuery,
+    scan: impl Future<Output = anyhow::Result<T>>,
+    is_empty: fn(&T) -> bool,
+) -> Result<T> {
+    let _turn = caller.desk.reading_logs.lock().await;
+    let found = scan.await.map_err(|cause| unavailable("Too few log stores can be reached", &cause))?;
+    // No lines and no function is most likely a misspelt name.
+    if is_empty(&found) && !exists(caller, &query.function).await? {
+        return Err(Error::not_found(format!("Function not found: {}", query.function)));
+    }
+    Ok(found)
+}
+
+/// Asks etcd only before it says no, so that logs can be read while etcd is down.
+async fn exists(caller: &Caller, function: &str) -> Result<bool> {
+    let has_it = |account: &Account| account.functions.contains_key(function);
+    let is_known = caller.account_in(&caller.control.mirror.catalog()).is_ok_and(|account| has_it(account));
+    Ok(is_known || has_it(&*caller.account().await?))
+}

@@ -1,0 +1,57 @@
+//! The unit in which a function's log is stored.
+
+use bytes::Bytes;
+use model::{LogContent, LogEntry, RequestId};
+use serde::{Deserialize, Serialize};
+
+pub const BATCH_BYTES: usize = 256 << 10;
+/// Ends the subjects of routine reports. They are kept apart, so that they never push out what a handler printed.
+pub const REPORTS_SUFFIX: &str = ".reports";
+/// Starts every batch. The first format started with `sent_ms`, which is never zero.
+const FORMAT_MARK: u8 = 0;
+
+/// Some of one function's entries. Readers tell batches apart by `id`.
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    pub sent_ms: u64,
+    pub id: u64,
+    pub entries: Vec<LogEntry>,
+}
+
+impl Batch {
+    /// JetStream counts a subject's messages but not its bytes, so the subject includes the size.
+    pub fn message(&self, log_subject: &str) -> (String, Bytes) {
+        let payload = postcard::to_extend(self, vec![FORMAT_MARK]).expect("entries can be encoded");
+        let is_routine = self.entries.first().is_some_and(LogEntry::is_routine_report);
+        let suffix = if is_routine { REPORTS_SUFFIX } else { "" };
+        (format!("{log_subject}.{}{suffix}", payload.len().next_power_of_two()), payload.into())
+    }
+
+    pub fn decode(payload: &[u8]) -> Option<Self> {
+        match payload {
+            [FORMAT_MARK, rest @ ..] => postcard::from_bytes(rest).ok(),
+            _ => Self::decode_first_format(payload),
+        }
+    }
+
+    fn decode_first_format(payload: &[u8]) -> Option<Self> {
+        type Line = (u64, Option<RequestId>, String);
+        let (sent_ms, id, lines): (u64, u64, Vec<Line>) = postcard::from_bytes(payload).ok()?;
+        let entry = |(unix_ms, request_id, text)| {
+            let content = LogContent::Text { level: None, text };
+            LogEntry { unix_ms, request_id, stream: None, content }
+        };
+        Some(Self { sent_ms, id, entries: lines.into_iter().map(entry).collect() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_from_before_an_upgrade_can_be_read() {
+        let mut batch = Batch::decode(b"\x01\x01\x01\x01\x00\x05older").unwrap();
+        assert_eq!(batch.entries.remove(0).into_lines()[0].message, "older");
+    }
+}
