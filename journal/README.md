@@ -62,3 +62,4 @@ gone from the tree; where it was built, its file names the commit.
 - [flaky-tests](flaky-tests.md): finding the tests that depend on luck, by pausing nodes under them.
 - [fuzzing](fuzzing.md): each parser, what is asserted of it, and for how long it ran.
 - [security-review](security-review.md): what an independent reviewer broke, and what is still open.
+- [template-review](template-review.md): attacking templates and clones, and the lock that a tenant could hold.

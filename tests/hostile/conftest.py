@@ -21,11 +21,17 @@ from harness.hostile import Function
 
 
 @pytest.fixture(scope="module")
-def cluster(module_cluster):
+def cluster_flags():
+    return ()
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster, cluster_flags):
     with open(os.devnull) as leak:
         legacy = {"env": {"WORKERS_SECRET": "hunter2"}, "pass_fds": [leak.fileno()]}
         return module_cluster(
             *"--workers 1 --partitions 1 --frontends 1 --dispatchers 1 --set keep_alive_s=3600".split(),
+            *cluster_flags,
             **legacy,
         )
 

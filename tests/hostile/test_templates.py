@@ -20,6 +20,12 @@ def snap_start():
     return True
 
 
+@pytest.fixture(scope="module")
+def cluster_flags():
+    """Some of the cheats need the cgroups' files, which by default are lent only on some kernels."""
+    return "--set", "lend_cgroup_files=true"
+
+
 def test_a_clone_cannot_reach_its_sibling_or_its_template(fresh):
     function, secret = fresh(Timeout=120), uuid.uuid4().hex
     held = function.got("hold", secret)
@@ -70,6 +76,24 @@ def test_a_template_holds_two_capabilities_and_is_frozen_while_idle(intruder):
     eventually(lambda: "frozen 1" in events.read_text())
 
 
+def deploy_cheat(cluster, cheat, **settings):
+    tenant, code = cluster.new_tenant(), zip_of({"index.py": (SOURCES / "template.py").read_bytes()})
+    tenant.deploy_with_snap_start(code=code, Environment={"Variables": {"CHEAT": cheat}}, **settings)
+    return tenant
+
+
+def test_memory_that_a_template_keeps_for_its_dead_clones_counts_against_its_tenant(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--set", "worker_memory_mb=200")
+    hog, bystander = deploy_cheat(cluster, "none", MemorySize=512, Timeout=60), cluster.new_tenant()
+    bystander.deploy()
+
+    assert hog.invoke(event={"leave_mb": 300}, Qualifier="1").result == {"type": "snap-start"}
+
+    eventually(lambda: cluster.metric("worker", "lanternfish_sandboxes_evicted_for_memory_total") > 0)
+    eventually(lambda: cluster.metric("worker", "lanternfish_sandbox_memory_bytes") < 200 << 20)
+    assert bystander.invoke().result
+
+
 @pytest.mark.parametrize(
     "cheat, reason",
     [
@@ -84,8 +108,7 @@ def test_a_template_holds_two_capabilities_and_is_frozen_while_idle(intruder):
     ],
 )
 def test_a_template_that_cheats_serves_no_invoke(cheat, reason, cluster):
-    tenant, code = cluster.new_tenant(), zip_of({"index.py": (SOURCES / "template.py").read_bytes()})
-    tenant.deploy_with_snap_start(code=code, Environment={"Variables": {"CHEAT": cheat}}, Timeout=60)
+    tenant = deploy_cheat(cluster, cheat, Timeout=60)
 
     assert tenant.invoke(Qualifier="1").result == {"type": "on-demand"}
     if reason:

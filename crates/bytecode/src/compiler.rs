@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use model::Runtime;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 #[rustfmt::skip]
@@ -55,11 +55,13 @@ impl Compiler {
             .spawn()
             .with_context(|| format!("starting {}", runtime.name()))?;
         let mut compiler = Self { process, channel, cache_tag: String::new() };
-        // A core dump would write a tenant's source to this machine's disk.
+        // A core dump would write a tenant's source to this machine's disk. Unlike zero, a limit of one also stops
+        // the kernel from piping the dump to a program on the machine.
         for (resource, limit) in
-            [(Resource::As, MAX_MEMORY_BYTES), (Resource::Cpu, MAX_CPU_SECONDS), (Resource::Core, 0)]
+            [(Resource::As, MAX_MEMORY_BYTES), (Resource::Cpu, MAX_CPU_SECONDS), (Resource::Core, 1)]
         {
-            let limit = Rlimit { current: Some(limit), maximum: Some(limit) };
+            let limit = Some(getrlimit(resource).maximum.map_or(limit, |max| max.min(limit)));
+            let limit = Rlimit { current: limit, maximum: limit };
             prlimit(Some(Pid::from_child(&compiler.process)), resource, limit)?;
         }
         let tag = compiler.exchange(&[&seccomp_filter()?], timeout).context("confining the compiler")?;

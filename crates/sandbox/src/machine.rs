@@ -99,12 +99,20 @@ impl Machine {
         if rootless {
             tracing::warn!("not root, so all sandboxes share this user's ID; see docs/security.md");
         }
+        let lends_cgroup_files =
+            config.settings.lend_cgroup_files.unwrap_or_else(|| cgroup::lends_by_default(rootless));
+        if lends_cgroup_files {
+            tracing::warn!(
+                "a hostile template can delay other tenants; see lend_cgroup_files in docs/security.md"
+            );
+        }
         let setup = Setup {
             image: image.clone(),
             scratch: dir,
             cgroup: Cgroup::clone(&cgroup),
             egress: EgressPolicy::new(config),
             rootless,
+            lends_cgroup_files,
         };
         let inner = Inner {
             spawners: helper::start(&setup, deadline.as_fd())?,
@@ -312,7 +320,7 @@ pub struct Blank {
 
 impl Blank {
     pub fn monitor(&self) -> Monitor {
-        Monitor(self.cgroup.clone())
+        Monitor::new(self.cgroup.clone())
     }
 
     /// As [`Machine::start`].

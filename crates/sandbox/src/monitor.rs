@@ -4,25 +4,43 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::cgroup::OwnedCgroup;
+use crate::template::FamilyMember;
 
 /// It holds the sandbox's cgroup, which is not given to another sandbox until every monitor is dropped.
 #[derive(Clone)]
-pub struct Monitor(pub(crate) Arc<OwnedCgroup>);
+pub struct Monitor {
+    cgroup: Arc<OwnedCgroup>,
+    member: Option<FamilyMember>,
+}
 
 impl Monitor {
+    pub(crate) fn new(cgroup: Arc<OwnedCgroup>) -> Self {
+        Self { cgroup, member: None }
+    }
+
+    pub(crate) fn in_family(self, member: Option<FamilyMember>) -> Self {
+        Self { member, ..self }
+    }
+
     /// `/tmp` and the kernel's share included. It reads a file, but waits for no lock.
     pub fn memory_bytes(&self) -> u64 {
-        self.0.memory_bytes().unwrap_or(0)
+        self.cgroup.memory_bytes().unwrap_or(0)
+    }
+
+    /// For a template or a clone, its share of all that its family holds. That includes memory which is in no live
+    /// member's cgroup, such as the pages of a dead template, and it can grow while this member is frozen.
+    pub fn family_share_bytes(&self) -> Option<u64> {
+        self.member.as_ref().map(FamilyMember::share_bytes)
     }
 
     pub fn cpu_time(&self) -> Duration {
-        self.0.cpu_time().unwrap_or_default()
+        self.cgroup.cpu_time().unwrap_or_default()
     }
 
     /// Kills all of its processes. It waits for the kernel's cgroup lock.
     pub fn kill(&self) {
-        self.0.set_reusable(false);
-        if let Err(error) = self.0.kill() {
+        self.cgroup.set_reusable(false);
+        if let Err(error) = self.cgroup.kill() {
             tracing::warn!("can't kill a sandbox: {error:#}");
         }
     }

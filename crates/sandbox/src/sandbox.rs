@@ -110,7 +110,7 @@ impl Sandbox {
     }
 
     pub fn monitor(&self) -> Monitor {
-        self.ward.monitor()
+        self.ward.monitor().in_family(self.membership.as_ref().map(Membership::member))
     }
 
     /// Returns when none of its code can run again. A tenant can make the rest of its death take seconds,

@@ -88,7 +88,7 @@ impl Ward {
     }
 
     pub fn monitor(&self) -> Monitor {
-        Monitor(self.shared.cgroup.clone())
+        Monitor::new(self.shared.cgroup.clone())
     }
 
     pub fn cgroup(&self) -> &Cgroup {

@@ -71,11 +71,20 @@ impl<B: Backend> Worker<B> {
         }
         let measure = move || {
             let dying: u64 = dying.iter().map(Monitor::memory_bytes).sum();
-            (living.into_iter().map(|(id, monitor)| (id, monitor.memory_bytes())).collect::<Vec<_>>(), dying)
+            let living = living
+                .iter()
+                .map(|(id, monitor)| (*id, monitor.memory_bytes(), monitor.family_share_bytes()));
+            (living.collect::<Vec<_>>(), dying)
         };
         let (living, dying) = spawn_blocking(measure).await.unwrap_or_default();
-        let scheduler = &mut self.state.borrow_mut().scheduler;
-        living.into_iter().for_each(|(id, bytes)| scheduler.measured(id, bytes));
+        let state = &mut *self.state.borrow_mut();
+        for (id, own_bytes, family_share) in living {
+            state.scheduler.measured(id, own_bytes.max(family_share.unwrap_or(0)));
+            // A share can grow while its sandbox is idle. Memory that nobody was charged for would be blamed on others.
+            if family_share.is_some() {
+                state.entries.entry(id).and_modify(|entry| entry.is_measured = false);
+            }
+        }
         dying
     }
 }

@@ -12,6 +12,7 @@ import signal
 import socket
 import struct
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -76,7 +77,11 @@ def enter_sandbox(init, cheat):
         postbox.recv(1)
     if cheat in ("stalls", "stalls with a copy in a socket"):
         time.sleep(600)
-    join({"joins no cgroup": [], "skips one cgroup": files[:-1]}.get(cheat, files), then_close=files)
+    if cheat == "holds the cgroup lock":
+        findings["cgroup files"] = len(files)
+        hold_cgroup_lock(files)
+    if cheat != "leaves a thread outside":
+        join({"joins no cgroup": [], "skips one cgroup": files[:-1]}.get(cheat, files), then_close=files)
     assert libc.setns(mounts, NEWNS) == 0
     if cheat != "stays in the network":
         assert libc.setns(network, NEWNET) == 0
@@ -84,6 +89,11 @@ def enter_sandbox(init, cheat):
         assert libc.capset(struct.pack("Ii", 0x20080522, 0), bytes(24)) == 0
 
     init.send(b"!")
+    if cheat == "leaves a thread outside":
+        # By then init has counted the threads, and the worker is still waiting for the files.
+        time.sleep(0.1)
+        threading.Thread(target=time.sleep, args=[600]).start()
+        join(files, then_close=files)
     log_stream, fds, *_ = socket.recv_fds(init, 100, 2)
     if not fds:
         os._exit(0)
@@ -97,6 +107,27 @@ def join(files, then_close):
         os.write(file, b"0")
     for file in then_close:
         os.close(file)
+
+
+def hold_cgroup_lock(files):
+    """Takes the kernel's cgroup lock again and again, in a process that its own children starve of CPU."""
+    end, children = time.monotonic() + 1.5, []
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    for number in range(20 if files else 0):
+        if child := os.fork():
+            children.append(child)
+            continue
+        if number == 0:
+            os.nice(19)
+        while time.monotonic() < end:
+            if number == 0:
+                with contextlib.suppress(ProcessLookupError):
+                    os.write(files[0], b"99999")
+                time.sleep(0.03)
+        os._exit(0)
+    for child in children:
+        with contextlib.suppress(ChildProcessError):
+            os.waitpid(child, 0)
 
 
 def attack(pid_namespace):

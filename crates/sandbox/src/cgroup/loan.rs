@@ -1,7 +1,8 @@
 //! Lending a process the means to join a cgroup, and finding out whether it has given them back.
 //!
 //! Moving a process from outside can hold the kernel's cgroup lock for tens of milliseconds, during which no sandbox
-//! can be thawed. So a clone moves itself, by writing to files that the worker has opened for it.
+//! can be thawed. On recent kernels a process that moves itself does not wait, so there a clone writes to files that
+//! the worker has opened for it. Elsewhere the files go no further than the clone's init, which is our own code.
 
 use std::fs::File;
 use std::mem::MaybeUninit;
@@ -11,6 +12,24 @@ use anyhow::Context;
 use rustix::event::epoll;
 
 use super::{Cgroup, read};
+
+/// The oldest kernel on which we have seen a process move itself without the wait. Linux 6.1 waits either way.
+const MIN_KERNEL_FOR_LOANS: (u32, u32) = (7, 3);
+
+/// Whether clones should move themselves, unless the operator has chosen. Tenant code that has a cgroup's files can hold
+/// the kernel's cgroup lock, so it gets them only where a move from outside is slower.
+pub fn lends_by_default(rootless: bool) -> bool {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    // Without root the tenant's user owns the files, and could open them again in ways that a `Loan` does not see.
+    !rootless && is_quicker_to_lend(&read("/proc/sys/kernel/osrelease"), &read("/proc/self/mounts"))
+}
+
+fn is_quicker_to_lend(release: &str, mounts: &str) -> bool {
+    let mut numbers = release.split(|letter: char| !letter.is_ascii_digit()).flat_map(str::parse);
+    let is_recent = numbers.next().zip(numbers.next()) >= Some(MIN_KERNEL_FOR_LOANS);
+    // With this option no move waits.
+    is_recent && !mounts.lines().any(|mount| mount.contains(" cgroup2 ") && mount.contains("favordynmods"))
+}
 
 /// An epoll set that holds the lent files. The kernel drops a file from it when the last descriptor for that file is
 /// closed, in whichever process or socket that was.
@@ -52,5 +71,18 @@ impl Cgroup {
             }
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_quicker_to_lend;
+
+    #[test]
+    fn files_are_lent_only_where_that_saves_time() {
+        let mounts = |options| format!("cgroup2 /sys/fs/cgroup cgroup2 rw,nsdelegate{options} 0 0\n");
+        assert!(is_quicker_to_lend("7.10.1-arch1\n", &mounts("")));
+        assert!(!is_quicker_to_lend("7.10.1-arch1\n", &mounts(",favordynmods")));
+        assert!(!is_quicker_to_lend("6.1.0-60-cloud-amd64\n", &mounts("")));
     }
 }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-pub use loan::Loan;
+pub use loan::{Loan, lends_by_default};
 use serde::{Deserialize, Serialize};
 pub use tree::{OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
 

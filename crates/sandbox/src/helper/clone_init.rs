@@ -53,7 +53,7 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     sys::set_ignored(libc::SIGCHLD, false);
     let children = sys::child_signals()?;
     send_receipt_naming(Pid::INIT, channel)?;
-    let (_, cgroup_files) = message::receive_bytes(channel, &mut [0])?;
+    let (_, mut cgroup_files) = message::receive_bytes(channel, &mut [0])?;
     ensure!(!cgroup_files.is_empty(), "the worker sent no cgroup");
     for file in &cgroup_files {
         rustix::io::write(file, b"0").context("joining a cgroup")?;
@@ -82,6 +82,12 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     let runtime = sys::receive_sender(&clone)?.context("the template did not fork")?;
     let runtime = Pid::from_raw(runtime).filter(|pid| !pid.is_init());
     let runtime = runtime.ok_or_else(|| anyhow!("{FAILED_CHECK}it is not in its own pid namespace"))?;
+    if !mould.setup.lends_cgroup_files {
+        for file in cgroup_files.drain(..) {
+            rustix::io::write(file, runtime.to_string().as_bytes())
+                .context("moving the clone into a cgroup")?;
+        }
+    }
     send_receipt_naming(runtime, channel)?;
     let lent = namespaces.iter().map(AsFd::as_fd).chain(cgroup_files.iter().map(AsFd::as_fd));
     message::send_bytes(&clone, &[0], &lent.collect::<Vec<_>>())?;

@@ -1,8 +1,8 @@
 //! A template and its clones, as one unit. It lives until the template and all of the clones have been dropped.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -43,6 +43,7 @@ pub(super) struct Family {
     pub init: Arc<Init>,
     pub cgroups: Cgroups,
     memory_bytes: u64,
+    has_template: AtomicBool,
     clones: AtomicU64,
     /// For how many clones the limits of the template and its helpers have room.
     room_for_clones: AtomicU64,
@@ -56,10 +57,19 @@ impl Family {
             init,
             cgroups,
             memory_bytes,
+            has_template: true.into(),
             clones: 0.into(),
             room_for_clones: 0.into(),
             raising: Mutex::default(),
         })
+    }
+
+    pub fn as_template(self: &Arc<Self>) -> FamilyMember {
+        FamilyMember { family: Arc::downgrade(self), is_template: true }
+    }
+
+    pub fn as_clone(self: &Arc<Self>) -> FamilyMember {
+        FamilyMember { family: Arc::downgrade(self), is_template: false }
     }
 
     /// Makes a cgroup for one more clone. It blocks.
@@ -86,6 +96,7 @@ impl Family {
 
     /// Kills the template's processes, and leaves the clones alone.
     pub fn kill_template(&self) {
+        self.has_template.store(false, Relaxed);
         let cgroup = self.cgroups.template.clone();
         // Without a runtime the worker is stopping, which kills everything.
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
@@ -111,6 +122,28 @@ impl Family {
     }
 }
 
+/// Lets a monitor measure the family of its sandbox, without keeping that family alive.
+#[derive(Clone)]
+pub(crate) struct FamilyMember {
+    family: Weak<Family>,
+    is_template: bool,
+}
+
+impl FamilyMember {
+    /// The shares add up to the family's memory. A live template has its own cgroup's, and the clones divide the rest.
+    pub fn share_bytes(&self) -> u64 {
+        let Some(family) = self.family.upgrade() else { return 0 };
+        let bytes_in = |cgroup: &OwnedCgroup| cgroup.memory_bytes().unwrap_or(0);
+        let (total, clones) = (bytes_in(&family.cgroups.family), family.clones.load(Relaxed));
+        let template = if family.has_template.load(Relaxed) { bytes_in(&family.cgroups.template) } else { 0 };
+        match (self.is_template, clones) {
+            (true, 0) => total,
+            (true, _) => template,
+            (false, _) => total.saturating_sub(template) / clones.max(1),
+        }
+    }
+}
+
 /// One clone's place in its family. Dropping it kills the clone.
 pub(crate) struct Membership {
     family: Arc<Family>,
@@ -121,6 +154,10 @@ impl Membership {
     pub(super) fn new(family: Arc<Family>, init: Arc<Init>) -> Self {
         family.clones.fetch_add(1, Relaxed);
         Self { family, init }
+    }
+
+    pub fn member(&self) -> FamilyMember {
+        self.family.as_clone()
     }
 }
 

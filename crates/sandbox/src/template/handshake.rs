@@ -1,4 +1,4 @@
-//! The worker's part in making one clone: it lends the clone its cgroups, and checks that they were used properly.
+//! The worker's part in making one clone: it hands out the files of the clone's cgroups, and checks how they were used.
 //!
 //! The other part is [the clone's init](crate::helper). The template can stop or kill that process, so every
 //! timeout is enforced here.
@@ -97,7 +97,11 @@ async fn check(
         bail!("{FAILED_CHECK}it kept the files of its cgroups open");
     }
     let (cgroup, pidfds): (_, [RawFd; 2]) = (cgroup.clone(), [init.as_fd().as_raw_fd(), clone.as_raw_fd()]);
-    let is_alone = move || cgroup.holds_only(&[sys::pid_of(pidfds[0])?, sys::pid_of(pidfds[1])?]);
+    let is_alone = move || {
+        let [init, clone] = [sys::pid_of(pidfds[0])?, sys::pid_of(pidfds[1])?];
+        // Version 1 moves single threads, and lists a process if any of its threads has joined.
+        anyhow::Ok(sys::thread_count(clone)? == 1 && cgroup.holds_only(&[init, clone])?)
+    };
     ensure!(
         tokio::task::spawn_blocking(is_alone).await??,
         "{FAILED_CHECK}it is not alone in its own cgroups"

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use family::Family;
-pub(crate) use family::{Cgroups, Membership};
+pub(crate) use family::{Cgroups, FamilyMember, Membership};
 use handshake::Destination;
 use model::{Runtime, Version};
 use tokio::sync::Semaphore;
@@ -82,7 +82,7 @@ impl Machine {
             Ok((blank.launch(version, folders, log, MIN_CPU_CAP_CORES).await?, family, spawner))
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
-        on_init(process.monitor());
+        on_init(process.monitor().in_family(Some(family.as_template())));
         process.await_template_init().await?;
         Ok(Template(Rc::new(Inner {
             machine: self.clone(),
@@ -110,7 +110,7 @@ impl Template {
         let began = crate::now();
         let family = self.0.family.clone();
         let destination = self.0.machine.build_cgroups(move || Destination::create(&family)).await?;
-        on_init(Monitor(destination.cgroup.clone()));
+        on_init(Monitor::new(destination.cgroup.clone()).in_family(Some(self.0.family.as_clone())));
         let permit = self.0.handshakes.clone().acquire_owned().await.expect("it is never closed");
         if !self.is_usable() {
             return Err(anyhow!("the template has ended").into());
@@ -154,7 +154,7 @@ impl Template {
 
     /// Its memory includes the pages that clones share with it, and which they keep in use after it has been dropped.
     pub fn monitor(&self) -> Monitor {
-        self.0.process.borrow().monitor()
+        self.0.process.borrow().monitor().in_family(Some(self.0.family.as_template()))
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use model::{Ending, Invocation, LogContent, Outcome, RequestId, Runtime, Version};
+use model::{Ending, Invocation, LogContent, NodeConfig, Outcome, RequestId, Runtime, Settings, Version};
 use sandbox::{Folders, LogWriter, Machine, Sandbox, StartError, Template, TemplateError};
 use serde_json::Value;
 
@@ -30,13 +30,17 @@ pub struct Bench {
 
 impl Bench {
     pub fn run(test: impl AsyncFnOnce(&Bench)) {
+        Self::run_with(Settings::default(), test);
+    }
+
+    pub fn run_with(settings: Settings, test: impl AsyncFnOnce(&Bench)) {
         let dir = tempfile::tempdir().unwrap();
-        Self::run_in(dir.path(), test);
+        Self::run_in(dir.path(), settings, test);
         sandbox::clean_up(dir.path()).unwrap();
     }
 
-    pub fn run_in(dir: &Path, test: impl AsyncFnOnce(&Bench)) {
-        let machine = Machine::open(&config(dir)).unwrap();
+    pub fn run_in(dir: &Path, settings: Settings, test: impl AsyncFnOnce(&Bench)) {
+        let machine = Machine::open(&NodeConfig { settings, ..config(dir) }).unwrap();
         let bench = Self {
             machine,
             dir: dir.into(),

@@ -1,23 +1,31 @@
 //! A template runs the tenant's code, so it may cheat at every step of making a clone.
 
 use model::Ending;
-use sandbox::{StartError, Template};
+use sandbox::{Monitor, StartError, Template};
 use serde_json::json;
 
-use crate::bench::{Bench, PATIENCE, eventually, invoke, result};
+use crate::bench::{Bench, PATIENCE, error_type, eventually, invoke, result};
 
 const SOURCE: &str = include_str!("../../../../tests/functions/hostile/template.py");
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
-    crate::trials![
+    let mut trials = crate::trials![
+        lending_cgroup_files = true:
         a_clone_that_cheats_is_refused_and_its_siblings_are_spared,
+        a_clone_cannot_leave_a_thread_outside_its_cgroups,
         a_clone_that_stalls_does_not_interrupt_a_busy_sibling,
         a_template_that_never_forks_is_given_up,
         a_family_that_keeps_a_cgroup_file_is_killed,
         a_templates_capabilities_reach_nothing_but_its_clones,
         a_template_cannot_keep_a_killed_clone_from_ending,
         memory_that_dead_clones_left_with_the_template_is_limited,
-    ]
+        a_dead_templates_memory_is_divided_among_its_clones,
+    ];
+    trials.extend(crate::trials![
+        lending_cgroup_files = false:
+        without_a_loan_a_clone_gets_no_cgroup_file_and_is_limited_all_the_same,
+    ]);
+    trials
 }
 
 async fn cheating(bench: &Bench, cheat: &str, honest_clones: u32) -> Template {
@@ -53,6 +61,11 @@ async fn a_clone_that_cheats_is_refused_and_its_siblings_are_spared(bench: &Benc
     let template = cheating(bench, "forks in its own namespace", 0).await;
     assert_next_clone_fails(bench, &template).await;
     assert!(template.not_cloneable_reason().unwrap().contains("not in its own pid namespace"));
+}
+
+/// Version 1 of cgroups moves single threads, and one that was left behind would escape the clone's CPU cap.
+async fn a_clone_cannot_leave_a_thread_outside_its_cgroups(bench: &Bench) {
+    assert_next_clone_fails(bench, &cheating(bench, "leaves a thread outside", 0).await).await;
 }
 
 async fn a_clone_that_stalls_does_not_interrupt_a_busy_sibling(bench: &Bench) {
@@ -119,4 +132,26 @@ async fn memory_that_dead_clones_left_with_the_template_is_limited(bench: &Bench
     }
     eventually("the template is dead", || !template.is_usable()).await;
     eventually("the memory is free", || bench.machine.memory().sandboxes < 100 << 20).await;
+}
+
+async fn a_dead_templates_memory_is_divided_among_its_clones(bench: &Bench) {
+    let source = "HOARD = b'x' * (100 << 20)\ndef handler(event, context): pass";
+    let template = bench.snap_start("app.py", source).await.unwrap();
+    let clones = [bench.clone_of(&template).await, bench.clone_of(&template).await];
+    let share_mb = |monitor: Monitor| monitor.family_share_bytes().unwrap() >> 20;
+    assert!(share_mb(template.monitor()) >= 100 && share_mb(clones[0].monitor()) < 25);
+
+    drop(template);
+
+    assert!(clones.iter().all(|clone| (50..75).contains(&share_mb(clone.monitor()))));
+}
+
+async fn without_a_loan_a_clone_gets_no_cgroup_file_and_is_limited_all_the_same(bench: &Bench) {
+    let template = cheating(bench, "holds the cgroup lock", 0).await;
+    let mut clone = bench.clone_of(&template).await;
+    assert_eq!(result(&invoke(&mut clone, json!({})).await)["cgroup files"], 0);
+
+    result(&invoke(&mut clone, json!({"leave_mb": 50})).await);
+    assert!(clone.monitor().memory_bytes() > 50 << 20 && template.monitor().memory_bytes() < 50 << 20);
+    assert_eq!(error_type(&invoke(&mut clone, json!({"leave_mb": 100})).await), "Runtime.OutOfMemory");
 }

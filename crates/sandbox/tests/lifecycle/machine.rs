@@ -210,7 +210,7 @@ pub fn enter_if_worker() {
     let arguments: Vec<_> = std::env::args().collect();
     let [_, role, name, then] = &arguments[..] else { return };
     if role == "worker" {
-        Bench::run_in(Path::new(name), async |bench| {
+        Bench::run_in(Path::new(name), Default::default(), async |bench| {
             let (_sandbox, cgroup) = with_a_child(bench, name).await;
             println!("{}", cgroup.display());
             if then == "stop both" {

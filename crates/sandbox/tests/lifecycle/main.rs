@@ -24,6 +24,13 @@ macro_rules! trials {
             })),*])
             .collect()
     };
+    (lending_cgroup_files = $lend:literal: $($test:path),* $(,)?) => {
+        vec![$(libtest_mimic::Trial::test(stringify!($test), || {
+            let settings = model::Settings { lend_cgroup_files: Some($lend), ..Default::default() };
+            $crate::bench::Bench::run_with(settings, $test);
+            Ok(())
+        })),*]
+    };
     ($($test:path),* $(,)?) => {
         vec![$(libtest_mimic::Trial::test(stringify!($test), || {
             $crate::bench::Bench::run($test);

@@ -96,6 +96,11 @@ pub trait Monitor: Clone + Send + 'static {
     /// Without what it shares with its template.
     fn memory_bytes(&self) -> u64;
 
+    /// For a template or a clone, its share of the memory of that template and all of its clones, living or dead.
+    fn family_share_bytes(&self) -> Option<u64> {
+        None
+    }
+
     fn cpu_time(&self) -> Duration;
 
     /// It may block.

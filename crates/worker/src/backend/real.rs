@@ -280,6 +280,10 @@ impl Monitor for sandbox::Monitor {
         self.memory_bytes()
     }
 
+    fn family_share_bytes(&self) -> Option<u64> {
+        self.family_share_bytes()
+    }
+
     fn cpu_time(&self) -> Duration {
         self.cpu_time()
     }

@@ -1,0 +1,73 @@
+# The security review of templates
+
+**Who made it.** A member of the project who had written none of the code for templates, clones or bytecode. It was not
+an outside audit. The method was to read all of that code as a tenant who controls every instruction in a template and its clones, then make
+the attacks that seemed possible, and keep them as tests. They ran on Linux 7.3 with cgroup v1 controllers, and in the emulated
+machine of `make test-vm` (Linux 6.1, cgroup v2). Kernel exploits and side channels were out of scope.
+
+Nothing got out of a family, and nothing read another tenant's memory, files or logs. One tenant could stall others, have
+them evicted in its place, and escape its CPU cap. **The first of these is still possible in one configuration.**
+
+## Found
+
+| Attack | What happened | Fix | Test |
+|---|---|---|---|
+| Write to a lent cgroup file from a process that its siblings starve of CPU, and then finish the handshake properly | It sleeps holding the kernel's cgroup lock. Other sandboxes' thaws went from 3 ms to as much as 870 ms, and every check passed | The clone's init moves the clone, and tenant code gets no file. [Not the default everywhere](#the-loan) | `without_a_loan_a_clone_gets_no_cgroup_file…` |
+| Have a clone send the template a 300 MB memory file, and then be evicted | No live sandbox was charged for it, so a worker with a limit of 200 MB stayed over it for good. The tenant that seemed largest would be refused or killed instead. An evicted template's pages were lost from view in the same way, with no ill will | A family's whole memory is divided among its live members, and measured again at every shortage | `test_memory_that_a_template_keeps…`, `a_dead_templates_memory…` |
+| Start a thread after init has counted them, and only then join the cgroups | Cgroup v1 moves one thread and lists the whole process, so the check passed. The other thread was outside the clone's memory limit and CPU cap | The worker counts threads after the files have come back | `a_clone_cannot_leave_a_thread…` |
+| Without root, open a lent file again through `/proc/self/fd` | By reading: the tenant's user owns it, and the epoll set does not see the new file. Only systemd's `nsdelegate` would refuse the writes | Files are not lent without root | |
+| Crash the bytecode compiler | By reading: a core limit of zero does not stop a dump that is piped to a program, so a tenant's source could reach the machine's disk | The limit is one, as in sandboxes | |
+
+The attacks in the first three rows were run before their fixes, and worked.
+
+## The loan
+
+A clone was always lent its cgroups' files, because moving it from outside waits for an RCU grace period with the cgroup
+lock held: 17 to 52 ms in twelve lone moves on Linux 7.3, against 0.1 ms for a process that moves itself. The authors knew
+that a hostile clone could cause that wait too. They missed that it also chooses who else wants its core while it holds the lock.
+
+Twelve frozen sandboxes were each invoked once, while another function started clones one after another. The attack is
+`hold_cgroup_lock` in `tests/functions/hostile/template.py`. It uses only 19 of the 256 processes that it may have, and 1.5 s of the 2 s.
+We ran it only in the emulated machine, since it stalls everything else on the kernel.
+
+| The other function | Its cgroup files | Invokes, in ms: median and worst |
+|---|---|---|
+| Honest | Lent | 3 and 16 |
+| Honest | Not lent | 4 and 24 |
+| Hostile | Lent | **410 and 871** |
+| Hostile | Not lent | 6 and 20 |
+
+These were weighed and not built:
+
+| Option | Why not |
+|---|---|
+| A shorter loan | On a busy machine honest clones would miss it, and a sale would fall back to ordinary starts. An attacker would stay just under it |
+| No more loans for a tenant whose loan was slow | The same, and one more mechanism |
+| Forbid `nice`, or allow a template fewer processes | The file can be passed to a sibling, which has 256 processes of its own |
+| Step the clone through its writes with `ptrace` | One honest write can be starved as well, and every start would pay for twenty round trips |
+
+So no use of the lock by tenant code is safe, and the only fix is not to lend. That costs nothing on Linux 6.1, where a process that moves
+itself waits just as long, or with `favordynmods`, where nobody waits. There the worker no longer lends. On Linux 7.3 without that option it
+would add the wait to every lone start, which has a target of 25 ms in all, and to the thaws behind it. There the worker still lends,
+and warns, and `lend_cgroup_files=false` turns it off. We don't know which kernel between those two first spared a process that moves itself.
+
+## Read or tried, and found sound
+
+- **The template's two capabilities.** Of the calls that the filter allows, they matter only to `setns` and to forged socket credentials.
+  Both reach only the family's own namespaces, and both are tested.
+- **Our processes in the family.** The spawner and the clones' inits are in the machine's network and share the tenant's user ID, but are
+  undumpable and hold capabilities that the template lacks. So it can't read them, enter their namespaces, or change their priority. It can
+  stop or kill them, which harms only its own clones.
+- **Freezing and killing.** A stray process stays in the template's cgroup, which is frozen and killed with the template. The guard kills a family like any sandbox.
+- **The worker's side.** Tenant code gets the channel only after the last receipt, and can't send descriptors on it.
+- **Promise 7.** A template holds one version. Its helpers are forks of a spawner that has never seen a tenant's code or data. A clone's cgroup is reused only within its family.
+- **Bytecode.** A tenant could upload any `.pyc` file anyway, so taking over its own compiler gains it nothing. The compiler's answers
+  are bounded in size and time, and results are reused only within an account.
+- **Node's compile cache** comes only from the version's own init, and is keyed by tenant and version.
+
+## Still open
+
+- The loan, where it is used.
+- A compile cache is held in the worker's own memory, and is not counted as its tenant's. It is at most 6 MB for each version.
+- A template's init is never frozen or capped. It is one thread, plus one for each of the template's own calls, and counts towards its tenant's share of the CPU.
+- A clone that is broken into can use up what the kernel counts for its family's user, and so make its siblings' timers or pipes fail.
