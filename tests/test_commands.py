@@ -39,16 +39,16 @@ def test_three_commands_lead_from_an_empty_folder_to_an_answer(cli, language):
     assert cli("deploy")["version"] == "1", "nothing has changed"
 
 
-def write_wheel(folder, name, source="", requires=()):
+def write_wheel(folder, name, source="", requires=(), version=1):
     needs = "".join(f"\nRequires-Dist: {requirement}" for requirement in requires)
     metadata = {
-        "METADATA": f"Metadata-Version: 2.1\nName: {name}\nVersion: 1{needs}",
+        "METADATA": f"Metadata-Version: 2.1\nName: {name}\nVersion: {version}{needs}",
         "WHEEL": "Wheel-Version: 1.0",
         "RECORD": "",
     }
-    wheel = folder / f"{name}-1-py3-none-any.whl"
+    wheel = folder / f"{name}-{version}-py3-none-any.whl"
     wheel.write_bytes(
-        zip_of({f"{name}.py": source} | {f"{name}-1.dist-info/{k}": v for k, v in metadata.items()})
+        zip_of({f"{name}.py": source} | {f"{name}-{version}.dist-info/{k}": v for k, v in metadata.items()})
     )
     return wheel
 
@@ -66,6 +66,38 @@ def test_deploy_packs_python_dependencies_and_leaves_secrets_out(cli, folder, tm
     seat, packed = cli("invoke")["result"]
     assert (seat, set(packed) - {"__pycache__"}) == (90, {"handler.py", "prices-1.dist-info", "prices.py"})
     assert cli("deploy")["version"] == "1"
+
+
+def test_deploy_takes_dependencies_from_pyproject_at_their_locked_versions(tenant, cli, folder, tmp_path):
+    cli("init")
+    for version in 1, 2:
+        write_wheel(tmp_path, "prices", f"SEAT = {version}", version=version)
+    tenant.env |= {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": str(tmp_path)}
+    project = '[project]\nname = "shop"\ndependencies = ["prices >= 1"]\n'
+    (folder / "pyproject.toml").write_text(project)
+    (folder / "uv.lock").write_text('[[package]]\nname = "prices"\nversion = "1"\n')
+    answer_with(folder, "__import__('prices').SEAT")
+
+    cli("deploy")
+
+    assert cli("invoke")["result"] == 1
+    (folder / "pyproject.toml").write_text(project + '[tool.uv.sources]\nprices = { index = "private" }')
+    assert "requirements.txt" in tenant.cli("deploy", cwd=folder, check=False).stderr
+
+
+@pytest.mark.parametrize("module_type", ["module", "commonjs"])
+def test_deploy_compiles_typescript(cli, folder, module_type):
+    cli("init", "node")
+    (folder / "index.mjs").unlink()
+    (folder / "package.json").write_text(json.dumps({"type": module_type}))
+    (folder / "seats.ts").write_text("export enum Row { Front = 1, Back }")
+    handler = "export const handler = async (event: object): Promise<number> => Row.Back;"
+    (folder / "index.ts").write_text(f'import {{ Row }} from "./seats";\n{handler}')
+
+    cli("deploy")
+
+    assert cli("invoke")["result"] == 2
+    assert cli("deploy")["version"] == "1", "nothing has changed"
 
 
 def test_deploy_evaluates_markers_for_the_runtimes_python(cli, folder, tmp_path):

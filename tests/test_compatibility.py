@@ -84,7 +84,12 @@ def test_the_calls_that_terraform_makes_for_a_function_an_alias_and_a_url(tenant
 
 def test_a_permission_that_would_mean_something_is_refused(tenant, client):
     tenant.deploy()
-    client.create_function_url_config(**SAMPLE, AuthType="AWS_IAM")
-    public = {"StatementId": "public", "Action": "lambda:InvokeFunctionUrl", "Principal": "*"}
-    with refused(400, "InvalidParameterValueException", "Policies are not supported"):
-        client.add_permission(**SAMPLE, **public, FunctionUrlAuthType="NONE")
+    for permission in [
+        {"Action": "lambda:InvokeFunction", "Principal": "*"},
+        {"Action": "lambda:InvokeFunction", "Principal": "s3.amazonaws.com"},
+        {"Action": "lambda:InvokeFunctionUrl", "Principal": "123456789012"},
+        {"Action": "lambda:InvokeFunctionUrl", "Principal": "*", "FunctionUrlAuthType": "AWS_IAM"},
+        {"Action": "lambda:InvokeFunctionUrl", "Principal": "*", "PrincipalOrgID": "o-1234567890"},
+    ]:
+        with refused(400, "InvalidParameterValueException"):
+            client.add_permission(**SAMPLE, StatementId="others", **permission)

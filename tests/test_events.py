@@ -142,7 +142,7 @@ def test_an_event_invoke_config_is_put_updated_listed_and_deleted(tenant, client
     client.put_function_event_invoke_config(**mail, MaximumRetryAttempts=0)
     assert "MaximumEventAgeInSeconds" not in client.get_function_event_invoke_config(**mail)
 
-    client.put_function_event_invoke_config(**mail, Qualifier="1")
+    client.put_function_event_invoke_config(**mail, Qualifier="1", MaximumRetryAttempts=2)
     client.delete_function_event_invoke_config(**mail)
     [left] = client.list_function_event_invoke_configs(**mail)["FunctionEventInvokeConfigs"]
     assert left["FunctionArn"] == arn(tenant, "mail") + ":1"

@@ -50,6 +50,38 @@ def test_a_request_becomes_lambdas_event(url):
     assert binary["isBase64Encoded"] and base64.b64decode(binary["body"]) == bytes(range(256)) * 1000
 
 
+def test_a_policy_decides_whether_a_url_is_public_once_there_is_one(tenant, client):
+    tenant.deploy(code=MIRROR)
+    public = {"StatementId": "public", "Action": "lambda:InvokeFunctionUrl", "Principal": "*"}
+    added = json.loads(client.add_permission(**SAMPLE, **public, FunctionUrlAuthType="NONE")["Statement"])
+    assert added["Condition"] == {"StringEquals": {"lambda:FunctionUrlAuthType": "NONE"}}
+    assert json.loads(client.get_policy(**SAMPLE)["Policy"])["Statement"] == [added]
+    with refused(409, "ResourceConflictException"):
+        client.add_permission(**SAMPLE, **public)
+    url = client.create_function_url_config(**SAMPLE, AuthType="AWS_IAM")["FunctionUrl"]
+    assert browse("GET", url).status == 403, "a statement alone opens nothing"
+    client.update_function_url_config(**SAMPLE, AuthType="NONE")
+    eventually(lambda: browse("GET", url).status == 200)
+
+    with refused(412, "PreconditionFailedException"):
+        client.remove_permission(**SAMPLE, StatementId="public", RevisionId="stale")
+    client.remove_permission(**SAMPLE, StatementId="public")
+
+    assert browse("GET", url).status == 403
+    with refused(404, "ResourceNotFoundException"):
+        client.get_policy(**SAMPLE)
+    for number in range(10):
+        client.add_permission(**SAMPLE, **public | {"StatementId": f"again{number}"})
+    with refused(400, "InvalidParameterValueException", "limit of 10"):
+        client.add_permission(**SAMPLE, **public)
+    eventually(lambda: browse("GET", url).status == 200)
+
+
+def test_cors_settings_that_only_repeat_the_defaults_are_kept(client, url):
+    assert "Cors" in client.update_function_url_config(**SAMPLE, Cors={"AllowCredentials": False})
+    assert "Cors" not in client.update_function_url_config(**SAMPLE, Cors={})
+
+
 def test_a_public_url_does_not_reveal_its_timing(url):
     assert "Server-Timing" not in browse("GET", url, headers={"X-Lanternfish-Timing": "1"}).headers
 
@@ -218,5 +250,5 @@ def test_an_alias_has_a_url_of_its_own_that_goes_with_it(client, url):
     client.delete_function_url_config(**SAMPLE)
     # The owner refuses them at once, even if the front-end has yet to hear that they are gone.
     assert {browse("GET", each).status for each in (url, live_url)} <= {403, 404}
-    eventually(lambda: browse("GET", url).status == browse("GET", live_url).status == 404)
+    eventually(lambda: browse("GET", url).status == browse("GET", live_url).status == 403)
     assert client.list_function_url_configs(**SAMPLE)["FunctionUrlConfigs"] == []

@@ -147,10 +147,10 @@ async fn other_services(caller: Caller, request: Request) -> Result<Response> {
     let (request, body) = request.into_parts();
     let body = request::read(body, request::BODY_BYTES).await?;
     let Some(target) = request.headers.get("x-amz-target") else {
-        return Ok(sts::serve(&caller, &request.headers, &body));
+        return sts::serve(&caller, &request.headers, &body);
     };
     match target.to_str().ok().and_then(|target| target.strip_prefix(logs::cloudwatch::TARGET_PREFIX)) {
-        Some(operation) => Ok(logs::cloudwatch::serve(&caller, operation, &body).await),
+        Some(operation) => logs::cloudwatch::serve(&caller, operation, &body).await,
         None => Err(error::unsupported(request.method, request.uri).await),
     }
 }

@@ -12,7 +12,7 @@ use smol_str::SmolStr;
 
 use crate::body::Upload;
 use crate::directory::Directory;
-use crate::route::Route;
+use crate::route::{Route, SERVICES};
 
 /// When it is full it starts afresh, which also sheds the keys that were revoked.
 const MOST_REMEMBERED_KEYS: usize = 100_000;
@@ -72,6 +72,10 @@ impl Keys {
         upload: &mut Upload<'_>,
     ) -> Result<(Caller, Seen, Bytes), ApiError> {
         let claim = Claim::parse(request, jiff::Timestamp::now())?;
+        // First, because clients of global services such as IAM sign for a region of their own.
+        if !SERVICES.contains(&claim.service) {
+            return Err(ApiError::unsupported(format!("the AWS service '{}'", claim.service)));
+        }
         if claim.region != self.region {
             let message = format!("Credential should be scoped to this cluster's region, '{}'.", self.region);
             return Err(ApiError::bad_signature(message));

@@ -20,11 +20,11 @@ use crate::admission::memory::{Budget, Charge, Holder, Standing};
 use crate::auth::{Caller, Keys};
 use crate::body::{Download, OVERHEAD_BYTES, Upload};
 use crate::directory::Directory;
-use crate::error;
 use crate::invoke::{self, Invokes, Order, Sender};
 use crate::proxy::Proxy;
 use crate::route::Route;
 use crate::url::{self, Urls};
+use crate::{error, foreign_errors};
 
 pub const REQUEST_ID: HeaderName = HeaderName::from_static("x-amzn-requestid");
 
@@ -117,6 +117,15 @@ impl Gateway {
         if received.is_err() {
             upload.discard().await;
         }
+        let received = match (routed, received) {
+            (Ok((Route::Manage { .. }, request)), Ok(Received::Answered(response))) => {
+                Ok(Received::Answered(foreign_errors::translate(request, response)))
+            }
+            (Ok((Route::Manage { .. }, request)), Err(error)) => {
+                Ok(Received::Answered(foreign_errors::translate(request, error::refuse(error))))
+            }
+            (_, received) => received,
+        };
         Ok((received, stand_in))
     }
 

@@ -13,6 +13,7 @@ mod console;
 mod cork;
 mod directory;
 mod error;
+mod foreign_errors;
 mod gateway;
 mod invoke;
 pub mod proxy;

@@ -11,6 +11,9 @@ use crate::url::Address;
 const CODE_UPLOAD_BYTES: usize = limits::ZIP_BYTES as usize / 3 * 4 + (256 << 10);
 const MANAGEMENT_BYTES: usize = 1 << 20;
 
+/// The AWS services whose calls we serve, by the names that signatures give them.
+pub const SERVICES: &[&str] = &["lambda", "logs", "sts"];
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Route<'a> {
     /// A function URL, which has every path under its host.
@@ -75,11 +78,7 @@ pub fn target(function: &str, query: &str, tenant: TenantId, region: &str) -> Re
             "Account {tenant} may not invoke another account's functions."
         )));
     }
-    if let Some(other) = named.region.filter(|named| *named != region) {
-        return Err(ApiError::not_found(format!(
-            "Functions from '{other}' are not reachable in '{region}'."
-        )));
-    }
+    named.check_region(region)?;
     let malformed = || ApiError::malformed("qualifier", "be a version or an alias");
     let mut values = query.split('&').filter_map(|pair| pair.strip_prefix("Qualifier="));
     let asked = values.next().map(|text| Qualifier::parse(&percent_decode_str(text).decode_utf8_lossy()));

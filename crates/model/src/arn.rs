@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Qualifier, TenantId};
+use crate::{ApiError, Qualifier, TenantId};
 
 /// `NAME`, `ACCOUNT:function:NAME` or a whole ARN, each perhaps followed by `:QUALIFIER`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,17 @@ impl<'a> FunctionName<'a> {
             None => (rest, None),
         };
         is_name(name, 64).then_some(Self { region, tenant, name, qualifier })
+    }
+
+    /// Refuses the ARN of a function in another region, or with something else in the region's place.
+    pub fn check_region(&self, here: &str) -> Result<(), ApiError> {
+        match self.region.filter(|region| *region != here) {
+            None => Ok(()),
+            Some(other) if other.ends_with(|last: char| last.is_ascii_digit()) => {
+                Err(ApiError::not_found(format!("Functions from '{other}' are not reachable in '{here}'.")))
+            }
+            Some(_) => Err(ApiError::malformed("functionName", format!("name a region, such as '{here}'"))),
+        }
     }
 }
 

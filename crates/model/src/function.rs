@@ -8,7 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CodeHash, EventPolicy, FunctionId, FunctionUrl, JsonLogging, Layers, LogId, Secret, TenantId, VersionId,
+    CodeHash, EventPolicy, FunctionId, FunctionUrl, JsonLogging, Layers, LogId, Policy, Secret, TenantId,
+    VersionId,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,6 +26,9 @@ pub struct Function {
     /// In the order of their aliases.
     #[serde(default)]
     pub urls: Vec<FunctionUrl>,
+    /// By alias. The function's own has the empty key.
+    #[serde(default)]
+    pub policies: BTreeMap<String, Policy>,
     /// By qualifier.
     #[serde(default)]
     pub event_policies: BTreeMap<String, EventPolicy>,

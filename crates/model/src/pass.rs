@@ -42,7 +42,8 @@ impl Pass {
             return Err(InvokeError::KeyRevoked);
         }
         if let Some(url) = self.url.as_ref().filter(is_outdated)
-            && !find_url(catalog, target, &url.id).is_some_and(|url| url.is_public || self.key.is_some())
+            && !find_url(catalog, target, &url.id)
+                .is_some_and(|(function, url)| self.key.is_some() || function.is_open_to_everyone(url))
         {
             return Err(InvokeError::UrlClosed);
         }
@@ -50,7 +51,7 @@ impl Pass {
     }
 }
 
-fn find_url<'a>(catalog: &'a Catalog, target: &Target, id: &str) -> Option<&'a FunctionUrl> {
+fn find_url<'a>(catalog: &'a Catalog, target: &Target, id: &str) -> Option<(&'a Function, &'a FunctionUrl)> {
     let function = catalog.accounts.get(&target.tenant)?.functions.get(&target.function)?;
-    function.urls.iter().find(|url| url.id == id)
+    Some((function, function.urls.iter().find(|url| url.id == id)?))
 }

@@ -13,7 +13,7 @@ pub struct FunctionUrl {
     pub id: String,
     /// `None` leads to `$LATEST`.
     pub alias: Option<String>,
-    /// Otherwise a request must be signed with one of the tenant's keys.
+    /// Its `AuthType` is `NONE`. Otherwise a request must be signed with one of the tenant's keys.
     pub is_public: bool,
     pub cors: Option<Cors>,
     pub created_unix_ms: u64,

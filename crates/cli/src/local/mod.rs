@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Child;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use model::Role;
 use tokio::signal::unix::{SignalKind, signal};
@@ -34,6 +34,9 @@ pub struct Up {
     /// The first front-end's port; 0 picks free ones [default: 9001]
     #[arg(long)]
     port: Option<u16>,
+    /// The region in its ARNs and signatures, which can't be changed later [default: local-1]
+    #[arg(long, value_name = "NAME", value_parser = crate::api::plain_name)]
+    region: Option<String>,
     /// [default: 2]
     #[arg(long, value_name = "N", help_heading = "Size")]
     frontends: Option<u16>,
@@ -108,7 +111,15 @@ impl Up {
         let dir = &std::path::absolute(&self.folder.dir)?;
         let path = dir.join("cluster.toml");
         let is_new = !Machine::is_in(dir);
-        let file = self.amend(if is_new { default_file() } else { read_local_file(&path)? });
+        let mut file = self.amend(if is_new { default_file() } else { read_local_file(&path)? });
+        if let Some(region) = &self.region {
+            ensure!(
+                is_new || *region == file.region,
+                "this cluster's region is {}, which its ARNs name",
+                file.region
+            );
+            file.region.clone_from(region);
+        }
         let machine =
             Plan::make(&file, dir, Ports::FreeHere)?.write_machine(MACHINE, &Secrets::open(dir)?, dir)?;
         files::replace(&path, toml::to_string_pretty(&file)?)?;

@@ -10,7 +10,9 @@ mod logs;
 mod manage;
 mod pack;
 mod project;
+mod pyproject;
 mod sources;
+mod typescript;
 
 use anyhow::Result;
 use clap::Subcommand;

@@ -16,6 +16,7 @@ use zip::{DateTime, ZipWriter};
 
 use super::project::Project;
 use super::sources::{self, IGNORE_FILE};
+use super::{pyproject, typescript};
 use crate::output::note;
 
 pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<Vec<u8>> {
@@ -37,6 +38,10 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
         }
         Runtime::Node => {
             copy_sources(folder, project, stage, progress)?;
+            if let Some(mut compiler) = typescript::compiler(folder, &project.handler, stage)? {
+                progress.set_message("Compiling TypeScript");
+                run(&mut compiler)?;
+            }
             install_node(stage, progress)?;
         }
     }
@@ -64,14 +69,27 @@ fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &Progr
 }
 
 fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &ProgressBar) -> Result<()> {
-    if !folder.join("requirements.txt").exists() {
+    let lists = tempfile::tempdir()?;
+    let mut wanted = vec![];
+    if folder.join("requirements.txt").exists() {
+        progress.set_message("Installing requirements.txt");
+        wanted.push("--requirement=requirements.txt".into());
+    } else if let Some(dependencies) = pyproject::dependencies(folder)? {
+        progress.set_message(format!("Installing {}", pyproject::FILE));
+        for (option, text) in
+            [("requirement", dependencies.requirements), ("constraint", dependencies.constraints)]
+        {
+            let path = lists.path().join(option);
+            fs::write(&path, text)?;
+            wanted.push(format!("--{option}={}", path.display()));
+        }
+    } else {
         return Ok(());
     }
-    progress.set_message("Installing requirements.txt");
     let mut pip = Command::new("python3");
     let version = runtime.name().trim_start_matches("python");
     pip.args(["-c", include_str!("run_pip.py"), version]);
-    pip.args(["install", "--requirement=requirements.txt", "--no-compile", "--target"]).arg(stage);
+    pip.args(["install", "--no-compile", "--target"]).arg(stage).args(wanted);
     // Wheels for the sandbox's Python, whatever this machine's is.
     pip.args([&format!("--python-version={version}"), "--implementation=cp", "--only-binary=:all:"]);
     for glibc in ["_2_28", "_2_17", "2014"] {

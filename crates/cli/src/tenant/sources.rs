@@ -65,7 +65,7 @@ fn is_handler_file(project: &Project, path: &Path) -> bool {
     let module = project.handler.rsplit_once('.').map_or("", |(module, _)| module);
     match path.extension().and_then(|extension| extension.to_str()) {
         Some("py") => path.with_extension("") == Path::new(&module.replace('.', "/")),
-        Some("js" | "mjs" | "cjs") => path.with_extension("") == Path::new(module),
+        Some("js" | "mjs" | "cjs" | "ts" | "mts" | "cts") => path.with_extension("") == Path::new(module),
         _ => false,
     }
 }

@@ -53,7 +53,8 @@ async fn reserve(named: Named, Body(request): Body<Reservation>) -> Reply {
         let free = account.unreserved_concurrency();
         if wanted > free {
             return Err(Error::invalid(format!(
-                "The account has {free} concurrent executions left to reserve. \
+                "Specified ReservedConcurrentExecutions for function decreases account's UnreservedConcurrentExecution \
+                 below its minimum value of [0]. The account has {free} concurrent executions left to reserve. \
                  Reserve less for other functions, or ask the operator for a higher limit."
             )));
         }

@@ -115,6 +115,7 @@ async fn delete(named: Named, Path(InPath { alias: name }): Path<InPath>) -> Res
     let edit = |function: &mut Function| {
         function.urls.retain(|url| url.alias.as_ref() != Some(&name));
         if function.aliases.remove(&name).is_some() {
+            function.policies.remove(&name);
             function.event_policies.remove(&name);
             function.provisioned.remove(&name);
         }
@@ -157,6 +158,9 @@ impl Request {
             let weights: Vec<_> = routing.additional_version_weights.iter().flatten().collect();
             alias.canary = match weights[..] {
                 [] => None,
+                [(version, _)] if version == "$LATEST" => {
+                    return Err(Error::malformed("routingConfig", "have a version's number as its key"));
+                }
                 [(version, weight)] => Some(Canary {
                     version: existing(version)?,
                     parts_per_million: (in_range("routingConfig", *weight, 0.0..=1.0)? * 1e6).round() as u32,

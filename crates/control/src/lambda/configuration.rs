@@ -161,6 +161,12 @@ impl Unsupported {
             }
         }
         let defaults = ["", "Zip", "PassThrough", "None", ARCHITECTURE];
+        if let Some(architectures) = self.0.get("Architectures").and_then(Value::as_array) {
+            in_range("architectures", architectures.len(), 0..=1)?;
+            architectures
+                .iter()
+                .try_for_each(|name| check_architecture(name.as_str().unwrap_or_default()))?;
+        }
         match self.0.iter().find(|(_, value)| !is_off(value, &defaults)) {
             Some((field, value)) => Err(Error::invalid(format!(
                 "Lanternfish Functions does not support {field} {value}. See docs/compatibility.md."
@@ -175,6 +181,14 @@ fn runtime(name: &str) -> Result<Runtime> {
         let known = Runtime::ALL.map(Runtime::name).join(", ");
         Error::invalid(format!("The runtime {name} is not supported. Use one of {known}."))
     })
+}
+
+/// Whether Lambda has it, not whether we do.
+pub fn check_architecture(name: &str) -> Result<()> {
+    match name {
+        "x86_64" | "arm64" => Ok(()),
+        _ => Err(Error::malformed("architectures", "satisfy enum value set: [x86_64, arm64]")),
+    }
 }
 
 /// There is no IAM, so a role is only kept to be shown.

@@ -26,15 +26,18 @@ pub fn routes() -> Routes {
 struct Request {
     maximum_retry_attempts: Option<i64>,
     maximum_event_age_in_seconds: Option<i64>,
-    #[serde(default)]
-    destination_config: Destinations,
+    destination_config: Option<Destinations>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Destinations {
     on_success: Option<Wanted>,
     on_failure: Option<Wanted>,
+}
+
+impl Destinations {
+    const NONE: Self = Self { on_success: None, on_failure: None };
 }
 
 /// Without a destination it removes the one that there is.
@@ -46,6 +49,13 @@ struct Wanted {
 }
 
 async fn put(named: Named, Body(request): Body<Request>) -> Reply {
+    let Request { maximum_retry_attempts: retries, maximum_event_age_in_seconds: age, destination_config } =
+        &request;
+    if retries.or(*age).is_none() && destination_config.is_none() {
+        return Err(Error::invalid(
+            "You must specify at least one of error handling or destination setting.",
+        ));
+    }
     save(&named, &request, |_| Ok(EventPolicy::default())).await
 }
 
@@ -68,7 +78,8 @@ async fn save(
         if let Some(age) = request.maximum_event_age_in_seconds {
             policy.max_age_s = Some(in_range("maximumEventAgeInSeconds", age, 60..=21_600)? as u32);
         }
-        let Destinations { on_success, on_failure } = &request.destination_config;
+        let Destinations { on_success, on_failure } =
+            request.destination_config.as_ref().unwrap_or(&Destinations::NONE);
         for (wanted, field) in [(on_success, &mut policy.on_success), (on_failure, &mut policy.on_failure)] {
             if let Some(Wanted { destination: arn }) = wanted {
                 *field = (!arn.is_empty()).then(|| destination(named, account, arn)).transpose()?;

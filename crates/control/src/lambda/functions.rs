@@ -5,7 +5,9 @@ use std::sync::Arc;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::{get, put};
-use model::{Account, Function, FunctionId, Qualifier, Version, VersionId, VersionState, limits};
+use model::{
+    Account, Function, FunctionId, Qualifier, Version, VersionId, VersionNumber, VersionState, limits,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
@@ -195,7 +197,10 @@ async fn delete(named: Named) -> Result<StatusCode> {
             };
             named.caller.edit(remove).await?;
         }
-        Some(Qualifier::Version(number)) => {
+        Some(Qualifier::Version(VersionNumber::Latest)) => {
+            return Err(Error::invalid("$LATEST version cannot be deleted without deleting the function."));
+        }
+        Some(Qualifier::Version(VersionNumber::Published(number))) => {
             named.edit(|function| versions::delete(function, *number)).await?
         }
         Some(Qualifier::Alias(_)) => return Err(Error::invalid("To delete an alias, use DeleteAlias")),

@@ -1,5 +1,6 @@
 //! Layers, and attaching them to functions.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
@@ -10,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wire::unix_ms;
 
-use super::configuration::sha256;
+use super::configuration::{check_architecture, sha256};
 use super::upload::{self, Source, Zip};
 use super::{Created, Reply, created};
 use crate::caller::Caller;
@@ -32,13 +33,20 @@ pub fn routes() -> Routes {
 
 /// Merges the versions with these ARNs. If that makes a new zip, it is the caller's to store.
 pub async fn attach(caller: &Caller, arns: &[String]) -> Result<(Option<Layers>, Option<Zip>)> {
-    if in_range("layers", arns.len(), 0..=MOST_ATTACHED)? == 0 {
+    if arns.is_empty() {
         return Ok((None, None));
+    }
+    if arns.len() > MOST_ATTACHED {
+        return Err(Error::invalid(format!("Cannot reference more than {MOST_ATTACHED} layers.")));
     }
     let account = caller.account().await?;
     let mut codes = Vec::new();
+    let mut names = BTreeSet::new();
     for arn in arns {
         let (name, number) = parse_version_arn(caller, arn)?;
+        if !names.insert(name) {
+            return Err(Error::invalid(format!("A function can't use two versions of the layer {name}.")));
+        }
         let missing = |_| Error::invalid(format!("Layer version {arn} does not exist."));
         codes.push(find(&account, name, number).map_err(missing)?.code);
     }
@@ -119,6 +127,17 @@ struct Filter {
 }
 
 impl Filter {
+    fn check(&self) -> Result<()> {
+        self.compatible_architecture.as_deref().map_or(Ok(()), check_architecture)?;
+        // Operators add runtimes, and a layer may be meant for one of Lambda's that we lack, so only the form is checked.
+        let is_plausible =
+            |name: &String| name == "provided" || name.contains(|it: char| it.is_ascii_digit());
+        match self.compatible_runtime.as_ref().is_none_or(is_plausible) {
+            true => Ok(()),
+            false => Err(Error::malformed("compatibleRuntime", "be the name of a runtime")),
+        }
+    }
+
     fn passes(&self, version: &LayerVersion) -> bool {
         self.compatible_runtime.as_ref().is_none_or(|wanted| version.runtimes.contains(wanted))
             && self
@@ -130,6 +149,7 @@ impl Filter {
 
 /// ListLayers and GetLayerVersionByArn share a path.
 async fn list_or_find(caller: Caller, Query(filter): Query<Filter>, Query(paging): Query<Paging>) -> Reply {
+    filter.check()?;
     let account = caller.account().await?;
     if let Some(arn) = &filter.arn {
         let (name, number) = parse_version_arn(&caller, arn)?;
@@ -154,6 +174,7 @@ async fn list_versions(
     Query(paging): Query<Paging>,
 ) -> Reply {
     let name = parse_name(&caller, &layer)?;
+    filter.check()?;
     let layer = caller.account().await?.layers.get(name).cloned().unwrap_or_default();
     let versions = layer.versions.iter().rev().filter(|(_, version)| filter.passes(version));
     // Pages go by rising keys, so the keys count down.
@@ -190,15 +211,22 @@ fn parse_version_arn<'a>(caller: &Caller, text: &'a str) -> Result<(&'a str, u32
 }
 
 fn summary(caller: &Caller, name: &str, number: u32, version: &LayerVersion) -> Value {
-    json!({
+    let mut summary = json!({
         "LayerVersionArn": format!("{}:{number}", arn(caller, name)),
         "Version": number,
         "Description": version.description,
-        "LicenseInfo": version.license,
-        "CompatibleRuntimes": version.runtimes,
-        "CompatibleArchitectures": version.architectures,
         "CreatedDate": timestamp(version.created_unix_ms),
-    })
+    });
+    for (field, value, is_empty) in [
+        ("LicenseInfo", json!(version.license), version.license.is_empty()),
+        ("CompatibleRuntimes", json!(version.runtimes), version.runtimes.is_empty()),
+        ("CompatibleArchitectures", json!(version.architectures), version.architectures.is_empty()),
+    ] {
+        if !is_empty {
+            summary[field] = value;
+        }
+    }
+    summary
 }
 
 fn describe(caller: &Caller, name: &str, number: u32, version: &LayerVersion) -> Value {

@@ -8,6 +8,7 @@ mod functions;
 mod layers;
 mod logging;
 mod named;
+mod policies;
 mod provisioned;
 mod state;
 mod tags;
@@ -29,6 +30,7 @@ pub fn routes() -> Routes {
         .merge(event_policies::routes())
         .merge(functions::routes())
         .merge(layers::routes())
+        .merge(policies::routes())
         .merge(provisioned::routes())
         .merge(tags::routes())
         .merge(urls::routes())

@@ -23,18 +23,15 @@ pub struct Named {
 
 impl Named {
     pub fn new(caller: Caller, text: &str) -> Result<Self> {
-        let Some(FunctionName { region, tenant, name, qualifier }) = FunctionName::parse(text) else {
+        let Some(named) = FunctionName::parse(text) else {
             let constraint = "be a function's name (1 to 64 letters, digits, '-' and '_') or its ARN";
             return Err(Error::malformed("functionName", constraint));
         };
-        if tenant.is_some_and(|tenant| tenant != caller.id) {
+        if named.tenant.is_some_and(|tenant| tenant != caller.id) {
             return Err(Error::forbidden(format!("Account {} may not access {text}", caller.id)));
         }
-        if let Some(region) = region.filter(|region| *region != caller.region()) {
-            let here = caller.region();
-            return Err(Error::not_found(format!("Functions from '{region}' are not reachable in '{here}'")));
-        }
-        Ok(Self { caller, name: name.to_owned(), qualifier })
+        named.check_region(caller.region())?;
+        Ok(Self { caller, name: named.name.to_owned(), qualifier: named.qualifier })
     }
 
     pub async fn read(&self) -> Result<Arc<Function>> {

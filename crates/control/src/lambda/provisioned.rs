@@ -34,9 +34,7 @@ async fn put(named: Named, Body(request): Body<Request>) -> Result<(StatusCode, 
     let edit = |account: &mut Account| {
         let function = named.function_in(account)?;
         if named.version_in(function)?.number == VersionNumber::Latest {
-            let message =
-                "Provisioned Concurrency Configs cannot be applied to unpublished function versions.";
-            return Err(Error::invalid(message));
+            return Err(unpublished());
         }
         function.provisioned.insert(key.clone(), provisioned);
         check_limits(account)
@@ -75,7 +73,7 @@ pub fn check_limits(account: &Account) -> Result<()> {
 /// Lambda gives both calls one path, and the listing has no qualifier.
 async fn read_or_list(named: Named, Query(paging): Query<Paging>) -> Reply {
     let function = named.read().await?;
-    let Some(qualifier) = &named.qualifier else {
+    if named.qualifier.is_none() {
         let keys = function.provisioned.keys().map(|key| (key.clone(), key));
         let mut page = paging.page("ProvisionedConcurrencyConfigs", keys, |key| json!(key))?;
         let items = page["ProvisionedConcurrencyConfigs"].as_array_mut().expect("a page holds a list");
@@ -87,9 +85,9 @@ async fn read_or_list(named: Named, Query(paging): Query<Paging>) -> Reply {
         };
         join_all(items.iter_mut().map(fill)).await.into_iter().collect::<Result<()>>()?;
         return Ok(Json(page));
-    };
+    }
     named.version_in(&function)?;
-    progress(&named, &function, &qualifier.to_string()).await.map(Json)
+    progress(&named, &function, &key(&named)?).await.map(Json)
 }
 
 async fn delete(named: Named) -> Result<StatusCode> {
@@ -127,6 +125,13 @@ fn describe(provisioned: Provisioned, ready: u32) -> Value {
 }
 
 fn key(named: &Named) -> Result<String> {
-    let missing = || Error::malformed("qualifier", "name a version or an alias");
-    named.qualifier.as_ref().map(Qualifier::to_string).ok_or_else(missing)
+    match &named.qualifier {
+        None => Err(Error::malformed("qualifier", "name a version or an alias")),
+        Some(Qualifier::LATEST) => Err(unpublished()),
+        Some(qualifier) => Ok(qualifier.to_string()),
+    }
+}
+
+fn unpublished() -> Error {
+    Error::invalid("Provisioned Concurrency Configs cannot be applied to unpublished function versions.")
 }

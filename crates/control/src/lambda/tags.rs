@@ -24,7 +24,7 @@ pub fn routes() -> Routes {
 }
 
 async fn list(named: Named) -> Reply {
-    Ok(Json(json!({ "Tags": named.unqualified()?.read().await?.tags })))
+    Ok(Json(json!({ "Tags": whole_function(named)?.read().await?.tags })))
 }
 
 #[derive(Deserialize)]
@@ -34,18 +34,28 @@ struct Request {
 }
 
 async fn tag(named: Named, Body(request): Body<Request>) -> Result<StatusCode> {
-    named.unqualified()?.edit(|function| add(function, &request.tags)).await?;
+    whole_function(named)?.edit(|function| add(function, &request.tags)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 async fn untag(named: Named, Query(query): Query<Vec<(String, String)>>) -> Result<StatusCode> {
+    if !query.iter().any(|(parameter, _)| parameter == "tagKeys") {
+        return Err(Error::malformed("tagKeys", "not be null"));
+    }
     let edit = |function: &mut Function| {
         for (_, key) in query.iter().filter(|(parameter, _)| parameter == "tagKeys") {
             function.tags.remove(key);
         }
         Ok(StatusCode::NO_CONTENT)
     };
-    named.unqualified()?.edit(edit).await
+    whole_function(named)?.edit(edit).await
+}
+
+fn whole_function(named: Named) -> Result<Named> {
+    match named.qualifier {
+        None => Ok(named),
+        Some(_) => Err(Error::invalid("Tags on function aliases and versions are not supported")),
+    }
 }
 
 pub fn add<'a>(

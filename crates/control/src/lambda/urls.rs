@@ -2,11 +2,11 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use axum::routing::{get, post};
+use axum::routing::get;
 use model::{Cors, Function, FunctionUrl, Qualifier};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use wire::unix_ms;
 
 use super::named::Named;
@@ -22,7 +22,6 @@ pub fn routes() -> Routes {
     Routes::new()
         .route("/2021-10-31/functions/{function}/url", get(read).post(create).put(update).delete(delete))
         .route("/2021-10-31/functions/{function}/urls", get(list))
-        .route("/2015-03-31/functions/{function}/policy", post(add_permission))
 }
 
 /// What is left out stays as it is.
@@ -30,7 +29,8 @@ pub fn routes() -> Routes {
 #[serde(rename_all = "PascalCase")]
 struct Request {
     auth_type: Option<String>,
-    cors: Option<Cors>,
+    /// An empty object removes the settings, but one that only repeats the defaults does not.
+    cors: Option<Map<String, Value>>,
     invoke_mode: Option<String>,
 }
 
@@ -85,40 +85,6 @@ async fn list(named: Named, Query(paging): Query<Paging>) -> Reply {
     paging.page("FunctionUrlConfigs", urls, |url| describe(&named, url)).map(Json)
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct Permission {
-    statement_id: String,
-    action: String,
-    principal: String,
-    function_url_auth_type: Option<String>,
-    #[serde(default)]
-    invoked_via_function_url: bool,
-}
-
-/// We have no policies: `AuthType` alone opens a URL. Lambda wants a permission too, so Terraform and
-/// every guide add one. It is accepted when it says no more than what is so already.
-async fn add_permission(named: Named, Body(permission): Body<Permission>) -> Created {
-    let function = named.read().await?;
-    let is_public = position(&named, &function).is_ok_and(|position| function.urls[position].is_public);
-    let is_for_url =
-        permission.function_url_auth_type.as_deref() == Some("NONE") || permission.invoked_via_function_url;
-    if !(is_public && is_for_url && permission.principal == "*") {
-        return Err(Error::invalid(
-            "Policies are not supported. The only permission accepted is for everyone to call a function URL \
-             whose AuthType is NONE.",
-        ));
-    }
-    let statement = json!({
-        "Sid": permission.statement_id,
-        "Effect": "Allow",
-        "Principal": "*",
-        "Action": permission.action,
-        "Resource": named.arn(),
-    });
-    created(json!({ "Statement": statement.to_string() }))
-}
-
 impl Request {
     fn apply(&self, url: &mut FunctionUrl) -> Result<()> {
         url.is_public = match self.auth_type.as_deref() {
@@ -130,7 +96,8 @@ impl Request {
         if self.invoke_mode.as_ref().is_some_and(|mode| mode != "BUFFERED") {
             return Err(Error::invalid("Response streaming is not supported; use InvokeMode BUFFERED"));
         }
-        if let Some(cors) = &self.cors {
+        if let Some(fields) = &self.cors {
+            let cors = Cors::deserialize(fields).map_err(Error::bad_content)?;
             in_range("cors.maxAge", cors.max_age, 0..=86_400)?;
             let text = json!(cors).to_string();
             if text.len() > CORS_BYTES || text.contains(|letter: char| letter == '\\' || !letter.is_ascii()) {
@@ -138,7 +105,7 @@ impl Request {
                     "Cors must be plain ASCII, at most {CORS_BYTES} bytes in all"
                 )));
             }
-            url.cors = Some(cors.clone()).filter(|cors| *cors != Cors::default());
+            url.cors = (!fields.is_empty()).then_some(cors);
         }
         url.modified_unix_ms = unix_ms();
         Ok(())
@@ -147,7 +114,7 @@ impl Request {
 
 fn alias(named: &Named) -> Result<Option<String>> {
     match named.qualifier.clone() {
-        None | Some(Qualifier::LATEST) => Ok(None),
+        None => Ok(None),
         Some(Qualifier::Alias(name)) => Ok(Some(name)),
         Some(Qualifier::Version(_)) => Err(Error::malformed("qualifier", "be an alias, not a version")),
     }

@@ -73,10 +73,8 @@ pub fn publish(function: &mut Function, description: Option<&str>) -> Result<Arc
     Ok(version)
 }
 
-pub fn delete(function: &mut Function, number: VersionNumber) -> Result<()> {
-    let VersionNumber::Published(published) = number else {
-        return Err(Error::invalid("$LATEST version cannot be deleted without deleting the function."));
-    };
+pub fn delete(function: &mut Function, published: u32) -> Result<()> {
+    let number = VersionNumber::Published(published);
     let uses =
         |alias: &model::Alias| alias.version == number || alias.canary.is_some_and(|c| c.version == number);
     if let Some((name, _)) = function.aliases.iter().find(|(_, alias)| uses(alias)) {

@@ -1,7 +1,6 @@
 //! The calls of CloudWatch Logs that read. A function's group is `/aws/lambda/NAME`, and each sandbox is a stream.
 
 use axum::Json;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use model::{LogLine, stream_name};
 use serde::Deserialize;
@@ -18,7 +17,7 @@ const GROUP_PREFIX: &str = "/aws/lambda/";
 const MAX_LISTED: usize = 50;
 const MAX_NAMED_STREAMS: usize = 100;
 
-pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Response {
+pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Result<Response> {
     let answer = async {
         let request = parse(body)?;
         match operation {
@@ -29,7 +28,7 @@ pub async fn serve(caller: &Caller, operation: &str, body: &[u8]) -> Response {
             _ => Err(Error::unsupported(format!("CloudWatch Logs' {operation}"))),
         }
     };
-    answer.await.map_or_else(error_response, |answer| Json(answer).into_response())
+    answer.await.map(|answer| Json(answer).into_response()).map_err(rename_bad_input)
 }
 
 /// The four calls have most of their fields in common.
@@ -192,13 +191,10 @@ fn group_arn(caller: &Caller, name: &str) -> String {
     format!("arn:aws:logs:{}:{}:log-group:{name}", caller.region(), caller.id)
 }
 
-/// The same failure, as CloudWatch Logs' clients expect it.
-fn error_response(error: Error) -> Response {
-    let kind = match error.kind {
-        "ServiceException" => "ServiceUnavailableException",
-        "UnsupportedOperationException" => error.kind,
-        _ if error.status == StatusCode::BAD_REQUEST => "InvalidParameterException",
-        kind => kind,
-    };
-    (error.status, Json(json!({ "__type": kind, "message": error.message }))).into_response()
+/// Lambda has three names for bad input, and CloudWatch Logs has one.
+fn rename_bad_input(mut error: Error) -> Error {
+    if error.kind == "ValidationException" || error.kind.starts_with("Invalid") {
+        error.kind = "InvalidParameterException";
+    }
+    error
 }

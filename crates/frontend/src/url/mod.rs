@@ -52,7 +52,7 @@ impl<'a> Address<'a> {
             account: account.clone(),
             target: Target { tenant: account.tenant.id, function: function.name.clone(), qualifier },
             seen: Seen { id: url.id.as_str().into(), at: catalog.revision },
-            is_public: url.is_public,
+            is_public: function.is_open_to_everyone(url),
             cors: url.cors.clone(),
         })
     }
@@ -196,5 +196,5 @@ pub fn failed() -> Response<Bytes> {
 }
 
 fn no_such_url() -> ApiError {
-    ApiError::not_found("No function has this URL.")
+    ApiError::forbidden("No function has this URL.")
 }

@@ -1,0 +1,186 @@
+//! Resource policies, as far as they concern function URLs.
+//!
+//! There is no IAM, so a statement is accepted only if we can enforce all that it says. That leaves those which open
+//! a URL to everyone, and those which name the function's own account, whose keys may do everything anyway.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::routing::{delete, get};
+use model::{Action, Function, Policy, Qualifier, Statement};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::configuration::Unsupported;
+use super::named::Named;
+use super::{Created, Reply, check_revision_id, created, new_revision_id};
+use crate::Routes;
+use crate::error::{Error, Result, within_quota};
+use crate::request::{Body, Path, Query, plain_name};
+
+const MAX_STATEMENTS: usize = 10;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/2015-03-31/functions/{function}/policy", get(read).post(add_permission))
+        .route("/2015-03-31/functions/{function}/policy/{statement}", delete(remove_permission))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Permission {
+    statement_id: String,
+    action: String,
+    principal: String,
+    function_url_auth_type: Option<String>,
+    #[serde(default)]
+    invoked_via_function_url: bool,
+    revision_id: Option<String>,
+    /// The other conditions, such as `SourceArn`.
+    #[serde(flatten)]
+    unsupported: Unsupported,
+}
+
+async fn add_permission(named: Named, Body(permission): Body<Permission>) -> Created {
+    let statement = permission.statement(&named)?;
+    let key = key(&named)?;
+    let edit = |function: &mut Function| {
+        named.version_in(function)?;
+        let policy = function.policies.entry(key.clone()).or_default();
+        revise(policy, &permission.revision_id)?;
+        if policy.statements.iter().any(|other| other.id == statement.id) {
+            return Err(Error::conflict(format!(
+                "The statement id ({}) provided already exists.",
+                statement.id
+            )));
+        }
+        policy.statements.push(statement.clone());
+        within_quota(policy.statements.len(), MAX_STATEMENTS, "statements in a policy")?;
+        created(json!({ "Statement": describe(&named, &statement).to_string() }))
+    };
+    named.edit(edit).await
+}
+
+async fn read(named: Named) -> Reply {
+    let function = named.read().await?;
+    let policy = key(&named).ok().and_then(|key| function.policies.get(&key));
+    let policy = policy.filter(|policy| !policy.statements.is_empty()).ok_or_else(no_policy)?;
+    let statements: Vec<_> = policy.statements.iter().map(|statement| describe(&named, statement)).collect();
+    let document = json!({ "Version": "2012-10-17", "Id": "default", "Statement": statements });
+    Ok(Json(json!({ "Policy": document.to_string(), "RevisionId": policy.revision_id })))
+}
+
+#[derive(Deserialize)]
+struct InPath {
+    statement: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct InQuery {
+    revision_id: Option<String>,
+}
+
+/// An emptied policy is kept, because it is what closes the URL.
+async fn remove_permission(
+    named: Named,
+    Path(InPath { statement: id }): Path<InPath>,
+    Query(InQuery { revision_id }): Query<InQuery>,
+) -> Result<StatusCode> {
+    let edit = |function: &mut Function| {
+        let policy =
+            key(&named).ok().and_then(|key| function.policies.get_mut(&key)).ok_or_else(no_policy)?;
+        revise(policy, &revision_id)?;
+        let position = policy.statements.iter().position(|statement| statement.id == id);
+        let missing = || Error::not_found(format!("Statement {id} is not found in resource policy."));
+        policy.statements.remove(position.ok_or_else(missing)?);
+        Ok(StatusCode::NO_CONTENT)
+    };
+    named.edit(edit).await
+}
+
+impl Permission {
+    fn statement(&self, named: &Named) -> Result<Statement> {
+        plain_name("statementId", &self.statement_id, 100)?;
+        self.unsupported.refuse()?;
+        let url_is_public = match self.function_url_auth_type.as_deref() {
+            None => None,
+            Some("NONE") => Some(true),
+            Some("AWS_IAM") => Some(false),
+            Some(_) => return Err(Error::malformed("functionUrlAuthType", "be NONE or AWS_IAM")),
+        };
+        let account = named.caller.id.to_string();
+        let is_own_account = self.principal == account || self.principal == root_arn(named);
+        let action = match (self.action.as_str(), self.principal.as_str()) {
+            ("lambda:InvokeFunctionUrl", _) if is_own_account => Action::InvokeUrl { url_is_public },
+            ("lambda:InvokeFunctionUrl", "*") if url_is_public != Some(false) => {
+                Action::InvokeUrl { url_is_public }
+            }
+            ("lambda:InvokeFunction", principal)
+                if is_own_account || (principal == "*" && self.invoked_via_function_url) =>
+            {
+                Action::Invoke { only_by_url: self.invoked_via_function_url }
+            }
+            _ => {
+                return Err(Error::invalid(
+                    "Other accounts and services can't be given access. A permission may only let everyone call a \
+                     function URL whose AuthType is NONE, or let the function's own account invoke it.",
+                ));
+            }
+        };
+        Ok(Statement { id: self.statement_id.clone(), action, is_for_everyone: !is_own_account })
+    }
+}
+
+fn revise(policy: &mut Policy, expected: &Option<String>) -> Result<()> {
+    // The first statement has no earlier revision to be compared with.
+    if !policy.statements.is_empty() {
+        check_revision_id(expected, &policy.revision_id)?;
+    }
+    policy.revision_id = new_revision_id();
+    Ok(())
+}
+
+fn key(named: &Named) -> Result<String> {
+    match &named.qualifier {
+        None => Ok(String::new()),
+        Some(Qualifier::Alias(name)) => Ok(name.clone()),
+        Some(Qualifier::Version(_)) => {
+            Err(Error::invalid("Only a function or an alias can have a policy, as only they can have a URL"))
+        }
+    }
+}
+
+fn no_policy() -> Error {
+    Error::not_found("No policy is associated with the given resource.")
+}
+
+fn root_arn(named: &Named) -> String {
+    format!("arn:aws:iam::{}:root", named.caller.id)
+}
+
+fn describe(named: &Named, statement: &Statement) -> Value {
+    let (action, condition) = match statement.action {
+        Action::InvokeUrl { url_is_public } => {
+            let auth_type = url_is_public.map(|is_public| if is_public { "NONE" } else { "AWS_IAM" });
+            let condition =
+                auth_type.map(|name| json!({ "StringEquals": { "lambda:FunctionUrlAuthType": name } }));
+            ("lambda:InvokeFunctionUrl", condition)
+        }
+        Action::Invoke { only_by_url } => {
+            let condition =
+                only_by_url.then(|| json!({ "Bool": { "lambda:InvokedViaFunctionUrl": "true" } }));
+            ("lambda:InvokeFunction", condition)
+        }
+    };
+    let mut described = json!({
+        "Sid": statement.id,
+        "Effect": "Allow",
+        "Principal": if statement.is_for_everyone { json!("*") } else { json!({ "AWS": root_arn(named) }) },
+        "Action": action,
+        "Resource": named.arn(),
+    });
+    if let Some(condition) = condition {
+        described["Condition"] = condition;
+    }
+    described
+}
