@@ -1,15 +1,17 @@
-"""Python functions whose sandboxes are clones of a template.
+"""Python and Node functions whose sandboxes are clones of a template.
 
 The sandbox crate's tests cover each step of cloning, tests/hostile the isolation of clones, and test_network.py
 their connections.
 """
 
 import base64
+import re
 import sys
 import textwrap
 
 import pytest
 from harness import SAMPLE, at_once, eventually, exclusively, run, zip_of
+from harness.support import ROOT
 
 pytestmark = pytest.mark.xdist_group("snapstart")
 
@@ -20,6 +22,13 @@ def handler(event, context):
     time.sleep(event["nap"])
     kind = os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"]
     return {"kind": kind, "sandbox": context.log_stream_name, "value": eval(event["expression"])}
+"""
+NODE_HANDLER = """;
+exports.handler = async (event, context) => {
+  await require("timers/promises").setTimeout(event.nap * 1000);
+  const kind = process.env.AWS_LAMBDA_INITIALIZATION_TYPE;
+  return { kind, sandbox: context.logStreamName, value: (await eval(event.expression)) ?? null };
+};
 """
 
 
@@ -46,12 +55,15 @@ def package(requirement):
 class Function:
     """Runs `setup` at import, and evaluates an expression in each invoke."""
 
+    RUNTIME, FILE, HANDLER = "python3.11", "index.py", HANDLER
+
     def __init__(self, tenant, setup="", files=None, snap_start=True, **settings):
         self.tenant, self.version = tenant, "1" if snap_start else "$LATEST"
-        code = zip_of({"index.py": textwrap.dedent(setup) + HANDLER} | (files or {}))
-        (tenant.deploy_with_snap_start if snap_start else tenant.deploy)(code=code, **settings)
+        code = zip_of({self.FILE: textwrap.dedent(setup) + self.HANDLER} | (files or {}))
+        deploy = tenant.deploy_with_snap_start if snap_start else tenant.deploy
+        deploy(code=code, runtime=self.RUNTIME, **settings)
 
-    def invoke(self, expression="None", nap=0, qualifier=None):
+    def invoke(self, expression="0", nap=0, qualifier=None):
         event = {"expression": expression, "nap": nap}
         return self.tenant.invoke(event=event, Qualifier=qualifier or self.version, LogType="Tail")
 
@@ -69,6 +81,13 @@ class Function:
 
     def log(self):
         return self.tenant.cli("logs", SAMPLE["FunctionName"]).stdout
+
+    def configuration(self):
+        return self.tenant.client.get_function_configuration(**SAMPLE, Qualifier=self.version)
+
+
+class NodeFunction(Function):
+    RUNTIME, FILE, HANDLER = "nodejs20.x", "index.js", NODE_HANDLER
 
 
 def test_sandboxes_share_what_was_made_at_import_and_nothing_later(tenant):
@@ -95,9 +114,12 @@ def test_without_snap_start_each_clone_imports_the_handler(tenant):
     assert len({answer["value"][0] for answer in answers}) == len(answers)
 
 
-def test_a_clones_first_report_has_its_restore_duration(tenant):
-    tail = base64.b64decode(Function(tenant).invoke().response["LogResult"]).decode()
-    assert "\tRestore Duration: " in tail.splitlines()[-1]
+@pytest.mark.parametrize("deploy", [Function, NodeFunction])
+def test_a_clones_first_report_has_its_restore_duration(tenant, deploy):
+    tail = base64.b64decode(deploy(tenant).invoke().response["LogResult"]).decode()
+    report = tail.splitlines()[-1]
+    assert re.search(r"\tRestore Duration: [\d.]+ ms\tBilled Restore Duration: \d+ ms\t", report)
+    assert "Init Duration" not in report
 
 
 @pytest.mark.parametrize("requirement", [None, "snapshot-restore-py==1.0.0"])
@@ -135,13 +157,25 @@ def test_clones_do_not_repeat_one_anothers_random_values(tenant):
     setup = """
         import numpy, random, secrets, ssl, tempfile, uuid
 
+        def tls_secrets():
+            # The random field and the public X25519 key of a ClientHello.
+            sent = ssl.MemoryBIO()
+            try:
+                TLS.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="example.com").do_handshake()
+            except ssl.SSLWantReadError:
+                hello = sent.read()
+            key_at = hello.rindex(bytes([0, 29, 0, 32])) + 4
+            return hello[11:43].hex(), hello[key_at:][:32].hex()
+
         def draw():
             assert (numpy.ones((300, 300)) @ numpy.ones((300, 300)))[0, 0] == 300
             return [
                 numpy.random.rand(), numpy.random.default_rng().random(), random.random(), uuid.uuid4().hex,
-                secrets.token_hex(), ssl.RAND_bytes(16).hex(), tempfile.mktemp(),
+                secrets.token_hex(), ssl.RAND_bytes(16).hex(), tempfile.mktemp(), *tls_secrets(),
+                numpy.random.randn(), random.gauss(),
             ]
 
+        TLS = ssl.create_default_context()
         draw()
     """
     function = Function(tenant, setup, files=package("numpy==2.4.6"), MemorySize=4096)
@@ -154,18 +188,28 @@ def test_clones_do_not_repeat_one_anothers_random_values(tenant):
 
 
 @pytest.mark.parametrize(
-    "setup, reason",
+    "deploy, setup, reason",
     [
         (
+            Function,
             "import threading, time; threading.Thread(target=time.sleep, args=[600], name='poller').start()",
             "it started a thread that is still running (poller)",
         ),
-        ("import socket; server = socket.create_server(('127.0.0.1', 0))", "it has a socket open"),
+        (Function, "import socket; server = socket.create_server(('127.0.0.1', 0))", "it has a socket open"),
+        (
+            NodeFunction,
+            "new (require('worker_threads').Worker)('setInterval(() => {}, 1000)', { eval: true })",
+            "it started a thread that is still running",
+        ),
+        (NodeFunction, "require('net').createServer().listen(8000)", "it has a socket open"),
     ],
 )
-def test_a_function_that_cannot_be_cloned_starts_as_usual_and_its_log_says_why(tenant, setup, reason):
-    function = Function(tenant, setup)
-    assert {answer["kind"] for answer in function.first_answers(3, "None")} == {"on-demand"}
+def test_a_function_that_cannot_be_cloned_starts_as_usual_and_says_why(tenant, deploy, setup, reason):
+    function = deploy(tenant, setup)
+    assert {answer["kind"] for answer in function.first_answers(3, "0")} == {"on-demand"}
+    status = function.configuration()
+    assert (status["State"], status["SnapStart"]["OptimizationStatus"]) == ("Active", "Off")
+    assert reason in status["StateReason"]
     eventually(lambda: f"can't be cloned safely: {reason}" in function.log())
 
 
@@ -189,3 +233,59 @@ def test_each_clone_has_the_functions_limits_to_itself(tenant):
     assert {answer["value"][1] for answer in function.first_answers(6, use_most)} == {"from the import"}
     assert function.invoke("len(b'x' * (200 << 20))").error["errorType"] == "Runtime.OutOfMemory"
     assert function.invoke().result["kind"] == "snap-start"
+
+
+def test_node_clones_share_one_import_and_do_not_repeat_one_anothers_random_values(tenant):
+    # That module draws from every generator at import, and starts a TLS handshake.
+    files = {"checks.js": (ROOT / "tests/functions/node_clone/index.js").read_bytes()}
+    function = NodeFunction(tenant, "const checks = require('./checks.js')", files)
+
+    answers = function.first_answers(12, "checks.handler({ check: 'randomness' }, context)")
+
+    assert {answer["kind"] for answer in answers} == {"snap-start"}
+    assert len({answer["value"]["importId"] for answer in answers}) == 1
+    values = [value for answer in answers for value in answer["value"]["unique"].values()]
+    assert len(set(values)) == len(values)
+
+
+def test_without_snap_start_each_node_clone_imports_the_handler(tenant):
+    function = NodeFunction(tenant, "const made = Math.random()", snap_start=False)
+    counts, answers = iter(range(4, 100, 4)), []
+
+    def start_more():
+        answers[:] = function.first_answers(next(counts), "[made, process.pid]")
+        return sum(answer["value"][1] != 2 for answer in answers) >= 4
+
+    eventually(start_more)
+    assert {answer["kind"] for answer in answers} == {"on-demand"}
+    assert len({answer["value"][0] for answer in answers}) == len(answers)
+
+
+def test_nodes_hooks_are_awaited_in_order_and_can_close_what_would_prevent_cloning(tenant):
+    setup = """
+        const ran = [], server = require("net").createServer().listen(8000);
+        const later = (name) => () => new Promise(setImmediate).then(() => ran.push(name));
+        lanternfish.registerBeforeSnapshot(() => ran.push("before, registered first"));
+        lanternfish.registerBeforeSnapshot(later("before, registered last"));
+        lanternfish.registerBeforeSnapshot(() => new Promise((closed) => server.close(closed)));
+        lanternfish.registerAfterRestore(later("after, registered first"));
+        lanternfish.registerAfterRestore(() => ran.push("after, registered last"));
+    """
+    function = NodeFunction(tenant, setup)
+
+    for answer in function.first_answers(3, "ran"):
+        before = ["before, registered last", "before, registered first"]
+        assert answer["value"] == [*before, "after, registered first", "after, registered last"]
+    assert function.invoke("ran", qualifier="$LATEST").result["value"] == []
+
+
+def test_a_node_hook_that_fails_after_restore_fails_the_invoke(tenant):
+    function = NodeFunction(tenant, "lanternfish.registerAfterRestore(() => Promise.reject('no database'))")
+    error = function.invoke().error
+    assert error["errorType"] == "Runtime.AfterRestoreError" and "no database" in error["errorMessage"]
+
+
+def test_a_node_hook_that_fails_before_the_snapshot_fails_the_version(tenant):
+    function = NodeFunction(tenant, "lanternfish.registerBeforeSnapshot(() => Promise.reject('no prices'))")
+    status = function.configuration()
+    assert status["State"] == "Failed" and "Runtime.BeforeSnapshotError" in status["StateReason"]

@@ -65,7 +65,14 @@ impl RunReport {
             ("Billed Duration", "billedDurationMs", Figure::Millis(billed_ms)),
             ("Memory Size", "memorySizeMB", Figure::Mb(self.memory_mb)),
         ];
-        always.into_iter().chain(used).chain(startup)
+        let billed_restore = match self.startup {
+            Some(Startup::Restore { duration_us }) => {
+                let billed = Figure::Millis(duration_us.div_ceil(1000));
+                Some(("Billed Restore Duration", "billedRestoreDurationMs", billed))
+            }
+            _ => None,
+        };
+        always.into_iter().chain(used).chain(startup).chain(billed_restore)
     }
 }
 
