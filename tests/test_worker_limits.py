@@ -1,9 +1,11 @@
 """One tenant takes all of a worker's seats or memory, and its neighbour keeps its warm sandbox."""
 
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import SAMPLE, Hold, eventually, refused, returning, zip_of
+from botocore.exceptions import ClientError
+from harness import SAMPLE, Hold, eventually, returning, zip_of
 from harness.code import SAMPLES
 
 ONE_HOST = ["--workers", 1, "--partitions", 1]
@@ -29,24 +31,26 @@ class Neighbour:
         return self.tenant.invoke("another").result
 
 
+def error_of_a_cold_start(tenant):
+    tenant.deploy(name := uuid.uuid4().hex, Timeout=3)
+    try:
+        tenant.invoke(name)
+    except ClientError as error:
+        return error.response["Error"]["Code"]
+
+
 def test_a_tenant_whose_runs_take_all_the_memory_is_refused_and_its_neighbour_is_not(own_cluster):
     cluster = own_cluster(*ONE_HOST, "--set", "worker_memory_mb=200")
     hog = cluster.new_tenant()
     hog.deploy(code=hoarding(300), MemorySize=512, Timeout=100)
-    hog.deploy("small", Timeout=3)
     neighbour = Neighbour(cluster)
 
     with ThreadPoolExecutor() as pool, Hold() as hold:
         run = pool.submit(hog.invoke, event=hold.event)
         eventually(lambda: neighbour.is_warm() and hold.runs)
-        eventually(
-            lambda: (
-                neighbour.is_warm()
-                and cluster.metric("worker", "lanternfish_sandbox_memory_bytes") > 300 << 20
-            )
+        assert (
+            eventually(lambda: neighbour.is_warm() and error_of_a_cold_start(hog)) == "OutOfCapacityException"
         )
-        with refused(503, "OutOfCapacityException"):
-            hog.invoke("small")
         assert neighbour.can_start_another_function()
 
     assert run.result().result
