@@ -51,6 +51,12 @@ keep-alive after a cut, of a front-end or of its worker.
 We left both as they are. The number of sandboxes is right: each stands for a seat that was asked for within a keep-alive.
 Stopping the one that was spared the work would give the next pair of invokes a cold start.
 
+### Templates that outlasted the keep-alive
+
+The first run with templates (seed 1, 120 s) found up to 95 descriptors and 78 cgroups more on an idle worker than it began with.
+Idle templates were kept for a fixed minute, and the audit's keep-alive is 15 s. An operator who shortens the keep-alive wants the
+memory back, so a template now goes after the shorter of the two. In the next run, every worker ended with less than it began with.
+
 ## Where the check was wrong
 
 | It said | Because | Now |

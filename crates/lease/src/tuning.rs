@@ -63,8 +63,8 @@ pub const MAX_PROVISIONED_PERCENT: u64 = 75;
 pub const TEMPLATE_COPIES: usize = 2;
 /// A rising version gets one more template for each this many concurrent runs, until every worker has one.
 pub const RUNS_PER_TEMPLATE: u32 = 4;
-/// Further templates are dropped after this long without a start. A worker that could not build one also waits
-/// this long before it tries again.
+/// Further templates are dropped after this long without a start, or after the keep-alive if that is shorter. A
+/// worker that could not build one also waits this long before it tries again.
 pub const TEMPLATE_IDLE_TIMEOUT: Duration = ms(60_000);
 /// Templates may take this share of a worker's memory.
 pub const TEMPLATE_MEMORY_PERCENT: u64 = 25;

@@ -191,7 +191,7 @@ impl Owner {
         let is_obsolete = self.accounts.is_obsolete(version);
         let is_templated = self.accounts.templated.contains_key(&version);
         let Some(entry) = self.templates.versions.get_mut(&version) else { return };
-        let is_idle = turn.now - entry.last_start >= TEMPLATE_IDLE_TIMEOUT;
+        let is_idle = turn.now - entry.last_start >= TEMPLATE_IDLE_TIMEOUT.min(self.keep_alive);
         let to_keep = match (is_obsolete, is_idle, is_templated) {
             (true, ..) | (false, true, false) => 0,
             (false, true, true) => TEMPLATE_COPIES,
