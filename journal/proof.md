@@ -76,6 +76,10 @@ A candidate now waits 300 ms if nobody on the roster is complaining, by when a l
 **5. By reading, not by a check:** with 4,096 invokes waiting for a recount the next got 429 at once, even at a limit
 of 20,000. It now needs the waiters alone to fill the pool. No test reaches this.
 
+**6. A late order stopped a new sandbox** (seed 1000001201, once in 12,000 seeds after the scheduler was rewritten). An order to
+end a seat's keep-alive was held up on its link. Meanwhile another seat's invoke took the idle sandbox, the first seat was given
+the replacement, and the order then stopped that. The order now names the keep-alive, and the host checks it against its own clock.
+
 **Receipts would not have been enough.** The design had the front-end hand over the worker's receipt for leases granted
 near the limit. A run granted at 1 of 10 gets no receipt, and can end when the other nine are taken. Without the
 recount, `a_run_granted_far_from_the_limit_causes_no_429_when_it_ends_at_the_limit` gets its false 429.

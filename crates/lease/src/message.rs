@@ -356,6 +356,9 @@ pub enum Order {
     Clear {
         seat: SeatNumber,
         serial: Serial,
+        /// The keep-alive, if its end is the reason. While the order was on its way, the seat may have given its
+        /// sandbox to another seat's invoke and been given a new one, which must stay.
+        if_idle_for: Duration,
     },
     /// Use up this serial to start a sandbox in the seat, unless it is running. The seat is reported free
     /// when the init ends, but may be leased before that.

@@ -78,7 +78,7 @@ pub const CLAUSES: &[Clause] = &[
     clause("sandboxes-outlive-owners", "nothing_destroys_itself", "lease/src/host/mod.rs",
         "«self.contact.tick(now)»",
         "self.contact.tick(now); if self.contact.is_lost() { for seat in 0..self.seats.len() \
-         { self.clear(seat as u16, self.seats[seat].serial, now, out) } }"),
+         { self.clear(seat as u16, self.seats[seat].serial, Duration::ZERO, now, out) } }"),
 
     // Rule 4: silence is charged.
     clause("charge-the-silent", "a_silent_host_is_charged", "lease/src/owner/grant.rs",

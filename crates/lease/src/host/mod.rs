@@ -4,6 +4,7 @@ mod contact;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use contact::Contact;
 use model::{Epoch, HostId, PartitionId, PlacementId, Version, VersionId};
@@ -146,7 +147,7 @@ impl Host {
             }
             Order::Ack { stamp } => self.contact.heard(stamp),
             Order::Revoke { seat, serial } => self.revoke(seat, serial, now, out),
-            Order::Clear { seat, serial } => self.clear(seat, serial, now, out),
+            Order::Clear { seat, serial, if_idle_for } => self.clear(seat, serial, if_idle_for, now, out),
             Order::Prewarm { seat, serial, version, is_provisioned } => {
                 if let Some(report) = self.use_up(seat, serial) {
                     let held =
@@ -209,12 +210,28 @@ impl Host {
         }
     }
 
-    fn clear(&mut self, number: SeatNumber, serial: Serial, now: Time, out: &mut Vec<HostEffect>) {
-        let Some(seat) = self.seats.get(usize::from(number)) else { return };
-        if seat.serial == serial && matches!(seat.state, SeatState::Idle { .. } | SeatState::Starting { .. })
-        {
+    fn clear(
+        &mut self,
+        number: SeatNumber,
+        serial: Serial,
+        if_idle_for: Duration,
+        now: Time,
+        out: &mut Vec<HostEffect>,
+    ) {
+        let Some(seat) = self.seats.get(usize::from(number)).filter(|seat| seat.serial == serial) else {
+            return;
+        };
+        let idle_for = match seat.state {
+            SeatState::Idle { since, .. } => now - since,
+            SeatState::Starting { .. } => Duration::ZERO,
+            SeatState::Empty | SeatState::Running { .. } => return,
+        };
+        if idle_for >= if_idle_for {
             out.push(HostEffect::Cleared(number, seat.state));
             self.relabel(number, SeatState::Empty, now, out);
+        } else {
+            // The owner has already marked the seat as empty.
+            self.tell_free(number, now, out);
         }
     }
 
@@ -233,7 +250,7 @@ impl Host {
         (self.owner, self.partition, self.contact) = (None, None, Contact::new(now));
         self.incarnation = Incarnation(self.incarnation.0.wrapping_add(1));
         for number in 0..self.seats.len() {
-            self.clear(number as SeatNumber, self.seats[number].serial, now, out);
+            self.clear(number as SeatNumber, self.seats[number].serial, Duration::ZERO, now, out);
         }
         out.push(HostEffect::Released);
     }

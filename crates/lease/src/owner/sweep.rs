@@ -81,7 +81,9 @@ impl Owner {
                     if is_draining || is_obsolete || has_expired {
                         cleared += 1;
                         self.seats.set(id, serial, State::Empty);
-                        self.order(index, Order::Clear { seat: id.number, serial }, turn);
+                        let if_idle_for =
+                            if is_draining || is_obsolete { Duration::ZERO } else { self.keep_alive };
+                        self.order(index, Order::Clear { seat: id.number, serial, if_idle_for }, turn);
                     }
                 }
                 _ => {}

@@ -1,6 +1,6 @@
 //! How a version's invokes are matched to its sandboxes.
 
-use lease::message::{Refusal, SeatState};
+use lease::message::{Holding, News, Order, Refusal, SeatState, Serial};
 use lease::tuning::{MAX_QUEUE_TIMEOUT, UNCLAIMED_START_TIMEOUT};
 use lease::{Failure, RunEnd, StartError};
 use model::Outcome;
@@ -185,4 +185,23 @@ fn an_idle_sandbox_that_has_died_empties_a_seat() {
     rig.step(|scheduler, now, out| scheduler.died(sandbox, now, out));
 
     assert_eq!(rig.seat(0), SeatState::Empty);
+}
+
+#[test]
+fn a_late_order_to_end_a_keep_alive_spares_the_sandbox_that_the_seat_has_now() {
+    let (mut rig, checkout, keep_alive) = (Rig::new(), version(1, 1), ms(1000));
+    let expiry = Order::Clear { seat: 0, serial: Serial(1), if_idle_for: keep_alive };
+    rig.run_and_finish(0, &checkout, MB);
+    rig.wait(keep_alive);
+    rig.invoke(1, &checkout);
+    let replacement = rig.end_start(0, Ok(MB));
+    rig.news.clear();
+
+    rig.order(expiry.clone());
+    assert!(rig.destroyed.is_empty());
+    assert!(matches!(rig.news[..], [News::Free { seat: 0, holds: Holding::Idle { .. }, .. }]));
+
+    rig.wait(keep_alive);
+    rig.order(expiry);
+    assert_eq!(rig.destroyed, [replacement].into());
 }
