@@ -31,19 +31,35 @@ pub async fn run(options: &Options) -> Result<Lab> {
 
     let functions = lab.deploy_all([Runtime::Python, Runtime::Native, Runtime::Node].map(Spec::new)).await?;
     let [python, native, node] = [0, 1, 2].map(|index| &functions[index]);
-    measure(&lab, "", clients, python, None).await?;
-    measure(&lab, "nginx_", clients, python, Some(cores.serving(Peer::nginx(threads)).await?)).await?;
+    if lab.wants("python") {
+        measure(&lab, "", clients, python, None).await?;
+    }
+    if lab.wants("nginx") {
+        measure(&lab, "nginx_", clients, python, Some(cores.serving(Peer::nginx(threads)).await?)).await?;
+    }
     if options.brief {
         return Ok(lab);
     }
-    idle(&lab).await?;
-    measure(&lab, "native_", clients, native, None).await?;
-    measure(&lab, "node_", clients, node, None).await?;
-    large_beside_small(&lab, scaled(LARGE_CLIENTS, scale, 1), python, native).await?;
-    if let peer @ Some(_) = cores.serving(Peer::workerd()).await? {
+    if lab.wants("idle") {
+        idle(&lab).await?;
+    }
+    if lab.wants("native") {
+        measure(&lab, "native_", clients, native, None).await?;
+    }
+    if lab.wants("node") {
+        measure(&lab, "node_", clients, node, None).await?;
+    }
+    if lab.wants("large") {
+        large_beside_small(&lab, scaled(LARGE_CLIENTS, scale, 1), python, native).await?;
+    }
+    if lab.wants("workerd")
+        && let peer @ Some(_) = cores.serving(Peer::workerd()).await?
+    {
         measure(&lab, "workerd_", clients, python, peer).await?;
     }
-    if let peer @ Some(_) = cores.serving(Peer::functions_framework()).await? {
+    if lab.wants("functions_framework")
+        && let peer @ Some(_) = cores.serving(Peer::functions_framework()).await?
+    {
         measure(&lab, "functions_framework_", clients, python, peer).await?;
     }
     Ok(lab)
