@@ -1,8 +1,11 @@
 //! Where an invoke's added wait went, from the front-end's `Server-Timing` header and the client's own times.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::record::Entry;
+use crate::session::Invokes;
 
 /// The request header that asks a front-end for `Server-Timing`.
 pub const TIMING_HEADER: http::HeaderName = http::HeaderName::from_static("x-lanternfish-timing");
@@ -58,6 +61,22 @@ impl ServerTiming {
         ];
         parts_us.map(|(name, us)| (name, us / 1e3))
     }
+}
+
+/// The mean time in each stage, in milliseconds, over the slowest 1% of these invokes that succeeded.
+pub(crate) fn of_slowest<'a>(
+    invokes: &Invokes,
+    entries: impl Iterator<Item = &'a Entry>,
+) -> BTreeMap<&'static str, f64> {
+    let mut timed: Vec<_> =
+        entries.filter_map(|entry| Some((entry, invokes.detail(entry)?.timing?))).collect();
+    timed.sort_by(|(a, _), (b, _)| b.added_ms().total_cmp(&a.added_ms()));
+    timed.truncate(timed.len().div_ceil(100));
+    let mut means = BTreeMap::<&str, f64>::new();
+    for (stage, ms) in timed.iter().flat_map(|(entry, timing)| timing.split(entry)) {
+        *means.entry(stage).or_default() += ms / timed.len() as f64;
+    }
+    means
 }
 
 #[test]

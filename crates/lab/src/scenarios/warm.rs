@@ -15,7 +15,7 @@ use crate::handlers::Runtime;
 use crate::load::{Call, Load, Pace, Spread, Stream};
 use crate::peers::Peer;
 use crate::session::{Lab, Options};
-use crate::{clock, cpu, stats};
+use crate::{clock, cpu, stages, stats};
 
 const SERVER_CORES: usize = 8;
 const CLIENTS: usize = 256;
@@ -111,6 +111,7 @@ async fn measure(
 
     drive("warming", clients, lab.stretched(3.0)).await?;
     let before = meters()?;
+    let seconds = std::env::var("LF_PEAK").map_or(seconds, |it| it.parse().unwrap());
     let peak = drive("peak", clients, seconds).await?;
     let successes = peak.all().filter(|entry| entry.succeeded()).count();
     report_use("", before, successes)?;
@@ -157,7 +158,7 @@ async fn large_beside_small(lab: &Lab, clients: usize, large: &Function, small: 
     let largest = Spread::fixed((limits::SYNC_REQUEST_BYTES - 1000) as f64);
     let flood =
         Stream::new(Pace::Closed { clients, seconds }, [Call { pad_bytes: largest, ..Call::to(large) }]);
-    let trickle = Stream::steady(1000.0, seconds, [Call::to(small)]);
+    let trickle = Stream::steady(1000.0, seconds, [Call { detailed: true, ..Call::to(small) }]);
 
     let alone = lab.drive("small alone", Load::from(trickle.clone()).over_http1()).await?;
     lab.report("small_alone_p99_ms", stats::added_ms(alone.all()).percentile(99.0));
@@ -170,6 +171,9 @@ async fn large_beside_small(lab: &Lab, clients: usize, large: &Function, small: 
     let waits = stats::added_ms(of(small));
     lab.report("small_beside_large_p50_ms", waits.percentile(50.0));
     lab.report("small_beside_large_p99_ms", waits.percentile(99.0));
+    for (stage, ms) in stages::of_slowest(&both, of(small)) {
+        lab.report(&format!("small_slowest_{stage}_ms"), ms);
+    }
     lab.report("large_per_s", of(large).filter(|entry| entry.succeeded()).count() as f64 / seconds);
     for role in [Role::Frontend, Role::Worker] {
         let most = pids(lab, role)?.into_iter().map(cpu::peak_memory_mb).fold(f64::NAN, f64::max);

@@ -8,6 +8,7 @@ use crate::clock::SECOND_US;
 use crate::functions::Function;
 use crate::record::{Entry, Outcome};
 use crate::session::Invokes;
+use crate::stages;
 use crate::stats::{self, Sample};
 
 const WINDOW_S: usize = 5;
@@ -123,17 +124,8 @@ impl Sale<'_> {
         self.report("warm_sandboxes_lost", kept.filter(|kept| !kept).count() as f64);
     }
 
-    /// The mean time in each stage, over the slowest 1% of these invokes that succeeded.
     fn report_slowest<'a>(&self, name: &str, invokes: &Invokes, entries: impl Iterator<Item = &'a Entry>) {
-        let mut timed: Vec<_> =
-            entries.filter_map(|entry| Some((entry, invokes.detail(entry)?.timing?))).collect();
-        timed.sort_by(|(a, _), (b, _)| b.added_ms().total_cmp(&a.added_ms()));
-        timed.truncate(timed.len().div_ceil(100));
-        let mut means = BTreeMap::<&str, f64>::new();
-        for (stage, ms) in timed.iter().flat_map(|(entry, timing)| timing.split(entry)) {
-            *means.entry(stage).or_default() += ms / timed.len() as f64;
-        }
-        for (stage, ms) in means {
+        for (stage, ms) in stages::of_slowest(invokes, entries) {
             self.report(&format!("{name}_{stage}_ms"), ms);
         }
     }
