@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -11,6 +11,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use model::ApiError;
 use sigv4::BodyHash;
+use tokio::task::{JoinHandle, spawn_local, yield_now};
 
 use crate::admission::connections::{Connection, Running};
 use crate::admission::memory::{Charge, Holder, Standing};
@@ -24,6 +25,12 @@ const ALWAYS_WELCOME_BYTES: usize = 64 << 10;
 /// A refused body is read to its end, up to this much. Most clients see no answer until they have sent it all.
 const MOST_DISCARDED_BYTES: usize = 128 << 20;
 const PIECE_BYTES: usize = 64 << 10;
+
+/// Ends once the thread has polled its sockets, so that a large body holds up other requests for one piece at a time.
+/// It is a task because the server polls a body many times in a row, which would end a plain yield at once.
+fn let_others_run() -> JoinHandle<()> {
+    spawn_local(yield_now())
+}
 
 /// A request's body on its way in.
 pub struct Upload<'a> {
@@ -66,7 +73,7 @@ impl<'a> Upload<'a> {
             if length > PIECE_BYTES {
                 // Growing by doubling would stall the thread with long copies.
                 body.reserve(piece.len() + self.incoming.size_hint().lower().min(limit as u64) as usize);
-                tokio::task::yield_now().await;
+                let _ = let_others_run().await;
             }
             // A copy, since the piece would pin the connection's whole read buffer for as long as the run.
             body.extend_from_slice(&piece);
@@ -109,9 +116,16 @@ impl<'a> Upload<'a> {
 
 /// An answer on its way out. The server takes it piece by piece, which shows whether the client is reading.
 pub struct Download {
-    pub rest: Bytes,
-    pub connection: Rc<Connection>,
-    pub charge: Option<Charge>,
+    rest: Bytes,
+    connection: Rc<Connection>,
+    charge: Option<Charge>,
+    pause: Option<JoinHandle<()>>,
+}
+
+impl Download {
+    pub fn new(body: Bytes, connection: Rc<Connection>, charge: Charge) -> Self {
+        Self { rest: body, connection, charge: Some(charge), pause: None }
+    }
 }
 
 /// The last piece carries the answer's charge, so a slow reader pays until the last byte has left.
@@ -140,13 +154,17 @@ impl Body for Download {
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
-        _: &mut Context,
+        context: &mut Context,
     ) -> Poll<Option<Result<Frame<Piece>, Infallible>>> {
+        if let Some(pause) = &mut self.pause {
+            let _ = ready!(Pin::new(pause).poll(context));
+        }
         let piece = match self.rest.len() {
             0 => return Poll::Ready(None),
             1..=PIECE_BYTES => Piece { bytes: std::mem::take(&mut self.rest), _charge: self.charge.take() },
             _ => Piece { bytes: self.rest.split_to(PIECE_BYTES), _charge: None },
         };
+        self.pause = (!self.rest.is_empty()).then(let_others_run);
         self.connection.moved(piece.remaining());
         Poll::Ready(Some(Ok(Frame::data(piece))))
     }

@@ -83,7 +83,7 @@ impl Gateway {
             charge.set(OVERHEAD_BYTES);
         }
         response.headers_mut().insert(REQUEST_ID, header_of(request_id));
-        Ok(response.map(|rest| Download { rest, connection, charge: Some(charge) }))
+        Ok(response.map(|body| Download::new(body, connection, charge)))
     }
 
     /// Does all but wait for a synchronous invoke, and lets go of the request. Hundreds of thousands of

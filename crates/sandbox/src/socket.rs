@@ -3,13 +3,15 @@
 use std::io::{self, ErrorKind, IoSlice};
 
 use bytes::Buf;
-use tokio::io::Interest;
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
+use tokio::task::yield_now;
 
 use crate::inlet::Inlet;
 
-/// About what the socket holds.
-const LONGEST_READ_BYTES: usize = 256 << 10;
+/// The most that one system call reads or writes. While the sandbox keeps up, the kernel would otherwise copy
+/// megabytes in one call, and stall the worker's loop.
+const MAX_TRANSFER_BYTES: usize = 128 << 10;
 
 /// Watched for reading alone. A `UnixStream` is also watched for room to write, so the kernel would wake
 /// the worker, for nothing, whenever a sandbox took an event.
@@ -20,8 +22,10 @@ impl Socket {
         Inlet::new(stream.into_std()?.into()).map(Self)
     }
 
+    /// A large body is written in parts, and the worker's other tasks run between them.
     pub async fn write_all(&self, head: &[u8], body: &[u8]) -> io::Result<()> {
-        let written = match rustix::io::writev(self.0.socket(), &[IoSlice::new(head), IoSlice::new(body)]) {
+        let first_part = [head, &body[..body.len().min(MAX_TRANSFER_BYTES)]].map(IoSlice::new);
+        let written = match rustix::io::writev(self.0.socket(), &first_part) {
             Err(rustix::io::Errno::AGAIN) => 0,
             written => written?,
         };
@@ -31,13 +35,17 @@ impl Socket {
             return Ok(());
         }
         let mut watched = UnixStream::from_std(self.0.socket().get_ref().try_clone()?.into())?;
-        tokio::io::AsyncWriteExt::write_all_buf(&mut watched, &mut rest).await
+        while rest.has_remaining() {
+            yield_now().await;
+            watched.write_all_buf(&mut (&mut rest).take(MAX_TRANSFER_BYTES)).await?;
+        }
+        Ok(())
     }
 
     /// Appends at least one byte, unless the other end has closed.
     pub async fn read(&self, bytes: &mut Vec<u8>) -> io::Result<usize> {
         bytes.reserve(2048);
-        let (filled, room) = (bytes.len(), LONGEST_READ_BYTES.min(bytes.capacity() - bytes.len()));
+        let (filled, room) = (bytes.len(), MAX_TRANSFER_BYTES.min(bytes.capacity() - bytes.len()));
         loop {
             let mut ready = self.0.socket().readable().await?;
             bytes.resize(filled + room, 0);
