@@ -10,6 +10,7 @@ mod guard;
 mod links;
 mod memory;
 mod run;
+mod run_queue;
 mod starts;
 mod stopping;
 mod upkeep;
@@ -24,6 +25,7 @@ use guard::Guard;
 use lease::message::Incarnation;
 use lease::{Scheduler, SchedulerConfig};
 use model::{Node, NodeConfig, Settings};
+use run_queue::RunQueues;
 use wire::{Identity, now};
 
 /// Serves until it fails or gets SIGTERM. Must be called where [`tokio::task::spawn_local`] works.
@@ -46,6 +48,7 @@ pub async fn run_with<B: Backend>(
 struct Worker<B: Backend> {
     backend: B,
     state: RefCell<State<B>>,
+    run_queues: RunQueues,
     guard: Guard,
     owed: stopping::Owed,
     tasks: wire::Tasks,
@@ -63,6 +66,7 @@ impl<B: Backend> Worker<B> {
             cloned_runtimes: backend.cloned_runtimes(),
         };
         Rc::new(Self {
+            run_queues: RunQueues::new(backend.cores()),
             backend,
             state: RefCell::new(State::new(Scheduler::new(config, now()))),
             guard: Guard::default(),

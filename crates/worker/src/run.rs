@@ -10,7 +10,13 @@ use tokio::sync::oneshot;
 
 use crate::backend::{Backend, Sandbox};
 use crate::effects::{Assignment, Body, State};
+use crate::run_queue::Turn;
 use crate::{Worker, now};
+
+enum Entrance {
+    Checked(Result<Admission, Refusal>),
+    Queued(Turn),
+}
 
 enum Admission {
     Warm(SandboxId),
@@ -18,17 +24,26 @@ enum Admission {
 }
 
 impl<B: Backend> Worker<B> {
-    /// Checks the lease at once, in the order of arrival. The future does the rest, and must be run to its end.
-    pub fn begin(self: &Rc<Self>, run: Box<Run>) -> impl Future<Output = Reply> + use<B> {
+    /// Checks the lease at once, in the order of arrival, unless the invoke must wait its turn among brief runs. The
+    /// future does the rest, and must be run to its end.
+    pub fn begin(self: &Rc<Self>, mut run: Box<Run>) -> impl Future<Output = Reply> + use<B> {
         let arrived = now();
-        let admitted = self.step(|state, out| {
-            let sandbox = state.scheduler.admit(&run, arrived, out)?;
-            Ok(sandbox.map_or_else(|| state.enqueue(&run), Admission::Warm))
-        });
+        let entrance = match self.run_queues.enter(run.lease.version, arrived) {
+            None => Entrance::Checked(self.admit(&run, arrived)),
+            Some(turn) => Entrance::Queued(turn),
+        };
         let worker = self.clone();
         async move {
+            let (admitted, queued) = match entrance {
+                Entrance::Checked(admitted) => (admitted, Duration::ZERO),
+                Entrance::Queued(turn) => {
+                    let queued = turn.await.expect("the worker outlives its runs") - arrived;
+                    run.budget = run.budget.saturating_sub(queued);
+                    (worker.admit(&run, now()), queued)
+                }
+            };
             let result = match admitted {
-                Ok(admission) => worker.run(admission, &run, arrived).await,
+                Ok(admission) => worker.run(admission, &run, arrived + queued, queued).await,
                 Err(refusal) => Err(Failure::Refused(refusal)),
             };
             let after_waiting = |outcome| worker.fail_in_init(&run, outcome, now() - arrived);
@@ -48,6 +63,13 @@ impl<B: Backend> Worker<B> {
         }
     }
 
+    fn admit(self: &Rc<Self>, run: &Run, now: Time) -> Result<Admission, Refusal> {
+        self.step(|state, out| {
+            let sandbox = state.scheduler.admit(run, now, out)?;
+            Ok(sandbox.map_or_else(|| state.enqueue(run), Admission::Warm))
+        })
+    }
+
     /// No sandbox saw this invoke, so none has logged it.
     fn fail_in_init(&self, run: &Run, outcome: Outcome, waited: Duration) -> Outcome {
         let state = self.state.borrow();
@@ -58,11 +80,13 @@ impl<B: Backend> Worker<B> {
     }
 
     /// When this returns, the seat is free, and the code has answered, is dead, or was never given the payload.
+    /// The invoke had spent `queued` in its run queue before it `arrived` at the scheduler.
     async fn run(
         self: &Rc<Self>,
         mut admission: Admission,
         run: &Run,
         arrived: Time,
+        queued: Duration,
     ) -> Result<Outcome, Failure> {
         let mut wait = None;
         let (id, mut sandbox) = loop {
@@ -102,11 +126,12 @@ impl<B: Backend> Worker<B> {
         };
         drop(watch);
         let ended = self.finish(run, id, sandbox, end);
+        self.run_queues.leave(run.lease.version, arrived, ended);
 
         let Wait { for_code, in_queue, for_start } = wait.unwrap_or_default();
         let timing = WorkerTiming {
-            total_us: micros(ended - arrived),
-            queue_us: micros(in_queue),
+            total_us: micros(queued + (ended - arrived)),
+            queue_us: micros(queued + in_queue),
             code_us: micros(for_code),
             start_us: micros(for_start),
         };

@@ -80,6 +80,10 @@ impl Backend for Fake {
         unreachable!("no version here has a template")
     }
 
+    fn cores(&self) -> usize {
+        1
+    }
+
     fn start_permits(&self) -> usize {
         1
     }

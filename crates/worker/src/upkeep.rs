@@ -21,6 +21,8 @@ impl<B: Backend> Worker<B> {
         spawn_local(self.clone().send_heartbeats());
         spawn_local(self.clone().sweep());
         spawn_local(self.clone().watch_memory());
+        let worker = self.clone();
+        spawn_local(async move { worker.run_queues.release_on_timer().await });
     }
 
     async fn send_heartbeats(self: Rc<Self>) {

@@ -22,8 +22,10 @@ use tokio::time::sleep;
 use wire::now;
 use worker::backend::{Backend, Monitor, Sandbox, Template};
 
-/// As many as eight real cores would allow, since a real partition has about that for each host.
-const START_PERMITS_PER_HOST: usize = 7;
+/// A real partition has about this many.
+const CORES_PER_HOST: usize = 8;
+/// As on a real worker, one core is left for warm invokes.
+const START_PERMITS_PER_HOST: usize = CORES_PER_HOST - 1;
 const CLONE_TIME: Duration = Duration::from_millis(12);
 const TEMPLATE_BUILD_TIME: Duration = Duration::from_millis(400);
 
@@ -87,6 +89,10 @@ impl Backend for Simulated {
         on_init(NoProcess);
         sleep(TEMPLATE_BUILD_TIME).await;
         Ok(NoProcess)
+    }
+
+    fn cores(&self) -> usize {
+        CORES_PER_HOST * self.hosts.max(1)
     }
 
     fn start_permits(&self) -> usize {

@@ -41,6 +41,9 @@ pub trait Backend: 'static {
         on_init: impl FnOnce(Self::Monitor),
     ) -> Result<Self::Template, StartError>;
 
+    /// How many cores its sandboxes can count on.
+    fn cores(&self) -> usize;
+
     /// How many starts may use the CPU at once.
     fn start_permits(&self) -> usize;
 

@@ -146,6 +146,10 @@ impl Backend for Real {
         vec![Runtime::Python, Runtime::Node]
     }
 
+    fn cores(&self) -> usize {
+        self.cores
+    }
+
     /// One core is left for warm invokes. A start also spends part of its time waiting for the kernel.
     fn start_permits(&self) -> usize {
         self.cores.saturating_sub(1).max(2)
