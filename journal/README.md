@@ -18,7 +18,9 @@ gone from the tree; where it was built, its file names the commit.
 - [baseline](baseline.md): the commit that gains are measured against.
 - [warm-path](warm-path.md): where a warm invoke's CPU goes, and the targets that we missed.
 - [links](links.md): what carries messages between nodes, and why it is not gRPC.
-- [cold-starts](cold-starts.md): what a start costs, and what made it cheaper.
+- [cold-starts](cold-starts.md): what an ordinary start costs, and why we first decided against forking.
+- [templates](templates.md): importing a handler once, and forking sandboxes from it.
+- [bytecode](bytecode.md): compiling Python at upload, in a process that can only compute.
 - [code-distribution](code-distribution.md): getting a 20 MB zip to every machine within a second.
 - [slow-starts](slow-starts.md): a long queue of starts, and a kernel full of sandboxes.
 - [stampede](stampede.md): who waits when a sale opens, and why.

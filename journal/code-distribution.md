@@ -38,3 +38,20 @@ long as it lives. That is the thing to try if zips grow or the first second gets
 
 After a power cut an unpacked folder can't be trusted, and syncing 2,000 files is slow. So a restarted worker keeps
 only its zips, which their hashes vouch for, and unpacks them again.
+
+## Why a real checkout's first buyers waited for code
+
+They waited 0.3 to 1.4 s. A worker fetched the whole zip and only then unpacked it. An SDK has a thousand folders, and all unpacking on a machine
+competed for the inodes of one ext4 block group. Now a zip is unpacked while its chunks arrive, its table of contents first (8450c0b), and each
+zip gets a block group of its own (b89c92e).
+
+These are the first 16 invokes of a function with the Python checkout's 22 MB of packages, which it does not import, on four workers that share
+16 cores. Three runs each, alternately:
+
+| | Slowest invoke's wait, ms | Fetching | Unpacking after that |
+|---|---|---|---|
+| 95a3f4f | 354, 335, 261 | 145, 129, 58 | 181, 173, 180 |
+| 8e48426 | 244, 231, 232 | 117, 120, 111 | 92, 68, 78 |
+
+So a worker that lacks the code still makes its first invokes wait a fifth of a second. A `SnapStart` version avoids that on the workers
+that hold its template.

@@ -1,5 +1,9 @@
 # What a start costs
 
+**What stands now.** Sandboxes are [forks of a template](templates.md) where that pays, and Python's bytecode is
+[compiled at upload](bytecode.md). This page had decided against both, because it measured a handler that imports next to
+nothing. Its lean runtime and its blanks are still in use, for ordinary starts.
+
 The targets for `cold` are medians of 10 ms (native), 25 (Python) and 50 (Node). In a sale the same work is done 2,000
 times a second, so its CPU matters as much as its delay. Figures marked quiet are from a 32-core AMD EPYC machine that
 ran nothing else, at commit 8dba966, where `LANTERNFISH_WITHOUT=NAME` turns one design off.
@@ -18,7 +22,7 @@ The least of 25 runs of each, on a busy machine:
 So the runtime is compiled once when a worker starts, and uses only the C half of `json` until a payload is malformed.
 A handler that imports `json` itself still pays for it.
 
-## Bytecode
+## Bytecode from a version's first sandbox (since replaced)
 
 Code is mounted read-only, so every start compiled all that it imported. Compiling at upload would need a sandbox in the
 control plane, and would compile 2,000 files of which 20 are used. Instead a version's first sandbox on each worker
@@ -44,7 +48,7 @@ We expected 5 ms and got 2, because the overlap had hidden the rest already; it 
 in a tenant's cgroup from birth, and moving it costs more than building it, so only a tenant with no sandbox on that
 worker can take one. That is the usual cold start, but not the sale's.
 
-## Not built: fork templates and blank runtimes
+## Why fork templates were not built at first
 
 A fork of a ready Python took 1.5 ms where a new one took 10.1. That is a third of the 26 ms or so of CPU that a
 checkout's start takes. But each sandbox has its own user, namespaces and system-call supervisor, all made before any
@@ -52,3 +56,13 @@ interpreter runs, so a template would have to keep the privileges to make them; 
 address-space layout and hash seed. A blank interpreter started ahead can't honour a function's `PYTHON*`, `NODE_*` or
 `LD_*` variables. The targets were met without either, and [starting ahead](stampede.md) takes the whole start, imports
 included, out of the buyer's wait.
+
+**That was the wrong guess.** A real checkout's start takes 350 ms, not 26, and starting ahead does not make it cheaper.
+
+| The objection | What became of it |
+|---|---|
+| A fork saves only a third | After the import it saves 97% |
+| A template would keep the privileges to make namespaces | Our own processes make them. The template may only enter them, and its work is checked |
+| Each sandbox has its own user and supervisor | A version's clones share a user. Each still has its own init |
+| Clones share an address-space layout and hash seed | Still true, and accepted within one version |
+| A blank interpreter can't honour the function's variables | A template belongs to one version, and is started with them. Blank interpreters are still not built |
