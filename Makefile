@@ -2,18 +2,23 @@ BIN := target/release
 VENV := target/venv
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help dist build up test lint test-rust test-cluster audit fuzz test-vm
+.PHONY: help dist build programs up test lint test-rust test-cluster audit fuzz test-vm
 .DELETE_ON_ERROR:
 
 help: ## List the targets
 	@awk -F':.*## ' '/^[a-z]/ && NF == 2 { printf "  make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 up: ## Build, and run a local cluster with an example function until Ctrl-C
-	@scripts/need cargo cc go python3.11
-	@$(MAKE) --no-print-directory build
+	@scripts/need cargo cc go
+	@$(MAKE) --no-print-directory programs
+	@$(BIN)/lanternfish runtime prepare python3.13
 	@exec $(BIN)/lanternfish up --example
 
-build: $(ENGINES) ## Leave the programs and the storage engines in target/release
+build: programs ## Leave the programs, the storage engines and the runtimes in target/release
+	@scripts/need --install npm mvn
+	$(BIN)/lanternfish runtime prepare --export $(BIN)/runtimes
+
+programs: $(ENGINES)
 	@scripts/need cargo cc
 	cargo build --release --locked --workspace --bins --exclude proof --exclude sabotage
 
@@ -29,7 +34,7 @@ lint: $(VENV)/installed ## Check formatting, and run clippy and ruff
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
 
-test-rust: $(ENGINES) ## Run the crates' own tests
+test-rust: build ## Run the crates' own tests
 	@scripts/need --install $$(cat tests/programs.txt)
 	cargo test --locked --workspace
 
@@ -46,7 +51,7 @@ fuzz: ## Fuzz every parser of outside bytes for ten minutes
 	fuzz/run
 
 test-vm: build $(VENV)/installed ## Test sandboxes on cgroup v2, as root and not, in an emulated Debian machine
-	@scripts/need --install mmdebstrap mke2fs node qemu-system-x86_64
+	@scripts/need --install mmdebstrap mke2fs qemu-system-x86_64
 	tests/vm/run
 
 $(BIN)/etcd: PACKAGE = go.etcd.io/etcd/server/v3

@@ -21,6 +21,7 @@ gone from the tree; where it was built, its file names the commit.
 - [cold-starts](cold-starts.md): what an ordinary start costs, and why we first decided against forking.
 - [templates](templates.md): importing a handler once, and forking sandboxes from it.
 - [bytecode](bytecode.md): compiling Python at upload, in a process that can only compute.
+- [runtime-images](runtime-images.md): pinned root file systems, and how a blank sandbox gets one.
 - [code-distribution](code-distribution.md): getting a 20 MB zip to every machine within a second.
 - [slow-starts](slow-starts.md): a long queue of starts, and a kernel full of sandboxes.
 - [stampede](stampede.md): who waits when a sale opens, and why.

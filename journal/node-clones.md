@@ -50,7 +50,7 @@ Templates run with `--no-memory-reducer`. In the prototype, the reducer cost eac
 | OpenSSL: `randomBytes`, `getRandomValues`, ECDH and TLS | `RAND_poll` in each clone, before its threads start |
 | `randomUUID` and `randomInt`, which fetch a batch ahead | Each clone discards one batch of each |
 | `Math.random` | Replaced before the import by sfc32, which each clone seeds |
-| `Math.random` in new `vm` contexts | Each clone reseeds V8's internal generator. Node 24 does not export it, so there they repeat |
+| `Math.random` in new `vm` contexts | Each clone reseeds V8's internal generator. Node 24 does not export it, so there each new context is seeded through `--random-seed` |
 
 V8's own `MathRandom::ResetContext` would have kept the native `Math.random`, but Node 24 hides it too. Setting `--random-seed` in
 a clone would give all of its contexts one sequence. We also tried to empty the two batches in the template, by watching for the async ID
@@ -66,7 +66,7 @@ that a fetch takes. That worked until Node 24, whose fetch takes none, and it sa
 | **A clone made before the import, with the compile cache** | 7.5 ms, 3 MB | 221 and 222 ms |
 
 Cloning before the import pays for small functions, and a little for large ones, where copy-on-write faults take back much of what
-it saves. It is refused where a function could tell: if `NODE_OPTIONS` or `LD_PRELOAD` runs its code first, and on Node 24.
+it saves. It is refused where a function could tell: if `NODE_OPTIONS` or `LD_PRELOAD` runs its code first.
 
 A version's first sandbox on a worker offers V8's cached data when its init ends, and the worker sends that to later ones. It can't be
 made at upload like Python's bytecode: it is tied to the exact binary, and is useful only after the code has run. Node 20 takes cached
@@ -87,6 +87,6 @@ Node 20 `import()` throws in a script that came from cached data. That leaves ou
 ## Before adding a version of Node or glibc
 
 The addon depends on x86-64, on where glibc keeps a thread's ID, and on the number of Node's own threads. So it refuses other platforms,
-and the function gets ordinary starts. To add one, change the lists in `template.cjs` or `threads.c`, put that Node first on the `PATH`, and run
-`cargo test -p sandbox --test lifecycle node`. We ran that with Node 20, 22 and 24 on glibc 2.36, and with 20 and 22 on glibc 2.41. On Node 24
-the cases without SnapStart fail, by the refusal above. The versions of glibc between those two are accepted but were not run, and `make test` runs only Node 20.
+and the function gets ordinary starts. To add one, change the lists in `template.cjs` or `threads.c`, add it to `VERSIONS` in the sandbox crate's
+`tests/lifecycle/bench.rs`, and run `cargo test -p sandbox --test lifecycle node`. `make test` runs Node 20, 22 and 24 on glibc 2.41, and we have also run them on
+glibc 2.36. The versions of glibc between those two are accepted but were not run.

@@ -1,4 +1,4 @@
-// Runs a nodejs20.x function. README.md has the protocol.
+// Runs a Node function. README.md has the protocol.
 //
 // It waits for an event with a blocking read. That is the cheapest way, and it also holds back the function's
 // timers and callbacks between invokes, as Lambda's freezing does.

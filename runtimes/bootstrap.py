@@ -1,4 +1,4 @@
-"""Runs a python3.11 function. README.md has the protocol.
+"""Runs a Python function. README.md has the protocol.
 
 Every import here is paid for by every cold start, so those that only a failure needs are made late.
 """
@@ -186,7 +186,12 @@ def run_to_completion(coroutine):
     """Every invoke gets the same loop, so that clients made in one still work in the next."""
     import asyncio
 
-    return asyncio.get_event_loop_policy().get_event_loop().run_until_complete(coroutine)
+    try:
+        loop = asyncio.get_event_loop()
+    except RuntimeError:
+        # From Python 3.14 on, asking for the loop does not make one.
+        asyncio.set_event_loop(loop := asyncio.new_event_loop())
+    return loop.run_until_complete(coroutine)
 
 
 def decimal_as_number(value):
@@ -319,8 +324,8 @@ class LoggingSetup:
 
 def prepare_interpreter():
     os.set_inheritable(CHANNEL, False)
-    # This file's folder goes last, for `snapshot_restore_py`.
-    sys.path.append(sys.path[0])
+    # This file's folder, for `snapshot_restore_py`, and the AWS SDK come after everything of the function's.
+    sys.path += [sys.path[0], os.path.dirname(os.__file__) + "/site-packages"]
     sys.path[0] = os.environ["LAMBDA_TASK_ROOT"]
     sys.meta_path.insert(0, LoggingSetup)
     sys.stdout.reconfigure(line_buffering=True)

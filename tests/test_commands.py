@@ -102,10 +102,10 @@ def test_deploy_compiles_typescript(cli, folder, module_type):
 
 def test_deploy_evaluates_markers_for_the_runtimes_python(cli, folder, tmp_path):
     cli("init")
-    write_wheel(tmp_path, "client", requires=["backport; python_full_version < '3.11.1'"])
+    write_wheel(tmp_path, "client", requires=["backport; python_full_version < '3.13.1'"])
     for name in "backport", "newer":
         write_wheel(tmp_path, name)
-    requirements = ["--no-index", f"--find-links {tmp_path}", "client", "newer; python_version > '3.11'"]
+    requirements = ["--no-index", f"--find-links {tmp_path}", "client", "newer; python_version > '3.13'"]
     (folder / "requirements.txt").write_text("\n".join(requirements))
     answer_with(folder, "sorted(__import__('glob').glob('*.py'))")
 

@@ -9,6 +9,7 @@ const TEMPLATE: &[&str] =
 const LIBRARIES: &[(&str, &[&[&str]])] = &[
     ("addon.node", &[&["node/napi.h", "node/addon.c"]]),
     ("cloning.node", &[&["node/napi.h", "node/threads.h", "node/threads.c", "node/cloning.c"], TEMPLATE]),
+    ("preload.so", &[&["native/preload.c"]]),
     ("python.so", &[&["native/python.c"], TEMPLATE]),
 ];
 

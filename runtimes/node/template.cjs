@@ -31,9 +31,9 @@ exports.checkPlatform = function (isBeforeImport) {
     return `cloning has not been tested with Node ${process.versions.node}`;
   }
   const reason = native.init();
+  if (!native.canReseedV8()) seedEachNewContext();
   if (reason || !isBeforeImport) return reason;
   // Without SnapStart, a function must not be able to tell a clone from an ordinary start.
-  if (!native.canReseedV8()) return "this build of Node would repeat Math.random in new contexts";
   const preloads = /(^|[\s"])(-r|--require|--import|--(experimental[-_])?loader)\b/;
   if (process.env.LD_PRELOAD || preloads.test(process.env.NODE_OPTIONS)) return "it loads code before its handler";
 };
@@ -126,6 +126,34 @@ async function hasForeignThreads() {
 function discardBatchedRandomness() {
   for (let count = 0; count < UUIDS_PER_BATCH; count++) randomUUID();
   for (let count = 0; count < INTEGERS_PER_BATCH; count++) randomInt(2);
+}
+
+/**
+ * V8 seeds a context's `Math.random` at its first call, from a generator that all clones inherit and that Node 24 hides.
+ * A flag overrides that, so each new context makes its first call while the flag holds a fresh seed.
+ */
+function seedEachNewContext() {
+  const vm = require("node:vm");
+  const { createContext } = vm;
+  const { runInContext } = vm.Script.prototype;
+  const firstCall = new vm.Script("globalThis.Math?.random?.()");
+  const seeded = new WeakSet();
+  function seed(context) {
+    if (seeded.has(context) || !vm.isContext(context)) return context;
+    seeded.add(context);
+    setV8Flags(`--random-seed=${randomInt(1, 2 ** 31)}`);
+    try {
+      runInContext.call(firstCall, context);
+    } finally {
+      setV8Flags("--random-seed=0");
+    }
+    return context;
+  }
+  vm.createContext = (...options) => seed(createContext(...options));
+  // `runInNewContext` makes its context without the exported function.
+  vm.Script.prototype.runInContext = function (context, options) {
+    return runInContext.call(this, seed(context), options);
+  };
 }
 
 // V8 has no public way to reseed `Math.random`, so it is replaced before any code can keep a reference to it.

@@ -17,6 +17,7 @@ ADDRESS, CERTIFICATE, KEY = sys.argv[1:]
 class Payments(BaseHTTPRequestHandler):
     def do_GET(self):
         self.send_response(200)
+        self.send_header("Content-Length", "4")
         self.end_headers()
         self.wfile.write(b"paid")
 

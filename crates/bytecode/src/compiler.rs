@@ -8,13 +8,14 @@
 use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use model::Runtime;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
+use crate::Python;
 
 #[rustfmt::skip]
 const ALLOWED_CALLS: [libc::c_long; 7] = [
@@ -36,24 +37,23 @@ pub struct Compiler {
 
 impl Compiler {
     /// Returns once the process is confined. It inherits the calling thread's priority.
-    pub fn start(runtime: Runtime, timeout: Duration) -> Result<Self> {
-        Self::start_script(runtime, include_str!("compiler.py"), timeout)
+    pub fn start(python: &Python, timeout: Duration) -> Result<Self> {
+        Self::start_script(python, include_str!("compiler.py"), timeout)
     }
 
-    fn start_script(runtime: Runtime, script: &str, timeout: Duration) -> Result<Self> {
+    fn start_script(python: &Python, script: &str, timeout: Duration) -> Result<Self> {
         let (channel, far_end) = UnixStream::pair()?;
-        // The distribution's Python comes first, as it does on workers.
-        let search_path = format!("/usr/bin:/bin:{}", std::env::var("PATH").unwrap_or_default());
-        let process = Command::new(runtime.name())
+        let process = python
+            .image
+            .command(python.runtime.name())?
             .args(["-ISBc", script, &package::SOURCE_MODIFIED_UNIX_S.to_string()])
             .env_clear()
-            .env("PATH", search_path)
             .current_dir("/")
             .stdin(OwnedFd::from(far_end.try_clone()?))
             .stdout(OwnedFd::from(far_end))
             .stderr(Stdio::null())
             .spawn()
-            .with_context(|| format!("starting {}", runtime.name()))?;
+            .with_context(|| format!("starting {}", python.runtime))?;
         let mut compiler = Self { process, channel, cache_tag: String::new() };
         // A core dump would write a tenant's source to this machine's disk. Unlike zero, a limit of one also stops
         // the kernel from piping the dump to a program on the machine.
@@ -115,6 +115,7 @@ fn seccomp_filter() -> Result<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tests::python;
 
     const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -130,14 +131,14 @@ mod tests {
                 "except Exception:\n        return b\"\"",
                 "except Exception as e: return repr(e).encode()",
             );
-        let mut compiler = Compiler::start_script(Runtime::Python, &script, TIMEOUT).unwrap();
+        let mut compiler = Compiler::start_script(&python(), &script, TIMEOUT).unwrap();
         String::from_utf8(compiler.compile("attack.py", source.as_bytes(), TIMEOUT).unwrap().unwrap())
             .unwrap()
     }
 
     #[test]
     fn a_compiler_that_is_taken_over_can_only_compute() {
-        assert_eq!(run_in_compiler("assert set(os.environ) <= {'PATH', 'LC_CTYPE'}"), "ran");
+        assert_eq!(run_in_compiler("assert set(os.environ) <= {'LC_CTYPE'}"), "ran");
         let parent = std::process::id();
         for attack in [
             "open('/etc/passwd')",
@@ -155,7 +156,7 @@ mod tests {
     #[test]
     fn a_compiler_inherits_no_descriptor() {
         let _inheritable = rustix::io::dup(std::io::stderr()).unwrap();
-        let compiler = Compiler::start(Runtime::Python, TIMEOUT).unwrap();
+        let compiler = Compiler::start(&python(), TIMEOUT).unwrap();
 
         assert_eq!(std::fs::read_dir(format!("/proc/{}/fd", compiler.process.id())).unwrap().count(), 3);
     }

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use compiler::Compiler;
+use image::Image;
 use model::{Runtime, limits};
 use package::{File, Package};
 use zip::ZipWriter;
@@ -31,10 +32,17 @@ const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// Where Python finds a function's code. For a layer, it corrects the path in the bytecode as it imports it.
 const CODE_FOLDER: &str = "/var/task";
 
+/// The interpreter that will run the bytecode.
+#[derive(Clone)]
+pub struct Python {
+    pub runtime: Runtime,
+    pub image: Image,
+}
+
 /// The work of compiling one zip.
 pub struct Job {
     package: Package,
-    runtime: Runtime,
+    python: Python,
     /// How many zipped bytes of bytecode may be added.
     max_bytes: u64,
 }
@@ -54,8 +62,8 @@ struct Progress {
 }
 
 /// Fails if this machine can't run a confined compiler for the runtime.
-pub fn check_compiler(runtime: Runtime) -> Result<()> {
-    Compiler::start(runtime, START_TIMEOUT).map(drop)
+pub fn check_compiler(python: &Python) -> Result<()> {
+    Compiler::start(python, START_TIMEOUT).map(drop)
 }
 
 /// About the largest zip that compiling an upload of this size can give.
@@ -64,9 +72,9 @@ pub fn max_output_bytes(upload_bytes: u64) -> u64 {
 }
 
 impl Job {
-    pub fn new(zip: Bytes, runtime: Runtime) -> Result<Self> {
+    pub fn new(zip: Bytes, python: Python) -> Result<Self> {
         let max_bytes = max_output_bytes(zip.len() as u64) - zip.len() as u64;
-        Ok(Self { package: Package::open(zip)?, runtime, max_bytes })
+        Ok(Self { package: Package::open(zip)?, python, max_bytes })
     }
 
     /// How many compilers the job can keep busy. It is zero if the job has nothing to do.
@@ -115,7 +123,7 @@ impl Job {
             && let Some(time_left) = deadline.checked_duration_since(Instant::now())
         {
             let mut compiler =
-                idle.take().map_or_else(|| Compiler::start(self.runtime, START_TIMEOUT), Ok)?;
+                idle.take().map_or_else(|| Compiler::start(&self.python, START_TIMEOUT), Ok)?;
             let path = Path::new(CODE_FOLDER).join(source.path());
             // A source may crash or hang its compiler. The next one then gets a new compiler.
             let Ok(pyc) = compiler.compile(&path.to_string_lossy(), &self.package.read(source)?, time_left)

@@ -2,6 +2,11 @@ use std::fmt::Write as _;
 
 use super::*;
 
+pub fn python() -> Python {
+    let runtime = "python3.11".parse().unwrap();
+    Python { runtime, image: image::prepare(runtime).unwrap() }
+}
+
 fn zip_of(files: &[(&str, &[u8])]) -> Bytes {
     let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
     for (path, content) in files {
@@ -19,7 +24,7 @@ fn module() -> Vec<u8> {
 }
 
 fn compile(files: &[(&str, &[u8])], time_allowed: Duration) -> Output {
-    let job = Job::new(zip_of(files), Runtime::Python).unwrap();
+    let job = Job::new(zip_of(files), python()).unwrap();
     job.run(job.useful_compilers(), Instant::now() + time_allowed).unwrap()
 }
 

@@ -58,6 +58,9 @@ enum Command {
     /// Choose who owns a partition, and which tenants and hosts it has
     #[command(subcommand)]
     Partition(operator::PartitionCommand),
+    /// Manage the runtimes in which functions run
+    #[command(subcommand)]
+    Runtime(operator::RuntimeCommand),
     /// Save the tenants, their keys, functions and code to a file
     Backup(operator::Backup),
     /// Fill a new cluster from a backup
@@ -132,6 +135,7 @@ async fn dispatch(command: Command, worker: WorkerRole) -> Result<()> {
         Command::Tenant(command) => command.run().await,
         Command::Worker(command) => command.run().await,
         Command::Partition(command) => command.run().await,
+        Command::Runtime(command) => command.run().await,
         Command::Backup(backup) => backup.run().await,
         Command::Restore(restore) => restore.run().await,
         Command::Doctor(folder) => machine::doctor::run(&folder.dir).await,

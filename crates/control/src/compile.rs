@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bytecode::Job;
+use bytecode::{Job, Python};
 use bytes::Bytes;
-use model::{Account, Code, Compiled, Function, Runtime, TenantId, Version};
+use model::{Account, Code, Compiled, Function, Language, Runtime, TenantId, Version};
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
@@ -142,7 +142,8 @@ async fn compile_one_of(control: &Arc<Control>, tenant: TenantId) -> Result<bool
         return Ok(false);
     };
     // A node without this Python would otherwise fetch every waiting zip in every round.
-    spawn_blocking(move || bytecode::check_compiler(pending.runtime)).await??;
+    let python = python(pending.runtime).await?;
+    spawn_blocking(move || bytecode::check_compiler(&python)).await??;
     let deadline = Deadline::KeepPartial(Instant::now() + BACKGROUND_TIMEOUT);
     let compiled = compile(control, &account, pending, None, deadline).await?;
     let edit = |account: &mut Account| {
@@ -168,8 +169,9 @@ async fn compile(
     }
     ensure!(has_room(control, account, pending), "the account has no room for bytecode");
     let Pending { upload, runtime } = pending;
+    let python = python(runtime).await?;
     let zip = if let Some(zip) = zip { zip } else { control.code.get(upload).await? };
-    let job = spawn_blocking(move || Job::new(zip, runtime)).await??;
+    let job = spawn_blocking(move || Job::new(zip, python)).await??;
     let without_bytecode = Compiled { upload: upload.hash, runtime, zip: None };
     if job.useful_compilers() == 0 {
         return Ok(without_bytecode);
@@ -189,6 +191,11 @@ async fn compile(
     Ok(Compiled { zip: Some(code), ..without_bytecode })
 }
 
+async fn python(runtime: Runtime) -> Result<Python> {
+    ensure!(image::is_available_offline(runtime), "{runtime} is not on this machine yet");
+    Ok(Python { runtime, image: spawn_blocking(move || image::prepare(runtime)).await?? })
+}
+
 fn has_room(control: &Control, account: &Account, pending: Pending) -> bool {
     control.quotas.has_room_for_compiled(account, bytecode::max_output_bytes(pending.upload.zip_bytes))
 }
@@ -199,7 +206,7 @@ fn find_result(account: &Account, Pending { upload, runtime }: Pending) -> Optio
 
 fn pending_in(version: &Version) -> impl Iterator<Item = Pending> {
     let is_pending = |upload: &Code| {
-        version.runtime == Runtime::Python
+        version.runtime.language() == Language::Python
             && upload.zip_bytes >= MIN_ZIP_BYTES
             && version.compiled_from(*upload).is_none()
     };

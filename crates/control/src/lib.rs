@@ -17,6 +17,7 @@ mod operator;
 mod owners;
 mod quotas;
 mod request;
+mod runtimes;
 mod sts;
 
 use std::sync::Arc;
@@ -68,6 +69,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     // This comes before our first write, which a full etcd would refuse.
     tokio::task::spawn_local(control.etcd.clone().manage_space());
     keys::enter_operator_key(&control, &config.credentials_dir).await?;
+    tokio::spawn(runtimes::prepare_in_background(control.clone()));
     tokio::spawn(compile::compile_in_background(control.clone()));
 
     let cpu_shares = cpu_share::CpuShares::new(config.settings.control_cpu_percent_per_tenant);

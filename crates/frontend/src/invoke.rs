@@ -73,6 +73,8 @@ pub struct Order {
     invocation: Invocation,
     arrived: Instant,
     wants_timing: bool,
+    /// By our catalog, which may be behind.
+    awaits_runtime: bool,
 }
 
 impl Order {
@@ -84,9 +86,19 @@ impl Order {
         arrived: Instant,
         wants_timing: bool,
     ) -> Self {
-        let timeout =
-            version(&account, &target, invocation.request_id).map_or(DEFAULT_TIMEOUT, Version::timeout);
-        Self { partition: account.home(), timeout, pass, target, invocation, arrived, wants_timing }
+        let version = version(&account, &target, invocation.request_id);
+        let timeout = version.map_or(DEFAULT_TIMEOUT, Version::timeout);
+        let awaits_runtime = version.is_some_and(awaits_runtime);
+        Self {
+            partition: account.home(),
+            timeout,
+            pass,
+            target,
+            invocation,
+            arrived,
+            wants_timing,
+            awaits_runtime,
+        }
     }
 }
 
@@ -123,13 +135,14 @@ impl Invokes {
             payload: json_payload(body).await?,
         };
         match request.headers().get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
-            None | Some(b"RequestResponse") => Ok(Received::Invoke(Order::new(
-                sender,
-                target,
-                invocation,
-                arrived,
-                timing::is_wanted(request.headers()),
-            ))),
+            None | Some(b"RequestResponse") => {
+                let order =
+                    Order::new(sender, target, invocation, arrived, timing::is_wanted(request.headers()));
+                if order.awaits_runtime {
+                    Box::pin(refuse_if_pending(directory, &order.target, request_id)).await?;
+                }
+                Ok(Received::Invoke(order))
+            }
             // Boxed, so as not to enlarge the future of every synchronous invoke.
             Some(b"Event") => {
                 Box::pin(self.enqueue(directory, &sender, &target, invocation)).await.map(Received::Answered)
@@ -151,7 +164,7 @@ impl Invokes {
 
     /// Returns the answer, and its `Server-Timing` header if the caller asked for one.
     pub async fn run(&self, order: &Order) -> Result<(Answer, Option<HeaderValue>), InvokeError> {
-        let Order { partition, timeout, pass, target, invocation, arrived, wants_timing } = order;
+        let Order { partition, timeout, pass, target, invocation, arrived, wants_timing, .. } = order;
         let asked_for_lease = wants_timing.then(Instant::now);
         let (answer, sent_after) =
             self.invoker.invoke(*partition, target, pass, invocation, *arrived, *timeout).await;
@@ -222,6 +235,9 @@ impl Invokes {
         target: &Target,
         id: RequestId,
     ) -> Result<FunctionId, ApiError> {
+        if version(account, target, id).is_some_and(awaits_runtime) {
+            refuse_if_pending(directory, target, id).await?;
+        }
         let by_etcd = async {
             sleep(OWNERS_HEAD_START).await;
             let catalog = directory.caught_up().await?;
@@ -246,6 +262,22 @@ impl Invokes {
 fn version<'a>(account: &'a Account, target: &Target, request_id: RequestId) -> Option<&'a Version> {
     let qualifier = target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
     Some(account.functions.get(&target.function)?.resolve(qualifier, request_id.dice())?)
+}
+
+fn awaits_runtime(version: &Version) -> bool {
+    version.state == model::VersionState::AwaitingRuntime
+}
+
+/// Asks etcd, so that a function which the API has called `Active` is never refused.
+async fn refuse_if_pending(directory: &Directory, target: &Target, id: RequestId) -> Result<(), ApiError> {
+    let catalog = directory.caught_up().await;
+    let account = catalog.as_ref().and_then(|catalog| catalog.accounts.get(&target.tenant));
+    if account.and_then(|account| version(account, target, id)).is_some_and(awaits_runtime) {
+        return Err(ApiError::conflict(
+            "The operation cannot be performed at this time. The function is currently in the following state: Pending",
+        ));
+    }
+    Ok(())
 }
 
 fn empty(status: StatusCode) -> Response<Bytes> {

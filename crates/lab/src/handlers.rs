@@ -69,9 +69,10 @@ impl Runtime {
 
     pub fn in_lambda(self) -> model::Runtime {
         match self {
-            Self::Native => model::Runtime::Provided,
-            Self::Python => model::Runtime::Python,
-            Self::Node => model::Runtime::Node,
+            Self::Native => model::Runtime::PROVIDED,
+            // The checkouts' packages are locked for these versions.
+            Self::Python => "python3.11".parse().expect("it is a runtime's name"),
+            Self::Node => "nodejs20.x".parse().expect("it is a runtime's name"),
         }
     }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CodeHash, EventPolicy, FunctionId, FunctionUrl, JsonLogging, Layers, LogId, Policy, Secret, TenantId,
-    VersionId,
+    CodeHash, EventPolicy, FunctionId, FunctionUrl, JsonLogging, Layers, LogId, Policy, Runtime, Secret,
+    TenantId, VersionId,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -113,7 +113,7 @@ pub struct Version {
     /// The SnapStart setting itself (`ApplyOn` is `PublishedVersions`). Only the control plane reads it.
     #[serde(default)]
     pub snap_start_on_publish: bool,
-    /// Changes after a version is published. Only the control plane reads it.
+    /// Changes after a version is published. Owners and workers don't read it.
     #[serde(default)]
     pub state: VersionState,
     /// `None` for the text format.
@@ -141,7 +141,7 @@ impl Version {
     }
 }
 
-/// What the API reports of a version. Only one with SnapStart is ever anything but active, and all can be invoked.
+/// What the API reports of a version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VersionState {
     #[default]
@@ -152,6 +152,8 @@ pub enum VersionState {
     FellBack(String),
     /// Its init has never been seen to succeed, and failed with this error.
     InitFailed(String),
+    /// Its runtime is being downloaded. This is the only state in which it can't be invoked.
+    AwaitingRuntime,
 }
 
 /// The result of compiling an uploaded zip's sources for a runtime.
@@ -183,34 +185,6 @@ pub struct CodeKey(#[serde(with = "hex")] pub [u8; 32]);
 impl fmt::Debug for CodeKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("(secret)")
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Runtime {
-    #[default]
-    #[serde(rename = "python3.11")]
-    Python,
-    #[serde(rename = "nodejs20.x")]
-    Node,
-    #[serde(rename = "provided.al2023")]
-    Provided,
-}
-
-impl Runtime {
-    pub const ALL: [Self; 3] = [Self::Python, Self::Node, Self::Provided];
-
-    /// Its name in Lambda's API.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Python => "python3.11",
-            Self::Node => "nodejs20.x",
-            Self::Provided => "provided.al2023",
-        }
-    }
-
-    pub fn supports_snap_start(self) -> bool {
-        matches!(self, Self::Python | Self::Node)
     }
 }
 

@@ -32,7 +32,7 @@ fn main() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let machine = Machine::open(&config::config(dir.path()))?;
     let version = Version {
-        runtime: model::Runtime::Python,
+        runtime: model::Runtime::PYTHON,
         handler: "index.handler".into(),
         memory_mb: 512,
         snap_start: mode == "snap-start",

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use bytes::Bytes;
-use model::{Runtime, TenantId, Version, VersionId};
+use model::{Language, TenantId, Version, VersionId};
 
 /// One version's cache. It is kept for as long as the version has a sandbox or a template here.
 pub type CompileCache = Arc<OnceLock<Bytes>>;
@@ -20,7 +20,7 @@ pub struct CompileCaches(Mutex<HashMap<Key, Weak<OnceLock<Bytes>>>>);
 impl CompileCaches {
     /// `None` if the version's runtime has no use for one.
     pub fn get(&self, version: &Version) -> Option<CompileCache> {
-        if version.runtime != Runtime::Node {
+        if version.runtime.language() != Language::Node {
             return None;
         }
         let mut caches = self.0.lock().expect("nothing here panics");

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use model::{LogStream, Runtime, TenantId, Version};
+use model::{Language, LogStream, TenantId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::helper::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_API, RUNTIME_DIR};
-use crate::image::Image;
+use crate::runtime::InstalledRuntime;
 use crate::warden::cpu_share;
 
 /// A version's unpacked zips. Their files must be readable by everyone.
@@ -22,8 +21,8 @@ pub struct Folders<'a> {
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
     pub tenant: TenantId,
-    pub code_dir: PathBuf,
-    pub layers_dir: Option<PathBuf>,
+    /// Each is a folder on this machine, and where it appears in the sandbox.
+    pub mounts: Vec<(PathBuf, PathBuf)>,
     pub memory_mb: u32,
     pub tmp_mb: u32,
     pub program: PathBuf,
@@ -35,31 +34,40 @@ pub struct Launch {
 }
 
 impl Launch {
-    pub fn new(version: &Version, folders: Folders, image: &Image, region: &str) -> anyhow::Result<Self> {
-        let (program, arguments) = match version.runtime {
-            Runtime::Python => {
-                (image.python.clone(), vec!["-SB".into(), format!("{RUNTIME_DIR}/bootstrap.pyc")])
-            }
-            Runtime::Node => (image.node.clone(), node_arguments(version, image)),
-            Runtime::Provided => {
-                // A layer may bring the runtime, for a function that is only a script.
-                let is_layers =
-                    folders.layers.is_some() && folders.code.join("bootstrap").symlink_metadata().is_err();
-                (Some(Path::new(if is_layers { LAYERS_DIR } else { CODE_DIR }).join("bootstrap")), vec![])
-            }
+    pub fn new(
+        version: &Version,
+        folders: Folders,
+        runtime: &InstalledRuntime,
+        region: &str,
+    ) -> anyhow::Result<Self> {
+        let language = version.runtime.language();
+        let program = runtime.program.clone().unwrap_or_else(|| {
+            // A layer may bring the runtime, for a function that is only a script.
+            let is_layers =
+                folders.layers.is_some() && folders.code.join("bootstrap").symlink_metadata().is_err();
+            Path::new(if is_layers { LAYERS_DIR } else { CODE_DIR }).join("bootstrap")
+        });
+        let arguments = match language {
+            Language::Python => vec!["-SB".into(), format!("{RUNTIME_DIR}/bootstrap.pyc")],
+            Language::Node => node_arguments(version),
+            Language::Java | Language::Provided | Language::Other => vec![],
         };
+        let mut mounts = runtime.mounts.clone();
+        mounts.push((std::path::absolute(folders.code)?, CODE_DIR.into()));
+        if let Some(layers) = folders.layers {
+            mounts.push((std::path::absolute(layers)?, LAYERS_DIR.into()));
+        }
         let function_arn = model::function_arn(region, version.tenant, &version.function_name, None::<&str>);
         Ok(Self {
             tenant: version.tenant,
-            code_dir: std::path::absolute(folders.code)?,
-            layers_dir: folders.layers.map(std::path::absolute).transpose()?,
+            mounts,
             memory_mb: version.memory_mb,
             tmp_mb: version.tmp_mb,
-            program: program.with_context(|| format!("this machine lacks {}", version.runtime.name()))?,
+            program,
             arguments,
-            environment: environment(version, region, &function_arn),
+            environment: environment(version, runtime, region, &function_arn),
             function_arn,
-            uses_runtime_api: version.runtime == Runtime::Provided,
+            uses_runtime_api: !matches!(language, Language::Python | Language::Node),
         })
     }
 
@@ -79,7 +87,7 @@ impl Launch {
         if version.snap_start {
             set("AWS_LAMBDA_INITIALIZATION_TYPE", "snap-start");
         }
-        if version.runtime == Runtime::Node {
+        if version.runtime.language() == Language::Node {
             // V8 would compact the heap of every clone of an idle template, which copies all that they share.
             self.arguments.insert(0, "--no-memory-reducer".into());
         }
@@ -88,7 +96,7 @@ impl Launch {
 
 const TEMPLATE_VARIABLE: &str = "LANTERNFISH_TEMPLATE";
 
-fn node_arguments(version: &Version, image: &Image) -> Vec<String> {
+fn node_arguments(version: &Version) -> Vec<String> {
     /// What Node needs outside V8's heap.
     const NATIVE_MB: u32 = 16;
     /// With a small heap, V8 would otherwise make a full collection while a typical function is still importing.
@@ -109,9 +117,9 @@ fn node_arguments(version: &Version, image: &Image) -> Vec<String> {
         arguments.push(format!("--initial-old-space-size={FIRST_COLLECTION_MB}"));
     }
     // Node would otherwise trust only the authorities that were compiled into it.
-    let trust = if image.ca_bundle.is_some() { "--use-openssl-ca" } else { "--use-bundled-ca" };
+    arguments.push("--use-openssl-ca".into());
     // V8's four helper threads would share one core, and each takes one of the machine's pids.
-    arguments.extend(["--v8-pool-size=1".into(), trust.into(), format!("{RUNTIME_DIR}/bootstrap.cjs")]);
+    arguments.extend(["--v8-pool-size=1".into(), format!("{RUNTIME_DIR}/bootstrap.cjs")]);
     arguments
 }
 
@@ -128,26 +136,57 @@ const THREAD_COUNT_VARIABLES: [&str; 6] = [
 /// Most of those libraries fall back on OpenMP's variable, so our defaults for the others follow the tenant's choice.
 fn thread_count(version: &Version) -> u32 {
     let chosen = version.environment.get("OMP_NUM_THREADS").and_then(|value| value.0.parse().ok());
-    chosen.unwrap_or(cpu_share(version.memory_mb).ceil() as u32)
+    chosen.unwrap_or(cpu_count(version))
 }
 
-/// Where Lambda has programs look for what layers bring. Without layers nobody pays for looking.
-const LAYER_PATHS: [(&str, &str); 4] = [
-    ("PATH", "/usr/bin:/opt/bin"),
-    ("LD_LIBRARY_PATH", "/var/task/lib:/opt/lib"),
-    ("PYTHONPATH", "/opt/python/lib/python3.11/site-packages:/opt/python"),
-    ("NODE_PATH", "/opt/nodejs/node20/node_modules:/opt/nodejs/node_modules"),
-];
+fn cpu_count(version: &Version) -> u32 {
+    cpu_share(version.memory_mb).ceil() as u32
+}
 
-fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<String, String> {
-    let defaults = [
-        ("PATH", "/usr/bin"),
-        ("HOME", "/tmp"),
-        ("LANG", "C.UTF-8"),
-        ("TZ", ":UTC"),
-        ("LD_LIBRARY_PATH", &format!("{CODE_DIR}/lib")),
-        ("SSL_CERT_FILE", CA_BUNDLE),
+/// Where Lambda has programs look for the runtime's files, the function's and the layers'.
+fn search_paths(version: &Version, runtime: &InstalledRuntime) -> Vec<(&'static str, String)> {
+    let number = version.runtime.version();
+    // Without layers nobody pays for looking in them.
+    let in_layers = |folders: String| if version.layers.is_some() { folders } else { String::new() };
+    let (programs, libraries) = (image::PROGRAM_DIRS.join(":"), runtime.library_dirs.join(":"));
+    let mut paths = vec![
+        ("PATH", format!("{programs}:/bin:/opt/bin")),
+        ("LD_LIBRARY_PATH", format!("{libraries}:{CODE_DIR}:{CODE_DIR}/lib:/opt/lib")),
     ];
+    match version.runtime.language() {
+        Language::Python => {
+            let layers = in_layers(format!("/opt/python/lib/python{number}/site-packages:/opt/python:"));
+            paths.push(("PYTHONPATH", format!("{layers}{RUNTIME_DIR}")));
+        }
+        Language::Node => {
+            let layers =
+                in_layers(format!("/opt/nodejs/node{number}/node_modules:/opt/nodejs/node_modules:"));
+            paths.push(("NODE_PATH", format!("{layers}{CODE_DIR}")));
+        }
+        Language::Java | Language::Provided | Language::Other => {}
+    }
+    paths
+}
+
+fn environment(
+    version: &Version,
+    runtime: &InstalledRuntime,
+    region: &str,
+    function_arn: &str,
+) -> BTreeMap<String, String> {
+    let cpus = cpu_count(version).to_string();
+    let defaults = [
+        ("HOME", "/tmp"),
+        ("PWD", CODE_DIR),
+        ("SHLVL", "0"),
+        ("LANG", "en_US.UTF-8"),
+        ("TZ", ":UTC"),
+        ("SSL_CERT_FILE", CA_BUNDLE),
+        ("AWS_XRAY_CONTEXT_MISSING", "LOG_ERROR"),
+        // Go's programs don't use the C library, through which others learn this.
+        ("GOMAXPROCS", &cpus),
+    ];
+    let search_paths = search_paths(version, runtime);
     let threads = thread_count(version).to_string();
     let chosen = version.environment.iter().map(|(name, value)| (name.as_str(), value.0.as_str()));
     let chosen = chosen.filter(|(name, _)| *name != TEMPLATE_VARIABLE);
@@ -161,17 +200,17 @@ fn environment(version: &Version, region: &str, function_arn: &str) -> BTreeMap<
         ("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", &version.memory_mb.to_string()),
         ("AWS_LAMBDA_INITIALIZATION_TYPE", "on-demand"),
         ("AWS_LAMBDA_LOG_GROUP_NAME", &format!("/aws/lambda/{}", version.function_name)),
+        ("AWS_LAMBDA_RUNTIME_API", &RUNTIME_API.to_string()),
         ("LAMBDA_TASK_ROOT", CODE_DIR),
         ("LAMBDA_RUNTIME_DIR", RUNTIME_DIR),
+        ("LANTERNFISH_CPUS", &cpus),
         ("LANTERNFISH_FUNCTION_ARN", function_arn),
     ];
     let all = defaults
         .into_iter()
         .chain(THREAD_COUNT_VARIABLES.map(|name| (name, threads.as_str())))
-        .chain(version.layers.iter().flat_map(|_| LAYER_PATHS))
+        .chain(search_paths.iter().map(|(name, folders)| (*name, folders.as_str())))
         .chain(chosen)
         .chain(reserved);
-    let api = (version.runtime == Runtime::Provided)
-        .then(|| ("AWS_LAMBDA_RUNTIME_API".into(), RUNTIME_API.to_string()));
-    all.map(|(name, value)| (name.into(), value.into())).chain(api).collect()
+    all.map(|(name, value)| (name.into(), value.into())).collect()
 }

@@ -10,7 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use model::{NodeConfig, Outcome, TenantId, Version, limits};
+use image::Image;
+use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
@@ -22,9 +23,9 @@ use tokio::sync::Semaphore;
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::compile_cache::{CompileCache, CompileCaches};
 use crate::helper::{self, EgressPolicy, Order, Setup, Spawners};
-use crate::image::Image;
 use crate::launch::{Folders, Launch};
 use crate::output::Log;
+use crate::runtime::InstalledRuntime;
 use crate::template::Cgroups;
 use crate::warden::Warden;
 use crate::{LogWriter, Monitor, Sandbox, inlet, message, sys};
@@ -37,7 +38,9 @@ const CGROUP_BUILDERS: usize = 2;
 pub struct Machine(Arc<Inner>);
 
 struct Inner {
-    image: Image,
+    runtimes: Mutex<HashMap<Runtime, Arc<InstalledRuntime>>>,
+    /// Holds our own files for each of those.
+    runtime_files_dir: PathBuf,
     region: String,
     spawners: Spawners,
     deadline: OwnedFd,
@@ -91,7 +94,9 @@ impl Machine {
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
 
-        let image = Image::of_this_machine()?;
+        let runtime_files_dir = dir.join("runtime-files");
+        // A worker's first life finds none.
+        let _ = fs::remove_dir_all(&runtime_files_dir);
         let cgroup = cgroup::make_root(&dir, config.workers_on_machine())?;
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
         let deadline = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
@@ -107,7 +112,7 @@ impl Machine {
             );
         }
         let setup = Setup {
-            image: image.clone(),
+            ca_bundle: helper::find_ca_bundle(),
             scratch: dir,
             cgroup: Cgroup::clone(&cgroup),
             egress: EgressPolicy::new(config),
@@ -116,7 +121,8 @@ impl Machine {
         };
         let inner = Inner {
             spawners: helper::start(&setup, deadline.as_fd())?,
-            image,
+            runtimes: Mutex::default(),
+            runtime_files_dir,
             region: config.topology.region.clone(),
             deadline,
             cgroup,
@@ -129,7 +135,35 @@ impl Machine {
         };
         let trial = inner.order(TenantId::default())?;
         read_receipt(&trial.channel)??;
-        Ok(Self(Arc::new(inner)))
+        let machine = Self(Arc::new(inner));
+        machine.install_offline_runtimes();
+        Ok(machine)
+    }
+
+    /// A runtime that fails is no reason not to serve the others.
+    fn install_offline_runtimes(&self) {
+        let install = |runtime| {
+            if let Err(error) = image::prepare(runtime).and_then(|image| self.install(runtime, image)) {
+                tracing::warn!("can't install {runtime}: {error:#}");
+            }
+        };
+        std::thread::scope(|scope| {
+            for runtime in Runtime::BUILT_IN.into_iter().filter(|it| image::is_available_offline(*it)) {
+                scope.spawn(move || install(runtime));
+            }
+        });
+    }
+
+    /// Has new sandboxes of the runtime use this image. Those that exist keep theirs. It blocks.
+    pub fn install(&self, runtime: Runtime, image: Image) -> anyhow::Result<()> {
+        let installed = InstalledRuntime::new(runtime, image, &self.0.runtime_files_dir)?;
+        let earlier = self.0.runtimes.lock().expect("nothing here panics").insert(runtime, installed.into());
+        earlier.inspect(|earlier| earlier.mark_replaced());
+        Ok(())
+    }
+
+    pub fn runtime(&self, runtime: Runtime) -> Option<Arc<InstalledRuntime>> {
+        self.0.runtimes.lock().expect("nothing here panics").get(&runtime).cloned()
     }
 
     /// Returns once the function's init is done. Dropping the future kills the sandbox.
@@ -350,7 +384,9 @@ impl Blank {
     ) -> anyhow::Result<Sandbox> {
         assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
         let machine = &self.machine.0;
-        let mut launch = Launch::new(version, folders, &machine.image, &machine.region)?;
+        let runtime = self.machine.runtime(version.runtime);
+        let runtime = runtime.with_context(|| format!("this machine lacks {}", version.runtime))?;
+        let mut launch = Launch::new(version, folders, &runtime, &machine.region)?;
         launch.log_to(log.stream(), version);
         if self.is_template {
             launch.make_template(version);

@@ -11,6 +11,7 @@ mod links;
 mod memory;
 mod run;
 mod run_queue;
+mod runtimes;
 mod starts;
 mod stopping;
 mod upkeep;
@@ -63,7 +64,7 @@ impl<B: Backend> Worker<B> {
             hosts: node.hosts.iter().map(|host| host.id).collect(),
             seats_per_host: settings.sandboxes_per_host,
             start_permits: backend.start_permits(),
-            cloned_runtimes: backend.cloned_runtimes(),
+            cloned_languages: backend.cloned_languages(),
         };
         Rc::new(Self {
             run_queues: RunQueues::new(backend.cores()),

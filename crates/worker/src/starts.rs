@@ -64,7 +64,7 @@ impl<B: Backend> Worker<B> {
             result = start => result,
             never = self.release_permit_when_blocked(id) => never,
         };
-        let labels = [("runtime", version.runtime.name()), ("kind", kind)];
+        let labels = [("runtime", version.runtime.to_string()), ("kind", kind.to_owned())];
         match result {
             Ok(_) => {
                 metrics::histogram!("lanternfish_sandbox_start_seconds", &labels).record(began.elapsed())

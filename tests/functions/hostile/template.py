@@ -35,6 +35,8 @@ def handler(event, context):
 
 
 def serve():
+    # The runtime has taken Python's locks for a fork of its own, and from 3.13 on `os.fork` would wait for them.
+    ctypes.pythonapi.PyOS_AfterFork_Parent()
     signal.signal(signal.SIGCHLD, signal.SIG_DFL if CHEAT == "leaves a zombie" else signal.SIG_IGN)
     requests = socket.socket(fileno=4)
     os.write(3, bytes(16))

@@ -104,8 +104,8 @@ const CHECKS = {
     assert.equal(context.logStreamName, process.env.AWS_LAMBDA_LOG_STREAM_NAME);
     const unique = { ...draw(), tls: await tlsRandom(), logStream: context.logStreamName };
     unique.bytesFromPool = (await promisify(crypto.randomBytes)(16)).toString("hex");
-    // Node 24 gives no way to reseed these.
-    if (parseInt(process.versions.node) < 24) unique.newContext = vm.runInNewContext("Math.random()");
+    unique.newContext = vm.runInNewContext("Math.random()");
+    unique.createdContext = vm.compileFunction("return Math.random()", [], { parsingContext: vm.createContext() })();
     return { importId, unique };
   },
 };

@@ -52,7 +52,7 @@ async fn create_function(tenant: &Api) -> Result<Value> {
     zip.write_all(HANDLER.as_bytes())?;
     let function = json!({
         "FunctionName": "hello",
-        "Runtime": "python3.11",
+        "Runtime": model::Runtime::PYTHON,
         "Handler": "handler.handler",
         "Role": ROLE,
         "Code": { "ZipFile": BASE64_STANDARD.encode(zip.finish()?.into_inner()) },

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::machine::{Entry, Machine, Manifest};
 use crate::output::say;
 use crate::plan::{ClusterFile, MachineEntry, OPERATOR_KEY_FILE, Plan, Ports, Secrets};
-use crate::{Folder, files, node};
+use crate::{Folder, files, node, operator};
 
 const MACHINE: &str = "local";
 
@@ -92,6 +92,7 @@ impl Up {
         };
         let outcome = tokio::select! {
             outcome = serve => outcome,
+            never = operator::show_progress() => never,
             () = interrupted => if self.detach { Err(anyhow::anyhow!("interrupted")) } else { Ok(()) },
         };
         if outcome.is_err() || !self.detach {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use model::{Node, Role};
+use model::{Node, Role, Runtime};
 use rustix::process::{Resource, getrlimit};
 
 use super::{Health, Machine};
@@ -41,13 +41,15 @@ pub async fn run(dir: &Path) -> Result<()> {
     report.want("disk speed", sync_time(scratch.path()));
     if let Some(worker) = first(Role::Worker) {
         report.need("sandboxes", isolation(&machine, worker, scratch.path()));
-        report.want("python3.11", version_of("python3.11".as_ref()));
-        report.want("nodejs20.x", version_of("node".as_ref()));
+        report.want("runtimes", runtimes());
         report.want("open files", open_files(worker, machine.settings.sandboxes_per_host));
         report.want("root", root());
     }
     if first(Role::Control).is_some() {
-        let compiler = bytecode::check_compiler(model::Runtime::Python);
+        let python = image::find(Runtime::PYTHON).context("the default Python has not been prepared");
+        let compiler = python.and_then(|image| {
+            bytecode::check_compiler(&bytecode::Python { runtime: Runtime::PYTHON, image })
+        });
         report.want("bytecode", compiler.map(|()| "Python code is compiled at upload".to_owned()));
     }
     report.want("other machines", other_machines(&machine).await);
@@ -89,6 +91,16 @@ fn version_of(program: &Path) -> Result<String> {
     let output = output.with_context(|| format!("can't run {}", program.display()))?;
     ensure!(output.status.success(), "{} fails: {}", program.display(), output.status);
     Ok(String::from_utf8_lossy(&output.stdout).lines().next().unwrap_or_default().into())
+}
+
+fn runtimes() -> Result<String> {
+    let missing = Runtime::BUILT_IN.iter().filter(|runtime| !image::is_available_offline(**runtime));
+    let missing = missing.map(Runtime::name).collect::<Vec<_>>().join(", ");
+    ensure!(
+        missing.is_empty(),
+        "{missing} would be downloaded on first use; `lanternfish runtime prepare` does it now"
+    );
+    Ok(format!("all {} are on this machine", Runtime::BUILT_IN.len()))
 }
 
 fn credentials(machine: &Machine) -> Result<String> {

@@ -2,6 +2,7 @@
 
 mod backup;
 mod partitions;
+mod runtimes;
 mod status;
 mod tenants;
 mod wait;
@@ -9,6 +10,7 @@ mod workers;
 
 pub use self::backup::{Backup, Restore};
 pub use self::partitions::PartitionCommand;
+pub use self::runtimes::{RuntimeCommand, show_progress};
 pub use self::status::{Status, StatusCommand};
 pub use self::tenants::{TenantCommand, create_tenant};
 pub use self::workers::WorkerCommand;

@@ -39,6 +39,7 @@ fn service(Node { name, role, .. }: &Node) -> String {
              PrivateTmp=yes\n\
              ProtectHome=yes\n\
              ProtectSystem=strict\n\
+             CacheDirectory=lanternfish\n\
              ReadWritePaths={FOLDER}"
         ),
     };

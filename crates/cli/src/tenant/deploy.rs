@@ -70,8 +70,7 @@ impl Deploy {
         let expected = json!({ "RevisionId": latest.revision_id });
         let published: Configuration =
             api.call(Method::POST, &format!("{FUNCTIONS}/{name}/versions"), &expected).await?;
-        progress.set_message("Waiting for the SnapStart template");
-        let published = wait_for_template(&api, published).await?;
+        let published = wait_while_pending(&api, published, &progress).await?;
         if let Some(reason) = &published.state_reason {
             progress.suspend(|| note!("Version {}: {reason}", published.version));
         }
@@ -158,15 +157,20 @@ async fn upload(api: &Api, project: &Project, unset: &[String], zip: &[u8]) -> R
 }
 
 /// Returns the version as it is when it is no longer pending, or when the time is up.
-async fn wait_for_template(api: &Api, mut version: Configuration) -> Result<Configuration> {
+async fn wait_while_pending(
+    api: &Api,
+    mut version: Configuration,
+    progress: &ProgressBar,
+) -> Result<Configuration> {
     let path = format!("{FUNCTIONS}/{}:{}/configuration", version.function_name, version.version);
     let deadline = Instant::now() + TEMPLATE_TIMEOUT;
     // A version that was published before may have another state by now, so it is read at least once.
-    while version.snap_start_summary() != "off" {
+    while version.snap_start_summary() != "off" || version.state == "Pending" {
         version = api.get(&path).await?;
         if version.state != "Pending" || Instant::now() >= deadline {
             break;
         }
+        progress.set_message(version.state_reason.clone().unwrap_or_default());
         tokio::time::sleep(TEMPLATE_POLL_INTERVAL).await;
     }
     Ok(version)

@@ -62,16 +62,16 @@ impl Init {
 
         let (runtime, handler, mut sources) = match self.language {
             Language::Python => {
-                (Runtime::Python, "handler.handler", templates!["handler.py" from "handler.py"])
+                (Runtime::PYTHON, "handler.handler", templates!["handler.py" from "handler.py"])
             }
-            Language::Node => (Runtime::Node, "index.handler", templates!["index.mjs" from "index.mjs"]),
+            Language::Node => (Runtime::NODE, "index.handler", templates!["index.mjs" from "index.mjs"]),
             Language::Go => (
-                Runtime::Provided,
+                Runtime::PROVIDED,
                 "bootstrap",
                 templates!["main.go" from "main.go", "go.mod" from "go.mod.in"],
             ),
             Language::Rust => (
-                Runtime::Provided,
+                Runtime::PROVIDED,
                 "bootstrap",
                 templates!["src/main.rs" from "main.rs", "Cargo.toml" from "Cargo.toml.in"],
             ),

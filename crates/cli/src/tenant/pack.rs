@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use ignore::WalkBuilder;
 use indicatif::ProgressBar;
-use model::{Runtime, limits};
+use model::{Language, Runtime, limits};
 use serde_json::Value;
 use zip::write::SimpleFileOptions;
 use zip::{DateTime, ZipWriter};
@@ -22,21 +22,22 @@ use crate::output::note;
 pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<Vec<u8>> {
     let stage = tempfile::tempdir()?;
     let stage = stage.path();
-    match project.runtime {
-        Runtime::Provided if folder.join("go.mod").exists() => build_go(folder, stage, progress)?,
-        Runtime::Provided if folder.join("Cargo.toml").exists() => build_rust(folder, stage, progress)?,
-        Runtime::Provided => {
+    match project.runtime.language() {
+        Language::Provided if folder.join("go.mod").exists() => build_go(folder, stage, progress)?,
+        Language::Provided if folder.join("Cargo.toml").exists() => build_rust(folder, stage, progress)?,
+        Language::Java | Language::Other => copy_sources(folder, project, stage, progress)?,
+        Language::Provided => {
             ensure!(
                 folder.join("bootstrap").exists(),
                 "the folder needs go.mod, Cargo.toml or a program named bootstrap"
             );
             copy_sources(folder, project, stage, progress)?;
         }
-        Runtime::Python => {
+        Language::Python => {
             install_python(folder, project.runtime, stage, progress)?;
             copy_sources(folder, project, stage, progress)?;
         }
-        Runtime::Node => {
+        Language::Node => {
             copy_sources(folder, project, stage, progress)?;
             if let Some(mut compiler) = typescript::compiler(folder, &project.handler, stage)? {
                 progress.set_message("Compiling TypeScript");
@@ -87,12 +88,12 @@ fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &Prog
         return Ok(());
     }
     let mut pip = Command::new("python3");
-    let version = runtime.name().trim_start_matches("python");
+    let version = runtime.version();
     pip.args(["-c", include_str!("run_pip.py"), version]);
     pip.args(["install", "--no-compile", "--target"]).arg(stage).args(wanted);
     // Wheels for the sandbox's Python, whatever this machine's is.
     pip.args([&format!("--python-version={version}"), "--implementation=cp", "--only-binary=:all:"]);
-    for glibc in ["_2_28", "_2_17", "2014"] {
+    for glibc in ["_2_34", "_2_28", "_2_17", "2014"] {
         pip.arg(format!("--platform=manylinux{glibc}_{}", std::env::consts::ARCH));
     }
     run(pip.current_dir(folder)).context("a package that has no wheel must be copied into the folder")?;

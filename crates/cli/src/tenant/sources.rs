@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use ignore::WalkBuilder;
-use model::Runtime;
+use model::Language;
 
 use super::project::{PROJECT_FILE, Project};
 
@@ -27,7 +27,7 @@ pub fn copy(folder: &Path, project: &Project, stage: &Path) -> Result<Vec<PathBu
     with_git.parents(is_in_repository).git_exclude(is_in_repository).git_global(is_in_repository);
     let mut unignored = list(folder, with_git.current_dir(folder))?;
     // A custom runtime's program is usually built, and so ignored, but it is the one file that is surely meant.
-    unignored.extend((project.runtime == Runtime::Provided).then(|| "bootstrap".into()));
+    unignored.extend((project.runtime.language() == Language::Provided).then(|| "bootstrap".into()));
 
     for path in candidates.intersection(&unignored) {
         let (source, copy) = (folder.join(path), stage.join(path));

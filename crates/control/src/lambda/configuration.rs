@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use base64::prelude::*;
-use model::{Code, Layers, Runtime, Secret, Version, limits};
+use model::{Code, Language, Layers, Runtime, Secret, Version, limits};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
@@ -13,7 +13,7 @@ use super::{layers, logging, state};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{in_range, no_longer_than};
-use crate::timestamp;
+use crate::{runtimes, timestamp};
 
 pub const ARCHITECTURE: &str = if cfg!(target_arch = "aarch64") { "arm64" } else { "x86_64" };
 
@@ -88,6 +88,7 @@ impl Settings {
         self.unsupported.refuse()?;
         if let Some(name) = &self.runtime {
             version.runtime = runtime(name)?;
+            version.state = runtimes::initial_state(version.runtime);
         }
         if let Some(role) = &self.role {
             version.role = role_arn(role)?;
@@ -137,7 +138,7 @@ impl Settings {
                 "{runtime} is not supported for SnapStart enabled functions."
             )));
         }
-        if version.handler.is_empty() && version.runtime != Runtime::Provided {
+        if version.handler.is_empty() && version.runtime.language() != Language::Provided {
             return Err(Error::invalid(format!("The runtime {} needs a Handler", version.runtime.name())));
         }
         Ok(())
@@ -177,8 +178,8 @@ impl Unsupported {
 }
 
 fn runtime(name: &str) -> Result<Runtime> {
-    Runtime::ALL.into_iter().find(|runtime| runtime.name() == name).ok_or_else(|| {
-        let known = Runtime::ALL.map(Runtime::name).join(", ");
+    Runtime::BUILT_IN.into_iter().find(|runtime| runtime.name() == name).ok_or_else(|| {
+        let known = Runtime::BUILT_IN.map(String::from).join(", ");
         Error::invalid(format!("The runtime {name} is not supported. Use one of {known}."))
     })
 }

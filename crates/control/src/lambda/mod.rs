@@ -10,7 +10,7 @@ mod logging;
 mod named;
 mod policies;
 mod provisioned;
-mod state;
+pub mod state;
 mod tags;
 mod upload;
 mod urls;

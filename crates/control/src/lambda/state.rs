@@ -28,6 +28,7 @@ const MAX_REASON_BYTES: usize = 512;
 /// The state of a version that is being published.
 pub fn initial(version: &Version) -> VersionState {
     match version.snap_start {
+        _ if version.state == VersionState::AwaitingRuntime => VersionState::AwaitingRuntime,
         true => VersionState::Pending { until_unix_ms: unix_ms() + PENDING_TIMEOUT.as_millis() as u64 },
         false => VersionState::Active,
     }
@@ -71,6 +72,14 @@ pub fn describe(version: &Version, described: &mut Value) {
         VersionState::Pending { until_unix_ms } if unix_ms() < *until_unix_ms => {
             ("Pending", Some("Creating"), Some("The SnapStart template is being built.".to_owned()))
         }
+        VersionState::AwaitingRuntime => {
+            let step = image::progress(version.runtime).unwrap_or_else(|| "starting".into());
+            (
+                "Pending",
+                Some("Creating"),
+                Some(format!("The runtime {} is being prepared: {step}", version.runtime)),
+            )
+        }
         VersionState::Pending { .. } | VersionState::Active => ("Active", None, None),
         VersionState::FellBack(reason) => {
             ("Active", None, Some(format!("SnapStart fell back to ordinary starts: {reason}")))
@@ -94,6 +103,7 @@ pub fn describe(version: &Version, described: &mut Value) {
 fn next_state(state: &VersionState, template: Option<&TemplateState>) -> Option<VersionState> {
     let has_been_active = matches!(state, VersionState::Active | VersionState::FellBack(_));
     let next = match (template, state) {
+        (_, VersionState::AwaitingRuntime) => return None,
         (Some(TemplateState::Ready), _) => VersionState::Active,
         (Some(TemplateState::Failed(failure)), _) => {
             let reason = &failure.reason[..failure.reason.floor_char_boundary(MAX_REASON_BYTES)];

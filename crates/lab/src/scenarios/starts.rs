@@ -1,7 +1,6 @@
 //! What one start of a real checkout costs, measured from outside on a cluster of one worker.
 
 use std::io::Cursor;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -97,10 +96,10 @@ async fn ordinary_starts(lab: &Lab, case: &str, spec: Spec, count: usize) -> Res
 async fn bare_import_cpu_ms(lab: &Lab, spec: Spec, count: usize) -> Result<f64> {
     let (folder, (stamp, zip)) = (tempfile::tempdir()?, lab.package(&spec).await?);
     zip::ZipArchive::new(Cursor::new(zip))?.extract(&folder)?;
-    // Like a worker, this prefers the distribution's Python to one on the PATH.
-    let python = Some("/usr/bin/python3.11").filter(|path| Path::new(path).exists()).unwrap_or("python3.11");
+    let runtime = spec.runtime.in_lambda();
+    let image = image::prepare(runtime)?;
     let (program, flags, script) = match spec.runtime {
-        Runtime::Python => (python, "-Sc", "import checkout, time; print(time.process_time() * 1e3)"),
+        Runtime::Python => (runtime.name(), "-Sc", "import checkout, time; print(time.process_time() * 1e3)"),
         _ => (
             "node",
             "-p",
@@ -108,7 +107,7 @@ async fn bare_import_cpu_ms(lab: &Lab, spec: Spec, count: usize) -> Result<f64> 
         ),
     };
     let import = async || {
-        let mut command = Command::new(program);
+        let mut command = Command::from(image.command(program)?);
         command
             .args([flags, script])
             .current_dir(&folder)

@@ -14,7 +14,7 @@ use std::time::Duration;
 use alarms::Alarms;
 use lease::{MemoryReading, StartError, Time};
 use model::probe::{self, Receipt, Witness};
-use model::{Invocation, NodeConfig, Outcome, Runtime, Version};
+use model::{Invocation, Language, NodeConfig, Outcome, Runtime, Version};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -134,10 +134,11 @@ impl Monitor for NoProcess {
 
 /// The targets for `lanternfish-lab run cold`. Real sandboxes take about a quarter less, on a quiet machine.
 fn start_time(runtime: Runtime) -> Duration {
-    Duration::from_millis(match runtime {
-        Runtime::Provided => 10,
-        Runtime::Python => 25,
-        Runtime::Node => 50,
+    Duration::from_millis(match runtime.language() {
+        Language::Provided | Language::Other => 10,
+        Language::Python => 25,
+        Language::Node => 50,
+        Language::Java => 300,
     })
 }
 

@@ -19,7 +19,7 @@ use hosts::Hosts;
 pub use hosts::Seat;
 pub use memory::MemoryReading;
 use memory::{Memory, Resident};
-use model::{HostId, Outcome, PlacementId, Runtime, Version, VersionId};
+use model::{HostId, Language, Outcome, PlacementId, Version, VersionId};
 use pool::SandboxPool;
 pub use starts::StartError;
 use starts::Starts;
@@ -46,8 +46,8 @@ pub struct Scheduler {
     pools: Table<VersionId, SandboxPool>,
     starts: Starts,
     memory: Memory,
-    /// The runtimes for which a template that has not imported the handler is worth building.
-    cloned_runtimes: Vec<Runtime>,
+    /// The languages for which a template that has not imported the handler is worth building.
+    cloned_languages: Vec<Language>,
 }
 
 #[derive(Clone, Debug)]
@@ -58,7 +58,7 @@ pub struct SchedulerConfig {
     pub seats_per_host: u16,
     /// How many starts may use the CPU at once.
     pub start_permits: usize,
-    pub cloned_runtimes: Vec<Runtime>,
+    pub cloned_languages: Vec<Language>,
 }
 
 /// Names a sandbox or a template, from the moment that its start begins. It is never used again.
@@ -127,7 +127,7 @@ impl Scheduler {
             pools: Table::default(),
             starts: Starts::new(config.start_permits),
             memory: Memory::default(),
-            cloned_runtimes: config.cloned_runtimes,
+            cloned_languages: config.cloned_languages,
         }
     }
 

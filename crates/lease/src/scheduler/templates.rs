@@ -72,8 +72,8 @@ impl Scheduler {
     ) {
         let pool = &self.pools[&version];
         let has_several = pool.idle.len() + pool.busy + pool.starts() > 1;
-        let is_worthwhile =
-            pool.version.snap_start || has_several && self.cloned_runtimes.contains(&pool.version.runtime);
+        let is_worthwhile = pool.version.snap_start
+            || has_several && self.cloned_languages.contains(&pool.version.runtime.language());
         let may_try = match pool.template {
             Template::Absent => true,
             Template::Failed { retry_at } => now >= retry_at,

@@ -49,7 +49,7 @@ impl Rig {
             hosts: vec![HostId(0)],
             seats_per_host: 1,
             start_permits: 1,
-            cloned_runtimes: Vec::new(),
+            cloned_languages: Vec::new(),
         };
         let worker = Scheduler::new(config, now);
         let mut rig = Self { now, catalog, placement, worker, starting: None, assigned: None, granted: None };

@@ -48,11 +48,11 @@ pub enum Kind {
 /// A version of a custom runtime, which has no templates.
 pub fn version(tenant: u64, id: u64) -> Arc<Version> {
     let (id, tenant) = (VersionId(id), TenantId(tenant));
-    Arc::new(Version { id, tenant, runtime: Runtime::Provided, timeout_s: 30, ..Version::default() })
+    Arc::new(Version { id, tenant, runtime: Runtime::PROVIDED, timeout_s: 30, ..Version::default() })
 }
 
 pub fn python(tenant: u64, id: u64, snap_start: bool) -> Arc<Version> {
-    Arc::new(Version { runtime: Runtime::Python, snap_start, ..Version::clone(&version(tenant, id)) })
+    Arc::new(Version { runtime: Runtime::PYTHON, snap_start, ..Version::clone(&version(tenant, id)) })
 }
 
 pub const fn ms(milliseconds: u64) -> Duration {
@@ -68,7 +68,7 @@ impl Rig {
             hosts: vec![HOST],
             seats_per_host: SEATS,
             start_permits: PERMITS,
-            cloned_runtimes: vec![Runtime::Python],
+            cloned_languages: vec![model::Language::Python],
         };
         let mut rig = Self {
             now,

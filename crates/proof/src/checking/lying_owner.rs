@@ -55,7 +55,7 @@ impl Model for LyingOwner {
             hosts: vec![HostId(0)],
             seats_per_host: 2,
             start_permits: 2,
-            cloned_runtimes: Vec::new(),
+            cloned_languages: Vec::new(),
         };
         let scheduler = Scheduler::new(config, NOW);
         let (incarnation, follows, sandboxes, running, spent, wrong) = Default::default();

@@ -54,7 +54,7 @@ impl World {
             hosts: self.setup.hosts_of(node).iter().map(|spec| spec.id).collect(),
             seats_per_host: self.setup.seats,
             start_permits: self.setup.start_permits,
-            cloned_runtimes: self.setup.cloned_runtimes.clone(),
+            cloned_languages: self.setup.cloned_languages.clone(),
         };
         let scheduler = Scheduler::new(config, self.clock(node));
         self.workers.insert(node, Worker { scheduler, sandboxes: BTreeMap::new(), jobs: BTreeMap::new() });

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use model::{Runtime, TenantId};
+use model::{Language, TenantId};
 
 use crate::judge::Violation;
 use crate::world::{Change, Luck, Name, Setup, Weather, World};
@@ -113,7 +113,7 @@ fn populate(mut luck: Luck, second_runs: bool, traced: bool) -> World {
         },
         start_permits: luck.pick(&[4, 8, 16]),
         snap_start: luck.percent(40),
-        cloned_runtimes: luck.percent(50).then_some(Runtime::Python).into_iter().collect(),
+        cloned_languages: luck.percent(50).then_some(Language::Python).into_iter().collect(),
         init_time: Duration::ZERO,
         time_to_die: Duration::from_millis(luck.pick(&[0, 0, 300])),
         changes,

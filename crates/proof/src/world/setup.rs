@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use model::{HostId, HostSpec, PartitionId, Runtime, TenantId};
+use model::{HostId, HostSpec, Language, PartitionId, TenantId};
 
 use super::{Change, Node};
 
@@ -18,7 +18,7 @@ pub struct Setup {
     pub start_permits: usize,
     /// Whether deployed versions have `SnapStart`.
     pub snap_start: bool,
-    pub cloned_runtimes: Vec<Runtime>,
+    pub cloned_languages: Vec<Language>,
     /// The least that an ordinary start, or building a template, takes.
     pub init_time: Duration,
     /// How long a run that has timed out goes on before it is dead.
@@ -58,7 +58,7 @@ impl Default for Setup {
             seats: 4,
             start_permits: 4,
             snap_start: false,
-            cloned_runtimes: Vec::new(),
+            cloned_languages: Vec::new(),
             init_time: Duration::ZERO,
             time_to_die: Duration::ZERO,
             callers: 2,

@@ -22,7 +22,6 @@ use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, ThreadNameSpac
 use super::calls::{Calls, Router};
 use super::clone_init::Inheritance;
 use super::network::Network;
-use super::root::{CODE_DIR, LAYERS_DIR};
 use super::runtime_api::RuntimeApi;
 use super::{Mould, Order, clone_spawner, jail};
 use crate::cgroup::Cgroup;
@@ -150,18 +149,16 @@ fn become_own_user() -> anyhow::Result<()> {
     Ok(thread::set_thread_res_uid(user, user, user)?)
 }
 
-/// Leaves the machine's files for the runtime's, bringing only the code.
+/// Leaves the machine's files for the sandbox's, bringing only the runtime's image and the code.
 fn move_in(runtime: Pid, launch: &Launch) -> anyhow::Result<()> {
-    let code = read_only_tree(&launch.code_dir)?;
-    let layers = launch.layers_dir.as_deref().map(read_only_tree).transpose()?;
+    let trees = launch.mounts.iter().map(|(folder, place)| Ok((read_only_tree(folder)?, place)));
+    let trees = trees.collect::<anyhow::Result<Vec<_>>>()?;
 
     let runtime = process::pidfd_open(runtime, PidfdFlags::empty())?;
     thread::move_into_thread_name_spaces(runtime.as_fd(), ThreadNameSpaceType::MOUNT)?;
-    mount::move_mount(code, "", CWD, CODE_DIR, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
-        .context("mounting the code")?;
-    if let Some(layers) = layers {
-        mount::move_mount(layers, "", CWD, LAYERS_DIR, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
-            .context("mounting the layers")?;
+    for (tree, place) in trees {
+        mount::move_mount(tree, "", CWD, place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
+            .with_context(|| format!("mounting {}", place.display()))?;
     }
     mount_tmp(launch)
 }

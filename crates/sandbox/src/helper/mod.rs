@@ -31,7 +31,7 @@ use anyhow::{Context, anyhow};
 pub use clone_init::FAILED_CHECK;
 pub use egress::EgressPolicy;
 pub use init::can_give_out_user_ids;
-pub use root::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_DIR};
+pub use root::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_DIR, find_ca_bundle};
 pub use runtime_api::{RUNTIME_API, RuntimeApi};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
@@ -42,7 +42,6 @@ use serde::{Deserialize, Serialize};
 pub(crate) use spawners::{Order, Spawners};
 
 use crate::cgroup::Cgroup;
-use crate::image::Image;
 use crate::{message, sys};
 
 const PROGRAM_NAME: &str = "lanternfish-sandbox";
@@ -52,7 +51,8 @@ const LONGEST_STOP: Duration = Duration::from_millis(200);
 /// What the worker tells its helper, once.
 #[derive(Serialize, Deserialize)]
 pub struct Setup {
-    pub image: Image,
+    /// The file of certificate authorities that this machine trusts, if it has one.
+    pub ca_bundle: Option<PathBuf>,
     /// A folder to mount over, in a namespace that nobody else sees.
     pub scratch: PathBuf,
     pub cgroup: Cgroup,

@@ -1,4 +1,5 @@
-//! The read-only root that all sandboxes start from. It is built once, in memory.
+//! The read-only root that all sandboxes start from. It is built once, in memory, and holds no programs: a sandbox's
+//! init mounts its runtime's image there when it learns which function it is for.
 
 use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -7,12 +8,13 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
+use image::{BUNDLED_CA_CERTIFICATES, MACHINE_FILES_DIR};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{WaitOptions, chdir, pivot_root, waitpid};
 use rustix::thread::UnshareFlags;
 
 use super::{Setup, network};
-use crate::image::Image;
+use crate::runtime::IMAGE_DIRS;
 use crate::{message, sys};
 
 pub const CODE_DIR: &str = "/var/task";
@@ -24,26 +26,28 @@ pub const HOST_NAME: &str = "sandbox";
 pub const USER: u32 = 993;
 
 const DEVICES: [&str; 4] = ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"];
-const LINKS: [(&str, &str); 9] = [
+const LINKS: [(&str, &str); 11] = [
     ("/bin", "usr/bin"),
+    ("/sbin", "usr/sbin"),
+    ("/lib", "usr/lib"),
+    ("/lib64", "usr/lib64"),
     ("/dev/fd", "/proc/self/fd"),
     ("/dev/stdin", "/proc/self/fd/0"),
     ("/dev/stdout", "/proc/self/fd/1"),
     ("/dev/stderr", "/proc/self/fd/2"),
     ("/dev/shm", "/tmp"),
-    // Where programs built for other distributions look.
-    ("/etc/pki/tls/certs/ca-bundle.crt", CA_BUNDLE),
-    ("/etc/ssl/cert.pem", CA_BUNDLE),
-    ("/usr/lib/ssl/cert.pem", CA_BUNDLE),
+    // Node's `import` ignores NODE_PATH, but searches the folders above /var/task. So it finds layers, and then the SDK.
+    ("/var/node_modules", "/opt/nodejs/node_modules"),
+    ("/node_modules", "/usr/lib/aws-sdk/node_modules"),
 ];
+const CA_BUNDLES: [&str; 3] = [CA_BUNDLE, "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/ca-bundle.pem"];
+/// The owner that a sandbox sees for every file that is not its own.
+const NOBODY: u32 = 65534;
 
-const NODE_RUNTIME: [(&str, &[u8]); 5] = [
-    ("bootstrap.cjs", include_bytes!("../../../../runtimes/bootstrap.cjs")),
-    ("node/compile-cache.cjs", include_bytes!("../../../../runtimes/node/compile-cache.cjs")),
-    ("node/template.cjs", include_bytes!("../../../../runtimes/node/template.cjs")),
-    ("node/addon.node", include_bytes!(concat!(env!("OUT_DIR"), "/addon.node"))),
-    ("node/cloning.node", include_bytes!(concat!(env!("OUT_DIR"), "/cloning.node"))),
-];
+pub fn find_ca_bundle() -> Option<PathBuf> {
+    let chosen = std::env::var_os("SSL_CERT_FILE").map(PathBuf::from);
+    chosen.into_iter().chain(CA_BUNDLES.map(PathBuf::from)).find(|path| path.exists())
+}
 
 /// Returns a mount namespace that holds nothing else.
 pub fn build(setup: &Setup) -> anyhow::Result<OwnedFd> {
@@ -66,11 +70,15 @@ fn fill_and_enter(setup: &Setup) -> anyhow::Result<File> {
     mount::mount("root", &setup.scratch, "tmpfs", MountFlags::empty(), c"mode=755")
         .context("mounting tmpfs")?;
     chdir(&setup.scratch)?;
-    for dir in ["/proc", "/tmp", CODE_DIR, LAYERS_DIR] {
+    for dir in ["/proc", "/tmp", CODE_DIR, LAYERS_DIR, RUNTIME_DIR].iter().chain(&IMAGE_DIRS) {
         fs::create_dir(place(dir)?)?;
     }
-    add_our_files()?;
-    add_image(&setup.image)?;
+    add_machine_files(setup)?;
+    LINKS.iter().try_for_each(|(path, target)| symlink(target, place(path)?))?;
+    for device in DEVICES {
+        fs::write(place(device)?, "")?;
+        mount::mount_bind(device, place(device)?).with_context(|| format!("mounting {device}"))?;
+    }
     // Without root, the kernel allows a new /proc only where one is visible. This one will list no process.
     mount::mount("proc", "proc", "proc", MountFlags::empty(), None).context("mounting /proc")?;
 
@@ -80,56 +88,28 @@ fn fill_and_enter(setup: &Setup) -> anyhow::Result<File> {
     Ok(File::open("/proc/self/ns/mnt")?)
 }
 
-fn add_our_files() -> anyhow::Result<()> {
+/// Writes the files to which every image has links.
+fn add_machine_files(setup: &Setup) -> anyhow::Result<()> {
+    let path_of = |name: &str| place(Path::new(MACHINE_FILES_DIR).join(name));
+    let users = [("function", USER), ("nobody", NOBODY)];
     let files = [
-        ("/etc/passwd", &*format!("function:x:{USER}:{USER}::/tmp:/bin/sh\n")),
-        ("/etc/group", &format!("function:x:{USER}:\n")),
-        ("/etc/hosts", &format!("127.0.0.1 localhost {HOST_NAME}\n")),
-        ("/etc/nsswitch.conf", "hosts: files dns\n"),
-        ("/etc/resolv.conf", &format!("nameserver {}\n", network::NAME_SERVER.ip())),
+        ("passwd", users.map(|(name, id)| format!("{name}:x:{id}:{id}::/tmp:/bin/sh\n")).concat()),
+        ("group", users.map(|(name, id)| format!("{name}:x:{id}:\n")).concat()),
+        ("hosts", format!("127.0.0.1 localhost {HOST_NAME}\n")),
+        ("nsswitch.conf", "hosts: files dns\n".into()),
+        ("resolv.conf", format!("nameserver {}\n", network::NAME_SERVER.ip())),
+        ("ld.so.preload", format!("{MACHINE_FILES_DIR}/preload.so\n")),
     ];
-    files.iter().try_for_each(|(path, text)| fs::write(place(path)?, text))?;
-    Ok(LINKS.iter().try_for_each(|(path, target)| symlink(target, place(path)?))?)
-}
-
-fn add_image(image: &Image) -> anyhow::Result<()> {
-    for (name, bytecode) in &image.python_modules {
-        fs::write(place(format!("{RUNTIME_DIR}/{name}.pyc"))?, bytecode)?;
-    }
-    let python_module = include_bytes!(concat!(env!("OUT_DIR"), "/python.so"));
-    fs::write(place("/var/runtime/_lanternfish_template.so")?, python_module)?;
-    for (name, contents) in NODE_RUNTIME {
-        fs::write(place(format!("{RUNTIME_DIR}/{name}"))?, contents)?;
-    }
-    let tools =
-        image.tools.iter().filter_map(|tool| Some((tool, Path::new("/usr/bin").join(tool.file_name()?))));
-    let copies = image.copies.iter().map(|path| (path, path.clone()));
-    for (source, path) in
-        tools.chain(copies).chain(image.ca_bundle.iter().map(|path| (path, CA_BUNDLE.into())))
-    {
-        fs::copy(source, place(path)?).with_context(|| format!("copying {}", source.display()))?;
-    }
-    for path in image.mounts.iter().map(PathBuf::as_path).chain(DEVICES.map(Path::new)) {
-        bind(path).with_context(|| format!("mounting {}", path.display()))?;
-    }
-    for (name, program) in [("python3.11", &image.python), ("python3", &image.python), ("node", &image.node)]
-    {
-        let link = place(Path::new("/usr/bin").join(name))?;
-        if let Some(program) = program.as_ref().filter(|_| !link.exists()) {
-            symlink(program, link)?;
+    files.iter().try_for_each(|(name, text)| fs::write(path_of(name)?, text))?;
+    fs::write(path_of("preload.so")?, include_bytes!(concat!(env!("OUT_DIR"), "/preload.so")))?;
+    let authorities = path_of("ca-certificates.crt")?;
+    match &setup.ca_bundle {
+        Some(bundle) => {
+            fs::write(authorities, fs::read(bundle).context("reading the certificate authorities")?)?
         }
+        None => symlink(BUNDLED_CA_CERTIFICATES, authorities)?,
     }
     Ok(())
-}
-
-fn bind(path: &Path) -> std::io::Result<()> {
-    let target = place(path)?;
-    match (target.exists(), path.is_dir()) {
-        (true, _) => {}
-        (false, true) => fs::create_dir(&target)?,
-        (false, false) => fs::write(&target, "")?,
-    }
-    Ok(mount::mount_bind_recursive(path, target)?)
 }
 
 /// Where `path` lies while the new root is the working directory. Its folder is made.

@@ -20,7 +20,7 @@ use anyhow::{Context, anyhow};
 use family::Family;
 pub(crate) use family::{Cgroups, FamilyMember, Membership};
 use handshake::Destination;
-use model::{Runtime, Version};
+use model::Version;
 use tokio::sync::Semaphore;
 
 use crate::compile_cache::CompileCache;
@@ -71,7 +71,7 @@ impl Machine {
         log: LogWriter,
         on_init: impl FnOnce(Monitor),
     ) -> Result<Template, TemplateError> {
-        if version.runtime == Runtime::Provided {
+        if !version.runtime.supports_snap_start() {
             return Err(TemplateError::NotCloneable(format!("{} has no templates", version.runtime.name())));
         }
         let launch = async {

@@ -15,6 +15,10 @@ use crate::config::config;
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Each Python, with a Node to test beside it. The first pair is the default.
+pub const VERSIONS: [(&str, &str); 3] =
+    [("python3.13", "nodejs22.x"), ("python3.11", "nodejs20.x"), ("python3.14", "nodejs24.x")];
+
 type Line = (Option<RequestId>, String);
 
 pub struct Bench {
@@ -22,6 +26,8 @@ pub struct Bench {
     pub dir: PathBuf,
     pub printed: Rc<RefCell<Vec<Line>>>,
     pub memory_mb: Cell<u32>,
+    /// One of [`VERSIONS`].
+    pub versions: Cell<(&'static str, &'static str)>,
     /// If set, `start` makes a template and returns a clone of it.
     pub clones_with_snap_start: Cell<Option<bool>>,
     /// Names and contents, to go beside the handler's file.
@@ -46,6 +52,7 @@ impl Bench {
             dir: dir.into(),
             printed: Rc::default(),
             memory_mb: 128.into(),
+            versions: VERSIONS[0].into(),
             clones_with_snap_start: None.into(),
             other_files: RefCell::default(),
         };
@@ -118,10 +125,11 @@ impl Bench {
             fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
         }
         self.other_files.borrow().iter().for_each(|(name, text)| fs::write(code.join(name), text).unwrap());
+        let (python, node) = self.versions.get();
         let runtime = match file.rsplit('.').next() {
-            Some("py") => Runtime::Python,
-            Some("js" | "mjs") => Runtime::Node,
-            _ => Runtime::Provided,
+            Some("py") => python.parse().unwrap(),
+            Some("js" | "mjs") => node.parse().unwrap(),
+            _ => Runtime::PROVIDED,
         };
         let (function_name, handler) = ("checkout".into(), "app.handler".into());
         let version = Version {

@@ -15,14 +15,23 @@ macro_rules! trials {
     (in_every_kind_of_sandbox: $($test:path),* $(,)?) => {
         [(None, ""), (Some(false), " in a clone"), (Some(true), " with SnapStart")]
             .into_iter()
-            .flat_map(|(clones, suffix)| [$(libtest_mimic::Trial::test(stringify!($test).to_owned() + suffix, move || {
+            .flat_map(|(clones, suffix)| $crate::trials![@versions clones, suffix, $($test),*])
+            .collect()
+    };
+    (in_every_version: $($test:path),* $(,)?) => {
+        $crate::trials![@versions None, "", $($test),*].collect()
+    };
+    (@versions $clones:expr, $suffix:expr, $($test:path),*) => {
+        $crate::bench::VERSIONS.into_iter().flat_map(move |(python, node)| [$(
+            libtest_mimic::Trial::test(format!("{}{} ({python}, {node})", stringify!($test), $suffix), move || {
                 $crate::bench::Bench::run(async |bench| {
-                    bench.clones_with_snap_start.set(clones);
+                    bench.clones_with_snap_start.set($clones);
+                    bench.versions.set((python, node));
                     $test(bench).await
                 });
                 Ok(())
-            })),*])
-            .collect()
+            })
+        ),*])
     };
     (lending_cgroup_files = $lend:literal: $($test:path),* $(,)?) => {
         vec![$(libtest_mimic::Trial::test(stringify!($test), || {

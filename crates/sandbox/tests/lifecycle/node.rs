@@ -11,7 +11,7 @@ use crate::bench::{Bench, error_type, invoke, result};
 const CHECKS: &str = include_str!("../../../../tests/functions/node_clone/index.js");
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
-    crate::trials![
+    crate::trials![in_every_version:
         a_node_clone_can_do_all_that_node_can,
         node_clones_do_not_repeat_one_anothers_random_values,
         hundreds_of_node_clones_in_a_row_all_work,

@@ -11,7 +11,7 @@ use crate::bench::{Bench, PATIENCE, error_type, eventually, invocation, invoke, 
 use crate::machine::{cgroup_of, is_frozen, process_named, unique_name};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
-    crate::trials![
+    crate::trials![in_every_version:
         only_with_snap_start_do_clones_share_one_import,
         a_template_without_snap_start_never_runs_a_module_that_shadows_a_standard_one,
         hooks_run_in_lambdas_order_and_their_errors_are_named,

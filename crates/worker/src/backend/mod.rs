@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lease::{MemoryReading, StartError, Time};
-use model::{Invocation, Outcome, RequestId, Runtime, Version};
+use model::{Invocation, Language, Outcome, RequestId, Version};
 pub use real::Real;
 
 #[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
@@ -47,8 +47,8 @@ pub trait Backend: 'static {
     /// How many starts may use the CPU at once.
     fn start_permits(&self) -> usize;
 
-    /// The runtimes for which a template is worth building even without `snap_start`.
-    fn cloned_runtimes(&self) -> Vec<Runtime> {
+    /// The languages for which a template is worth building even without `snap_start`.
+    fn cloned_languages(&self) -> Vec<Language> {
         Vec::new()
     }
 

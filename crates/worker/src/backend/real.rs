@@ -8,18 +8,22 @@ use anyhow::Result;
 use futures::future::{OptionFuture, try_join};
 use lease::message::Refusal;
 use lease::{MemoryReading, StartError, Time};
-use model::{Invocation, LogContent, NodeConfig, Outcome, RequestId, RunReport, RunStatus, Runtime, Version};
-use sandbox::{Folders, LogWriter, Machine, TemplateError};
+use model::{
+    Invocation, Language, LogContent, NodeConfig, Outcome, RequestId, RunReport, RunStatus, Version,
+};
+use sandbox::{Folders, InstalledRuntime, LogWriter, Machine, TemplateError};
 use store::nats::{CodeStore, LogSink};
 
 use super::{Backend, Monitor, Sandbox, Template};
 use crate::code::{self, Cache, Relay, Unpacked};
+use crate::runtimes::Runtimes;
 
 const SPARES: usize = 8;
 const SPARE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Real {
     machine: Machine,
+    runtimes: Runtimes,
     code: Rc<Cache<Arc<Relay>>>,
     relay: Arc<Relay>,
     /// This worker's share of the machine's.
@@ -33,6 +37,7 @@ pub struct Real {
 pub struct Code {
     function: Rc<Unpacked>,
     layers: Option<Rc<Unpacked>>,
+    runtime: Arc<InstalledRuntime>,
 }
 
 pub struct Process {
@@ -55,6 +60,7 @@ impl Real {
         let cache_root = config.data_dir.join("code");
         let relay = Relay::new(CodeStore::connect(config)?, identity.clone(), config, cache_root.clone());
         Ok(Self {
+            runtimes: Runtimes::new(machine.clone()),
             machine,
             code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,
@@ -95,7 +101,7 @@ impl Backend for Real {
         // The cache has logged any error.
         let (function, layers) =
             try_join(get(version.code), async { layers.await.transpose() }).await.ok()?;
-        Some(Code { function, layers })
+        Some(Code { function, layers, runtime: self.runtimes.get(version.runtime).await? })
     }
 
     async fn start(
@@ -142,8 +148,8 @@ impl Backend for Real {
         }
     }
 
-    fn cloned_runtimes(&self) -> Vec<Runtime> {
-        vec![Runtime::Python, Runtime::Node]
+    fn cloned_languages(&self) -> Vec<Language> {
+        vec![Language::Python, Language::Node]
     }
 
     fn cores(&self) -> usize {
@@ -236,9 +242,9 @@ impl Code {
         Folders { code: self.function.path(), layers: self.layers.as_deref().map(Unpacked::path) }
     }
 
-    /// The cache needs its room back.
+    /// The cache needs its room back, or the runtime has been updated.
     fn is_recalled(&self) -> bool {
-        self.parts().any(Unpacked::is_recalled)
+        self.parts().any(Unpacked::is_recalled) || self.runtime.is_replaced()
     }
 
     fn parts(&self) -> impl Iterator<Item = &Unpacked> {

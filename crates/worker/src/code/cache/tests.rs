@@ -112,7 +112,7 @@ async fn a_version_whose_bytecode_is_lost_runs_its_upload_until_the_bytecode_is_
         let (cache, zip) = (worker.start(ROOMY), Some(worker.store.upload("compiled")));
         worker.store.zips.take();
         let code = worker.store.upload("uploaded");
-        let compiled = vec![Compiled { upload: code.hash, runtime: Runtime::Python, zip }];
+        let compiled = vec![Compiled { upload: code.hash, runtime: Runtime::PYTHON, zip }];
         let version = Version { tenant: TENANT, code, compiled, ..Version::default() };
 
         assert_eq!(content(&cache.get_for(&version, code).await.unwrap()), "uploaded");

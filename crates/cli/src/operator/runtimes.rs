@@ -1,0 +1,68 @@
+//! `lanternfish runtime`
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Subcommand;
+use futures::future::join_all;
+use model::Runtime;
+use tokio::task::spawn_blocking;
+
+use crate::output::note;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Subcommand)]
+pub enum RuntimeCommand {
+    /// Build the built-in runtimes on this machine now, and not at their first use
+    Prepare {
+        /// Such as python3.13 [default: all]
+        runtimes: Vec<Runtime>,
+        /// Also put their archives in this folder. A program finds them in `runtimes` beside itself
+        #[arg(long, value_name = "DIR")]
+        export: Option<PathBuf>,
+    },
+}
+
+impl RuntimeCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Prepare { runtimes, export } => {
+                let runtimes = if runtimes.is_empty() { Runtime::BUILT_IN.into() } else { runtimes };
+                tokio::select! {
+                    prepared = prepare(runtimes, export) => prepared,
+                    never = show_progress() => never,
+                }
+            }
+        }
+    }
+}
+
+/// One that fails does not stop the others.
+async fn prepare(runtimes: Vec<Runtime>, export: Option<PathBuf>) -> Result<()> {
+    let start = |runtime| {
+        let export = export.clone();
+        spawn_blocking(move || match export {
+            Some(folder) => image::export(runtime, &folder),
+            None => image::prepare(runtime).map(drop),
+        })
+    };
+    join_all(runtimes.into_iter().map(start)).await.into_iter().try_for_each(|prepared| prepared?)
+}
+
+/// Prints each step that any process on this machine takes in preparing a runtime.
+pub async fn show_progress<Never>() -> Never {
+    let mut shown = HashMap::from(Runtime::BUILT_IN.map(|runtime| (runtime, image::progress(runtime))));
+    loop {
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+        for runtime in Runtime::BUILT_IN {
+            if let Some(step) = image::progress(runtime)
+                && shown.insert(runtime, Some(step.clone())).flatten().as_ref() != Some(&step)
+            {
+                note!("Preparing {runtime}: {step}");
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Assembles a built-in image. Packages are only unpacked: no installation script runs, and no privilege is needed.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail};
+use model::Language;
+
+use crate::recipe::{NODE_SDK, NODE_SDK_LOCK, PYTHON_SDK, Recipe};
+use crate::tree::{self, BUNDLED_CA_CERTIFICATES};
+use crate::{Image, archive, download, java, run};
+
+/// What Debian's installation scripts would have made, and where Lambda differs from Debian.
+const LINKS: [(&str, &str); 4] = [
+    ("/usr/bin/sh", "bash"),
+    ("/usr/bin/awk", "mawk"),
+    ("/usr/lib/locale/en_US.utf8", "C.utf8"),
+    ("/etc/localtime", "/usr/share/zoneinfo/UTC"),
+];
+
+/// `report` is told each step as it begins.
+pub fn build(recipe: &Recipe, root: &Path, report: &dyn Fn(&str)) -> Result<()> {
+    if !cfg!(target_arch = "x86_64") {
+        bail!(
+            "the built-in runtimes are for x86-64; add one for this machine with `lanternfish runtime add`"
+        );
+    }
+    let scratch = tempfile::tempdir()?;
+    let scratch = scratch.path();
+    let packages = recipe.packages("deb");
+    report(&format!("downloading {} Debian packages", packages.len()));
+    let files = download::debian(&packages, scratch)?;
+    report("unpacking them");
+    files.iter().try_for_each(|file| unpack_deb(file, root))?;
+    LINKS.iter().try_for_each(|(path, target)| tree::link(root, path, target))?;
+    let authorities = read_authorities(root)?;
+    fs::write(tree::vacate(root, BUNDLED_CA_CERTIFICATES)?, &authorities)?;
+
+    match recipe.runtime.language() {
+        Language::Python => {
+            add_boto3(recipe.runtime.name(), root, scratch, report)?;
+            finish_python(recipe.runtime.name(), root, report)
+        }
+        Language::Node => add_node(recipe, root, scratch, report),
+        Language::Java => java::add(recipe, root, scratch, &authorities, report),
+        // Custom runtimes have always been able to use this Python, though Lambda gives them none.
+        Language::Provided => finish_python("python3.11", root, report),
+        Language::Other => Ok(()),
+    }
+}
+
+fn unpack_deb(file: &Path, root: &Path) -> Result<()> {
+    let mut members = ar::Archive::new(File::open(file)?);
+    while let Some(member) = members.next_entry().transpose()? {
+        if member.header().identifier().starts_with(b"data.tar") {
+            return tree::add_layer(root, member);
+        }
+    }
+    bail!("{} is not a Debian package", file.display())
+}
+
+/// Mozilla's certificate authorities, in PEM.
+fn read_authorities(root: &Path) -> Result<String> {
+    let files = files_in(&root.join("usr/share/ca-certificates/mozilla"))?;
+    Ok(files.iter().map(fs::read_to_string).collect::<Result<Vec<_>, _>>()?.join("\n"))
+}
+
+/// `name` is that of the interpreter, such as `python3.13`.
+fn add_boto3(name: &str, root: &Path, scratch: &Path, report: &dyn Fn(&str)) -> Result<()> {
+    report("installing boto3");
+    let packages = format!("/usr/lib/{name}/site-packages");
+    // Debian's own name for the folder, where a Python that the function starts will look.
+    tree::link(root, &format!("/usr/local/lib/{name}/dist-packages"), &packages)?;
+    let wheels = files_in(&root.join("usr/share/python-wheels"))?;
+    fs::write(scratch.join("requirements.txt"), PYTHON_SDK)?;
+    let mut pip = Image { root: root.to_owned() }.command(name)?;
+    pip.arg("-IB").arg(wheels.first().context("pip is missing")?.join("pip"));
+    pip.args("install -r requirements.txt --require-hashes --only-binary=:all: --no-compile".split(' '));
+    pip.arg("--target").arg(tree::vacate(root, &packages)?);
+    run(pip.current_dir(scratch)).context("running pip").map(drop)
+}
+
+fn finish_python(name: &str, root: &Path, report: &dyn Fn(&str)) -> Result<()> {
+    report("compiling Python's library");
+    tree::link(root, "/usr/bin/python3", name)?;
+    tree::link(root, "/usr/bin/python", name)?;
+    let mut compile = Image { root: root.to_owned() }.command(name)?;
+    compile.args("-ISB -m compileall -qq --invalidation-mode=unchecked-hash -p / -s".split(' ')).arg(root);
+    // This one is a link into the image's /etc, which can't be followed from here.
+    run(compile.args(["-x", "sitecustomize"]).arg(root.join("usr/lib").join(name))).map(drop)
+}
+
+fn add_node(recipe: &Recipe, root: &Path, scratch: &Path, report: &dyn Fn(&str)) -> Result<()> {
+    report("downloading Node");
+    for package in recipe.packages("npm") {
+        tar::Archive::new(archive::decompress(File::open(download::npm(&package, scratch)?)?)?)
+            .unpack(scratch)?;
+        fs::copy(scratch.join("package/bin/node"), tree::vacate(root, "/usr/bin/node")?)?;
+        fs::copy(scratch.join("package/LICENSE"), tree::vacate(root, "/usr/share/doc/node/copyright")?)?;
+    }
+    report("installing the AWS SDK");
+    let sdk = root.join("usr/lib/aws-sdk");
+    fs::create_dir(&sdk)?;
+    fs::write(sdk.join("package.json"), NODE_SDK)?;
+    fs::write(sdk.join("package-lock.json"), NODE_SDK_LOCK)?;
+    run(Command::new("npm").args("ci --ignore-scripts --no-audit --no-fund".split(' ')).current_dir(&sdk))?;
+    // TypeScript's declarations are most of the files.
+    for scope in ["@aws-sdk", "@smithy"] {
+        for package in files_in(&sdk.join("node_modules").join(scope))? {
+            _ = fs::remove_dir_all(package.join("dist-types"));
+        }
+    }
+    Ok(())
+}
+
+/// In the order of their names.
+fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    files.sort();
+    Ok(files)
+}

@@ -1,0 +1,129 @@
+//! The runtimes that functions name. Operators can add to them, so a runtime is a name and not a fixed list.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+const MAX_NAME_BYTES: usize = 23;
+
+/// A runtime's name in Lambda's API, such as `python3.13`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Runtime {
+    /// Padded with zeroes.
+    name: [u8; MAX_NAME_BYTES],
+    language: Language,
+}
+
+/// Decides how a runtime's process is started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Language {
+    Python,
+    Node,
+    Java,
+    /// The function brings its own `bootstrap`.
+    Provided,
+    /// The image has a `/var/runtime/bootstrap`, as AWS's base images do.
+    Other,
+}
+
+impl Runtime {
+    /// The default for each language.
+    pub const PYTHON: Self = Self::new("python3.13", Language::Python);
+    pub const NODE: Self = Self::new("nodejs22.x", Language::Node);
+    pub const PROVIDED: Self = Self::new("provided.al2023", Language::Provided);
+
+    pub const BUILT_IN: [Self; 9] = [
+        Self::new("python3.11", Language::Python),
+        Self::PYTHON,
+        Self::new("python3.14", Language::Python),
+        Self::new("nodejs20.x", Language::Node),
+        Self::NODE,
+        Self::new("nodejs24.x", Language::Node),
+        Self::new("java21", Language::Java),
+        Self::new("java25", Language::Java),
+        Self::PROVIDED,
+    ];
+
+    const fn new(text: &str, language: Language) -> Self {
+        let mut name = [0; MAX_NAME_BYTES];
+        name.split_at_mut(text.len()).0.copy_from_slice(text.as_bytes());
+        Self { name, language }
+    }
+
+    pub fn name(&self) -> &str {
+        str::from_utf8(&self.name).expect("a name is ASCII").trim_end_matches('\0')
+    }
+
+    pub fn language(self) -> Language {
+        self.language
+    }
+
+    /// The language's version, such as `3.13` or `22`.
+    pub fn version(&self) -> &str {
+        self.name().trim_start_matches(char::is_alphabetic).trim_end_matches(".x")
+    }
+
+    pub fn supports_snap_start(self) -> bool {
+        matches!(self.language, Language::Python | Language::Node)
+    }
+}
+
+impl Default for Runtime {
+    fn default() -> Self {
+        Self::PYTHON
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a runtime's name has up to {MAX_NAME_BYTES} lowercase letters, digits and dots, such as python3.12")]
+pub struct InvalidRuntimeName;
+
+impl FromStr for Runtime {
+    type Err = InvalidRuntimeName;
+
+    fn from_str(name: &str) -> Result<Self, InvalidRuntimeName> {
+        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'.');
+        if name.len() > MAX_NAME_BYTES
+            || !name.starts_with(char::is_alphabetic)
+            || !name.bytes().all(is_allowed)
+        {
+            return Err(InvalidRuntimeName);
+        }
+        let language = match name.split(|letter: char| !letter.is_alphabetic()).next() {
+            Some("python") => Language::Python,
+            Some("nodejs") => Language::Node,
+            Some("java") => Language::Java,
+            Some("provided") => Language::Provided,
+            _ => Language::Other,
+        };
+        Ok(Self::new(name, language))
+    }
+}
+
+impl TryFrom<String> for Runtime {
+    type Error = InvalidRuntimeName;
+
+    fn try_from(name: String) -> Result<Self, InvalidRuntimeName> {
+        name.parse()
+    }
+}
+
+impl From<Runtime> for String {
+    fn from(runtime: Runtime) -> Self {
+        runtime.name().to_owned()
+    }
+}
+
+impl fmt::Display for Runtime {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl fmt::Debug for Runtime {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}

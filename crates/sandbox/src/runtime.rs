@@ -1,0 +1,116 @@
+//! A runtime as this worker starts it: its image, and our own files for its language, which appear in `/var/runtime`.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Context, Result};
+use image::Image;
+use model::{Language, Runtime};
+
+use crate::helper::RUNTIME_DIR;
+
+/// The folders of an image that a sandbox sees, if the image has them. Each is a mount, which every clone copies.
+pub const IMAGE_DIRS: [&str; 3] = ["/usr", "/etc", "/var/lang"];
+
+macro_rules! source {
+    ($path:literal) => {
+        ($path, include_bytes!(concat!("../../../runtimes/", $path)))
+    };
+}
+
+macro_rules! library {
+    ($name:literal) => {
+        include_bytes!(concat!(env!("OUT_DIR"), "/", $name))
+    };
+}
+
+const PYTHON_FILES: &[(&str, &[u8])] = &[
+    source!("bootstrap.py"),
+    source!("lanternfish_template.py"),
+    source!("snapshot_restore_py.py"),
+    ("_lanternfish_template.so", library!("python.so")),
+];
+const NODE_FILES: &[(&str, &[u8])] = &[
+    source!("bootstrap.cjs"),
+    source!("node/compile-cache.cjs"),
+    source!("node/template.cjs"),
+    ("node/addon.node", library!("addon.node")),
+    ("node/cloning.node", library!("cloning.node")),
+];
+/// Replaces each source in the current folder with its bytecode.
+const COMPILE_PYTHON: &str = "
+import _frozen_importlib_external as importing, os
+for name in filter(lambda name: name.endswith('.py'), os.listdir()):
+    with open(name, 'rb') as source, open(name + 'c', 'wb') as pyc:
+        pyc.write(importing._code_to_timestamp_pyc(compile(source.read(), name, 'exec')))
+    os.remove(name)";
+
+pub struct InstalledRuntime {
+    pub image: Image,
+    /// Each is a folder on this machine, and where it appears in a sandbox.
+    pub(crate) mounts: Vec<(PathBuf, PathBuf)>,
+    /// What a sandbox runs. `None` if the function brings that.
+    pub(crate) program: Option<PathBuf>,
+    pub(crate) library_dirs: Vec<&'static str>,
+    is_replaced: AtomicBool,
+}
+
+impl InstalledRuntime {
+    /// Writes our files into a new folder beneath `parent`. It blocks.
+    pub(crate) fn new(runtime: Runtime, image: Image, parent: &Path) -> Result<Self> {
+        let own_dir = parent.join(format!("{runtime}-{:08x}", rand::random::<u32>()));
+        let (program, runtime_dir) = match runtime.language() {
+            Language::Python => {
+                write_files(&own_dir, PYTHON_FILES)?;
+                let mut python = image.command(runtime.name())?;
+                image::run(python.args(["-ISBc", COMPILE_PYTHON]).current_dir(&own_dir))?;
+                open_to_all(&own_dir)?;
+                (Some(image.find_program(runtime.name())?), Some(own_dir))
+            }
+            Language::Node => {
+                write_files(&own_dir, NODE_FILES)?;
+                open_to_all(&own_dir)?;
+                (Some(image.find_program("node")?), Some(own_dir))
+            }
+            Language::Java | Language::Other => {
+                let bootstrap = Path::new(RUNTIME_DIR).join("bootstrap");
+                image.locate(&bootstrap).context("the image has no /var/runtime/bootstrap")?;
+                (Some(bootstrap), image.locate(RUNTIME_DIR))
+            }
+            Language::Provided => (None, None),
+        };
+        let image_dirs = IMAGE_DIRS.iter().filter_map(|dir| Some((image.locate(dir)?, dir.into())));
+        let mounts = image_dirs.chain(runtime_dir.map(|dir| (dir, RUNTIME_DIR.into()))).collect();
+        let library_dirs = image.library_dirs().collect();
+        Ok(Self { image, mounts, program, library_dirs, is_replaced: false.into() })
+    }
+
+    /// Whether new sandboxes of its runtime now get another image.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Relaxed)
+    }
+
+    pub(crate) fn mark_replaced(&self) {
+        self.is_replaced.store(true, Relaxed);
+    }
+}
+
+fn write_files(folder: &Path, files: &[(&str, &[u8])]) -> Result<()> {
+    for (name, contents) in files {
+        let path = folder.join(name);
+        fs::create_dir_all(path.parent().unwrap_or(folder))?;
+        fs::write(path, contents)?;
+    }
+    Ok(())
+}
+
+/// Each sandbox has a user ID of its own, and the worker's umask must not matter.
+fn open_to_all(path: &Path) -> std::io::Result<()> {
+    fs::set_permissions(path, Permissions::from_mode(0o755))?;
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| open_to_all(&entry?.path()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,56 @@
+# Runtime images: pinned packages, unpacked, and mounted into a blank sandbox
+
+**The decision.** Each runtime is a folder, assembled by unpacking packages that are pinned by hash. A sandbox's init mounts the folder's `usr` and
+`etc` when it learns which function it is for. [docs/runtimes.md](../docs/runtimes.md) says what the images hold and where they are kept.
+
+## The problem
+
+Sandboxes borrowed the worker's own Python 3.11, Node 20 and shared libraries. Of the 636 projects in AWS's `serverless-patterns` that name a runtime, 96% name
+one that we refused, and half use an SDK that we lacked. A function could also behave differently on two workers.
+
+## Getting the files
+
+| Option | Why not |
+|---|---|
+| AWS's or Docker's published images | They need a container registry, which is one more service that a build must reach |
+| `mmdebstrap` | It is a new prerequisite, and it resolves the newest packages, so two builds a week apart differ |
+| **A lock of `.deb` files, which are only unpacked** | Chosen. No script runs and no privilege is needed |
+
+Debian's Python is built with profile-guided optimization and is the one that workers used before. Python 3.11 comes from Debian 12 but runs on
+the Debian 13 base, so eight of the nine images have the same glibc. Python 3.14 needs glibc 2.42, and so has the testing suite as its base. The few things that
+installation scripts would have made are made by hand: `sh`, `awk`, the bundle of certificates, Java's trust store and Python's bytecode. pip runs from the
+image's own Python, so the machine needs none.
+
+## Getting them into a sandbox
+
+A blank sandbox is built before its function is known, and a spare one is what makes a tenant's first start quick.
+
+| Option | Cost |
+|---|---|
+| One root for each image, chosen when the blank is built | Spares would have to be kept for each runtime |
+| `pivot_root` into the image at launch | The call visits every task on the machine, and a worker has thousands |
+| **An empty root of links, with the image's `/usr` and `/etc` mounted at launch** | Chosen. The rest of an image is invisible, except `/var/lang` and `/var/runtime` |
+
+Only the last was built. It takes three mounts (the third is `/var/runtime`) where the machine's files took seven, and each clone copies every mount.
+Our own bootstrap files are not in the image, so they can change without rebuilding it. A worker compiles them with the image's Python as it starts.
+
+## `/dev/stdout` and `/proc/meminfo`
+
+Standard output is a socket, for [a reason of security](security-review.md), and the kernel won't open a socket by name. `/proc` is mounted with
+`subset=pid`, so it has no `meminfo` to mount a file over.
+
+| Option | Cost |
+|---|---|
+| A pipe that init copies to the socket | A second hop for every line, and lines could arrive after the reply that they belong to |
+| Intercept `openat` with seccomp | Every file opened would wait for init |
+| The whole of `/proc`, with files mounted over it | It shows the machine's activity to every tenant, and each file is one more mount |
+| **A preloaded library that steps in when an `open` has failed** | Chosen. It does nothing for static programs |
+
+The library runs with the function's own privileges, so it changes nothing about isolation.
+
+## Wrong guesses
+
+- **That Python's fork protocol is the same in every version.** From 3.13 on, `PyOS_BeforeFork` takes a lock that is not recursive. Our template
+  never calls `os.fork` afterwards, but the hostile tests' template did, and hung.
+- **That Node 24 could not be cloned before the import.** It hides the generator that seeds `Math.random` in new `vm` contexts. V8's `--random-seed` flag
+  overrides that generator, so each new context now makes its first draw while the flag holds a fresh seed.
