@@ -20,7 +20,9 @@ const path = require("node:path");
 const { format } = require("node:util");
 
 const CHANNEL = 3;
-const [READY, RESULT, ERROR, FATAL, NOT_CLONEABLE] = [0, 1, 2, 3, 5];
+const [READY, RESULT, ERROR, FATAL, NOT_CLONEABLE, CONTENT_TYPE, CHUNK] = [0, 1, 2, 3, 5, 6, 7];
+// Lambda's own mark, which some frameworks set by themselves.
+const STREAMING = Symbol.for("aws.lambda.runtime.handler.streaming");
 const EVENT_HEADER_BYTES = 60;
 const inbox = Buffer.allocUnsafeSlow(16 * 1024);
 
@@ -46,6 +48,11 @@ async function main() {
   globalThis.lanternfish = {
     registerBeforeSnapshot: (hook) => void hooks.beforeSnapshot.unshift(hook),
     registerAfterRestore: (hook) => void hooks.afterRestore.push(hook),
+  };
+
+  globalThis.awslambda = {
+    streamifyResponse: (handler) => Object.assign(handler, { [STREAMING]: "response" }),
+    HttpResponseStream: { from: withHttpPrelude },
   };
 
   const { handler, compileCache = "" } = await initialize();
@@ -128,7 +135,8 @@ function invoke(handler, event, done) {
       done(ERROR, report(fault("MarshalError", `Unable to stringify response body: ${error.message}`)));
     }
   };
-  const succeed = (result) => finish(RESULT, () => JSON.stringify(result) ?? "null");
+  const succeed = (result) =>
+    finish(RESULT, () => (handler.returnsBytes ? Buffer.from(result) : (JSON.stringify(result) ?? "null")));
   const fail = (error) => finish(ERROR, () => report(error));
   const settle = (error, result) => (error == null ? succeed(result) : fail(error));
   // As in Lambda, a result that waits for the loop to empty is not replaced by a later one.
@@ -186,7 +194,26 @@ async function loadHandler(name) {
   if (typeof handler !== "function") {
     throw fault("HandlerNotFound", `${name} is undefined, not exported, or not a function`);
   }
-  return handler;
+  return handler[STREAMING] ? adaptStreamingHandler(handler) : handler;
+}
+
+function adaptStreamingHandler(handler) {
+  const run = require("./node/streaming.cjs");
+  const adapted = (payload, context) => {
+    const event = current;
+    // A write that comes after the run's reply must not reach a later run's client.
+    const send = (kind) => (body) => event === current && reply(kind, body);
+    const caller = event.acceptsStream ? { sendContentType: send(CONTENT_TYPE), sendChunk: send(CHUNK) } : null;
+    return run(handler, payload, context, caller);
+  };
+  return Object.assign(adapted, { returnsBytes: true });
+}
+
+/** Starts a function URL's response with its status, headers and cookies. */
+function withHttpPrelude(stream, prelude) {
+  stream.setContentType("application/vnd.awslambda.http-integration-response");
+  stream.write(JSON.stringify(prelude) + "\0".repeat(8));
+  return stream;
 }
 
 async function loadModule(stem) {
@@ -271,6 +298,7 @@ function readEvent() {
     arnSuffix: extras[0],
     trace: extras[1] ?? "",
     clientContext: extras[2],
+    acceptsStream: extras.length > 3,
     payload: bytes.toString("utf8", payloadStart, end),
   };
 }

@@ -75,7 +75,7 @@ class LambdaContext:
         self._deadline_ms = deadline_ms
         trace = ""
         if extras:
-            arn_suffix, trace, client_context = extras.decode().split("\n")
+            arn_suffix, trace, client_context, *_ = extras.decode().split("\n")
             self.invoked_function_arn += arn_suffix
             if client_context:
                 self.client_context = parse_client_context(client_context)

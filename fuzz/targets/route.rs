@@ -14,7 +14,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for method in [Method::GET, Method::PUT, Method::POST] {
         let head = Request::builder().method(method).uri(&uri).body(()).unwrap().into_parts().0;
         let Ok(request) = NormalizedRequest::new(head) else { return };
-        let Route::Invoke { function } = Route::of(&request) else { continue };
+        let (Route::Invoke { function } | Route::StreamedInvoke { function }) = Route::of(&request) else {
+            continue;
+        };
         let Ok(named) = target(function, request.query(), CALLER, REGION) else { continue };
         assert!(named.tenant == CALLER && is_name(&named.function, 64));
         let arn = function_arn(REGION, CALLER, &named.function, named.qualifier.as_ref());

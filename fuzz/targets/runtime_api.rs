@@ -1,4 +1,5 @@
-//! Whatever a custom runtime sends, the worker gets only whole replies, in order, at most one for each event.
+//! Whatever a custom runtime sends, the worker gets only whole replies, in order, at most one for each event,
+//! and chunks only for an event that accepts them.
 #![no_main]
 
 use std::io::{self, Read, Write};
@@ -14,8 +15,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let bytes = &bytes[..bytes.len().min(100_000)];
     let (mut worker, channel) = UnixStream::pair().unwrap();
     let tokens = [Token::NONE, Token::random(), Token::random()];
-    for token in &tokens[1..] {
-        worker.write_all(&event_head(&Default::default(), *token, SystemTime::UNIX_EPOCH)).unwrap();
+    for (token, accepts_stream) in tokens[1..].iter().zip([true, false]) {
+        let invocation = model::Invocation { accepts_stream, ..Default::default() };
+        worker.write_all(&event_head(&invocation, *token, SystemTime::UNIX_EPOCH)).unwrap();
     }
     worker.shutdown(Shutdown::Write).unwrap();
 
@@ -29,6 +31,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     worker.read_to_end(&mut received).unwrap();
     let mut rest = &received[..];
     for token in tokens {
+        while let Some(Reply { kind: Kind::ContentType | Kind::Chunk, length, .. }) =
+            Reply::parse(rest, token).unwrap()
+        {
+            assert_eq!(token, tokens[1]);
+            rest = &rest[length..];
+        }
         let Some(reply) = Reply::parse(rest, token).unwrap() else { break };
         assert!(reply.kind == Kind::Fatal || (reply.kind == Kind::Ready) == (token == Token::NONE));
         rest = &rest[reply.length..];

@@ -31,8 +31,13 @@ def sample_code(runtime="python3.11"):
         return zip_of({"index.py": (SAMPLES / "python/index.py").read_bytes()})
     if runtime == "nodejs20.x":
         return zip_of({"index.mjs": (SAMPLES / "node/index.mjs").read_bytes()})
-    with exclusively("bootstrap") as program:
+    return zip_of({"bootstrap": go_program(".")})
+
+
+def go_program(package):
+    """One of the programs in tests/functions/go, built once for all of a run's processes."""
+    with exclusively(f"bootstrap-{package}") as program:
         if not program.exists():
             build = ["go", "build", "-buildvcs=false", "-tags=lambda.norpc", "-ldflags=-s", "-o", program]
-            run(*build, cwd=SAMPLES / "go", env={"CGO_ENABLED": "0"})
-        return zip_of({"bootstrap": program.read_bytes()})
+            run(*build, f"./{package}", cwd=SAMPLES / "go", env={"CGO_ENABLED": "0"})
+        return program.read_bytes()

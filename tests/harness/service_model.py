@@ -41,7 +41,7 @@ def check_response(http_response, parsed, model, **_):
         assert parsed["Error"]["Message"]
         if code in shapes:
             check(json.loads(http_response.content), shapes[code], code)
-    elif model.name != "Invoke":
+    elif model.name not in ("Invoke", "InvokeWithResponseStream"):
         # Lambda answers DeleteFunction with 204, whatever the model says.
         assert status == (204 if model.name == "DeleteFunction" else model.http["responseCode"]), model.name
         if status != 204:

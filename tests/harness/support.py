@@ -75,10 +75,16 @@ def exclusively(name):
         yield path
 
 
-def browse(method, url, body=None, headers=None):
+def browse(method, url, body=None, headers=None, **options):
     """Calls a function URL. Browsers and curl know that `*.localhost` is this machine, but Python doesn't."""
     url = urllib3.util.parse_url(url)
     local = url._replace(host="127.0.0.1").url
     return urllib3.request(
-        method, local, body=body, headers={"Host": url.netloc} | (headers or {}), retries=False, timeout=120
+        method,
+        local,
+        body=body,
+        headers={"Host": url.netloc} | (headers or {}),
+        retries=False,
+        timeout=120,
+        **options,
     )

@@ -1,6 +1,6 @@
 //! Bodies in and out, each counted against the budget for as long as it is held.
 
-use std::convert::Infallible;
+use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
@@ -16,6 +16,7 @@ use tokio::task::{JoinHandle, spawn_local, yield_now};
 use crate::admission::connections::{Connection, Running};
 use crate::admission::memory::{Charge, Holder, Standing};
 use crate::error;
+use crate::streaming::StreamBody;
 
 /// What a request costs beyond its body: its task, its headers, and its place in the invoker.
 pub const OVERHEAD_BYTES: usize = 4 << 10;
@@ -117,6 +118,8 @@ impl<'a> Upload<'a> {
 /// An answer on its way out. The server takes it piece by piece, which shows whether the client is reading.
 pub struct Download {
     rest: Bytes,
+    /// What follows `rest`, if the response is streamed.
+    stream: Option<Box<StreamBody>>,
     connection: Rc<Connection>,
     charge: Option<Charge>,
     pause: Option<JoinHandle<()>>,
@@ -124,7 +127,24 @@ pub struct Download {
 
 impl Download {
     pub fn new(body: Bytes, connection: Rc<Connection>, charge: Charge) -> Self {
-        Self { rest: body, connection, charge: Some(charge), pause: None }
+        Self { rest: body, stream: None, connection, charge: Some(charge), pause: None }
+    }
+
+    /// The connection counts as awaiting an answer until the run ends. From then on its client must keep reading.
+    pub fn streamed(
+        start: Bytes,
+        stream: Box<StreamBody>,
+        connection: Rc<Connection>,
+        charge: Charge,
+    ) -> Self {
+        if let Some(run_ended) = stream.run_ended() {
+            let (connection, holder) = (connection.clone(), charge.holder());
+            tokio::task::spawn_local(async move {
+                let _running = connection.run_for(holder);
+                run_ended.await;
+            });
+        }
+        Self { stream: Some(stream), ..Self::new(start, connection, charge) }
     }
 }
 
@@ -150,19 +170,23 @@ impl Buf for Piece {
 
 impl Body for Download {
     type Data = Piece;
-    type Error = Infallible;
+    type Error = io::Error;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Piece>, Infallible>>> {
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<io::Result<Frame<Piece>>>> {
+        if self.rest.is_empty()
+            && let Some(stream) = &mut self.stream
+        {
+            self.rest = ready!(stream.poll_next(context)).transpose()?.unwrap_or_default();
+        }
         if let Some(pause) = &mut self.pause {
             let _ = ready!(Pin::new(pause).poll(context));
         }
         let piece = match self.rest.len() {
             0 => return Poll::Ready(None),
-            1..=PIECE_BYTES => Piece { bytes: std::mem::take(&mut self.rest), _charge: self.charge.take() },
-            _ => Piece { bytes: self.rest.split_to(PIECE_BYTES), _charge: None },
+            1..=PIECE_BYTES if self.stream.is_none() => {
+                Piece { bytes: std::mem::take(&mut self.rest), _charge: self.charge.take() }
+            }
+            length => Piece { bytes: self.rest.split_to(length.min(PIECE_BYTES)), _charge: None },
         };
         self.pause = (!self.rest.is_empty()).then(let_others_run);
         self.connection.moved(piece.remaining());
@@ -170,10 +194,10 @@ impl Body for Download {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.rest.is_empty()
+        self.rest.is_empty() && self.stream.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.rest.len() as u64)
+        if self.stream.is_some() { SizeHint::new() } else { SizeHint::with_exact(self.rest.len() as u64) }
     }
 }

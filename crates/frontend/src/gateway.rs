@@ -23,6 +23,7 @@ use crate::directory::Directory;
 use crate::invoke::{self, Invokes, Order, Sender};
 use crate::proxy::Proxy;
 use crate::route::Route;
+use crate::streaming::{STREAM_BYTES, StreamBody, event_stream};
 use crate::url::{self, Urls};
 use crate::{error, foreign_errors};
 
@@ -70,6 +71,11 @@ impl Gateway {
                 self.invokes.carry_out(order).await
             }
             Ok(Received::Answered(response)) => Ok(response),
+            Ok(Received::Streamed(mut response, stream)) => {
+                charge.set(STREAM_BYTES);
+                response.headers_mut().insert(REQUEST_ID, header_of(request_id));
+                return Ok(response.map(|start| Download::streamed(start, stream, connection, charge)));
+            }
             Err(error) => Err(error),
         };
         let mut response = answer.unwrap_or_else(|error| {
@@ -102,6 +108,7 @@ impl Gateway {
         let stand_in: StandIn = match routed {
             Ok((Route::Url(_), _)) => |_| url::failed(),
             Ok((Route::Invoke { .. }, _)) => invoke::result_dropped,
+            Ok((Route::StreamedInvoke { .. }, _)) => event_stream::result_dropped,
             _ => |_| error::over_budget().response(),
         };
         match charge.set(OVERHEAD_BYTES) {
@@ -143,7 +150,7 @@ impl Gateway {
         if let Route::Url(address) = route {
             let Self { directory, keys, invokes, trusted_proxies, .. } = self;
             let urls = Urls { directory, keys, invokes, trusted_proxies };
-            return Box::pin(urls.serve(address, request, request_id, upload)).await.map(Received::Answered);
+            return Box::pin(urls.serve(address, request, request_id, upload)).await;
         }
         if let Route::Console { file } = route {
             return crate::console::serve(file, &self.keys.region).map(Received::Answered);
@@ -151,12 +158,25 @@ impl Gateway {
         let (caller, key, body) = self.keys.authenticate(&self.directory, request, route, upload).await?;
         let _running = upload.admit(Holder::Known(caller.principal()))?;
         match (route, caller) {
-            (Route::Invoke { function }, Caller::Tenant(account)) => {
+            (Route::Invoke { function } | Route::StreamedInvoke { function }, Caller::Tenant(account)) => {
                 let sender = Sender { account, pass: Pass { key: Some(key), ..Pass::default() } };
                 let body = (body, upload.arrived());
-                self.invokes.receive(&self.directory, sender, function, request, request_id, body).await
+                let is_streamed = matches!(route, Route::StreamedInvoke { .. });
+                if is_streamed && invoke::is_event(request.headers()) {
+                    return Err(ApiError::malformed("invocationType", "be RequestResponse or DryRun"));
+                }
+                match self
+                    .invokes
+                    .receive(&self.directory, sender, function, request, request_id, body)
+                    .await?
+                {
+                    Received::Invoke(order) if is_streamed => {
+                        Box::pin(event_stream::serve(&self.invokes, order, upload)).await
+                    }
+                    received => Ok(received),
+                }
             }
-            (Route::Invoke { .. }, Caller::Operator) => {
+            (Route::Invoke { .. } | Route::StreamedInvoke { .. }, Caller::Operator) => {
                 Err(ApiError::forbidden("The operator has no functions. Sign with a tenant's key."))
             }
             (_, caller) => {
@@ -171,6 +191,8 @@ impl Gateway {
 pub enum Received {
     Invoke(Order),
     Answered(Response<Bytes>),
+    /// The response has the start of the body.
+    Streamed(Response<Bytes>, Box<StreamBody>),
 }
 
 /// What to send in place of an answer that there is no memory for.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use invoker::Invoker;
+use invoker::StreamSender;
 use metrics::Counter;
 use model::{
     Account, Answer, ApiError, Ending, Event, FunctionId, Invocation, InvokeError, NodeConfig, Outcome,
@@ -32,7 +33,7 @@ const LOG_TYPE: HeaderName = HeaderName::from_static("x-amz-log-type");
 const CLIENT_CONTEXT: HeaderName = HeaderName::from_static("x-amz-client-context");
 const TRACE_ID: HeaderName = HeaderName::from_static("x-amzn-trace-id");
 const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
-const EXECUTED_VERSION: HeaderName = HeaderName::from_static("x-amz-executed-version");
+pub const EXECUTED_VERSION: HeaderName = HeaderName::from_static("x-amz-executed-version");
 const FUNCTION_ERROR: HeaderName = HeaderName::from_static("x-amz-function-error");
 const LOG_RESULT: HeaderName = HeaderName::from_static("x-amz-log-result");
 
@@ -69,12 +70,14 @@ pub struct Order {
     /// The partition's owner says whether the function exists. Our catalog only hints at its timeout.
     timeout: Duration,
     pass: Pass,
-    target: Target,
-    invocation: Invocation,
-    arrived: Instant,
+    pub target: Target,
+    pub invocation: Invocation,
+    pub arrived: Instant,
     wants_timing: bool,
     /// By our catalog, which may be behind.
     awaits_runtime: bool,
+    /// Where the response goes, if it may be streamed.
+    pub stream: Option<Box<StreamSender>>,
 }
 
 impl Order {
@@ -98,6 +101,7 @@ impl Order {
             arrived,
             wants_timing,
             awaits_runtime,
+            stream: None,
         }
     }
 }
@@ -132,6 +136,7 @@ impl Invokes {
             client_context: request.headers().get(CLIENT_CONTEXT).map(client_context).transpose()?,
             trace: trace(request.headers()),
             wants_log_tail: wants_log_tail(request.headers())?,
+            accepts_stream: false,
             payload: json_payload(body).await?,
         };
         match request.headers().get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
@@ -156,18 +161,21 @@ impl Invokes {
     }
 
     pub async fn carry_out(&self, order: &Order) -> Result<Response<Bytes>, ApiError> {
-        self.run(order)
-            .await
-            .map(respond)
-            .map_err(|error| ApiError::not_run(error, || self.arn(&order.target)))
+        self.run(order).await.map(respond).map_err(|error| self.not_run(order, error))
+    }
+
+    pub fn not_run(&self, order: &Order, error: InvokeError) -> ApiError {
+        ApiError::not_run(error, || self.arn(&order.target))
     }
 
     /// Returns the answer, and its `Server-Timing` header if the caller asked for one.
     pub async fn run(&self, order: &Order) -> Result<(Answer, Option<HeaderValue>), InvokeError> {
-        let Order { partition, timeout, pass, target, invocation, arrived, wants_timing, .. } = order;
+        let Order { partition, timeout, pass, target, invocation, arrived, wants_timing, stream, .. } = order;
         let asked_for_lease = wants_timing.then(Instant::now);
-        let (answer, sent_after) =
-            self.invoker.invoke(*partition, target, pass, invocation, *arrived, *timeout).await;
+        let (answer, sent_after) = self
+            .invoker
+            .invoke(*partition, target, pass, invocation, stream.as_deref(), *arrived, *timeout)
+            .await;
         let request_id = invocation.request_id;
         let answer = answer.inspect_err(|error| {
             if error.is_our_fault() {
@@ -175,6 +183,8 @@ impl Invokes {
             }
         })?;
         match answer.outcome.ending {
+            // It is counted when its stream ends.
+            _ if answer.outcome.is_streaming => return Ok((answer, None)),
             Ending::Success => self.successes.increment(1),
             Ending::FunctionError => self.function_errors.increment(1),
             Ending::PlatformError => {
@@ -290,11 +300,7 @@ fn respond((Answer { version, outcome }, timing): (Answer, Option<HeaderValue>))
     let mut response = Response::new(outcome.payload);
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, JSON);
-    let version = match version {
-        VersionNumber::Latest => HeaderValue::from_static("$LATEST"),
-        VersionNumber::Published(number) => number.into(),
-    };
-    headers.insert(EXECUTED_VERSION, version);
+    headers.insert(EXECUTED_VERSION, version_header(version));
     if outcome.ending != Ending::Success {
         headers.insert(FUNCTION_ERROR, HeaderValue::from_static("Unhandled"));
     }
@@ -307,11 +313,26 @@ fn respond((Answer { version, outcome }, timing): (Answer, Option<HeaderValue>))
     response
 }
 
-/// In place of a result that there is no memory for. The function has run, so this must not invite a retry.
-pub fn result_dropped(mut response: Response<Bytes>) -> Response<Bytes> {
+pub fn version_header(version: VersionNumber) -> HeaderValue {
+    match version {
+        VersionNumber::Latest => HeaderValue::from_static("$LATEST"),
+        VersionNumber::Published(number) => number.into(),
+    }
+}
+
+pub fn is_event(headers: &HeaderMap) -> bool {
+    headers.get(INVOCATION_TYPE).is_some_and(|kind| kind == "Event")
+}
+
+pub fn dropped_outcome() -> Outcome {
     let message =
         "The function ran, but its result was dropped: too many of your results are waiting to be read.";
-    *response.body_mut() = Outcome::function_error("Lanternfish.ResultDropped", message).payload;
+    Outcome::function_error("Lanternfish.ResultDropped", message)
+}
+
+/// In place of a result that there is no memory for. The function has run, so this must not invite a retry.
+pub fn result_dropped(mut response: Response<Bytes>) -> Response<Bytes> {
+    *response.body_mut() = dropped_outcome().payload;
     response.headers_mut().insert(FUNCTION_ERROR, HeaderValue::from_static("Unhandled"));
     response
 }

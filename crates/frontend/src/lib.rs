@@ -19,6 +19,7 @@ mod invoke;
 pub mod proxy;
 pub mod route;
 mod server;
+mod streaming;
 mod timing;
 mod tls;
 pub mod url;

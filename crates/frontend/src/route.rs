@@ -20,6 +20,8 @@ pub enum Route<'a> {
     Url(Address<'a>),
     /// The function as the path names it, still escaped.
     Invoke { function: &'a str },
+    /// InvokeWithResponseStream.
+    StreamedInvoke { function: &'a str },
     /// Control's business.
     Manage { carries_code: bool },
     /// One of the web console's files, or else the way there.
@@ -37,6 +39,9 @@ impl<'a> Route<'a> {
         match (request.method(), function) {
             (&Method::POST, Some((function, "invocations"))) => Self::Invoke { function },
             (&Method::PUT, Some((_, "code"))) => Self::Manage { carries_code: true },
+            (&Method::POST, _) if let Some(function) = streamed_function(path) => {
+                Self::StreamedInvoke { function }
+            }
             (&Method::POST, _) => Self::Manage {
                 carries_code: path == "/2015-03-31/functions" || path.starts_with("/2018-10-31/layers/"),
             },
@@ -61,11 +66,15 @@ impl<'a> Route<'a> {
 
     pub fn body_limit(self) -> usize {
         match self {
-            Self::Url(_) | Self::Invoke { .. } => limits::SYNC_REQUEST_BYTES,
+            Self::Url(_) | Self::Invoke { .. } | Self::StreamedInvoke { .. } => limits::SYNC_REQUEST_BYTES,
             Self::Manage { carries_code: true } => CODE_UPLOAD_BYTES,
             Self::Manage { carries_code: false } | Self::Console { .. } => MANAGEMENT_BYTES,
         }
     }
+}
+
+fn streamed_function(path: &str) -> Option<&str> {
+    path.strip_prefix("/2021-11-15/functions/")?.strip_suffix("/response-streaming-invocations")
 }
 
 /// What `tenant` means by a name, a partial ARN or an ARN, with a qualifier in it or in the canonical query.

@@ -10,26 +10,28 @@ use lease::{Call, CallEvent, Hedge, HedgeEvent, HedgeStep};
 use model::{Invocation, Pass, Qualifier, Target};
 use tokio::time::timeout;
 
-use crate::Invoker;
+use crate::{Invoker, StreamSender};
 
 impl Invoker {
     pub(crate) async fn send_hedged(
         &self,
         call: &Call,
-        budget: Duration,
-        time_left: Duration,
+        (budget, time_left): (Duration, Duration),
         target: &Target,
         pass: &Pass,
         invocation: &Invocation,
+        stream: Option<&StreamSender>,
     ) -> CallEvent {
         let grant = call.grant().expect("a send follows a grant");
         let worker = self.workers.at(grant.worker);
         let run_again = async || {
             metrics::counter!("lanternfish_second_runs_total").increment(1);
             let same_version = Target { qualifier: Some(Qualifier::Version(grant.number)), ..target.clone() };
-            Box::pin(self.drive(|now| call.second_run(now), &same_version, pass, invocation)).await.0
+            Box::pin(self.drive(|now| call.second_run(now), &same_version, pass, invocation, stream)).await.0
         };
-        let mut first = pin!(timeout(time_left, worker.run(grant, budget, invocation)).fuse());
+        let mut first = pin!(
+            timeout(time_left, worker.run_or_stream(grant, budget, time_left, invocation, stream)).fuse()
+        );
         let mut silent = pin!(worker.falls_silent().fuse());
         let mut second = pin!(Fuse::terminated());
         let mut hedge = Hedge::default();

@@ -5,6 +5,7 @@
 
 mod hedge;
 mod owners;
+mod stream;
 mod tallies;
 mod workers;
 
@@ -20,6 +21,7 @@ use model::{
     Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target,
 };
 use owners::Owners;
+pub use stream::{Credit, Part, ResponseStream, StreamSender, response_stream};
 use tokio::time::{Sleep, sleep};
 use wire::Identity;
 use workers::Workers;
@@ -43,13 +45,18 @@ impl Invoker {
     /// within the function's timeout of `arrived`. `timeout_hint` stands in for that timeout until the owner has
     /// spoken. Also returns how long after `arrived` the invoke was last sent to a worker.
     ///
+    /// An invocation that accepts a stream needs a `stream`. If its answer [is streaming](model::Outcome::is_streaming),
+    /// the rest of the response goes there.
+    ///
     /// Dropping the future leaks nothing. A run that has begun goes on.
+    #[expect(clippy::too_many_arguments, reason = "they are borrowed from the caller, which keeps them")]
     pub fn invoke(
         &self,
         partition: PartitionId,
         target: &Target,
         pass: &Pass,
         invocation: &Invocation,
+        stream: Option<&StreamSender>,
         arrived: Instant,
         timeout_hint: Duration,
     ) -> impl Future<Output = (Result<Answer, InvokeError>, Duration)> {
@@ -58,7 +65,7 @@ impl Invoker {
             let arrived = Duration::from(now).saturating_sub(waited).into();
             Call::begin(invocation.request_id, partition, arrived, timeout_hint, now)
         };
-        self.drive(begin, target, pass, invocation)
+        self.drive(begin, target, pass, invocation, stream)
     }
 
     /// Runs a queued event at most once. Its timeout starts when it is sent to a worker.
@@ -71,7 +78,7 @@ impl Invoker {
         timeout_hint: Duration,
     ) -> Result<Answer, InvokeError> {
         let begin = move |now| Call::begin_event(invocation.request_id, partition, timeout_hint, now);
-        self.drive(begin, target, pass, invocation).await.0
+        self.drive(begin, target, pass, invocation, None).await.0
     }
 
     /// The share of placement nodes that this thread has a link to, times the share of workers that answer it.
@@ -85,6 +92,7 @@ impl Invoker {
         target: &Target,
         pass: &Pass,
         invocation: &Invocation,
+        stream: Option<&StreamSender>,
     ) -> (Result<Answer, InvokeError>, Duration) {
         let mut now = wire::now();
         let (call, mut step) = begin(now);
@@ -110,8 +118,24 @@ impl Invoker {
                 // Boxed, so as not to enlarge the future of every other invoke.
                 Step::Send { budget, until } if open.call.may_run_twice() => {
                     sent = now;
-                    Box::pin(self.send_hedged(&open.call, budget, until - now, target, pass, invocation))
+                    Box::pin(self.send_hedged(
+                        &open.call,
+                        (budget, until - now),
+                        target,
+                        pass,
+                        invocation,
+                        stream,
+                    ))
+                    .await
+                }
+                Step::Send { budget, until } if stream.is_some() => {
+                    sent = now;
+                    let worker = self.workers.at(grant().worker);
+                    let run =
+                        Box::pin(worker.run_or_stream(grant(), budget, until - now, invocation, stream));
+                    within(until - now, alarm.as_mut(), pin!(run))
                         .await
+                        .unwrap_or_else(|| worker.why_no_answer())
                 }
                 Step::Send { budget, until } => {
                     sent = now;

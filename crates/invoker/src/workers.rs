@@ -5,19 +5,21 @@ use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use lease::message::*;
 use lease::time::WORKER_LINK_SILENCE;
 use lease::{CallEvent, Hedge, Reach, Time};
 use model::{Invocation, Outcome};
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, now};
 
 use crate::owners::Owners;
+use crate::stream::{Arrival, Relay, StreamSender};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 256 << 20, silence: WORKER_LINK_SILENCE };
 /// A payload must leave this much room on its link, so that it can't make small ones overflow it.
@@ -88,6 +90,8 @@ struct State {
     runs: FxHashMap<Ticket, Waker>,
     /// How runs ended, until their calls next wake. Unlike a channel for each, this stays in the cache.
     endings: FxHashMap<Ticket, CallEvent>,
+    /// The runs whose responses may be streamed, until the worker has said how they ended.
+    streams: FxHashMap<Ticket, mpsc::UnboundedSender<Arrival>>,
     last_ticket: Ticket,
 }
 
@@ -111,23 +115,59 @@ impl Worker {
     }
 
     pub async fn run(&self, grant: &Grant, budget: Duration, invocation: &Invocation) -> CallEvent {
-        let sent = {
-            let State { link, runs, last_ticket, .. } = &mut *self.state.borrow_mut();
-            let fits = |link: &&Sender<_>| {
-                !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES
-            };
-            // What was never sent is as good as refused.
-            let Some(link) = link.as_ref().filter(fits) else {
-                return CallEvent::Refused(Refusal::Overbooked);
-            };
-            *last_ticket += 1;
-            let (ticket, lease, start) = (*last_ticket, grant.lease, grant.start.clone());
-            let run = Run { ticket, lease, start, budget, invocation: invocation.without_payload() };
-            link.send_with_cargo(&Errand::Run(Box::new(run)), &invocation.payload);
-            runs.insert(ticket, Waker::noop().clone());
-            Sent { worker: self, ticket }
+        // What was never sent is as good as refused.
+        let Some(sent) = self.send(grant, budget, invocation) else {
+            return CallEvent::Refused(Refusal::Overbooked);
         };
         poll_fn(|context| sent.poll_ending(context)).await
+    }
+
+    /// As [`run`](Self::run), but with a `sender` it also returns when the response starts to be streamed. The rest of
+    /// the response then goes to `sender`, for up to `time_left`.
+    pub async fn run_or_stream(
+        &self,
+        grant: &Grant,
+        budget: Duration,
+        time_left: Duration,
+        invocation: &Invocation,
+        sender: Option<&StreamSender>,
+    ) -> CallEvent {
+        let Some(sender) = sender else { return self.run(grant, budget, invocation).await };
+        let Some(sent) = self.send(grant, budget, invocation) else {
+            return CallEvent::Refused(Refusal::Overbooked);
+        };
+        let (arriving, arrivals) = mpsc::unbounded_channel();
+        self.state.borrow_mut().streams.insert(sent.ticket, arriving);
+        let relay = Relay {
+            sender: sender.clone(),
+            arrivals,
+            link: self.state.borrow().link.clone().expect("the run has just been sent on it"),
+            ticket: sent.ticket,
+            sent: Instant::now(),
+            deadline: (
+                Instant::now() + time_left,
+                Outcome::timed_out(invocation.request_id, grant.timeout_s),
+            ),
+        };
+        let event = poll_fn(|context| sent.poll_ending(context)).await;
+        if matches!(&event, CallEvent::Done(outcome) if outcome.is_streaming) {
+            spawn_local(relay.run(self.owners.clone()));
+        }
+        event
+    }
+
+    /// `None` if there is no link, or no room on it.
+    fn send(&self, grant: &Grant, budget: Duration, invocation: &Invocation) -> Option<Sent<'_>> {
+        let State { link, runs, last_ticket, .. } = &mut *self.state.borrow_mut();
+        let fits =
+            |link: &&Sender<_>| !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES;
+        let link = link.as_ref().filter(fits)?;
+        *last_ticket += 1;
+        let (ticket, lease, start) = (*last_ticket, grant.lease, grant.start.clone());
+        let run = Run { ticket, lease, start, budget, invocation: invocation.without_payload() };
+        link.send_with_cargo(&Errand::Run(Box::new(run)), &invocation.payload);
+        runs.insert(ticket, Waker::noop().clone());
+        Some(Sent { worker: self, ticket })
     }
 
     /// Returns when the worker leaves a ping unanswered.
@@ -178,20 +218,38 @@ impl Worker {
                 Reply::Done(ticket, outcome) => {
                     self.finish(ticket, CallEvent::Done(Outcome { payload, ..outcome }))
                 }
+                Reply::StreamStarted(ticket) => self.start_stream(ticket, payload),
+                Reply::Chunk(ticket) => {
+                    if let Some(relay) = self.state.borrow().streams.get(&ticket) {
+                        let _ = relay.send(Arrival::Chunk(payload));
+                    }
+                }
                 Reply::Refused(ticket, refusal) => self.finish(ticket, CallEvent::Refused(refusal)),
             }
         }
         self.state.borrow_mut().link = None;
+        self.state.borrow_mut().streams.clear();
         self.judge(Reach::link_lost);
         self.state.borrow_mut().runs.drain().for_each(|(_, call)| call.wake());
         self.answered.notify_waiters();
     }
 
     fn finish(&self, ticket: Ticket, event: CallEvent) {
-        let State { runs, endings, .. } = &mut *self.state.borrow_mut();
-        if let Some(call) = runs.remove(&ticket) {
-            endings.insert(ticket, event);
-            call.wake();
+        let state = &mut *self.state.borrow_mut();
+        let relay = state.streams.remove(&ticket);
+        if let (Err(CallEvent::Done(outcome)), Some(relay)) = (state.end_call(ticket, event), relay) {
+            let _ = relay.send(Arrival::Done(outcome));
+        }
+    }
+
+    fn start_stream(&self, ticket: Ticket, content_type: Bytes) {
+        let state = &mut *self.state.borrow_mut();
+        let started = CallEvent::Done(Outcome::streaming(content_type));
+        // If no call waits, the run has been abandoned already, but that message may have overtaken a large payload.
+        if state.end_call(ticket, started).is_err()
+            && let Some(link) = &state.link
+        {
+            link.send(&Errand::Abandon(ticket));
         }
     }
 
@@ -219,6 +277,15 @@ impl Worker {
 }
 
 impl State {
+    /// Gives the event back if no call waits for it.
+    #[expect(clippy::result_large_err, reason = "boxing would add an allocation")]
+    fn end_call(&mut self, ticket: Ticket, event: CallEvent) -> Result<(), CallEvent> {
+        let Some(call) = self.runs.remove(&ticket) else { return Err(event) };
+        self.endings.insert(ticket, event);
+        call.wake();
+        Ok(())
+    }
+
     fn offer(&mut self, now: Time) {
         if self.reach.offer(now)
             && let Some(link) = &self.link

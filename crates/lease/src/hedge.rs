@@ -1,7 +1,8 @@
 //! The second run of an invoke whose function has asked for one if its host is lost (rule 8).
 //!
 //! A silent worker may only be slow, so the first run is not given up. The second is a hedged request: the two race,
-//! and the first definite outcome is the answer.
+//! and the first definite outcome is the answer. The start of a streamed response counts as one, so there is no second
+//! run once any of an answer may have been sent.
 
 use std::time::Duration;
 

@@ -18,6 +18,7 @@ mod spread;
 mod table;
 pub mod time;
 pub mod tuning;
+pub mod window;
 
 pub use call::{Call, CallEvent, Step};
 pub use hedge::{Hedge, HedgeEvent, HedgeStep};

@@ -139,6 +139,10 @@ pub enum Errand {
     /// "Are you there?", asked before a lease is sent to a worker that has been quiet. Answer at once.
     Offer,
     Run(Box<Run>),
+    /// So many bytes of a streamed response's [window](crate::window) are free again.
+    Credit(Ticket, usize),
+    /// Nobody reads this run's response any more. The run goes on.
+    Abandon(Ticket),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -163,6 +167,9 @@ pub enum Reply {
     Done(Ticket, Outcome),
     /// Proof that the handler never saw the payload and never will (rule 8).
     Refused(Ticket, Refusal),
+    /// The cargo is a content type. Chunks follow, and then `Done`.
+    StreamStarted(Ticket),
+    Chunk(Ticket),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

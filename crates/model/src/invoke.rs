@@ -26,6 +26,8 @@ pub struct Invocation {
     pub client_context: Option<String>,
     pub trace: Option<String>,
     pub wants_log_tail: bool,
+    /// Whether the caller takes the response in chunks, if the handler writes it that way.
+    pub accepts_stream: bool,
     pub payload: Bytes,
 }
 
@@ -47,6 +49,9 @@ pub struct Outcome {
     pub ending: Ending,
     /// The handler's result, or Lambda's `{errorType, errorMessage}`.
     pub payload: Bytes,
+    /// The run has only started its response, and `payload` is that response's content type. Another outcome
+    /// follows its last chunk.
+    pub is_streaming: bool,
     pub log_tail: Option<Bytes>,
     /// How long it waited on its worker for a sandbox to start, if it had to.
     pub cold_start_us: Option<u32>,
@@ -84,11 +89,16 @@ impl Outcome {
         Self {
             ending: Ending::Success,
             payload,
+            is_streaming: false,
             log_tail: None,
             cold_start_us: None,
             timed_out_after_ms: None,
             timing: WorkerTiming::default(),
         }
+    }
+
+    pub fn streaming(content_type: Bytes) -> Self {
+        Self { is_streaming: true, ..Self::success(content_type) }
     }
 
     pub fn function_error(error_type: &str, message: &str) -> Self {

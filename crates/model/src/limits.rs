@@ -5,6 +5,7 @@ use std::time::Duration;
 pub const SYNC_REQUEST_BYTES: usize = 6_291_456;
 pub const ASYNC_REQUEST_BYTES: usize = 1_048_576;
 pub const RESPONSE_BYTES: usize = 6_291_556;
+pub const STREAMED_RESPONSE_BYTES: usize = 200 << 20;
 pub const ZIP_BYTES: u64 = 52_428_800;
 pub const UNZIPPED_BYTES: u64 = 262_144_000;
 pub const ENVIRONMENT_BYTES: usize = 4096;

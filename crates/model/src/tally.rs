@@ -29,6 +29,8 @@ impl Tally {
     pub fn of(result: &Result<Answer, InvokeError>, sent_after: Duration) -> Option<Self> {
         let none = Self::default();
         Some(match result {
+            // It is counted when its stream ends.
+            Ok(Answer { outcome, .. }) if outcome.is_streaming => return None,
             Ok(Answer { outcome, .. }) => {
                 let wait_us = sent_after.as_micros() as u64 + outcome.cold_start_us.map_or(0, u64::from);
                 let errors = (outcome.ending != Ending::Success).into();

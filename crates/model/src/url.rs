@@ -15,6 +15,9 @@ pub struct FunctionUrl {
     pub alias: Option<String>,
     /// Its `AuthType` is `NONE`. Otherwise a request must be signed with one of the tenant's keys.
     pub is_public: bool,
+    /// Its `InvokeMode` is `RESPONSE_STREAM`.
+    #[serde(default)]
+    pub is_streamed: bool,
     pub cors: Option<Cors>,
     pub created_unix_ms: u64,
     pub modified_unix_ms: u64,

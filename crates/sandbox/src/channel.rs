@@ -35,6 +35,10 @@ pub enum Kind {
     Exited,
     /// In place of `Ready`, from a template that can't be cloned safely. The body is the reason.
     NotCloneable,
+    /// That of a streamed response, before its first chunk.
+    ContentType,
+    /// Part of a streamed response. The run goes on until one of the other replies.
+    Chunk,
 }
 
 /// Where a reply lies in the bytes received.
@@ -48,7 +52,7 @@ pub struct Reply {
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum Garbled {
     #[error("The runtime's reply is too large")]
-    TooLarge,
+    TooLarge(usize),
     #[error("The runtime sent something that is not a reply")]
     UnknownKind,
     #[error("The runtime sent a reply that is not for this invoke")]
@@ -59,11 +63,20 @@ impl Reply {
     /// `None` until the whole of it has arrived.
     pub fn parse(bytes: &[u8], token: Token) -> Result<Option<Self>, Garbled> {
         let Some(header) = bytes.first_chunk::<REPLY_HEADER_BYTES>() else { return Ok(None) };
-        let kinds = [Kind::Ready, Kind::Result, Kind::Error, Kind::Fatal, Kind::Exited, Kind::NotCloneable];
+        let kinds = [
+            Kind::Ready,
+            Kind::Result,
+            Kind::Error,
+            Kind::Fatal,
+            Kind::Exited,
+            Kind::NotCloneable,
+            Kind::ContentType,
+            Kind::Chunk,
+        ];
         let kind = *kinds.get(number_at(header, 0)).ok_or(Garbled::UnknownKind)?;
         let body_bytes = number_at(header, 4);
         if body_bytes > limits::RESPONSE_BYTES {
-            return Err(Garbled::TooLarge);
+            return Err(Garbled::TooLarge(limits::RESPONSE_BYTES));
         }
         let body = REPLY_HEADER_BYTES..REPLY_HEADER_BYTES + body_bytes;
         let Some(trailer) = bytes.get(body.end..).and_then(<[u8]>::first_chunk) else { return Ok(None) };
@@ -79,8 +92,7 @@ pub fn write_reply(mut channel: impl Write, kind: Kind, body: &[u8], token: Toke
     channel.write_all(&[header.as_flattened(), body, &token.0].concat())
 }
 
-pub fn response_too_large() -> Outcome {
-    let limit = limits::RESPONSE_BYTES;
+pub fn response_too_large(limit: usize) -> Outcome {
     let message = format!("Response payload size exceeded maximum allowed payload size ({limit} bytes).");
     Outcome::function_error("Function.ResponseSizeTooLarge", &message)
 }
@@ -88,11 +100,12 @@ pub fn response_too_large() -> Outcome {
 /// All of an event but the payload, which follows it.
 pub fn event_head(invocation: &Invocation, token: Token, deadline: SystemTime) -> Vec<u8> {
     let extras = match (&invocation.qualifier, &invocation.trace, &invocation.client_context) {
-        (None, None, None) => String::new(),
+        (None, None, None) if !invocation.accepts_stream => String::new(),
         (qualifier, trace, client_context) => {
             let qualifier = qualifier.as_ref().map(|qualifier| format!(":{qualifier}"));
             let line = |text: &Option<String>| text.as_deref().unwrap_or("").replace(['\r', '\n', '\0'], " ");
             [&qualifier, trace, client_context].map(line).join("\n")
+                + if invocation.accepts_stream { "\nstream" } else { "" }
         }
     };
     let deadline_ms = deadline.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
@@ -115,6 +128,7 @@ pub struct Event {
     pub arn_suffix: String,
     pub trace: String,
     pub client_context: String,
+    pub accepts_stream: bool,
     pub payload: Vec<u8>,
 }
 
@@ -134,6 +148,7 @@ impl Event {
             arn_suffix: extras.next().unwrap_or_default(),
             trace: extras.next().unwrap_or_default(),
             client_context: extras.next().unwrap_or_default(),
+            accepts_stream: extras.next().is_some(),
             payload,
         })
     }

@@ -35,6 +35,7 @@ const PYTHON_FILES: &[(&str, &[u8])] = &[
 const NODE_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.cjs"),
     source!("node/compile-cache.cjs"),
+    source!("node/streaming.cjs"),
     source!("node/template.cjs"),
     ("node/addon.node", library!("addon.node")),
     ("node/cloning.node", library!("cloning.node")),

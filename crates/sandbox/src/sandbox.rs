@@ -22,7 +22,7 @@ use crate::peak_memory::PeakMemory;
 use crate::socket::Socket;
 use crate::template::{Membership, TemplateError};
 use crate::warden::Ward;
-use crate::{LogWriter, Monitor};
+use crate::{LogWriter, Monitor, ResponseSink};
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// A template's reason why it can't be cloned is cut to this length.
@@ -47,13 +47,13 @@ pub struct Sandbox {
     /// Held so that the version's next sandbox finds it.
     _compile_cache: Option<CompileCache>,
     /// Its last reply was in order, and it has not been sent anything since.
-    in_step: bool,
+    pub(crate) in_step: bool,
     timeout_s: u32,
     memory_mb: u32,
 }
 
 /// Why there was no proper reply.
-enum Failure {
+pub(crate) enum Failure {
     TimedOut,
     Exited(Option<ExitStatus>),
     Garbled(Garbled),
@@ -64,7 +64,27 @@ enum Failure {
 impl Sandbox {
     /// Runs the handler until `end`, by [`now`](crate::now), and never starts it later than that.
     /// Unless the sandbox [is usable](Self::is_usable) afterwards, its code may run until it is destroyed.
-    pub async fn invoke(&mut self, invocation: &Invocation, end: Duration) -> Outcome {
+    pub fn invoke(&mut self, invocation: &Invocation, end: Duration) -> impl Future<Output = Outcome> {
+        self.run(invocation, end, async |this, token| this.read_reply_after(Vec::new(), token).await)
+    }
+
+    /// The same, for an invocation that [accepts a stream](Invocation::accepts_stream). If the sink has been
+    /// started, a successful outcome has no payload.
+    pub async fn invoke_streaming(
+        &mut self,
+        invocation: &Invocation,
+        end: Duration,
+        sink: &impl ResponseSink,
+    ) -> Outcome {
+        self.run(invocation, end, async |this, token| this.read_stream(token, sink).await).await
+    }
+
+    async fn run(
+        &mut self,
+        invocation: &Invocation,
+        end: Duration,
+        read_reply: impl AsyncFnOnce(&mut Self, Token) -> Result<(Kind, Bytes), Failure>,
+    ) -> Outcome {
         let id = invocation.request_id;
         if !self.in_step {
             return Outcome::unknown("The sandbox had already failed");
@@ -82,7 +102,7 @@ impl Sandbox {
         let exchange = async {
             // If the write fails the sandbox is dead, and the read will tell how it died.
             let _ = self.channel.write_all(&event, &invocation.payload).await;
-            self.read_reply(token).await
+            read_reply(self, token).await
         };
         let mut outcome = match timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut)) {
             Ok((Kind::Result, body)) => Outcome::success(body),
@@ -197,7 +217,7 @@ impl Sandbox {
                 // If the write fails the sandbox is dead, and the read will tell how it died.
                 let _ = self.channel.write_all(&(bytes.len() as u32).to_le_bytes(), &bytes).await;
             }
-            self.read_reply(Token::NONE).await
+            self.read_reply_after(Vec::new(), Token::NONE).await
         };
         timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut))
     }
@@ -225,26 +245,17 @@ impl Sandbox {
         Err(outcome)
     }
 
-    async fn read_reply(&mut self, token: Token) -> Result<(Kind, Bytes), Failure> {
-        // The buffer grows with what arrives, not with what the sandbox says it will send.
-        let mut bytes = Vec::new();
+    /// `bytes` is as much of the reply as has been read already.
+    pub(crate) async fn read_reply_after(
+        &mut self,
+        mut bytes: Vec<u8>,
+        token: Token,
+    ) -> Result<(Kind, Bytes), Failure> {
         let Reply { kind, body, length } = loop {
-            match self.channel.read(&mut bytes).await.map_err(|error| error.kind()) {
-                Ok(1..) => {}
-                Err(ErrorKind::InvalidData) => return Err(Failure::Garbled(Garbled::UnknownKind)),
-                _ => {
-                    let init_ended = timeout(CLOSED_CHANNEL_TIMEOUT, self.init.ended()).await.is_ok();
-                    return Err(if init_ended { Failure::Exited(None) } else { Failure::ChannelClosed });
-                }
-            }
             if let Some(reply) = Reply::parse(&bytes, token).map_err(Failure::Garbled)? {
                 break reply;
             }
-            if bytes.len() > LARGE_REPLY_BYTES {
-                // Address space only. Growing by doubling would stall the worker with long copies.
-                bytes.reserve_exact((limits::RESPONSE_BYTES + LARGE_REPLY_BYTES).saturating_sub(bytes.len()));
-                tokio::task::yield_now().await;
-            }
+            self.read_more(&mut bytes).await?;
         };
         if kind == Kind::Exited {
             let status = bytes[body].try_into().map(i32::from_le_bytes);
@@ -252,6 +263,23 @@ impl Sandbox {
         }
         self.in_step = kind != Kind::Fatal && length == bytes.len();
         Ok((kind, Bytes::from(bytes).slice(body)))
+    }
+
+    /// The buffer grows with what arrives, not with what the sandbox says it will send.
+    pub(crate) async fn read_more(&self, bytes: &mut Vec<u8>) -> Result<(), Failure> {
+        if bytes.len() > LARGE_REPLY_BYTES {
+            // Address space only. Growing by doubling would stall the worker with long copies.
+            bytes.reserve_exact((limits::RESPONSE_BYTES + LARGE_REPLY_BYTES).saturating_sub(bytes.len()));
+            tokio::task::yield_now().await;
+        }
+        match self.channel.read(bytes).await.map_err(|error| error.kind()) {
+            Ok(1..) => Ok(()),
+            Err(ErrorKind::InvalidData) => Err(Failure::Garbled(Garbled::UnknownKind)),
+            _ => {
+                let init_ended = timeout(CLOSED_CHANNEL_TIMEOUT, self.init.ended()).await.is_ok();
+                Err(if init_ended { Failure::Exited(None) } else { Failure::ChannelClosed })
+            }
+        }
     }
 
     /// Lambda's error for a failure, of an invoke or else of init.
@@ -262,7 +290,7 @@ impl Sandbox {
                 let seconds = limits::init_timeout(self.timeout_s).as_secs();
                 ("Sandbox.Timedout", format!("Init timed out after {seconds}.00 seconds"))
             }
-            (Failure::Garbled(Garbled::TooLarge), _) => return channel::response_too_large(),
+            (Failure::Garbled(Garbled::TooLarge(limit)), _) => return channel::response_too_large(limit),
             (Failure::Garbled(garbled), _) => ("Runtime.InvalidResponse", garbled.to_string()),
             (Failure::ChannelClosed, _) => {
                 ("Runtime.InvalidResponse", "The function shut down the runtime's file descriptor 3".into())

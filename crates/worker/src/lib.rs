@@ -9,6 +9,7 @@ mod effects;
 mod guard;
 mod links;
 mod memory;
+mod outlet;
 mod run;
 mod run_queue;
 mod runtimes;

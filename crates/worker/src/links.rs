@@ -1,14 +1,16 @@
 //! The worker's sockets: a link to every placement node, and a listener for those who bring invokes.
 
+use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::FutureExt;
-use lease::message::{Errand, FromWorker, Reply, ToHost};
+use lease::message::{Errand, FromWorker, Reply, Ticket, ToHost};
 use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
 use model::{NodeConfig, PlacementId, Role};
+use rustc_hash::FxHashMap;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -16,6 +18,7 @@ use wire::{Identity, Limits, Listener, Receiver, Sender, Stream};
 
 use crate::Worker;
 use crate::backend::Backend;
+use crate::outlet::Outlet;
 
 const PLACEMENT_LINK: Limits = Limits { max_buffered_bytes: 64 << 20, silence: PLACEMENT_LINK_SILENCE };
 const CALLER_LINK: Limits = Limits { max_buffered_bytes: 128 << 20, silence: WORKER_LINK_SILENCE };
@@ -84,15 +87,26 @@ async fn follow<B: Backend>(
 async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
     let (sender, mut receiver) = wire::link::<Reply, Errand>(stream, CALLER_LINK);
     let tasks = &worker.tasks;
+    let outlets = Rc::new(RefCell::new(FxHashMap::<Ticket, Rc<Outlet>>::default()));
     while let Ok((errand, payload)) = receiver.recv_with_cargo().await {
         match errand {
             Errand::Offer => sender.send(&Reply::Ready),
             Errand::Run(mut run) => {
                 run.invocation.payload = payload;
-                let (reply, sender, worker) = (worker.begin(run), sender.clone(), worker.clone());
+                let ticket = run.ticket;
+                let outlet =
+                    run.invocation.accepts_stream.then(|| Rc::new(Outlet::new(sender.clone(), ticket)));
+                let outlets = outlet.clone().map(|outlet| {
+                    outlets.borrow_mut().insert(ticket, outlet);
+                    outlets.clone()
+                });
+                let (reply, sender, worker) = (worker.begin(run, outlet), sender.clone(), worker.clone());
                 worker.owed.begin();
                 // Awaited within the block, the run's future would be stored twice over.
                 tasks.spawn(reply.then(async move |reply| {
+                    if let Some(outlets) = outlets {
+                        outlets.borrow_mut().remove(&ticket);
+                    }
                     send_reply(&sender, reply).await;
                     if worker.owed.is_stopping.get() {
                         until_room(&sender, CALLER_LINK.max_buffered_bytes).await;
@@ -100,8 +114,13 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
                     worker.owed.answer();
                 }));
             }
+            Errand::Credit(ticket, bytes) => {
+                _ = outlets.borrow().get(&ticket).inspect(|it| it.add_credit(bytes))
+            }
+            Errand::Abandon(ticket) => _ = outlets.borrow().get(&ticket).inspect(|it| it.abandon()),
         }
     }
+    outlets.borrow().values().for_each(|outlet| outlet.abandon());
 }
 
 /// A large result waits for room rather than overflow the link, which would fail every run on it.
@@ -109,9 +128,13 @@ async fn send_reply(sender: &Sender<Reply>, mut reply: Reply) {
     let Reply::Done(_, outcome) = &mut reply else { return sender.send(&reply) };
     let payload = std::mem::take(&mut outcome.payload);
     if payload.len() > SMALL_REPLY_BYTES {
-        Box::pin(until_room(sender, payload.len() + KEPT_FOR_SMALL_REPLIES)).await;
+        Box::pin(until_room_for_large(sender, payload.len())).await;
     }
     sender.send_with_cargo(&reply, &payload);
+}
+
+pub async fn until_room_for_large(sender: &Sender<Reply>, bytes: usize) {
+    until_room(sender, bytes + KEPT_FOR_SMALL_REPLIES).await;
 }
 
 async fn until_room(sender: &Sender<Reply>, bytes: usize) {

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::backend::{Backend, Sandbox};
 use crate::effects::{Assignment, Body, State};
+use crate::outlet::Outlet;
 use crate::run_queue::Turn;
 use crate::{Worker, now};
 
@@ -26,7 +27,11 @@ enum Admission {
 impl<B: Backend> Worker<B> {
     /// Checks the lease at once, in the order of arrival, unless the invoke must wait its turn among brief runs. The
     /// future does the rest, and must be run to its end.
-    pub fn begin(self: &Rc<Self>, mut run: Box<Run>) -> impl Future<Output = Reply> + use<B> {
+    pub fn begin(
+        self: &Rc<Self>,
+        mut run: Box<Run>,
+        outlet: Option<Rc<Outlet>>,
+    ) -> impl Future<Output = Reply> + use<B> {
         let arrived = now();
         let entrance = match self.run_queues.enter(run.lease.version, arrived) {
             None => Entrance::Checked(self.admit(&run, arrived)),
@@ -43,7 +48,9 @@ impl<B: Backend> Worker<B> {
                 }
             };
             let result = match admitted {
-                Ok(admission) => worker.run(admission, &run, arrived + queued, queued).await,
+                Ok(admission) => {
+                    worker.run(admission, &run, outlet.as_deref(), arrived + queued, queued).await
+                }
                 Err(refusal) => Err(Failure::Refused(refusal)),
             };
             let after_waiting = |outcome| worker.fail_in_init(&run, outcome, now() - arrived);
@@ -85,6 +92,7 @@ impl<B: Backend> Worker<B> {
         self: &Rc<Self>,
         mut admission: Admission,
         run: &Run,
+        outlet: Option<&Outlet>,
         arrived: Time,
         queued: Duration,
     ) -> Result<Outcome, Failure> {
@@ -117,7 +125,11 @@ impl<B: Backend> Worker<B> {
             return Err(Failure::Refused(Refusal::Expired));
         }
         self.runs.increment(1);
-        let outcome = sandbox.invoke(&run.invocation, deadline).await;
+        let outcome = match outlet {
+            None => sandbox.invoke(&run.invocation, deadline).await,
+            // Boxed, so as not to enlarge the future of every other run.
+            Some(outlet) => Box::pin(sandbox.invoke_streaming(&run.invocation, deadline, outlet)).await,
+        };
         let end = if sandbox.is_usable() {
             RunEnd::Reusable
         } else {

@@ -217,7 +217,7 @@ impl Rig {
 
     /// Says which sandbox answered.
     async fn invoke(&self, seat: SeatNumber, version: u64) -> u64 {
-        match self.worker.begin(self.lease(seat, version, Duration::ZERO, AMPLE)).await {
+        match self.worker.begin(self.lease(seat, version, Duration::ZERO, AMPLE), None).await {
             Reply::Done(_, outcome) => str::from_utf8(&outcome.payload).unwrap().parse().unwrap(),
             other => panic!("{other:?}"),
         }
@@ -259,7 +259,7 @@ async fn a_sandbox_is_reused_for_its_own_version_only() {
 async fn a_run_is_killed_at_its_deadline_and_its_sandbox_replaced() {
     with_admitted_worker(async |rig| {
         let first = rig.invoke(0, 1).await;
-        let reply = rig.worker.begin(rig.lease(0, 1, AMPLE * 2, BRIEF * 5)).await;
+        let reply = rig.worker.begin(rig.lease(0, 1, AMPLE * 2, BRIEF * 5), None).await;
         assert!(timed_out_after_ms(&reply) > Some(0), "{reply:?}");
 
         until(|| matches!(rig.holds(0), Holding::Idle { .. })).await;
@@ -273,7 +273,7 @@ async fn the_guard_is_set_while_a_run_lives_and_only_then() {
     with_admitted_worker(async |rig| {
         let run = rig.lease(0, 1, BRIEF * 5, AMPLE);
         let (end, guard) = (run.lease.end, &rig.worker.backend.kill_all_at);
-        let reply = spawn_local(rig.worker.begin(run));
+        let reply = spawn_local(rig.worker.begin(run, None));
 
         until(|| guard.get().is_some()).await;
         assert!((end..=end + GUARD_GRACE).contains(&guard.get().unwrap()));
@@ -288,7 +288,7 @@ async fn the_guard_is_set_while_a_run_lives_and_only_then() {
 async fn an_init_that_outlasts_its_invoke_serves_the_next() {
     with_admitted_worker(async |rig| {
         let slow_init = rig.worker.backend.init_ends.acquire().await;
-        let reply = rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF * 5)).await;
+        let reply = rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF * 5), None).await;
         assert_eq!((timed_out_after_ms(&reply), rig.holds(0)), (Some(0), Holding::Starting(VersionId(1))));
 
         drop(slow_init);
@@ -304,7 +304,7 @@ async fn an_init_that_uses_no_cpu_lets_the_next_start_begin() {
     with_admitted_worker(async |rig| {
         let _blocked = rig.worker.backend.init_ends.acquire().await;
         for seat in 0..3 {
-            spawn_local(rig.worker.begin(rig.lease(seat, 1, Duration::ZERO, AMPLE)));
+            spawn_local(rig.worker.begin(rig.lease(seat, 1, Duration::ZERO, AMPLE), None));
         }
         until(|| rig.worker.backend.starts.get() == 3).await;
     })
@@ -315,7 +315,7 @@ async fn an_init_that_uses_no_cpu_lets_the_next_start_begin() {
 async fn code_that_does_not_arrive_is_not_blamed_on_the_function() {
     with_admitted_worker(async |rig| {
         let _store_is_down = rig.worker.backend.code_arrives.acquire().await;
-        let reply = rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF)).await;
+        let reply = rig.worker.begin(rig.lease(0, 1, Duration::ZERO, BRIEF), None).await;
         assert_eq!((reply, rig.holds(0)), (Reply::Refused(0, Refusal::CodeUnavailable), Holding::Nothing));
     })
     .await;

@@ -94,7 +94,7 @@ impl Deploy {
             set_retry(&api, name, true).await?;
         }
         let url = match project.url {
-            Some(access) => Some(open_url(&api, name, alias, access).await?),
+            Some(access) => Some(open_url(&api, name, alias, access, project.streaming).await?),
             None => None,
         };
 
@@ -176,11 +176,19 @@ async fn wait_while_pending(
     Ok(version)
 }
 
-async fn open_url(api: &Api, function: &str, alias: &str, access: Access) -> Result<String> {
-    let settings = match access {
-        Access::Public => json!({ "AuthType": "NONE" }),
-        Access::Signed => json!({ "AuthType": "AWS_IAM" }),
+async fn open_url(
+    api: &Api,
+    function: &str,
+    alias: &str,
+    access: Access,
+    is_streamed: bool,
+) -> Result<String> {
+    let auth_type = match access {
+        Access::Public => "NONE",
+        Access::Signed => "AWS_IAM",
     };
+    let mode = if is_streamed { "RESPONSE_STREAM" } else { "BUFFERED" };
+    let settings = json!({ "AuthType": auth_type, "InvokeMode": mode });
     let path = url_path(function, alias);
     let opened: UrlConfig = match if_found(api.call(Method::PUT, &path, &settings).await)? {
         Some(updated) => updated,

@@ -25,6 +25,8 @@ pub struct Project {
     pub snap_start: bool,
     pub url: Option<Access>,
     #[serde(default)]
+    pub streaming: bool,
+    #[serde(default)]
     pub retry_on_host_loss: bool,
     #[serde(default)]
     pub layers: Vec<String>,

@@ -93,9 +93,12 @@ impl Request {
             Some("AWS_IAM") => false,
             Some(_) => return Err(Error::malformed("authType", "be NONE or AWS_IAM")),
         };
-        if self.invoke_mode.as_ref().is_some_and(|mode| mode != "BUFFERED") {
-            return Err(Error::invalid("Response streaming is not supported; use InvokeMode BUFFERED"));
-        }
+        url.is_streamed = match self.invoke_mode.as_deref() {
+            None => url.is_streamed,
+            Some("RESPONSE_STREAM") => true,
+            Some("BUFFERED") => false,
+            Some(_) => return Err(Error::malformed("invokeMode", "be BUFFERED or RESPONSE_STREAM")),
+        };
         if let Some(fields) = &self.cors {
             let cors = Cors::deserialize(fields).map_err(Error::bad_content)?;
             in_range("cors.maxAge", cors.max_age, 0..=86_400)?;
@@ -138,7 +141,7 @@ fn describe_new(named: &Named, url: &FunctionUrl) -> Value {
         "FunctionUrl": url.address(&caller.control.url_base),
         "FunctionArn": model::function_arn(caller.region(), caller.id, &named.name, url.alias.as_ref()),
         "AuthType": if url.is_public { "NONE" } else { "AWS_IAM" },
-        "InvokeMode": "BUFFERED",
+        "InvokeMode": if url.is_streamed { "RESPONSE_STREAM" } else { "BUFFERED" },
         "CreationTime": timestamp(url.created_unix_ms),
     });
     if let Some(cors) = &url.cors {

@@ -33,7 +33,8 @@ const SITE_WIDE_HEADERS: [&str; 4] =
     ["clear-site-data", "sec-session-registration", "secure-session-registration", "set-cookie2"];
 const HEADER_BYTES: usize = 16 << 10;
 /// In a streamed result, this separates the JSON prelude from the body. No JSON text can contain it.
-const PRELUDE_END: [u8; 8] = [0; 8];
+pub const PRELUDE_END: [u8; 8] = [0; 8];
+pub const OCTET_STREAM: HeaderValue = HeaderValue::from_static("application/octet-stream");
 
 /// All of the event but the body. `signer` is `None` for a public URL.
 pub fn describe(
@@ -132,11 +133,8 @@ struct Described<'a> {
 /// A result with a `statusCode` describes the response. A custom runtime that streams sends such a description
 /// as a prelude, and then the raw body. Any other result is the body, and a string loses its quotes.
 pub fn response(result: Bytes) -> Option<Response<Bytes>> {
-    if let Some(end) = memchr::memmem::find(&result, &PRELUDE_END)
-        && let Some(prelude) = Described::parse(&result[..end])
-    {
-        let body = result.slice(end + PRELUDE_END.len()..);
-        return prelude.into_response(body, HeaderValue::from_static("application/octet-stream"));
+    if let Some(response) = after_prelude(&result) {
+        return response;
     }
     let Some(described) = Described::parse(&result).filter(|described| described.status_code.is_some())
     else {
@@ -149,6 +147,12 @@ pub fn response(result: Bytes) -> Option<Response<Bytes>> {
         _ => Bytes::from(body),
     };
     described.into_response(body, JSON)
+}
+
+/// `None` if the bytes do not start with a prelude, and otherwise as [`response`].
+pub fn after_prelude(bytes: &Bytes) -> Option<Option<Response<Bytes>>> {
+    let end = memchr::memmem::find(bytes, &PRELUDE_END)?;
+    Some(Described::parse(&bytes[..end])?.into_response(bytes.slice(end + PRELUDE_END.len()..), OCTET_STREAM))
 }
 
 impl<'a> Described<'a> {

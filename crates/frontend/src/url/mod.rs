@@ -3,6 +3,7 @@
 pub mod cors;
 pub mod event;
 pub mod forwarding;
+mod stream;
 
 use std::sync::Arc;
 
@@ -23,8 +24,10 @@ use crate::auth::{Caller, Keys};
 use crate::body::Upload;
 use crate::directory::Directory;
 use crate::error;
+use crate::gateway::Received;
 use crate::invoke::{self, Invokes, Order, Sender, off_thread_if_large};
 use crate::route::Route;
+use crate::streaming::{self, StreamBody};
 use crate::timing::{self, SERVER_TIMING};
 
 /// The URL that a request's host names, which may not exist.
@@ -53,6 +56,7 @@ impl<'a> Address<'a> {
             target: Target { tenant: account.tenant.id, function: function.name.clone(), qualifier },
             seen: Seen { id: url.id.as_str().into(), at: catalog.revision },
             is_public: function.is_open_to_everyone(url),
+            is_streamed: url.is_streamed,
             cors: url.cors.clone(),
         })
     }
@@ -63,6 +67,7 @@ struct Found {
     target: Target,
     seen: Seen,
     is_public: bool,
+    is_streamed: bool,
     cors: Option<Cors>,
 }
 
@@ -85,7 +90,7 @@ impl Urls<'_> {
         request: &NormalizedRequest,
         request_id: RequestId,
         upload: &mut Upload<'_>,
-    ) -> Result<Response<Bytes>, ApiError> {
+    ) -> Result<Received, ApiError> {
         let url = match address.find(&self.directory.catalog()) {
             Some(url) => url,
             None => {
@@ -96,20 +101,23 @@ impl Urls<'_> {
             }
         };
         if let Some(answer) = url.cors.as_ref().and_then(|cors| cors::preflight(cors, request)) {
-            return Ok(answer);
+            return Ok(Received::Answered(answer));
         }
         // Refusals get the CORS headers too, or a page could not tell a 429 from a broken network.
-        let mut response = match self.call(&url, address, request, request_id, upload).await {
-            Ok(response) => response,
+        let (mut response, stream) = match self.call(&url, address, request, request_id, upload).await {
+            Ok(answer) => answer,
             Err(error) => {
                 upload.discard().await;
-                error::refuse(error)
+                (error::refuse(error), None)
             }
         };
         if let Some(cors) = &url.cors {
             cors::mark(cors, request, response.headers_mut());
         }
-        Ok(response)
+        Ok(match stream {
+            Some(stream) => Received::Streamed(response, stream),
+            None => Received::Answered(response),
+        })
     }
 
     async fn call(
@@ -119,7 +127,7 @@ impl Urls<'_> {
         request: &NormalizedRequest,
         request_id: RequestId,
         upload: &mut Upload<'_>,
-    ) -> Result<Response<Bytes>, ApiError> {
+    ) -> Result<(Response<Bytes>, Option<Box<StreamBody>>), ApiError> {
         let (limit, tenant) = (limits::SYNC_REQUEST_BYTES, url.target.tenant);
         let (key, body) = match url.is_public {
             true => (None, upload.read(limit).await?.0),
@@ -159,7 +167,12 @@ impl Urls<'_> {
         };
         // Exact times would help a stranger to attack the function through its timing.
         let wants_timing = !url.is_public && timing::is_wanted(request.headers());
-        let order = Order::new(sender, url.target.clone(), invocation, arrived, wants_timing);
+        let mut order = Order::new(sender, url.target.clone(), invocation, arrived, wants_timing);
+        // An HTTP/1.0 response ends by closing the connection, so one that broke off would look complete.
+        let stream = match url.is_streamed && request.version() > http::Version::HTTP_10 {
+            true => Some(streaming::open(&mut order, upload)?),
+            false => None,
+        };
         let (outcome, timing) = match self.invokes.run(&order).await {
             Ok((answer, timing)) => (answer.outcome, timing),
             // We did not check the signature, which may be good.
@@ -168,6 +181,13 @@ impl Urls<'_> {
             }
             Err(error) => return Err(ApiError::not_run(error, || address.host.to_owned())),
         };
+        if let Some(stream) = stream.filter(|_| outcome.is_streaming) {
+            let started = stream::respond(outcome.payload, stream).await;
+            let (mut response, body) =
+                started.map_or((failed(), None), |(response, body)| (response, Some(body)));
+            response.extensions_mut().insert(FromHandler);
+            return Ok((response, body));
+        }
         let response = match outcome.ending {
             Ending::Success => off_thread_if_large(outcome.payload, event::response).await.ok().flatten(),
             Ending::FunctionError | Ending::PlatformError => None,
@@ -178,7 +198,7 @@ impl Urls<'_> {
             _ = response.headers_mut().try_append(SERVER_TIMING, timing);
         }
         response.extensions_mut().insert(FromHandler);
-        Ok(response)
+        Ok((response, None))
     }
 
     fn peer(&self, connection: &Connection) -> Peer {

@@ -179,6 +179,7 @@ impl World {
             Reply::Done(ticket, outcome) => {
                 _ = self.answer(node, ticket, Wait::Run(worker), CallEvent::Done(outcome))
             }
+            Reply::StreamStarted(_) | Reply::Chunk(_) => unreachable!("no simulated run streams"),
             Reply::Refused(ticket, why) => {
                 _ = self.answer(node, ticket, Wait::Run(worker), CallEvent::Refused(why))
             }

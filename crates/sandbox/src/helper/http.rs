@@ -1,27 +1,36 @@
 //! Just enough blocking HTTP/1.1 for the Runtime API. Init runs once per sandbox and is paid for in memory, so
 //! it has no async runtime.
 
-use std::io::{self, BufRead, Read, Write};
+use std::io::{self, BufRead, Read, Take, Write};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use model::limits;
 
 const HEAD_BYTES: u64 = 64 << 10;
 const MOST_HEADERS: usize = 64;
 
+const ERROR_TYPE: &str = "lambda-runtime-function-error-type";
+const ERROR_BODY: &str = "lambda-runtime-function-error-body";
+
 #[derive(Debug, Default)]
 pub struct Request {
     pub method: String,
     pub path: String,
+    pub content_type: Option<String>,
     /// From a header or, if the runtime failed while it sent the body, from a trailer.
     pub error_type: Option<String>,
+    /// From a trailer.
+    pub error_body: Option<Vec<u8>>,
+    /// `None` if the body is chunked.
+    pub length: Option<u64>,
     /// `None` if it is too large, in which case the rest of it is still unread.
     pub body: Option<Vec<u8>>,
     pub is_last: bool,
 }
 
 impl Request {
-    /// `interim` gets a `100 Continue` if the client waits for one.
-    pub fn read(input: &mut impl BufRead, mut interim: impl Write) -> io::Result<Self> {
+    /// Reads all but the body. `interim` gets a `100 Continue` if the client waits for one.
+    pub fn read_head(input: &mut impl BufRead, mut interim: impl Write) -> io::Result<Self> {
         let head = read_section(input)?;
         let mut headers = [httparse::EMPTY_HEADER; MOST_HEADERS];
         let mut parsed = httparse::Request::new(&mut headers);
@@ -31,51 +40,78 @@ impl Request {
         if says("expect", "100-continue") {
             interim.write_all(b"HTTP/1.1 100 Continue\r\n\r\n")?;
         }
-        let mut request = Self {
+        let length = || header("content-length").map_or(Ok(0), |length| length.parse().map_err(malformed));
+        Ok(Self {
             method: parsed.method.unwrap_or_default().into(),
             path: parsed.path.unwrap_or_default().into(),
+            content_type: header("content-type"),
             error_type: header(ERROR_TYPE),
+            error_body: None,
+            length: if says("transfer-encoding", "chunked") { None } else { Some(length()?) },
             body: Some(Vec::new()),
             is_last: says("connection", "close") || parsed.version == Some(0),
-        };
-        if says("transfer-encoding", "chunked") {
-            request.read_chunks(input)?;
-        } else if let Some(length) = header("content-length") {
-            request.read_body(input, length.parse().map_err(malformed)?)?;
-        }
-        Ok(request)
+        })
     }
 
-    fn read_chunks(&mut self, input: &mut impl BufRead) -> io::Result<()> {
+    pub fn read_body(&mut self, input: &mut impl BufRead) -> io::Result<()> {
+        let mut body = Vec::new();
+        let fits = self.read_parts(input, |part| {
+            let fits = part.limit() <= (limits::RESPONSE_BYTES - body.len()) as u64;
+            Ok(fits && part.read_to_end(&mut body).map(|_| true)?)
+        })?;
+        self.body = fits.then_some(body);
+        self.is_last |= !fits;
+        Ok(())
+    }
+
+    /// Passes the body on as it arrives, and keeps none of it.
+    pub fn stream_body(
+        &mut self,
+        input: &mut impl BufRead,
+        mut send: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let pass_on = |part: &mut Take<&mut _>| {
+            while let bytes @ [_, ..] = part.fill_buf()? {
+                let length = bytes.len();
+                send(bytes)?;
+                part.consume(length);
+            }
+            Ok(true)
+        };
+        self.read_parts(input, pass_on).map(drop)
+    }
+
+    /// Calls `read` for each chunk, or for the whole body. Stops, and returns false, if that does.
+    fn read_parts<R: BufRead>(
+        &mut self,
+        input: &mut R,
+        mut read: impl FnMut(&mut Take<&mut R>) -> io::Result<bool>,
+    ) -> io::Result<bool> {
+        let mut read_part = |input: &mut R, length| {
+            let mut part = input.take(length);
+            match read(&mut part)? {
+                true if part.limit() > 0 => Err(io::ErrorKind::UnexpectedEof.into()),
+                goes_on => io::Result::Ok(goes_on),
+            }
+        };
+        if let Some(length) = self.length {
+            return read_part(input, length);
+        }
         loop {
             match httparse::parse_chunk_size(&read_line(input)?) {
                 Ok(httparse::Status::Complete((_, 0))) => break,
-                Ok(httparse::Status::Complete((_, length))) => self.read_body(input, length)?,
+                Ok(httparse::Status::Complete((_, length))) if read_part(input, length)? => read_line(input)?,
+                Ok(httparse::Status::Complete(_)) => return Ok(false),
                 _ => return Err(malformed("a bad chunk size")),
-            }
-            if self.body.is_none() {
-                return Ok(());
-            }
-            read_line(input)?;
+            };
         }
         let (section, mut trailers) = (read_section(input)?, [httparse::EMPTY_HEADER; MOST_HEADERS]);
         httparse::parse_headers(&section, &mut trailers).map_err(malformed)?;
         self.error_type = find(&trailers, ERROR_TYPE).or(self.error_type.take());
-        Ok(())
-    }
-
-    fn read_body(&mut self, input: &mut impl BufRead, length: u64) -> io::Result<()> {
-        self.body.take_if(|body| length > (limits::RESPONSE_BYTES - body.len()) as u64);
-        let Some(body) = &mut self.body else {
-            self.is_last = true;
-            return Ok(());
-        };
-        let read = input.take(length).read_to_end(body)?;
-        if read as u64 == length { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+        self.error_body = find(&trailers, ERROR_BODY).and_then(|text| BASE64_STANDARD.decode(text).ok());
+        Ok(true)
     }
 }
-
-const ERROR_TYPE: &str = "lambda-runtime-function-error-type";
 
 /// Headers with empty values are left out.
 pub fn respond(
@@ -128,7 +164,9 @@ mod tests {
     use super::*;
 
     fn read(text: &str) -> io::Result<Request> {
-        Request::read(&mut text.as_bytes(), io::sink())
+        let input = &mut text.as_bytes();
+        let mut request = Request::read_head(input, io::sink())?;
+        request.read_body(input).map(|()| request)
     }
 
     #[test]

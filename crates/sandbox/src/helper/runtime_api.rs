@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{mem, thread};
 
 use bytes::Bytes;
-use model::Outcome;
+use model::{Outcome, limits};
 
 use super::http::{self, Request};
 use crate::channel::{self, Event, Kind, Token};
@@ -30,6 +30,7 @@ enum State {
     Running {
         request_id: String,
         token: Token,
+        stream: Stream,
     },
     Answered,
     /// Many runtimes exit once they have reported an error. The worker hears of it only when it is known
@@ -39,6 +40,15 @@ enum State {
         token: Token,
     },
     Finished,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stream {
+    /// The caller takes none, or the response has been streamed to its end.
+    None,
+    Accepted,
+    /// If it breaks off, the run can only end in an error.
+    Open,
 }
 
 enum Refusal {
@@ -74,9 +84,18 @@ impl RuntimeApi {
     /// Serves one connection to its end.
     pub fn serve(&self, mut input: impl BufRead, mut output: impl Write) -> io::Result<()> {
         loop {
-            let mut request = Request::read(&mut input, &mut output)?;
+            let mut request = Request::read_head(&mut input, &mut output)?;
             let path = mem::take(&mut request.path);
             let route: Vec<_> = path.strip_prefix("/2018-06-01/runtime/").unwrap_or("").split('/').collect();
+            match (request.method.as_str(), &route[..]) {
+                ("POST", ["invocation", id, "response"])
+                    if let Some(token) = self.start_stream(id, &request)? =>
+                {
+                    request.stream_body(&mut input, |chunk| self.send_chunk(chunk, token))?;
+                    self.end_stream(token);
+                }
+                _ => request.read_body(&mut input)?,
+            }
             let is_last = request.is_last;
             let handled = match (request.method.as_str(), &route[..]) {
                 ("GET", ["invocation", "next"]) => self.next()?.map(Some),
@@ -108,7 +127,8 @@ impl RuntimeApi {
         *state = State::Waiting;
         drop(state);
         let event = Event::read(&self.channel)?;
-        *self.state() = State::Running { request_id: event.request_id.clone(), token: event.token };
+        let stream = if event.accepts_stream { Stream::Accepted } else { Stream::None };
+        *self.state() = State::Running { request_id: event.request_id.clone(), token: event.token, stream };
         Ok(Ok(event))
     }
 
@@ -123,21 +143,56 @@ impl RuntimeApi {
         http::respond(output, "200 OK", &headers, &event.payload)
     }
 
+    /// Any chunked response is streamed if the caller accepts that. Go's runtime sends no header to ask for it.
+    fn start_stream(&self, id: &str, request: &Request) -> io::Result<Option<Token>> {
+        match &mut *self.state() {
+            State::Running { request_id, token, stream: stream @ Stream::Accepted }
+                if request_id == id && request.length.is_none() =>
+            {
+                *stream = Stream::Open;
+                let content_type = request.content_type.as_deref().unwrap_or_default();
+                self.reply(Kind::ContentType, content_type.as_bytes(), *token).map(|()| Some(*token))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn send_chunk(&self, chunk: &[u8], token: Token) -> io::Result<()> {
+        match &*self.state() {
+            State::Running { token: running, .. } if *running == token => {
+                self.reply(Kind::Chunk, chunk, token)
+            }
+            _ => Err(io::Error::other("the run has ended")),
+        }
+    }
+
+    fn end_stream(&self, token: Token) {
+        if let State::Running { token: running, stream, .. } = &mut *self.state()
+            && *running == token
+        {
+            *stream = Stream::None;
+        }
+    }
+
     fn finish(&self, id: &str, request: Request, is_error: bool) -> io::Result<Result<(), Refusal>> {
         let mut state = self.state();
         let token = match &*state {
-            State::Running { request_id, token } if request_id == id => *token,
+            State::Running { stream: Stream::Open, .. } if !is_error => return Ok(Err(Refusal::WrongState)),
+            State::Running { request_id, token, .. } if request_id == id => *token,
             State::Running { .. } => return Ok(Err(Refusal::WrongRequest)),
             _ => return Ok(Err(Refusal::WrongState)),
         };
         *state = match (&request.body, &request.error_type) {
             (None, _) => {
-                self.reply(Kind::Fatal, &channel::response_too_large().payload, token)?;
+                self.reply(Kind::Fatal, &channel::response_too_large(limits::RESPONSE_BYTES).payload, token)?;
                 *state = State::Finished;
                 return Ok(Err(Refusal::TooLarge));
             }
             _ if is_error => State::Failed { error: error_in(request), token },
-            (Some(_), Some(_)) => State::Failed { error: error_in(Request { body: None, ..request }), token },
+            (Some(_), Some(_)) => State::Failed {
+                error: error_in(Request { body: request.error_body.clone(), ..request }),
+                token,
+            },
             (Some(result), None) => self.reply(Kind::Result, result, token).map(|()| State::Answered)?,
         };
         Ok(Ok(()))

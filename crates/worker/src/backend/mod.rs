@@ -8,6 +8,7 @@ use std::time::Duration;
 use lease::{MemoryReading, StartError, Time};
 use model::{Invocation, Language, Outcome, RequestId, Version};
 pub use real::Real;
+use sandbox::ResponseSink;
 
 #[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
 pub trait Backend: 'static {
@@ -89,6 +90,16 @@ pub trait Sandbox: 'static {
 
     /// Returns by `end`, and never hands over the payload after it.
     async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome;
+
+    /// The same, but the response may go to `sink` in chunks instead of being in the outcome.
+    async fn invoke_streaming(
+        &mut self,
+        invocation: &Invocation,
+        end: Time,
+        _sink: &impl ResponseSink,
+    ) -> Outcome {
+        self.invoke(invocation, end).await
+    }
 
     /// Returns when none of its code can run again, which may be long before it is gone.
     async fn halt(&self) {}

@@ -11,7 +11,7 @@ use lease::{MemoryReading, StartError, Time};
 use model::{
     Invocation, Language, LogContent, NodeConfig, Outcome, RequestId, RunReport, RunStatus, Version,
 };
-use sandbox::{Folders, InstalledRuntime, LogWriter, Machine, TemplateError};
+use sandbox::{Folders, InstalledRuntime, LogWriter, Machine, ResponseSink, TemplateError};
 use store::nats::{CodeStore, LogSink};
 
 use super::{Backend, Monitor, Sandbox, Template};
@@ -258,6 +258,16 @@ impl Sandbox for Process {
     async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
         self.code.parts().for_each(Unpacked::note_run);
         self.sandbox.invoke(invocation, end.into()).await
+    }
+
+    async fn invoke_streaming(
+        &mut self,
+        invocation: &Invocation,
+        end: Time,
+        sink: &impl ResponseSink,
+    ) -> Outcome {
+        self.code.parts().for_each(Unpacked::note_run);
+        self.sandbox.invoke_streaming(invocation, end.into(), sink).await
     }
 
     fn is_usable(&mut self) -> bool {

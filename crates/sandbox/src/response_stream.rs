@@ -1,0 +1,95 @@
+//! Reading a response that the runtime sends in chunks, as the handler writes it.
+
+use bytes::Bytes;
+use model::limits;
+
+use crate::channel::{Garbled, Kind, Reply, Token};
+use crate::sandbox::{Failure, Sandbox};
+
+const READ_BYTES: usize = 16 << 10;
+const MAX_CONTENT_TYPE_BYTES: usize = 256;
+
+/// Where a streamed response goes.
+#[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
+pub trait ResponseSink {
+    /// Called once, before the first write. A response with no bytes is not streamed.
+    fn start(&self, content_type: Bytes);
+
+    /// The sandbox is not read until this returns, which is what slows a handler down to its client's pace.
+    async fn write(&self, bytes: Bytes);
+}
+
+impl Sandbox {
+    /// Passes chunks on until the reply that ends the run, and returns that.
+    pub(crate) async fn read_stream(
+        &mut self,
+        token: Token,
+        sink: &impl ResponseSink,
+    ) -> Result<(Kind, Bytes), Failure> {
+        let mut stream = Stream { sink, content_type: Bytes::new(), sent_bytes: 0 };
+        let mut unread = Vec::with_capacity(READ_BYTES);
+        while !stream.send_chunks(&mut unread, token).await? {
+            self.read_more(&mut unread).await?;
+        }
+        match self.read_reply_after(unread, token).await? {
+            (Kind::Result, rest) if stream.sent_bytes > 0 => {
+                // The run can still time out while the last bytes wait for the client.
+                let was_in_step = std::mem::take(&mut self.in_step);
+                stream.send(rest).await?;
+                self.in_step = was_in_step;
+                Ok((Kind::Result, Bytes::new()))
+            }
+            reply => Ok(reply),
+        }
+    }
+}
+
+struct Stream<'a, S> {
+    sink: &'a S,
+    content_type: Bytes,
+    sent_bytes: usize,
+}
+
+impl<S: ResponseSink> Stream<'_, S> {
+    /// Sends all the whole chunks in `unread` as one, so that tiny chunks cost the rest of the platform little.
+    /// Returns whether another kind of reply follows them.
+    async fn send_chunks(&mut self, unread: &mut Vec<u8>, token: Token) -> Result<bool, Failure> {
+        let mut chunks = Vec::new();
+        let mut rest = &unread[..];
+        let has_ended = loop {
+            let Some(Reply { kind, body, length }) = Reply::parse(rest, token).map_err(Failure::Garbled)?
+            else {
+                break false;
+            };
+            let body = &rest[body];
+            match kind {
+                Kind::Chunk => chunks.extend(body),
+                Kind::ContentType if body.len() <= MAX_CONTENT_TYPE_BYTES => {
+                    self.content_type = Bytes::copy_from_slice(body);
+                }
+                _ => break true,
+            }
+            rest = &rest[length..];
+        };
+        unread.drain(..unread.len() - rest.len());
+        self.send(chunks.into()).await?;
+        // A sandbox that always has more to read must not keep the worker's loop to itself.
+        tokio::task::yield_now().await;
+        Ok(has_ended)
+    }
+
+    async fn send(&mut self, bytes: Bytes) -> Result<(), Failure> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        if self.sent_bytes == 0 {
+            self.sink.start(self.content_type.clone());
+        }
+        self.sent_bytes += bytes.len();
+        if self.sent_bytes > limits::STREAMED_RESPONSE_BYTES {
+            return Err(Failure::Garbled(Garbled::TooLarge(limits::STREAMED_RESPONSE_BYTES)));
+        }
+        self.sink.write(bytes).await;
+        Ok(())
+    }
+}

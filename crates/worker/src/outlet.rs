@@ -1,0 +1,56 @@
+//! The sending end of a streamed response. [`lease::window`] explains the flow control.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use lease::message::{Reply, Ticket};
+use lease::window;
+use sandbox::ResponseSink;
+use tokio::sync::Notify;
+use wire::Sender;
+
+use crate::links::until_room_for_large;
+
+pub struct Outlet {
+    link: Sender<Reply>,
+    ticket: Ticket,
+    /// `None` once nobody is reading. The run then goes on, and its output is discarded.
+    credit: Cell<Option<usize>>,
+    credit_changed: Notify,
+}
+
+impl Outlet {
+    pub fn new(link: Sender<Reply>, ticket: Ticket) -> Self {
+        Self { link, ticket, credit: Some(window::WINDOW_BYTES).into(), credit_changed: Notify::new() }
+    }
+
+    pub fn add_credit(&self, bytes: usize) {
+        self.credit.update(|credit| Some(credit?.saturating_add(bytes)));
+        self.credit_changed.notify_one();
+    }
+
+    pub fn abandon(&self) {
+        self.credit.set(None);
+        self.credit_changed.notify_one();
+    }
+}
+
+impl ResponseSink for Outlet {
+    fn start(&self, content_type: Bytes) {
+        self.link.send_with_cargo(&Reply::StreamStarted(self.ticket), &content_type);
+    }
+
+    async fn write(&self, mut bytes: Bytes) {
+        while !bytes.is_empty() {
+            let chunk = bytes.split_to(bytes.len().min(window::MAX_CHUNK_BYTES));
+            let cost = window::cost(chunk.len());
+            while self.credit.get().is_some_and(|credit| credit < cost) {
+                self.credit_changed.notified().await;
+            }
+            until_room_for_large(&self.link, chunk.len()).await;
+            let Some(credit) = self.credit.get() else { return };
+            self.credit.set(Some(credit - cost));
+            self.link.send_with_cargo(&Reply::Chunk(self.ticket), &chunk);
+        }
+    }
+}

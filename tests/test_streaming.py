@@ -1,0 +1,265 @@
+"""Streamed responses, through InvokeWithResponseStream and function URLs. A run that fails never looks complete."""
+
+import base64
+import functools
+import hashlib
+import json
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from signal import SIGKILL, SIGSTOP
+from urllib.parse import urlencode, urlsplit
+
+import pytest
+import urllib3
+from harness import SAMPLE, Hold, browse, eventually, refused, require, run, zip_of
+from harness.code import SAMPLES, go_program
+
+NODE, GO = "nodejs20.x", "provided.al2023"
+BOTH = pytest.mark.parametrize("runtime", [NODE, GO])
+MB = 1 << 20
+
+
+@functools.cache
+def code(runtime):
+    if runtime == GO:
+        return zip_of({"bootstrap": go_program("streaming")})
+    return zip_of({"index.mjs": (SAMPLES / "node_streaming/index.mjs").read_bytes()})
+
+
+def deploy(tenant, runtime=NODE, **settings):
+    """Returns its streaming URL."""
+    tenant.deploy(runtime=runtime, code=code(runtime), MemorySize=512, **settings)
+    config = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM")
+    return config["FunctionUrl"]
+
+
+class Stream:
+    """A call of InvokeWithResponseStream, which is read only on demand."""
+
+    def __init__(self, tenant, event=None, **options):
+        self.response = tenant.client.invoke_with_response_stream(
+            **SAMPLE, Payload=json.dumps(event or {}), **options
+        )
+        self.events = iter(self.response["EventStream"])
+
+    def chunk(self):
+        return next(self.events)["PayloadChunk"]["Payload"]
+
+    def rest(self):
+        """The remaining bytes, and the event that says how the run ended."""
+        *chunks, last = self.events
+        return b"".join(chunk["PayloadChunk"]["Payload"] for chunk in chunks), last["InvokeComplete"]
+
+
+def open_url(url, query):
+    return browse("GET", f"{url}?{urlencode(query)}", preload_content=False)
+
+
+def is_body_of(body, megabytes):
+    """Compares hashes, which pytest can print."""
+    expected = b"first" + b"".join(bytes([count]) * MB for count in range(megabytes)) + b"last"
+    return hashlib.sha256(body).digest() == hashlib.sha256(expected).digest()
+
+
+@BOTH
+def test_a_chunk_arrives_while_the_handler_is_still_running(tenant, runtime):
+    url = deploy(tenant, runtime)
+    with Hold() as hold:
+        stream, page = Stream(tenant, hold.event, LogType="Tail"), open_url(url, hold.event)
+        assert (stream.chunk(), page.read(5)) == (b"first", b"first")
+        eventually(lambda: hold.runs == 2)
+
+    rest, ending = stream.rest()
+    assert (rest, list(ending), stream.response["ExecutedVersion"]) == (b"last", ["LogResult"], "$LATEST")
+    assert b"REPORT" in base64.b64decode(ending["LogResult"])
+    assert (page.status, page.read()) == (201, b"last")
+    assert (page.headers["Content-Type"], page.headers["Set-Cookie"]) == ("text/event-stream", "a=1")
+
+
+@BOTH
+def test_a_stream_may_be_far_larger_than_a_result_but_has_a_limit(tenant, runtime):
+    url = deploy(tenant, runtime, Timeout=120)
+
+    assert is_body_of(Stream(tenant, {"megabytes": "8"}).rest()[0], 8)
+    assert is_body_of(open_url(url, {"megabytes": 30}).read(), 30)
+    assert Stream(tenant, {"megabytes": "201"}).rest()[1]["ErrorCode"] == "Function.ResponseSizeTooLarge"
+
+
+@BOTH
+def test_a_streaming_handler_also_serves_callers_that_take_no_stream(tenant, client, runtime):
+    url = deploy(tenant, runtime)
+
+    assert client.invoke(**SAMPLE)["Payload"].read() == b"firstlast"
+    assert "sold out" in tenant.invoke(event={"fail": "throw"}).error["errorMessage"]
+    assert tenant.invoke(event={"megabytes": "7"}).error["errorType"] == "Function.ResponseSizeTooLarge"
+    client.update_function_url_config(**SAMPLE, InvokeMode="BUFFERED")
+    eventually(lambda: browse("GET", url).headers.get("Content-Length") == "9")
+    assert browse("GET", url).status == 201
+
+
+def test_an_ordinary_handler_serves_streaming_callers(tenant, client):
+    tenant.deploy()
+    config = client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM")
+
+    body, ending = Stream(tenant, {"pad": 3 * MB}).rest()
+    assert (len(json.loads(body)["pad"]), ending) == (3 * MB, {})
+    body, ending = Stream(tenant, {"throw": "sold out"}).rest()
+    assert (body, ending["ErrorCode"]) == (b"", "ValueError") and "sold out" in ending["ErrorDetails"]
+    assert browse("GET", config["FunctionUrl"]).json()["name"] == "sample"
+    with refused(404, "ResourceNotFoundException"):
+        Stream(tenant, Qualifier="missing")
+    with refused(400, "ValidationException"):
+        Stream(tenant, InvocationType="Event")
+
+
+@pytest.mark.parametrize(
+    ("runtime", "failure", "error"),
+    [
+        (NODE, "throw", "RangeError"),
+        (NODE, "late", "RangeError"),
+        (NODE, "exit", "Runtime.ExitError"),
+        (NODE, "hang", "Sandbox.Timedout"),
+        (GO, "throw", "errorString"),
+        (GO, "exit", "Runtime.ExitError"),
+    ],
+)
+def test_a_run_that_fails_in_mid_stream_never_looks_complete(tenant, runtime, failure, error):
+    require("curl")
+    url = deploy(tenant, runtime, Timeout=3 if failure == "hang" else 30)
+    # The megabyte shows that the stream had started.
+    wanted = {"megabytes": "1", "fail": failure}
+
+    def curl(protocol):
+        eventually(lambda: browse("GET", url).status == 201)
+        command = ["curl", "-s", "--noproxy", "*", protocol, "-o", "/dev/null", "-w", "%{http_code}"]
+        done = run(*command, f"{url}?{urlencode(wanted)}", check=False)
+        return done.stdout, done.returncode
+
+    eventually(lambda: browse("GET", url).status == 201)
+    body, ending = Stream(tenant, wanted).rest()
+    assert body.startswith(b"first") and ending["ErrorCode"] == error
+    partial_file, stream_error = 18, 92
+    assert curl("--http1.1") == ("201", partial_file)
+    assert curl("--http2-prior-knowledge") == ("201", stream_error)
+    assert curl("--http1.0") == ("502", 0), "it could not tell a broken stream from a whole one"
+
+
+def test_a_run_that_fails_before_it_writes_is_an_ordinary_error(tenant):
+    url = deploy(tenant)
+
+    assert open_url(url, {"fail": "early"}).status == 502
+    assert Stream(tenant, {"fail": "early"}).rest()[1]["ErrorCode"] == "RangeError"
+
+
+@pytest.mark.parametrize("fault", [SIGKILL, SIGSTOP], ids=["killed", "frozen"])
+@pytest.mark.parametrize("retries", ["true", "false"])
+def test_a_stream_whose_worker_is_lost_ends_in_an_error_and_is_not_run_again(own_cluster, fault, retries):
+    cluster = own_cluster("--partitions", 1, "--workers", 2)
+    tenant = cluster.new_tenant()
+    deploy(tenant, Timeout=15, Tags={"lanternfish:retry-on-host-loss": retries})
+    with Hold() as hold:
+        stream = Stream(tenant, hold.event)
+        assert stream.chunk() == b"first"
+        (host,) = eventually(lambda: [host for host in cluster.status()["hosts"] if host["running"]])
+
+        cluster.signal(cluster.node(host["worker"]), fault)
+
+        body, ending = stream.rest()
+    assert body == b"" and ending["ErrorCode"] in ("Lanternfish.OutcomeUnknown", "Sandbox.Timedout")
+    assert not cluster.metric("frontend", "lanternfish_second_runs_total")
+
+
+def test_a_run_that_has_sent_nothing_is_run_again_if_its_function_asks(own_cluster):
+    cluster = own_cluster("--partitions", 1, "--workers", 2)
+    tenant = cluster.new_tenant()
+    source = (SAMPLES / "node_streaming/index.mjs").read_text().replace('stream.write("first");', "")
+    tenant.deploy(
+        runtime=NODE, code=zip_of({"index.mjs": source}), Tags={"lanternfish:retry-on-host-loss": "true"}
+    )
+    with ThreadPoolExecutor(1) as pool, Hold() as hold:
+        answer = pool.submit(lambda: Stream(tenant, hold.event).rest())
+        eventually(lambda: hold.runs == 1)
+        (host,) = eventually(lambda: [host for host in cluster.status()["hosts"] if host["running"]])
+
+        cluster.signal(cluster.node(host["worker"]), SIGKILL)
+
+        eventually(lambda: cluster.metric("frontend", "lanternfish_second_runs_total"))
+        eventually(lambda: hold.release() or answer.done())
+    assert answer.result() == (b"last", {})
+
+
+def test_a_project_can_ask_for_a_streaming_url(tenant, tmp_path):
+    folder = tmp_path / "shop"
+    folder.mkdir()
+    tenant.cli("init", "node", cwd=folder)
+    (folder / "index.mjs").write_bytes((SAMPLES / "node_streaming/index.mjs").read_bytes())
+    project = folder / "lanternfish.toml"
+    project.write_text(
+        project.read_text().replace("# url =", "url =").replace("# streaming =", "streaming =")
+    )
+
+    page = browse("GET", json.loads(tenant.cli("deploy", "--json", cwd=folder).stdout)["url"])
+
+    assert (page.data, page.headers["Transfer-Encoding"]) == (b"firstlast", "chunked")
+
+
+def test_a_run_goes_on_when_its_client_leaves(tenant):
+    page = open_url(deploy(tenant), {"megabytes": 100})
+    assert page.read(5) == b"first"
+
+    page.close()
+
+    eventually(lambda: "finished" in tenant.cli("logs", "sample").stdout)
+
+
+def stall(url, query):
+    """Starts a response, and reads no more than its status."""
+    address = urlsplit(url)
+    connection = socket.socket()
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    connection.settimeout(120)
+    connection.connect(("127.0.0.1", address.port))
+    connection.sendall(f"GET /?{urlencode(query)} HTTP/1.1\r\nHost: {address.netloc}\r\n\r\n".encode())
+    return connection, int(connection.recv(12, socket.MSG_WAITALL).split()[1])
+
+
+def test_slow_readers_hold_bounded_memory_and_harm_no_neighbour(own_cluster):
+    flags = ["--set=frontend_threads=1", "--set=frontend_thread_memory_mb=4"]
+    cluster = own_cluster("--frontends", 1, "--workers", 1, "--partitions", 1, *flags)
+    slow, neighbour = cluster.new_tenant(), cluster.new_tenant()
+    url, neighbours_url = deploy(slow, Timeout=120), deploy(neighbour)
+
+    def memory():
+        statuses = (
+            Path(f"/proc/{node['pid']}/status")
+            for role in ("frontend", "worker")
+            for node in cluster.nodes(role)
+        )
+        return sum(int(status.read_text().split("RssAnon:")[1].split()[0]) << 10 for status in statuses)
+
+    assert is_body_of(open_url(url, {"megabytes": 20}).read(), 20)
+    before, stalled, status = memory(), [], 201
+    while status == 201:
+        assert len(stalled) < 30, "streams are not held to the tenant's share of memory"
+        connection, status = stall(url, {"megabytes": 190})
+        stalled.append(connection)
+    assert status == 429 and len(stalled) > 10
+
+    assert is_body_of(open_url(neighbours_url, {"megabytes": 190}).read(), 190)
+    assert memory() - before < 64 * MB
+
+    for connection in stalled:
+        connection.close()
+    eventually(lambda: browse("GET", url).status == 201)
+
+
+def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(tenant):
+    url = deploy(tenant, Timeout=3)
+    eventually(lambda: browse("GET", url).status == 201)
+    page = open_url(url, {"megabytes": 100})
+
+    eventually(lambda: "timed out" in tenant.cli("logs", "sample").stdout)
+
+    with pytest.raises(urllib3.exceptions.ProtocolError):
+        page.read()
