@@ -9,6 +9,7 @@
 #include <stdarg.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #if __has_include(<sys/rseq.h>)
@@ -18,6 +19,9 @@
 #include "internal.h"
 
 #define MAX_DESCRIPTORS 8
+#ifndef MADV_POPULATE_WRITE
+#define MADV_POPULATE_WRITE 23
+#endif
 
 struct message {
   char text[128];
@@ -117,6 +121,16 @@ void register_restartable_sequences(void) {
 #endif
 }
 
+// Copies the pages that earlier clones wrote in their first invoke. Init sends their addresses, and then hangs up.
+static void prefetch_pages(int init) {
+  struct iovec ranges[64];
+  for (ssize_t length; (length = recv(init, ranges, sizeof ranges, MSG_WAITALL)) > 0;) {
+    // This fails for memory that an earlier clone mapped only during its invoke, which does no harm.
+    for (size_t index = 0; index < length / sizeof *ranges; index++)
+      madvise(ranges[index].iov_base, ranges[index].iov_len, MADV_POPULATE_WRITE);
+  }
+}
+
 // Returns the name of the clone's log stream.
 static const char *enter_sandbox(int init) {
   static struct message message;
@@ -135,6 +149,7 @@ static const char *enter_sandbox(int init) {
 
   MUST(write(init, "!", 1) == 1);
   receive(init, &message);
+  prefetch_pages(init);
   close(init);
   MUST(dup3(message.fds[0], CHANNEL_FD, O_CLOEXEC) == CHANNEL_FD);
   close(message.fds[0]);

@@ -20,7 +20,7 @@ use crate::machine::{Init, StartError};
 use crate::output::Log;
 use crate::peak_memory::PeakMemory;
 use crate::socket::Socket;
-use crate::template::{Membership, TemplateError};
+use crate::template::{Membership, Recorder, TemplateError};
 use crate::warden::Ward;
 use crate::{LogWriter, Monitor, ResponseSink};
 
@@ -38,6 +38,8 @@ pub struct Sandbox {
     init: Arc<Init>,
     /// Only a clone has one.
     membership: Option<Membership>,
+    /// Only a `SnapStart` clone has one, until its first invoke.
+    recorder: Option<Recorder>,
     /// How long it took to start, until its first invoke has reported that.
     startup: Option<Startup>,
     peak_memory: PeakMemory,
@@ -95,6 +97,9 @@ impl Sandbox {
         };
         self.in_step = false;
         self.ward.wake();
+        if let Some(recorder) = self.recorder.take() {
+            recorder.first_invoke_began();
+        }
         self.log.writer().begin_run(id, invocation.wants_log_tail);
 
         let token = Token::random();
@@ -160,6 +165,7 @@ impl Sandbox {
         Ok(Self {
             init,
             membership: None,
+            recorder: None,
             startup: None,
             peak_memory: PeakMemory::new(ward.cgroup()),
             channel: Socket::new(channel)?,
@@ -174,6 +180,10 @@ impl Sandbox {
 
     pub(crate) fn set_membership(&mut self, membership: Membership) {
         self.membership = Some(membership);
+    }
+
+    pub(crate) fn set_recorder(&mut self, recorder: Recorder) {
+        self.recorder = Some(recorder);
     }
 
     pub(crate) fn set_restore_duration(&mut self, duration: Duration) {

@@ -99,9 +99,10 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     message::send_bytes(channel, &[0], &[])?;
 
     // The worker answers once it has checked the cgroups. Until the clone has the channel, it can't forge a receipt.
-    let (log_stream, []) = message::receive::<String, 0>(channel)?;
+    let ((log_stream, pages_to_prefetch), []) = message::receive::<(String, Vec<u8>), 0>(channel)?;
     // If the clone has ended, its exit status is reported like any other.
     let _ = message::send_bytes(&clone, log_stream.as_bytes(), &[channel.as_fd(), output]);
+    let _ = message::send_bytes(&clone, &pages_to_prefetch, &[]);
     Ok(Running { runtime, children, network, calls: Calls::Forwarded(calls), api: None })
 }
 

@@ -73,6 +73,7 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         MADV_FREE,
         MADV_DONTFORK,
         MADV_DOFORK,
+        MADV_POPULATE_WRITE,
         MADV_HUGEPAGE,
         MADV_NOHUGEPAGE,
         MADV_DONTDUMP,

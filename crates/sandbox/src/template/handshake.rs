@@ -47,6 +47,8 @@ impl Destination {
 pub(super) struct Checked {
     pub init: Arc<Init>,
     pub membership: Membership,
+    /// The runtime's process.
+    pub pidfd: OwnedFd,
     pub channel: UnixStream,
     pub output: BlockingStream,
     pub cgroup: Arc<OwnedCgroup>,
@@ -77,20 +79,24 @@ pub(super) async fn make_clone(
         lent.context("the clone's init has ended")?;
         check(&channel, &init, &cgroup, &loan).await
     };
-    if let Err(error) = checked.await {
-        tokio::spawn(clean_up(family.clone(), cgroup, loan));
-        return Err(error);
-    }
+    let pidfd = match checked.await {
+        Ok(pidfd) => pidfd,
+        Err(error) => {
+            tokio::spawn(clean_up(family.clone(), cgroup, loan));
+            return Err(error);
+        }
+    };
     inlet::refuse_descriptors(&channel);
-    Ok(Checked { init, membership, channel, output, cgroup })
+    Ok(Checked { init, membership, pidfd, channel, output, cgroup })
 }
 
+/// Returns the clone's pidfd.
 async fn check(
     channel: &UnixStream,
     init: &Init,
     cgroup: &Arc<OwnedCgroup>,
     loan: &Loan,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<OwnedFd> {
     let clone = receipt(channel).await?.context("the clone's init did not name the clone")?;
     timeout(LOAN_TIMEOUT, receipt(channel)).await.context("waiting for a clone to enter its sandbox")??;
     if timeout(RETURN_TIMEOUT, until_returned(loan)).await.is_err() && !loan.is_returned() {
@@ -106,7 +112,7 @@ async fn check(
         tokio::task::spawn_blocking(is_alone).await??,
         "{FAILED_CHECK}it is not alone in its own cgroups"
     );
-    Ok(())
+    Ok(clone)
 }
 
 /// After a failure, the siblings are spared if killing the clone and the template brings back all that was lent.

@@ -10,6 +10,7 @@
 
 mod family;
 mod handshake;
+mod working_set;
 
 use std::cell::{Cell, RefCell};
 use std::os::fd::OwnedFd;
@@ -22,6 +23,8 @@ pub(crate) use family::{Cgroups, FamilyMember, Membership};
 use handshake::Destination;
 use model::Version;
 use tokio::sync::Semaphore;
+pub(crate) use working_set::Recorder;
+use working_set::WorkingSet;
 
 use crate::compile_cache::CompileCache;
 use crate::helper::FAILED_CHECK;
@@ -44,6 +47,7 @@ struct Inner {
     family: Arc<Family>,
     /// For clones that import the handler themselves.
     compile_cache: Option<CompileCache>,
+    working_set: Arc<WorkingSet>,
     /// The clone spawner's socket. It never blocks.
     spawner: OwnedFd,
     handshakes: Arc<Semaphore>,
@@ -90,6 +94,7 @@ impl Machine {
             process: process.into(),
             family,
             compile_cache: self.compile_cache(version).filter(|_| !version.snap_start),
+            working_set: WorkingSet::new(version.memory_mb),
             spawner,
             handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES).into(),
             has_failed: false.into(),
@@ -104,6 +109,24 @@ impl Template {
     /// is asked to fork, because from then on the tenant's code decides how long the start takes.
     pub async fn start_clone(
         &self,
+        log: LogWriter,
+        on_init: impl FnOnce(Monitor),
+    ) -> Result<Sandbox, StartError> {
+        self.start_with(Vec::new(), log, on_init).await
+    }
+
+    /// Starts a clone that no invoke is waiting for. It takes longer, and its first invoke is faster by as much.
+    pub async fn prewarm_clone(
+        &self,
+        log: LogWriter,
+        on_init: impl FnOnce(Monitor),
+    ) -> Result<Sandbox, StartError> {
+        self.start_with(self.0.working_set.to_bytes(), log, on_init).await
+    }
+
+    async fn start_with(
+        &self,
+        pages_to_prefetch: Vec<u8>,
         log: LogWriter,
         on_init: impl FnOnce(Monitor),
     ) -> Result<Sandbox, StartError> {
@@ -131,13 +154,15 @@ impl Template {
         let clone = handshake.await.context("the worker is stopping")??;
 
         let version = &self.0.version;
-        message::send(&clone.channel, &log.stream().to_string(), &[]).context("the clone has ended")?;
+        message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch), &[])
+            .context("the clone has ended")?;
         let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward)?;
         sandbox.set_membership(clone.membership);
         sandbox.await_init(self.0.compile_cache.clone()).await.map_err(StartError::Init)?;
         if version.snap_start {
             sandbox.set_restore_duration(crate::now() - began);
+            sandbox.set_recorder(self.0.working_set.recorder(clone.pidfd));
         }
         Ok(sandbox)
     }

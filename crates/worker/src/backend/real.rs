@@ -113,7 +113,12 @@ impl Backend for Real {
         on_init: impl FnOnce(Self::Monitor),
     ) -> Result<Process, StartError> {
         if let Some(TemplateProcess { template, .. }) = template {
-            return match template.start_clone(self.log_for(version, cause), on_init).await {
+            let log = self.log_for(version, cause);
+            let started = match cause {
+                Some(_) => template.start_clone(log, on_init).await,
+                None => template.prewarm_clone(log, on_init).await,
+            };
+            return match started {
                 Ok(sandbox) => Ok(Process { sandbox, code }),
                 Err(sandbox::StartError::Platform(error)) if !template.is_usable() => {
                     tracing::info!("a template can make no more clones: {error:#}");
