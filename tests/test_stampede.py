@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import SAMPLE, at_once, eventually, refused, zip_of
 
@@ -39,6 +40,28 @@ def test_a_burst_shares_one_zip_and_gets_sandboxes_ahead_which_then_age_out(own_
     assert fetched_from_the_store < len(code) * len(cluster.nodes("worker"))
     assert cluster.metric("worker", "lanternfish_sandboxes_started_ahead_total") > 0
     eventually(lambda: resident(cluster) == 0)
+
+
+def test_an_alias_with_traffic_moves_only_after_its_next_version_has_sandboxes(own_cluster):
+    cluster = own_cluster("--partitions", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=stamped("old"), Publish=True, Timeout=60)
+    tenant.client.create_alias(**SAMPLE, Name="live", FunctionVersion="1")
+    tenant.client.update_function_code(**SAMPLE, ZipFile=stamped("new"), Publish=True)
+
+    def hosts(field):
+        return sum(host[field] for host in cluster.status()["hosts"])
+
+    with ThreadPoolExecutor(3) as pool:
+        buyers = [pool.submit(tenant.invoke, "sample:live", event={"sleep_s": 10}) for _ in range(3)]
+        eventually(lambda: hosts("running") == 3)
+        before = hosts("resident")
+
+        tenant.client.update_alias(**SAMPLE, Name="live", FunctionVersion="2")
+
+        assert hosts("resident") >= before + 3
+        assert tenant.invoke("sample:live").result["says"] == "new"
+        assert {buyer.result().result["says"] for buyer in buyers} == {"old"}
 
 
 def test_bytecode_never_passes_from_one_version_to_the_next(tenant):

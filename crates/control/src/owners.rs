@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use lease::message::{Answer, PartitionStatus, Query, TemplateState, Ticket};
+use lease::message::{AliasMove, Answer, PartitionStatus, Query, TemplateState, Ticket};
 use model::{Figures, PartitionId, PlacementId, Revision, Role, TenantId, Topology, VersionId};
 use tokio::sync::broadcast;
 use tokio::time::timeout;
@@ -23,6 +23,7 @@ pub struct Owners {
     statuses: broadcast::Sender<(PlacementId, Vec<PartitionStatus>)>,
     counts: broadcast::Sender<(VersionId, u32)>,
     templates: broadcast::Sender<(VersionId, TemplateState)>,
+    prewarming: broadcast::Sender<(VersionId, bool)>,
     figures: broadcast::Sender<(Ticket, Arc<Figures>)>,
     applied: broadcast::Sender<(PartitionId, TenantId, Revision)>,
 }
@@ -34,6 +35,7 @@ impl Owners {
             statuses: broadcast::Sender::new(256),
             counts: broadcast::Sender::new(4096),
             templates: broadcast::Sender::new(4096),
+            prewarming: broadcast::Sender::new(4096),
             figures: broadcast::Sender::new(4096),
             applied: broadcast::Sender::new(4096),
         };
@@ -82,6 +84,12 @@ impl Owners {
     /// The best state of any of a version's templates, unless no owner answers in time.
     pub async fn template(&self, partition: PartitionId, version: VersionId) -> Option<TemplateState> {
         self.ask_about(version, Query::Template { partition, version }, &self.templates).await
+    }
+
+    /// Starts some of the sandboxes that an alias's next version needs. Returns whether to ask again.
+    pub async fn prewarm(&self, partition: PartitionId, alias_move: AliasMove) -> bool {
+        let query = Query::Prewarm { partition, alias_move };
+        self.ask_about(alias_move.to, query, &self.prewarming).await.unwrap_or(false)
     }
 
     async fn ask_about<T: Clone>(
@@ -151,6 +159,7 @@ impl Owners {
                     }
                     Ok(Answer::Initialized { version, sandboxes }) => _ = self.counts.send((version, sandboxes)),
                     Ok(Answer::Template { version, state }) => _ = self.templates.send((version, state)),
+                    Ok(Answer::Prewarm { version, is_under_way }) => _ = self.prewarming.send((version, is_under_way)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::Figures(ticket, figures)) => _ = self.figures.send((ticket, figures)),
                     Err(_closed) => return,

@@ -407,6 +407,11 @@ pub enum Query {
         partition: PartitionId,
         version: VersionId,
     },
+    /// Start some of the sandboxes that this move will need. Only the partition's owner answers.
+    Prewarm {
+        partition: PartitionId,
+        alias_move: AliasMove,
+    },
     Status,
     /// Watch this tenant, and tell its figures from this Unix second on.
     Figures {
@@ -419,6 +424,18 @@ pub enum Query {
         partition: PartitionId,
         node: PlacementId,
     },
+}
+
+/// A change to an alias that is about to be committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AliasMove {
+    pub tenant: TenantId,
+    pub function: FunctionId,
+    /// The alias's present version, and its canary.
+    pub from: [Option<VersionId>; 2],
+    pub to: VersionId,
+    /// The share of their traffic that `to` will get.
+    pub parts_per_million: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -436,6 +453,10 @@ pub enum Answer {
     Template {
         version: VersionId,
         state: TemplateState,
+    },
+    Prewarm {
+        version: VersionId,
+        is_under_way: bool,
     },
     /// One for each partition that this node believes it owns.
     Status(Vec<PartitionStatus>),

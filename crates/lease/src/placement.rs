@@ -221,6 +221,18 @@ impl Placement {
         self.serving_owner(partition, now).map(|owner| owner.template_state(version))
     }
 
+    /// Returns whether sandboxes for the move are still being started, if this node grants the partition's leases.
+    pub fn prewarm_for(
+        &mut self,
+        partition: PartitionId,
+        alias_move: AliasMove,
+        now: Time,
+        out: &mut Vec<Effect>,
+    ) -> Option<bool> {
+        let (owner, mut turn) = self.owner(partition, now, out).filter(|(owner, _)| owner.is_serving(now))?;
+        Some(owner.prewarm_for(alias_move, &mut turn))
+    }
+
     /// How many leases each of a tenant's busy functions holds, if this node grants them.
     pub fn running(&self, tenant: TenantId, now: Time) -> Option<Vec<(String, u32)>> {
         self.owners().filter(|owner| owner.is_serving(now)).find_map(|owner| owner.running(tenant))

@@ -50,6 +50,10 @@ pub const PREWARM_LEAD: Duration = ms(500);
 pub const MIN_RAMP: u32 = 3;
 /// A ramp is forgotten when its concurrency has reached no new peak for this long.
 pub const RAMP_TIMEOUT: Duration = ms(5000);
+/// Before an alias moves, its next version gets as many sandboxes as the present one has used in this long.
+pub const RECENT_TRAFFIC: Duration = ms(1000);
+/// For that, and for provisioned concurrency, a version has at most this many starts under way for each host.
+pub const MAX_STARTS_PER_HOST: u32 = 2;
 /// After a version's start fails, the owner orders no sandbox or template for it for this long.
 pub const START_BACKOFF: Duration = ms(2000);
 /// How often the owner orders missing provisioned sandboxes, and looks again for a seat after finding none.

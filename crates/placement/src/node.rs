@@ -76,9 +76,9 @@ impl Node {
         Ok(Rc::new(Self { placement, effects, links, watches, etcd }))
     }
 
-    pub fn step(self: &Rc<Self>, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>)) {
+    pub fn step<T>(self: &Rc<Self>, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>) -> T) -> T {
         let mut effects = self.effects.borrow_mut();
-        step(&mut self.placement.borrow_mut(), now(), &mut effects);
+        let result = step(&mut self.placement.borrow_mut(), now(), &mut effects);
         let links = self.links.borrow();
         for effect in effects.drain(..) {
             match effect {
@@ -98,6 +98,7 @@ impl Node {
                 }
             }
         }
+        result
     }
 
     pub fn tick(self: &Rc<Self>) {

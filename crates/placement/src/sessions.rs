@@ -107,6 +107,13 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                     sender.send(&Answer::Template { version, state });
                 }
             }
+            Query::Prewarm { partition, alias_move } => {
+                let answer =
+                    node.step(|placement, now, out| placement.prewarm_for(partition, alias_move, now, out));
+                if let Some(is_under_way) = answer {
+                    sender.send(&Answer::Prewarm { version: alias_move.to, is_under_way });
+                }
+            }
             Query::Status => sender.send(&Answer::Status(node.status())),
             Query::Figures { ticket, tenant, since } => {
                 if let Some(figures) = node.watches.borrow_mut().figures(tenant, since) {

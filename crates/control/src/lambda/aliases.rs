@@ -9,6 +9,7 @@ use model::{Alias, Canary, Function, Qualifier, VersionNumber};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::alias_prewarm::prewarm;
 use super::named::Named;
 use super::{Created, Reply, check_revision_id, created, new_revision_id};
 use crate::Routes;
@@ -77,7 +78,7 @@ async fn update(
     Path(InPath { alias: name }): Path<InPath>,
     Body(request): Body<Request>,
 ) -> Reply {
-    let edit = |function: &mut Function| {
+    let updated = |function: &Function| -> Result<Alias> {
         let old = find(&named, function, &name)?;
         check_revision_id(&request.revision_id, &old.revision_id)?;
         let mut alias = request.apply(&named, function, old.clone())?;
@@ -85,6 +86,15 @@ async fn update(
             alias.history.push(old.version);
             alias.history.drain(..alias.history.len().saturating_sub(MOST_HISTORY));
         }
+        Ok(alias)
+    };
+    let account = named.caller.account().await?;
+    let function = named.found_in(&account)?;
+    let old = find(&named, &function, &name)?;
+    prewarm(&named.caller.control.owners, &account, &function, old, &updated(&function)?).await;
+
+    let edit = |function: &mut Function| {
+        let alias = updated(function)?;
         function.aliases.insert(name.clone(), alias);
         Ok(Json(describe(&named, &name, &function.aliases[&name])))
     };

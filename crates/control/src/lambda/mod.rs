@@ -1,6 +1,7 @@
 //! Lambda's management calls. Each module has the routes of one kind of resource.
 
 mod account;
+mod alias_prewarm;
 mod aliases;
 mod configuration;
 mod event_policies;

@@ -48,7 +48,7 @@ impl Named {
         self.found_in(&*super::state::refresh(&self.caller, &account, choose(&function)?).await?)
     }
 
-    fn found_in(&self, account: &Account) -> Result<Arc<Function>> {
+    pub fn found_in(&self, account: &Account) -> Result<Arc<Function>> {
         account.functions.get(&self.name).cloned().ok_or_else(|| self.not_found())
     }
 

@@ -5,10 +5,11 @@
 //! - an invoke: `grant`, by the limits in `accounts`, with a `choice` from `seats`; `recount` before a 429; `sweep` afterwards;
 //! - hosts: `member`, `hearing`, `host_clock`, `suspicion`;
 //! - a takeover: `authority`, `inheritance`, `recording`, `backlog`;
-//! - starts ahead of demand: `prewarm`, `provisioning`, `templates`;
+//! - starts ahead of demand: `prewarm`, `alias_move`, `provisioning`, `templates`;
 //! - the rest: `moving`, `status`.
 
 mod accounts;
+mod alias_move;
 mod authority;
 mod backlog;
 mod choice;

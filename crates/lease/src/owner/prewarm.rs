@@ -90,7 +90,9 @@ impl Owner {
         let stock = self.seats.stock(version);
         let Some(spares) = self.prewarmer.spares_at(version, stock.running, cold, turn.now) else { return };
         let Ok(startable) = self.resolve(acquire).map(|wish| wish.startable()) else { return };
-        self.scale_out_templates(&startable, stock.running, turn);
+        if stock.running.is_multiple_of(RUNS_PER_TEMPLATE) {
+            self.scale_out_templates(&startable, stock.running, turn);
+        }
         let lacking = (stock.running + spares).min(startable.limit).saturating_sub(stock.total());
         self.prewarm(&startable, lacking.min(MAX_PREWARMS_PER_PEAK), Purpose::Ramp, turn);
     }

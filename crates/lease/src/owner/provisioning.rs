@@ -15,10 +15,8 @@ use crate::Time;
 use crate::message::Order;
 use crate::placement::Turn;
 use crate::table::Table;
-use crate::tuning::{MAX_PROVISIONED_PERCENT, PROVISION_INTERVAL};
+use crate::tuning::{MAX_PROVISIONED_PERCENT, MAX_STARTS_PER_HOST, PROVISION_INTERVAL};
 
-/// Provisioning is in no hurry, so a version has at most this many starts under way for each host.
-const STARTS_PER_HOST: u32 = 2;
 /// Provisioned sandboxes on a host that has been silent this long are replaced.
 const STRANDED_AFTER: Duration = Duration::from_secs(1);
 
@@ -45,7 +43,7 @@ impl Owner {
             caps: caps(&self.accounts.provisions, seats),
             last_round: turn.now,
         };
-        let at_once = STARTS_PER_HOST * self.ring.len() as u32;
+        let at_once = MAX_STARTS_PER_HOST * self.ring.len() as u32;
         let lacking = |(&version, provision): (_, &Provision)| {
             let lacking = self.to_keep(provision).saturating_sub(self.usable(version));
             let count = lacking.min(at_once.saturating_sub(self.seats.stock(version).starting));

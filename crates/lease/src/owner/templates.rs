@@ -19,6 +19,8 @@ use crate::tuning::*;
 
 /// How many versions are checked in one tick, so that no tick takes long.
 const VERSIONS_PER_TICK: usize = 16;
+/// Each order takes a search of all hosts, so a rising version gets no more than this many in one step.
+const MAX_ORDERED_AT_ONCE: usize = 8;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Templates {
@@ -106,12 +108,17 @@ impl Owner {
         }
     }
 
-    /// Called at each new peak of a version's concurrency.
-    pub(super) fn scale_out_templates(&mut self, startable: &Startable, running: u32, turn: &mut Turn) {
-        let wanted = TEMPLATE_COPIES + (running / RUNS_PER_TEMPLATE) as usize;
-        if startable.version.snap_start && running.is_multiple_of(RUNS_PER_TEMPLATE) {
-            self.order_templates(startable, wanted, |_| true, turn);
+    /// Orders some of the templates that a version needs for this many concurrent runs.
+    pub(super) fn scale_out_templates(&mut self, startable: &Startable, runs: u32, turn: &mut Turn) {
+        if startable.version.snap_start {
+            let wanted = TEMPLATE_COPIES + (runs / RUNS_PER_TEMPLATE) as usize;
+            let next_step = self.template_copies(startable.version.id).count() + MAX_ORDERED_AT_ONCE;
+            self.order_templates(startable, wanted.min(next_step), |_| true, turn);
         }
+    }
+
+    pub(super) fn is_building_template(&self, version: VersionId) -> bool {
+        self.template_copies(version).any(|copy| !copy.is_ready)
     }
 
     pub(super) fn workers_with_template(&self, version: VersionId) -> Vec<SocketAddr> {

@@ -1,0 +1,49 @@
+//! Has the partition's owner start a version's sandboxes before an alias sends it more traffic.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lease::message::AliasMove;
+use model::{Account, Alias, Function, VersionNumber};
+use tokio::time::{sleep, timeout};
+
+use crate::owners::Owners;
+
+/// After this the alias moves anyway, and invokes wait for whatever sandboxes are still missing.
+const MAX_WAIT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns at once if the alias has no traffic, or if the change is a rollback, which must never wait.
+pub async fn prewarm(owners: &Owners, account: &Account, function: &Function, old: &Alias, new: &Alias) {
+    let id_of = |number| function.version(number).map(|version| version.id);
+    let is_rollback = |number| number == old.version || old.history.contains(&number);
+    let gaining = versions_of(new).filter(|&it| !is_rollback(it) && share(new, it) > share(old, it));
+    let moves = gaining.filter_map(|number| {
+        Some(AliasMove {
+            tenant: account.tenant.id,
+            function: function.id,
+            from: [id_of(old.version), old.canary.and_then(|canary| id_of(canary.version))],
+            to: id_of(number)?,
+            parts_per_million: share(new, number),
+        })
+    });
+    let until_ready = async |alias_move| {
+        while owners.prewarm(account.home(), alias_move).await {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    _ = timeout(MAX_WAIT, join_all(moves.map(until_ready))).await;
+}
+
+fn versions_of(alias: &Alias) -> impl Iterator<Item = VersionNumber> {
+    std::iter::once(alias.version).chain(alias.canary.map(|canary| canary.version))
+}
+
+/// In parts per million of the alias's invokes.
+fn share(alias: &Alias, number: VersionNumber) -> u32 {
+    match alias.canary {
+        Some(canary) if canary.version == number => canary.parts_per_million,
+        canary if alias.version == number => 1_000_000 - canary.map_or(0, |it| it.parts_per_million),
+        _ => 0,
+    }
+}
