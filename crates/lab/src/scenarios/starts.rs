@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use model::Role;
 use model::probe::STAMP_VARIABLE;
@@ -25,6 +25,7 @@ const RESTARTS: usize = 7;
 /// A run of this length holds its sandbox until all the others have started, so that each invoke gets its own.
 const HOLD_S: f64 = 3.0;
 const INVOKES_PER_CLONE: usize = 100;
+const REMOVAL_TIMEOUT_S: u32 = 120;
 
 pub async fn run(options: &Options) -> Result<Lab> {
     ensure!(options.cluster.is_none(), "this scenario needs a cluster of its own");
@@ -71,7 +72,7 @@ async fn clones(lab: &Lab, case: &str, spec: Spec, count: usize) -> Result<()> {
         "hundred_invokes_memory_mb",
         (worn.memory_mb - before.memory_mb) / (worn.sandboxes - before.sandboxes),
     );
-    lab.delete(&checkout).await
+    remove(lab, &checkout).await
 }
 
 async fn ordinary_starts(lab: &Lab, case: &str, spec: Spec, count: usize) -> Result<()> {
@@ -89,7 +90,7 @@ async fn ordinary_starts(lab: &Lab, case: &str, spec: Spec, count: usize) -> Res
     lab.report(&format!("{case}_memory_mb"), (after.memory_mb - before.memory_mb) / starts);
     lab.report(&format!("{case}_bare_cpu_ms"), bare_ms);
     lab.report(&format!("{case}_cpu_ratio"), cpu_ms / bare_ms);
-    lab.delete(&checkout).await
+    remove(lab, &checkout).await
 }
 
 /// The mean CPU of `count` interpreters that import the checkout side by side, outside any sandbox.
@@ -141,9 +142,21 @@ async fn after_restarts(lab: &Lab, case: &str, cloned: Spec, plain: Spec, restar
         let waits = stats::added_ms(its);
         lab.report(&format!("{case}_{name}_p50_ms"), waits.percentile(50.0));
         lab.report(&format!("{case}_{name}_max_ms"), waits.percentile(100.0));
-        lab.delete(checkout).await?;
     }
-    Ok(())
+    lab.delete(&checkouts[0]).await?;
+    remove(lab, &checkouts[1]).await
+}
+
+/// Waits until its sandboxes have gone, or the next case would see their CPU time and memory disappear.
+async fn remove(lab: &Lab, checkout: &Function) -> Result<()> {
+    lab.delete(checkout).await?;
+    for _ in 0..REMOVAL_TIMEOUT_S {
+        clock::sleep(1.0).await;
+        if lab.cluster.occupancy().await?.1 == 0 {
+            return Ok(());
+        }
+    }
+    bail!("a deleted function still has sandboxes")
 }
 
 /// An invoke without an order, which touches none of the checkout's packages.

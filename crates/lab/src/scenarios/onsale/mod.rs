@@ -27,9 +27,13 @@ const PEAK_CONCURRENCY: usize = 20_000;
 const HOSTS: usize = 300;
 const BYSTANDERS: usize = 500;
 const BYSTANDER_INVOKES_PER_S: usize = 5_000;
+const BUSY_BYSTANDERS: usize = 4_000;
+const BUSY_INVOKES_PER_S: usize = 100_000;
 const HOSTILE_CONCURRENCY: usize = 640;
 
 const RAMP_S: f64 = 10.0;
+/// The mean run of a busy partition's bystanders, which gives it 30,000 live leases.
+const BUSY_MEAN_RUN_S: f64 = 0.3;
 const TINY_CHECKOUT_ZIP_BYTES: usize = 20_000_000;
 /// A mean of one second makes the arrival rate equal the concurrency. One run in a hundred takes over 4.6 s.
 const CHECKOUT_MEAN_S: f64 = 1.0;
@@ -67,7 +71,11 @@ pub async fn run(options: &Options) -> Result<Lab> {
     // A TLS handshake costs the generator several times as much as an invoke.
     let lab = Lab::open(options, shape, if checkout.url { 6 } else { 2 }).await?;
 
-    let runtimes = Runtime::ALL.into_iter().cycle().skip(1).take(scaled(BYSTANDERS, scale, 3));
+    let (runtimes, count) = match options.sale.has(Variant::BusyPartition) {
+        true => (&[Runtime::Native][..], BUSY_BYSTANDERS),
+        false => (&Runtime::ALL[..], BYSTANDERS),
+    };
+    let runtimes = runtimes.iter().copied().cycle().skip(1).take(scaled(count, scale, 3));
     let bystanders = runtimes.map(|runtime| Spec { limit: Limit::Tenant(5000), ..in_partition(runtime) });
     let bystanders = lab.deploy_all(bystanders).await?;
     variants::prepare_cluster(&lab).await?;
@@ -125,7 +133,8 @@ impl<'a> Sale<'a> {
     ) -> Result<Self> {
         let options = &lab.options.sale;
         let after = |phase: &Range<f64>, seconds| phase.end..phase.end + seconds;
-        let quiet = after(&(0.0..lab.stretched(10.0)), lab.stretched(15.0));
+        let warm_up_s = if options.has(Variant::BusyPartition) { 30.0 } else { 10.0 };
+        let quiet = after(&(0.0..lab.stretched(warm_up_s)), lab.stretched(15.0));
         let ramp = after(&quiet, RAMP_S);
         let hold = after(&ramp, lab.stretched(if options.has(Variant::AliasMove) { 20.0 } else { 10.0 }));
         let hostile = Spec { handler: Handler::Hostile, ..in_partition(Runtime::Python) };
@@ -169,10 +178,7 @@ impl<'a> Sale<'a> {
 
     fn load(&self) -> Load {
         let Self { quiet, ramp, hold, scale, .. } = self;
-        let traffic = traces::skewed_calls(self.bystanders, 5.0, &mut *self.lab.rng());
-        let bystander_rate = scaled(BYSTANDER_INVOKES_PER_S, *scale, 10) as f64;
-        let mut streams =
-            vec![Stream::steady(bystander_rate, self.aftermath.end, traffic.into_iter().map(Call::detailed))];
+        let mut streams = vec![self.bystander_traffic()];
 
         let rate = self.peak as f64 / CHECKOUT_MEAN_S;
         let opening_rate = if self.has(Variant::Step) { rate } else { 0.0 };
@@ -205,6 +211,20 @@ impl<'a> Sale<'a> {
             streams.push(Stream::new(pace, [Call::to(hostile)]).after(ramp.start));
         }
         Load { real_time: true, ..Load::of(streams) }
+    }
+
+    fn bystander_traffic(&self) -> Stream {
+        let rng = &mut *self.lab.rng();
+        let mut calls = traces::skewed_calls(self.bystanders, 5.0, rng);
+        if !self.has(Variant::BusyPartition) {
+            let rate = scaled(BYSTANDER_INVOKES_PER_S, self.scale, 10) as f64;
+            return Stream::steady(rate, self.aftermath.end, calls.into_iter().map(Call::detailed));
+        }
+        traces::stretch_runs(&mut calls, BUSY_MEAN_RUN_S, rng);
+        let rate = scaled(BUSY_INVOKES_PER_S, self.scale, 10) as f64;
+        // This traffic needs tens of thousands of sandboxes, so it rises before the quiet phase instead of stepping.
+        let curve = vec![(0.0, 0.0), (self.quiet.start * 0.8, rate), (self.aftermath.end, rate)];
+        Stream::new(Pace::Open(curve), calls.into_iter().map(Call::detailed))
     }
 
     fn has(&self, variant: Variant) -> bool {

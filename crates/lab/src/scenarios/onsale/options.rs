@@ -45,6 +45,9 @@ pub enum Variant {
     Step,
     /// The hosts are already full of other tenants' idle sandboxes.
     FullHosts,
+    /// The partition is as the design describes it: every host holds 400 sandboxes, and other tenants send 100,000
+    /// invokes a second to native handlers.
+    BusyPartition,
     /// At the peak the alias moves to new code, and ten seconds later it is rolled back.
     AliasMove,
     /// Two tenants each have a sale of the full size.

@@ -10,7 +10,7 @@ use crate::clock::{self, now_us};
 use crate::faults::Fault;
 use crate::functions::{Limit, Spec, Version};
 use crate::handlers::Runtime;
-use crate::load::{Call, Pace, Spread, Stream};
+use crate::load::{Call, Spread, Stream};
 use crate::session::{Lab, Start};
 
 const PROVISIONING_TIMEOUT_S: f64 = 300.0;
@@ -33,8 +33,10 @@ pub async fn prepare_cluster(lab: &Lab) -> Result<()> {
             lab.limit_cpu(worker, cores * SLOW_WORKER_CPU_SHARE).await?;
         }
     }
-    if lab.options.sale.has(Variant::FullHosts) {
-        fill_hosts(lab).await?;
+    if lab.options.sale.has(Variant::BusyPartition) {
+        fill_hosts(lab, 200, 30.0).await?;
+    } else if lab.options.sale.has(Variant::FullHosts) {
+        fill_hosts(lab, 10, 8.0).await?;
     }
     Ok(())
 }
@@ -134,14 +136,16 @@ async fn workers_busiest_last(lab: &Lab) -> Result<Vec<String>> {
     Ok(workers.into_iter().map(|worker| worker.name).collect())
 }
 
-/// Ten tenants each have a burst of long runs, which leaves their sandboxes behind.
-async fn fill_hosts(lab: &Lab) -> Result<()> {
+/// Each tenant has a burst of long runs, which leaves its sandboxes behind.
+async fn fill_hosts(lab: &Lab, tenants: usize, seconds: f64) -> Result<()> {
     let (seats, _) = lab.cluster.occupancy().await?;
-    let spec = Spec { partition: Some(0), limit: Limit::Tenant(seats), ..Spec::new(Runtime::Native) };
-    let functions = lab.deploy_all(vec![spec; 10]).await?;
-    let calls = functions.iter().map(|function| Call::to(function).lasting(Spread::fixed(8.0)));
-    let rate = f64::from(seats) * 1.05 / 8.0;
-    lab.drive("filling the hosts", Stream::new(Pace::Open(vec![(0.0, rate), (8.0, rate)]), calls)).await?;
+    let timeout_s = seconds as u32 + 2;
+    let spec =
+        Spec { partition: Some(0), limit: Limit::Tenant(seats), timeout_s, ..Spec::new(Runtime::Native) };
+    let functions = lab.deploy_all(vec![spec; tenants]).await?;
+    let calls = functions.iter().map(|function| Call::to(function).lasting(Spread::fixed(seconds)));
+    let rate = f64::from(seats) * 1.05 / seconds;
+    lab.drive("filling the hosts", Stream::steady(rate, seconds, calls)).await?;
     let (seats, resident) = lab.cluster.occupancy().await?;
     lab.report("full_seats_share", f64::from(resident) / f64::from(seats));
     Ok(())
