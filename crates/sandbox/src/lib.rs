@@ -17,6 +17,7 @@
 mod cgroup;
 pub mod channel;
 mod compile_cache;
+mod cpu_priority;
 mod helper;
 mod inlet;
 mod launch;

@@ -1,4 +1,4 @@
-//! A thread that freezes idle sandboxes, and caps those that take too much CPU.
+//! A thread that freezes idle sandboxes, caps those that take too much CPU, and sets tenants' CPU priorities.
 //!
 //! These all wait for kernel locks, so they are kept off the worker's loop. A sandbox that is in steady use
 //! costs that loop two atomic writes an invoke.
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use crate::Monitor;
 use crate::cgroup::{Cgroup, OwnedCgroup};
+use crate::cpu_priority::CpuPriorities;
 
 /// A sandbox is frozen on the second round that finds it idle.
 const ROUND: Duration = Duration::from_millis(400);
@@ -45,6 +46,7 @@ struct Shared {
 
 struct Record {
     shared: Weak<Shared>,
+    memory_mb: u32,
     /// `None` once the cap is in force.
     cores: Option<f64>,
     measured: Option<(Instant, Duration)>,
@@ -70,7 +72,7 @@ impl Warden {
         let shared = Arc::new(Shared { cgroup, state: BUSY.into() });
         let cores = Some(cpu_share(memory_mb).max(min_cores));
         let ward = Ward { shared, warden: self.0.clone() };
-        ward.ask(Request::Admit(Record { shared: Arc::downgrade(&ward.shared), cores, measured: None }));
+        ward.ask(Request::Admit(Record { shared: Arc::downgrade(&ward.shared), memory_mb, cores, measured: None }));
         ward
     }
 }
@@ -116,6 +118,7 @@ impl Ward {
 /// One thread does both the freezing and the thawing, so a thaw can't overtake its freeze.
 fn make_rounds(requests: &Receiver<Request>) {
     let mut records = Vec::new();
+    let mut priorities = CpuPriorities::default();
     let mut next_round = Instant::now();
     loop {
         match requests.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
@@ -128,9 +131,10 @@ fn make_rounds(requests: &Receiver<Request>) {
             next_round = now + ROUND;
             records.retain(|record| record.shared.strong_count() > 0);
             for index in 0..records.len() {
-                complain(records[index].visit(now));
+                complain(records[index].visit(now, &mut priorities));
                 requests.try_iter().for_each(|request| serve(request, &mut records));
             }
+            priorities.end_round(|| requests.try_iter().for_each(|request| serve(request, &mut records)));
         }
     }
 }
@@ -149,11 +153,15 @@ fn complain(result: anyhow::Result<()>) {
 }
 
 impl Record {
-    fn visit(&mut self, round: Instant) -> anyhow::Result<()> {
+    fn visit(&mut self, round: Instant, priorities: &mut CpuPriorities) -> anyhow::Result<()> {
         let Some(shared) = self.shared.upgrade() else { return Ok(()) };
         let deeper = |state| matches!(state, IDLE | DROWSY).then_some(state + 1);
-        match shared.state.fetch_update(Relaxed, Relaxed, deeper) {
-            Err(FROZEN) => return Ok(()),
+        let state = shared.state.fetch_update(Relaxed, Relaxed, deeper);
+        if state == Err(FROZEN) {
+            return Ok(());
+        }
+        priorities.count(&shared.cgroup, f64::from(self.memory_mb) / MB_PER_CORE);
+        match state {
             Ok(DROWSY) => shared.cgroup.set_frozen(true)?,
             _ if self.measured.is_some_and(|(then, _)| round < then + MEASURE_EVERY) => return Ok(()),
             _ => {}

@@ -85,9 +85,24 @@ impl Cgroup {
 
     /// Gives it sixteen times the CPU of a sibling, when both want it.
     pub fn raise_cpu_weight(&self) -> anyhow::Result<()> {
+        self.set_cpu_weight(16.0)
+    }
+
+    /// At idle priority, any sibling that wants the CPU takes it at once.
+    pub fn set_idle_priority(&self, is_idle: bool) -> anyhow::Result<()> {
+        write(&self.cpu, "cpu.idle", u8::from(is_idle))
+    }
+
+    /// As a multiple of the kernel's default.
+    fn set_cpu_weight(&self, weight: f64) -> anyhow::Result<()> {
         let (file, default) =
-            if self.cpu == self.unified { ("cpu.weight", 100) } else { ("cpu.shares", 1024) };
-        write(&self.cpu, file, 16 * default)
+            if self.cpu == self.unified { ("cpu.weight", 100.0) } else { ("cpu.shares", 1024.0) };
+        write(&self.cpu, file, (weight * default).ceil() as u64)
+    }
+
+    /// No other cgroup of this worker has the same.
+    pub fn name(&self) -> &Path {
+        self.unified.file_name().unwrap_or_default().as_ref()
     }
 
     pub fn limit_cpu(&self, cores: f64) -> anyhow::Result<()> {

@@ -30,7 +30,7 @@ pub struct OwnedCgroup {
     cgroup: Cgroup,
     is_reusable: AtomicBool,
     janitor: Arc<Janitor>,
-    _parent: Option<Arc<OwnedCgroup>>,
+    parent: Option<Arc<OwnedCgroup>>,
 }
 
 /// A command for starting a worker. Where systemd manages cgroup v2, a login session's cgroup is not the
@@ -92,6 +92,14 @@ impl OwnedCgroup {
         self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)
     }
 
+    /// The tenant's cgroup that this one is in, which is a child of the worker's.
+    pub fn tenant(self: &Arc<Self>) -> &Arc<Self> {
+        match &self.parent {
+            Some(parent) if parent.parent.is_some() => parent.tenant(),
+            _ => self,
+        }
+    }
+
     /// Whether another may have this cgroup afterwards. Until this is called, none may.
     pub fn set_reusable(&self, is_reusable: bool) {
         self.is_reusable.store(is_reusable, Ordering::Relaxed);
@@ -115,7 +123,7 @@ impl OwnedCgroup {
     }
 
     fn new(cgroup: Cgroup, janitor: Arc<Janitor>, parent: Option<Arc<Self>>) -> Arc<Self> {
-        Arc::new(Self { cgroup, is_reusable: false.into(), janitor, _parent: parent })
+        Arc::new(Self { cgroup, is_reusable: false.into(), janitor, parent })
     }
 }
 
