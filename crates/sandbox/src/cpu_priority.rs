@@ -33,7 +33,8 @@ impl CpuPriorities {
     /// Called in each round, for each sandbox that is not frozen.
     pub fn count(&mut self, sandbox: &Arc<OwnedCgroup>, bought_cores: f64) {
         let cgroup = sandbox.tenant();
-        let new = || Tenant { cgroup: cgroup.clone(), bought_cores: 0.0, measured: None, debt: Duration::ZERO };
+        let new =
+            || Tenant { cgroup: cgroup.clone(), bought_cores: 0.0, measured: None, debt: Duration::ZERO };
         self.0.entry(cgroup.name().into()).or_insert_with(new).bought_cores += bought_cores;
     }
 

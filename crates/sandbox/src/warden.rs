@@ -72,7 +72,12 @@ impl Warden {
         let shared = Arc::new(Shared { cgroup, state: BUSY.into() });
         let cores = Some(cpu_share(memory_mb).max(min_cores));
         let ward = Ward { shared, warden: self.0.clone() };
-        ward.ask(Request::Admit(Record { shared: Arc::downgrade(&ward.shared), memory_mb, cores, measured: None }));
+        ward.ask(Request::Admit(Record {
+            shared: Arc::downgrade(&ward.shared),
+            memory_mb,
+            cores,
+            measured: None,
+        }));
         ward
     }
 }

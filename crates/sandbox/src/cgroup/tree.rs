@@ -16,6 +16,9 @@ use super::{Cgroup, is_busy, read, read_number, write};
 
 /// Processes and threads together.
 const PIDS_PER_SANDBOX: u64 = 256;
+/// The CPU weight of all sandboxes on a machine, where an ordinary process has 1. Every invoke waits for the platform's
+/// event loops several times, so those must not queue behind busy sandboxes.
+const SANDBOXES_CPU_WEIGHT: f64 = 0.25;
 /// Names the cgroup in which a worker ran, since the next one may be started in another.
 const RECORD_FILE: &str = "cgroup.json";
 /// Version 2 gives controllers only to the children of a cgroup that has no processes, so they move here.
@@ -62,6 +65,7 @@ pub fn make_root(state_dir: &Path, workers_on_machine: usize) -> anyhow::Result<
     let root = OwnedCgroup::new(base.child(&name), janitor, None);
     root.create().context(DELEGATION_ADVICE)?;
     root.delegate()?;
+    root.set_cpu_weight(SANDBOXES_CPU_WEIGHT / workers_on_machine as f64)?;
     write(&root.pids, "pids.max", machine_pids()? * 3 / 4)?;
     Ok(root)
 }

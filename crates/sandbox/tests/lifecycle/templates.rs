@@ -19,6 +19,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         clones_do_not_repeat_one_anothers_random_values,
         each_clone_has_its_own_copy_of_files_and_descriptors,
         each_clone_has_its_own_processes_and_loopback,
+        a_prewarmed_clone_has_copied_the_pages_that_an_earlier_one_wrote,
         a_template_that_cannot_be_cloned_says_why,
         clones_outlive_their_template_and_then_nothing_is_left,
         an_idle_template_is_frozen_while_its_clones_still_connect,
@@ -49,6 +50,34 @@ async fn only_with_snap_start_do_clones_share_one_import(bench: &Bench) {
         }
         assert_eq!((ids.len(), bench.printed.take().len()), (imports, imports));
     }
+}
+
+async fn a_prewarmed_clone_has_copied_the_pages_that_an_earlier_one_wrote(bench: &Bench) {
+    const PAGES: u64 = 1000;
+    let source = format!(
+        "import resource
+TABLE = bytearray(b'x' * 4096 * {PAGES})
+def handler(event, context):
+    before, seen = resource.getrusage(0).ru_minflt, TABLE.count(b'y')
+    TABLE[::4096] = b'y' * {PAGES}
+    return {{'faults': resource.getrusage(0).ru_minflt - before, 'seen': seen}}"
+    );
+    let template = bench.snap_start("app.py", &source).await.unwrap();
+    let mut clones = vec![bench.clone_of(&template).await];
+    assert!(eval(&mut clones[0], "").await["faults"].as_u64() >= Some(PAGES));
+
+    let until_prefetched = async {
+        loop {
+            let mut clone = template.prewarm_clone(bench.sink(), drop).await.unwrap();
+            let answer = eval(&mut clone, "").await;
+            assert_eq!(answer["seen"], 0, "it has another clone's data");
+            if answer["faults"].as_u64() < Some(PAGES / 4) {
+                break;
+            }
+            clones.push(clone);
+        }
+    };
+    tokio::time::timeout(PATIENCE, until_prefetched).await.expect("no clone had prefetched its pages");
 }
 
 async fn a_template_without_snap_start_never_runs_a_module_that_shadows_a_standard_one(bench: &Bench) {
