@@ -37,10 +37,10 @@ def compiles(cluster):
 
 
 def test_the_first_start_compiles_nothing_of_the_code_or_its_layers(tenant, client):
-    layers = [zip_of({f"python/{name}.py": module(name)}) for name in ("first", "second")]
+    layers = {name: zip_of({f"python/{name}.py": module(name)}) for name in ("first", "second")}
     arns = [
-        client.publish_layer_version(LayerName="library", Content={"ZipFile": layer})["LayerVersionArn"]
-        for layer in layers
+        client.publish_layer_version(LayerName=name, Content={"ZipFile": layer})["LayerVersionArn"]
+        for name, layer in layers.items()
     ]
     code = zip_of({"index.py": HANDLER, "own.py": module("own"), "broken.py": "print 'Python 2'"})
 
