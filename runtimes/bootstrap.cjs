@@ -24,7 +24,15 @@ const [READY, RESULT, ERROR, FATAL, NOT_CLONEABLE, CONTENT_TYPE, CHUNK] = [0, 1,
 // Lambda's own mark, which some frameworks set by themselves.
 const STREAMING = Symbol.for("aws.lambda.runtime.handler.streaming");
 const EVENT_HEADER_BYTES = 60;
-const inbox = Buffer.allocUnsafeSlow(16 * 1024);
+const [REPLY_HEADER_BYTES, TOKEN_BYTES] = [8, 8];
+const NO_EXTRAS = ["", "", ""];
+
+// A warm invoke starts with cold caches, and a new sandbox has optimized nothing, so its cost follows the amount of
+// code that it passes through. The channel therefore avoids `fs`, and allocates no buffer for a small message.
+const readChannel = addon?.readChannel ?? ((bytes, start, end) => fs.readSync(CHANNEL, bytes, start, end - start));
+const writeChannel = addon?.writeChannel ?? ((bytes, start, end) => fs.writeSync(CHANNEL, bytes, start, end - start));
+const smallMessage = Buffer.allocUnsafeSlow(16 * 1024);
+const smallMessageFields = new DataView(smallMessage.buffer);
 
 // Copied, because each look at `process.env` is a call into C++.
 const SETTINGS = { ...process.env };
@@ -35,7 +43,7 @@ const LOGS_JSON = SETTINGS.AWS_LAMBDA_LOG_FORMAT === "JSON";
 const [RECORD_MARK, RECORD_LINE_BREAK] = [0xff, 0xfe];
 
 const hooks = { beforeSnapshot: [], afterRestore: [] };
-let current = { token: Buffer.alloc(8), trace: "" };
+let current = { token: 0n, trace: "" };
 let whenLoopEmpties = () => {};
 
 async function main() {
@@ -280,45 +288,51 @@ function die(error) {
 }
 
 function readEvent() {
-  let bytes = inbox;
-  let filled = 0;
-  const fillTo = (length) => {
-    while (filled < length) filled += fs.readSync(CHANNEL, bytes, filled, bytes.length - filled) || process.exit();
-  };
-  fillTo(EVENT_HEADER_BYTES);
-  const payloadStart = EVENT_HEADER_BYTES + bytes.readUInt32LE(0);
-  const end = payloadStart + bytes.readUInt32LE(4);
+  let bytes = smallMessage;
+  const filled = fill(bytes, 0, EVENT_HEADER_BYTES);
+  const payloadStart = EVENT_HEADER_BYTES + smallMessageFields.getUint32(0, true);
+  const end = payloadStart + smallMessageFields.getUint32(4, true);
   if (end > bytes.length) bytes = Buffer.concat([bytes], end);
-  fillTo(end);
-  const extras = bytes.toString("utf8", EVENT_HEADER_BYTES, payloadStart).split("\n");
+  fill(bytes, filled, end);
+  const hasExtras = payloadStart > EVENT_HEADER_BYTES;
+  const extras = hasExtras ? bytes.utf8Slice(EVENT_HEADER_BYTES, payloadStart).split("\n") : NO_EXTRAS;
   return {
-    token: bytes.subarray(8, 16),
-    deadlineMs: bytes.readUIntLE(16, 6),
-    requestId: bytes.toString("latin1", 24, EVENT_HEADER_BYTES),
+    token: smallMessageFields.getBigUint64(8),
+    deadlineMs: Number(smallMessageFields.getBigUint64(16, true)),
+    requestId: bytes.latin1Slice(24, EVENT_HEADER_BYTES),
     arnSuffix: extras[0],
-    trace: extras[1] ?? "",
+    trace: extras[1],
     clientContext: extras[2],
     acceptsStream: extras.length > 3,
-    payload: bytes.toString("utf8", payloadStart, end),
+    payload: bytes.utf8Slice(payloadStart, end),
   };
 }
 
 function readExactly(length) {
   const bytes = Buffer.allocUnsafeSlow(length);
-  for (let filled = 0; filled < length; ) filled += fs.readSync(CHANNEL, bytes, filled, length - filled) || process.exit();
+  fill(bytes, 0, length);
   return bytes;
+}
+
+/** Reads until at least `wanted` bytes are filled, and returns how many are. */
+function fill(bytes, filled, wanted) {
+  while (filled < wanted) filled += readChannel(bytes, filled, bytes.length) || process.exit();
+  return filled;
 }
 
 /** `body` is a string or a Buffer. */
 function reply(kind, body) {
   const length = Buffer.byteLength(body);
-  const bytes = Buffer.allocUnsafe(8 + length + 8);
-  bytes.writeUInt32LE(kind, 0);
-  bytes.writeUInt32LE(length, 4);
-  if (typeof body === "string") bytes.write(body, 8);
-  else bytes.set(body, 8);
-  bytes.set(current.token, 8 + length);
-  writeAll(CHANNEL, bytes);
+  const end = REPLY_HEADER_BYTES + length + TOKEN_BYTES;
+  const isSmall = end <= smallMessage.length;
+  const bytes = isSmall ? smallMessage : Buffer.allocUnsafeSlow(end);
+  const fields = isSmall ? smallMessageFields : new DataView(bytes.buffer);
+  fields.setUint32(0, kind, true);
+  fields.setUint32(4, length, true);
+  if (typeof body === "string") bytes.utf8Write(body, REPLY_HEADER_BYTES, length);
+  else bytes.set(body, REPLY_HEADER_BYTES);
+  fields.setBigUint64(end - TOKEN_BYTES, current.token);
+  for (let written = 0; written < end; ) written += writeChannel(bytes, written, end) || process.exit();
 }
 
 function writeAll(fd, bytes) {

@@ -1,7 +1,12 @@
 // What every Node sandbox needs and JavaScript can't do cheaply.
+#include <errno.h>
+#include <poll.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 #include "napi.h"
+
+#define CHANNEL 3
 
 // v8::V8::SetFlagsFromString(const char *)
 void v8_set_flags(const char *flags) __asm__("_ZN2v82V818SetFlagsFromStringEPKc");
@@ -31,8 +36,42 @@ static napi_value checksum(napi_env env, napi_call call) {
   return number_value(env, hash >> 11);
 }
 
+// The arguments (buffer, start, end) as a range of bytes, which is empty if they are out of bounds.
+static size_t range_argument(napi_env env, napi_call call, char **bytes) {
+  size_t count = 3, length = 0;
+  napi_value arguments[3];
+  uint32_t start = 0, end = 0;
+  napi_get_cb_info(env, call, &count, arguments, NULL, NULL);
+  napi_get_buffer_info(env, arguments[0], (void **)bytes, &length);
+  napi_get_value_uint32(env, arguments[1], &start);
+  napi_get_value_uint32(env, arguments[2], &end);
+  if (start > end || end > length) return 0;
+  *bytes += start;
+  return end - start;
+}
+
+// readChannel(buffer, start, end) waits for bytes, and returns how many it read. 0 means that the channel is closed.
+static napi_value read_channel(napi_env env, napi_call call) {
+  char *bytes = NULL;
+  size_t length = range_argument(env, call, &bytes);
+  // Asleep in `read`, this process would also be woken whenever the worker took a reply.
+  poll(&(struct pollfd){.fd = CHANNEL, .events = POLLIN}, 1, -1);
+  ssize_t count = TEMP_FAILURE_RETRY(read(CHANNEL, bytes, length));
+  return number_value(env, count < 0 ? 0 : count);
+}
+
+// writeChannel(buffer, start, end) returns how many bytes it wrote. 0 means that the channel is closed.
+static napi_value write_channel(napi_env env, napi_call call) {
+  char *bytes = NULL;
+  size_t length = range_argument(env, call, &bytes);
+  ssize_t count = TEMP_FAILURE_RETRY(write(CHANNEL, bytes, length));
+  return number_value(env, count < 0 ? 0 : count);
+}
+
 ADDON_INIT(napi_env env, napi_value exports) {
   export_function(env, exports, "setV8Flags", set_v8_flags);
   export_function(env, exports, "checksum", checksum);
+  export_function(env, exports, "readChannel", read_channel);
+  export_function(env, exports, "writeChannel", write_channel);
   return exports;
 }
