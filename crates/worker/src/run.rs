@@ -137,8 +137,9 @@ impl<B: Backend> Worker<B> {
             if outcome.timed_out_after_ms.is_some() { RunEnd::TimedOut } else { RunEnd::Broken }
         };
         drop(watch);
+        // The next invoke's task is woken before the links' are, so the sandbox works while those write.
+        self.run_queues.leave(run.lease.version, arrived, now());
         let ended = self.finish(run, id, sandbox, end);
-        self.run_queues.leave(run.lease.version, arrived, ended);
 
         let Wait { for_code, in_queue, for_start } = wait.unwrap_or_default();
         let timing = WorkerTiming {

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::now;
 
-/// A run that lasts longer may be waiting for something else than a core, so it stops counting against the limit.
+/// A run that lasts longer may be waiting for something other than a core, so it stops counting against the limit.
 const BRIEF_RUN: Duration = Duration::from_millis(1);
 /// With only one, a core would be idle while the worker passes its sandbox the next event.
 const BRIEF_RUNS_PER_CORE: usize = 2;
@@ -68,7 +68,7 @@ impl RunQueues {
         Some(turn)
     }
 
-    /// Notes the end of a run, whose sandbox is idle again.
+    /// Notes the end of a run, whose sandbox must be idle again before another task runs.
     pub fn leave(&self, version: VersionId, began: Time, now: Time) {
         if now - began >= BRIEF_RUN {
             return;

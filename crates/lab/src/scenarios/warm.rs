@@ -19,7 +19,10 @@ use crate::{clock, cpu, stages, stats};
 
 const SERVER_CORES: usize = 8;
 const CLIENTS: usize = 256;
+/// These keep every core busy, so small invokes also wait for the kernel's scheduler.
 const LARGE_CLIENTS: usize = 16;
+/// These leave cores idle, which shows what sharing the links and the event loops costs by itself.
+const FEW_LARGE_CLIENTS: usize = 4;
 
 pub async fn run(options: &Options) -> Result<Lab> {
     let scale = options.scale.unwrap_or(1.0);
@@ -50,7 +53,7 @@ pub async fn run(options: &Options) -> Result<Lab> {
         measure(&lab, "node_", clients, node, None).await?;
     }
     if lab.wants("large") {
-        large_beside_small(&lab, scaled(LARGE_CLIENTS, scale, 1), python, native).await?;
+        large_beside_small(&lab, scale, python, native).await?;
     }
     if lab.wants("workerd")
         && let peer @ Some(_) = cores.serving(Peer::workerd()).await?
@@ -111,7 +114,6 @@ async fn measure(
 
     drive("warming", clients, lab.stretched(3.0)).await?;
     let before = meters()?;
-    let seconds = std::env::var("LF_PEAK").map_or(seconds, |it| it.parse().unwrap());
     let peak = drive("peak", clients, seconds).await?;
     let successes = peak.all().filter(|entry| entry.succeeded()).count();
     report_use("", before, successes)?;
@@ -153,28 +155,31 @@ async fn idle(lab: &Lab) -> Result<()> {
     Ok(())
 }
 
-async fn large_beside_small(lab: &Lab, clients: usize, large: &Function, small: &Function) -> Result<()> {
+async fn large_beside_small(lab: &Lab, scale: f64, large: &Function, small: &Function) -> Result<()> {
     let seconds = lab.stretched(3.0);
     let largest = Spread::fixed((limits::SYNC_REQUEST_BYTES - 1000) as f64);
-    let flood =
-        Stream::new(Pace::Closed { clients, seconds }, [Call { pad_bytes: largest, ..Call::to(large) }]);
     let trickle = Stream::steady(1000.0, seconds, [Call { detailed: true, ..Call::to(small) }]);
 
     let alone = lab.drive("small alone", Load::from(trickle.clone()).over_http1()).await?;
     lab.report("small_alone_p99_ms", stats::added_ms(alone.all()).percentile(99.0));
-    let both =
-        lab.drive("large and small", Load { apart: true, ..Load::of([flood, trickle]) }.over_http1()).await?;
-    let of = |function: &Function| {
-        let index = function.index;
-        both.all().filter(move |entry| entry.function == index)
-    };
-    let waits = stats::added_ms(of(small));
-    lab.report("small_beside_large_p50_ms", waits.percentile(50.0));
-    lab.report("small_beside_large_p99_ms", waits.percentile(99.0));
-    for (stage, ms) in stages::of_slowest(&both, of(small)) {
-        lab.report(&format!("small_slowest_{stage}_ms"), ms);
+    for (name, clients) in [("large", LARGE_CLIENTS), ("few_large", FEW_LARGE_CLIENTS)] {
+        let pace = Pace::Closed { clients: scaled(clients, scale, 1), seconds };
+        let flood = Stream::new(pace, [Call { pad_bytes: largest, ..Call::to(large) }]);
+        let load = Load { apart: true, ..Load::of([flood, trickle.clone()]) }.over_http1();
+        let both = lab.drive(&format!("small beside {name}"), load).await?;
+        let of = |function: &Function| {
+            let index = function.index;
+            both.all().filter(move |entry| entry.function == index)
+        };
+        let waits = stats::added_ms(of(small));
+        lab.report(&format!("small_beside_{name}_p50_ms"), waits.percentile(50.0));
+        lab.report(&format!("small_beside_{name}_p99_ms"), waits.percentile(99.0));
+        for (stage, ms) in stages::of_slowest(&both, of(small)) {
+            lab.report(&format!("small_beside_{name}_slowest_{stage}_ms"), ms);
+        }
+        let served = of(large).filter(|entry| entry.succeeded()).count();
+        lab.report(&format!("{name}_per_s"), served as f64 / seconds);
     }
-    lab.report("large_per_s", of(large).filter(|entry| entry.succeeded()).count() as f64 / seconds);
     for role in [Role::Frontend, Role::Worker] {
         let most = pids(lab, role)?.into_iter().map(cpu::peak_memory_mb).fold(f64::NAN, f64::max);
         lab.report(&format!("{role}_peak_mb"), most);
