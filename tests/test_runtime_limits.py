@@ -30,6 +30,15 @@ def test_nodes_heap_fits_the_memory_unless_the_tenant_sizes_it(options, limit_mb
     assert tenant.invoke().result == limit_mb
 
 
+@pytest.mark.parametrize("options", ["", "--no-addons"])
+def test_node_echoes_events_around_the_size_of_its_buffer_with_or_without_addons(options, tenant):
+    code = zip_of({"index.js": "exports.handler = async (event) => event"})
+    tenant.deploy(runtime="nodejs20.x", code=code, Environment={"Variables": {"NODE_OPTIONS": options}})
+    for length in [0, *range(16_384 - 80, 16_384 + 1), 1_000_000, 1]:
+        event = {"é": "x" * length}
+        assert tenant.invoke(event=event).result == event
+
+
 @pytest.mark.parametrize(
     "memory_mb, variables, threads",
     [
