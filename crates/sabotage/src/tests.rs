@@ -1,6 +1,8 @@
 use std::env;
 use std::process::Command;
 
+use rayon::prelude::*;
+
 use crate::clauses::{CLAUSES, Clause};
 
 #[test]
@@ -10,7 +12,8 @@ fn every_clause_is_still_in_the_code() {
 
 #[test]
 fn the_loss_of_any_one_clause_is_noticed() {
-    let unnoticed: Vec<_> = CLAUSES.iter().filter(|clause| !is_noticed(clause)).map(|it| it.name).collect();
+    let unnoticed: Vec<_> =
+        CLAUSES.par_iter().filter(|clause| !is_noticed(clause)).map(|it| it.name).collect();
     assert!(unnoticed.is_empty(), "the proof still passes without {unnoticed:?}");
 }
 
