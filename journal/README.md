@@ -28,6 +28,7 @@ gone from the tree; where it was built, its file names the commit.
 - [region](region.md): the whole workload on many machines, and what gave way.
 - [overload](overload.md): why a few invokes too many cost most of the rest, and a queue of bytes.
 - [invoke-cost](invoke-cost.md): a second try at half a million a second on one machine, which gained 5%.
+- [streaming](streaming.md): flow control for streamed responses, and why a stream's start ends its call.
 - [run-reports](run-reports.md): START, END and REPORT without a cost on every invoke.
 
 **Storage**
@@ -43,6 +44,7 @@ gone from the tree; where it was built, its file names the commit.
 
 - [sandbox-processes](sandbox-processes.md): why every sandbox has an init of its own.
 - [outbound-network](outbound-network.md): three ways to let a function connect out.
+- [calls-from-functions](calls-from-functions.md): letting a handler invoke other functions without giving it a key.
 - [node-clones](node-clones.md): forking Node with its threads, and sharing its compiled code.
 - [sealed-code](sealed-code.md): keeping a worker that is broken into from other tenants' code and logs.
 - [revocation](revocation.md): refusing a revoked key at a front-end that can't hear of it.

@@ -9,7 +9,7 @@ use http::{HeaderName, HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
 use invoker::Invoker;
 use ipnet::IpNet;
-use model::{ApiError, NodeConfig, Pass, RequestId};
+use model::{ApiError, CallingFunction, NodeConfig, Pass, RequestId};
 use sigv4::NormalizedRequest;
 use store::Mirror;
 use store::nats::events::EventQueue;
@@ -25,13 +25,14 @@ use crate::proxy::Proxy;
 use crate::route::Route;
 use crate::streaming::{STREAM_BYTES, StreamBody, event_stream};
 use crate::url::{self, Urls};
-use crate::{error, foreign_errors};
+use crate::{calling_function, error, foreign_errors};
 
 pub const REQUEST_ID: HeaderName = HeaderName::from_static("x-amzn-requestid");
 
 /// All that one serving thread owns.
 pub struct Gateway {
     pub tls: TlsAcceptor,
+    pub identity: wire::Identity,
     requires_tls: bool,
     trusted_proxies: Vec<IpNet>,
     budget: Rc<Budget>,
@@ -53,6 +54,7 @@ impl Gateway {
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, Invoker::new(config, &identity), events),
             proxy: Proxy::new(config, &identity),
+            identity,
         })
     }
 
@@ -147,6 +149,9 @@ impl Gateway {
         if self.requires_tls && !upload.connection.is_private() {
             return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
         }
+        if let Some(function) = upload.connection.function.get() {
+            return Box::pin(self.follow_for(function, route, request, request_id, upload)).await;
+        }
         if let Route::Url(address) = route {
             let Self { directory, keys, invokes, trusted_proxies, .. } = self;
             let urls = Urls { directory, keys, invokes, trusted_proxies };
@@ -158,23 +163,10 @@ impl Gateway {
         let (caller, key, body) = self.keys.authenticate(&self.directory, request, route, upload).await?;
         let _running = upload.admit(Holder::Known(caller.principal()))?;
         match (route, caller) {
-            (Route::Invoke { function } | Route::StreamedInvoke { function }, Caller::Tenant(account)) => {
-                let sender = Sender { account, pass: Pass { key: Some(key), ..Pass::default() } };
-                let body = (body, upload.arrived());
-                let is_streamed = matches!(route, Route::StreamedInvoke { .. });
-                if is_streamed && invoke::is_event(request.headers()) {
-                    return Err(ApiError::malformed("invocationType", "be RequestResponse or DryRun"));
-                }
-                match self
-                    .invokes
-                    .receive(&self.directory, sender, function, request, request_id, body)
-                    .await?
-                {
-                    Received::Invoke(order) if is_streamed => {
-                        Box::pin(event_stream::serve(&self.invokes, order, upload)).await
-                    }
-                    received => Ok(received),
-                }
+            (Route::Invoke { .. } | Route::StreamedInvoke { .. }, Caller::Tenant(account)) => {
+                let sender =
+                    Sender { account, pass: Pass { key: Some(key), ..Pass::default() }, function: None };
+                self.invoke(sender, route, request, request_id, body, upload).await
             }
             (Route::Invoke { .. } | Route::StreamedInvoke { .. }, Caller::Operator) => {
                 Err(ApiError::forbidden("The operator has no functions. Sign with a tenant's key."))
@@ -183,6 +175,48 @@ impl Gateway {
                 let forward = self.proxy.forward(caller.principal(), &key.id, request, request_id, body);
                 Box::pin(forward).await.map(Received::Answered)
             }
+        }
+    }
+
+    /// A function may invoke its tenant's functions, and do nothing else.
+    async fn follow_for(
+        &self,
+        function: &CallingFunction,
+        route: Route<'_>,
+        request: &NormalizedRequest,
+        request_id: RequestId,
+        upload: &mut Upload<'_>,
+    ) -> Result<Received, ApiError> {
+        let account = calling_function::authenticate(function, &self.directory, request).await?;
+        let _running = upload.admit(Holder::Known(model::Principal::Tenant(account.tenant.id)))?;
+        let (body, _) = upload.read(route.body_limit().min(model::limits::SYNC_REQUEST_BYTES)).await?;
+        let sender = Sender { account, pass: Pass::default(), function: Some(function.name.clone()) };
+        self.invoke(sender, route, request, request_id, body, upload).await
+    }
+
+    async fn invoke(
+        &self,
+        sender: Sender,
+        route: Route<'_>,
+        request: &NormalizedRequest,
+        request_id: RequestId,
+        body: Bytes,
+        upload: &mut Upload<'_>,
+    ) -> Result<Received, ApiError> {
+        let (function, is_streamed) = match route {
+            Route::Invoke { function } => (function, false),
+            Route::StreamedInvoke { .. } if invoke::is_event(request.headers()) => {
+                return Err(ApiError::malformed("invocationType", "be RequestResponse or DryRun"));
+            }
+            Route::StreamedInvoke { function } => (function, true),
+            _ => return Err(ApiError::forbidden("A function may only invoke its own account's functions.")),
+        };
+        let body = (body, upload.arrived());
+        match self.invokes.receive(&self.directory, sender, function, request, request_id, body).await? {
+            Received::Invoke(order) if is_streamed => {
+                Box::pin(event_stream::serve(&self.invokes, order, upload)).await
+            }
+            received => Ok(received),
         }
     }
 }

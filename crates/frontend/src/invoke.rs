@@ -24,6 +24,7 @@ use tokio::time::sleep;
 
 use crate::directory::Directory;
 use crate::gateway::Received;
+use crate::lineage::Hop;
 use crate::route;
 use crate::timing::{self, Moments, SERVER_TIMING};
 
@@ -62,6 +63,24 @@ pub struct Invokes {
 pub struct Sender {
     pub account: Arc<Account>,
     pub pass: Pass,
+    /// The name of the function that is calling, if one is.
+    pub function: Option<String>,
+}
+
+impl Sender {
+    fn trace(
+        &self,
+        headers: &HeaderMap,
+        target: &Target,
+        request_id: RequestId,
+    ) -> Result<Option<String>, ApiError> {
+        let Some(caller) = &self.function else { return Ok(trace(headers)) };
+        let callee = &target.function;
+        let callee_allows_recursion =
+            self.account.functions.get(callee).is_some_and(|it| it.allows_recursion);
+        let sent = headers.get(TRACE_ID).and_then(|header| header.to_str().ok()).unwrap_or_default();
+        Hop { caller, callee, callee_allows_recursion, request_id }.trace(sent).map(Some)
+    }
 }
 
 /// A synchronous invoke that has passed every check.
@@ -83,7 +102,7 @@ pub struct Order {
 impl Order {
     /// Lets go of the account, whose count all threads share, while it is still in this one's cache.
     pub fn new(
-        Sender { account, pass }: Sender,
+        Sender { account, pass, .. }: Sender,
         target: Target,
         invocation: Invocation,
         arrived: Instant,
@@ -134,7 +153,7 @@ impl Invokes {
             request_id,
             qualifier: target.qualifier.clone(),
             client_context: request.headers().get(CLIENT_CONTEXT).map(client_context).transpose()?,
-            trace: trace(request.headers()),
+            trace: sender.trace(request.headers(), &target, request_id)?,
             wants_log_tail: wants_log_tail(request.headers())?,
             accepts_stream: false,
             payload: json_payload(body).await?,
@@ -241,7 +260,7 @@ impl Invokes {
     async fn vet(
         &self,
         directory: &Directory,
-        Sender { account, pass }: &Sender,
+        Sender { account, pass, .. }: &Sender,
         target: &Target,
         id: RequestId,
     ) -> Result<FunctionId, ApiError> {

@@ -9,6 +9,7 @@
 mod admission;
 mod auth;
 mod body;
+mod calling_function;
 mod console;
 mod cork;
 mod directory;
@@ -16,6 +17,7 @@ mod error;
 mod foreign_errors;
 mod gateway;
 mod invoke;
+mod lineage;
 pub mod proxy;
 pub mod route;
 mod server;

@@ -22,6 +22,7 @@ use crate::admission::connections::{Connection, Connections};
 use crate::admission::handshakes::Handshakes;
 use crate::admission::pacing::Paced;
 use crate::admission::timers::read_timeout;
+use crate::calling_function;
 use crate::cork::Corked;
 use crate::gateway::Gateway;
 use crate::url::FromHandler;
@@ -78,7 +79,7 @@ fn http_settings() -> Builder<ThisThread> {
     http
 }
 
-/// One port serves TLS and plain HTTP. The first byte tells which the client speaks.
+/// One port serves TLS, plain HTTP, and workers that relay their functions' calls. The first byte tells which it is.
 async fn greet(
     socket: std::net::TcpStream,
     handshakes: &Handshakes,
@@ -91,6 +92,17 @@ async fn greet(
     connection.is_local.set(socket.local_addr()?.ip() == connection.peer);
     let mut first = [0];
     read_timeout(GREETING_TIMEOUT, socket.peek(&mut first)).await?;
+    if first == [wire::SHARED_PORT_MARK] {
+        return Box::pin(async {
+            let handshake =
+                handshakes.run(connection.peer, calling_function::accept(gateway.identity.clone(), socket));
+            let (function, stream) = read_timeout(GREETING_TIMEOUT, handshake).await?;
+            connection.uses_tls.set(stream.is_encrypted());
+            connection.function.get_or_init(|| function.into());
+            converse(Paced::new(stream, connection.conduct.clone()), http, gateway, connection).await
+        })
+        .await;
+    }
     let socket = Paced::new(socket, connection.conduct.clone());
     if first != [TLS_HANDSHAKE_RECORD] {
         return converse(socket, http, gateway, connection).await;

@@ -103,7 +103,10 @@ impl ApiError {
     pub fn response(self) -> Response<Bytes> {
         let mut body = json!({ "Type": if self.status.is_server_error() { "Service" } else { "User" } });
         // The API's model spells it differently from one error to the next.
-        let is_capitalized = matches!(self.kind, "ResourceNotFoundException" | "ServiceException");
+        let is_capitalized = matches!(
+            self.kind,
+            "ResourceNotFoundException" | "ServiceException" | "RecursiveInvocationException"
+        );
         body[if is_capitalized { "Message" } else { "message" }] = self.message.into();
         if let Some(reason) = self.reason {
             body["Reason"] = reason.into();

@@ -26,6 +26,9 @@ pub struct Function {
     /// In the order of their aliases.
     #[serde(default)]
     pub urls: Vec<FunctionUrl>,
+    /// Whether it may run any number of times in one chain of invokes.
+    #[serde(default)]
+    pub allows_recursion: bool,
     /// By alias. The function's own has the empty key.
     #[serde(default)]
     pub policies: BTreeMap<String, Policy>,

@@ -42,7 +42,7 @@ id! {
 }
 id! {
     /// Where a tenant's log lines are stored. It is random and never shown, so a worker can write only to the
-    /// logs of tenants that it has served.
+    /// logs of tenants that it has served, and relay API calls only for them.
     LogId(u64), "{}"
 }
 id! {

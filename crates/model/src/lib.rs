@@ -2,6 +2,7 @@
 
 pub mod api;
 mod arn;
+mod calling_function;
 mod catalog;
 mod cell;
 mod error;
@@ -25,6 +26,7 @@ mod url;
 mod usage;
 
 pub use arn::*;
+pub use calling_function::*;
 pub use catalog::*;
 pub use cell::*;
 pub use error::*;

@@ -1,12 +1,15 @@
 //! What turns a blank sandbox into one function's: its code, limits, command and environment.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use model::{Language, LogStream, TenantId, Version};
+use model::{CallingFunction, Language, LogStream, TenantId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::helper::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_API, RUNTIME_DIR};
+use crate::helper::{
+    CA_BUNDLE, CODE_DIR, LAYERS_DIR, PLATFORM_API, PlatformAccess, RUNTIME_API, RUNTIME_DIR,
+};
 use crate::runtime::InstalledRuntime;
 use crate::warden::cpu_share;
 
@@ -29,6 +32,7 @@ pub struct Launch {
     pub arguments: Vec<String>,
     pub environment: BTreeMap<String, String>,
     pub function_arn: String,
+    pub platform_access: PlatformAccess,
     /// The program speaks Lambda's Runtime API to init, and not our own protocol to the worker.
     pub uses_runtime_api: bool,
 }
@@ -39,6 +43,7 @@ impl Launch {
         folders: Folders,
         runtime: &InstalledRuntime,
         region: &str,
+        api_relay: SocketAddr,
     ) -> anyhow::Result<Self> {
         let language = version.runtime.language();
         let program = runtime.program.clone().unwrap_or_else(|| {
@@ -67,6 +72,10 @@ impl Launch {
             arguments,
             environment: environment(version, runtime, region, &function_arn),
             function_arn,
+            platform_access: PlatformAccess {
+                relay: api_relay,
+                greeting: CallingFunction::of(version).to_bytes(),
+            },
             uses_runtime_api: !matches!(language, Language::Python | Language::Node),
         })
     }
@@ -168,6 +177,29 @@ fn search_paths(version: &Version, runtime: &InstalledRuntime) -> Vec<(&'static 
     paths
 }
 
+/// Points AWS's SDKs at the platform for Lambda's calls, and for no others. Each default is left out if it would
+/// hide a setting of the tenant's.
+fn sdk_settings(version: &Version) -> Vec<(&'static str, String)> {
+    const OTHER_CREDENTIALS: [&str; 5] = [
+        "AWS_ACCESS_KEY_ID",
+        "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+        "AWS_PROFILE",
+        "AWS_SHARED_CREDENTIALS_FILE",
+        "AWS_WEB_IDENTITY_TOKEN_FILE",
+    ];
+    let has = |name| version.environment.contains_key(name);
+    let mut settings = vec![];
+    if !has("AWS_ENDPOINT_URL") {
+        settings.push(("AWS_ENDPOINT_URL_LAMBDA", format!("http://{PLATFORM_API}")));
+    }
+    // SDKs won't call without a key. This one is no secret, because the platform goes by the connection instead.
+    if !OTHER_CREDENTIALS.into_iter().any(has) {
+        settings.push(("AWS_ACCESS_KEY_ID", "LANTERNFISHFUNCTION0".into()));
+        settings.push(("AWS_SECRET_ACCESS_KEY", "valid-only-inside-a-function".into()));
+    }
+    settings
+}
+
 fn environment(
     version: &Version,
     runtime: &InstalledRuntime,
@@ -187,6 +219,7 @@ fn environment(
         ("GOMAXPROCS", &cpus),
     ];
     let search_paths = search_paths(version, runtime);
+    let sdk_settings = sdk_settings(version);
     let threads = thread_count(version).to_string();
     let chosen = version.environment.iter().map(|(name, value)| (name.as_str(), value.0.as_str()));
     let chosen = chosen.filter(|(name, _)| *name != TEMPLATE_VARIABLE);
@@ -210,6 +243,7 @@ fn environment(
         .into_iter()
         .chain(THREAD_COUNT_VARIABLES.map(|name| (name, threads.as_str())))
         .chain(search_paths.iter().map(|(name, folders)| (*name, folders.as_str())))
+        .chain(sdk_settings.iter().map(|(name, value)| (*name, value.as_str())))
         .chain(chosen)
         .chain(reserved);
     all.map(|(name, value)| (name.into(), value.into())).collect()

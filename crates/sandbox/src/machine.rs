@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
+use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream as BlockingStream;
 use std::path::{Path, PathBuf};
@@ -42,6 +43,8 @@ struct Inner {
     /// Holds our own files for each of those.
     runtime_files_dir: PathBuf,
     region: String,
+    /// Inits connect to it for functions that call the platform's API.
+    api_listener: TcpListener,
     spawners: Spawners,
     deadline: OwnedFd,
     cgroup: Arc<OwnedCgroup>,
@@ -124,6 +127,7 @@ impl Machine {
             runtimes: Mutex::default(),
             runtime_files_dir,
             region: config.topology.region.clone(),
+            api_listener: listen_on_loopback().context("listening on the loopback interface")?,
             deadline,
             cgroup,
             tenants: Mutex::default(),
@@ -213,6 +217,11 @@ impl Machine {
         tokio::task::spawn_blocking(work).await?
     }
 
+    /// Where functions' connections to the platform's API arrive. Each starts with a [`model::CallingFunction`].
+    pub fn api_listener(&self) -> io::Result<TcpListener> {
+        self.0.api_listener.try_clone()
+    }
+
     pub(crate) fn warden(&self) -> &Warden {
         &self.0.warden
     }
@@ -278,6 +287,13 @@ impl Machine {
 /// Kills what a dead worker left running, and removes its cgroups. Sandboxes' mounts go with their namespaces.
 pub fn clean_up(data_dir: &Path) -> anyhow::Result<()> {
     state_dir(data_dir).canonicalize().map_or(Ok(()), |dir| cgroup::remove_recorded(&dir))
+}
+
+fn listen_on_loopback() -> io::Result<TcpListener> {
+    const BACKLOG: i32 = 4096;
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
 }
 
 fn state_dir(data_dir: &Path) -> PathBuf {
@@ -386,7 +402,8 @@ impl Blank {
         let machine = &self.machine.0;
         let runtime = self.machine.runtime(version.runtime);
         let runtime = runtime.with_context(|| format!("this machine lacks {}", version.runtime))?;
-        let mut launch = Launch::new(version, folders, &runtime, &machine.region)?;
+        let mut launch =
+            Launch::new(version, folders, &runtime, &machine.region, machine.api_listener.local_addr()?)?;
         launch.log_to(log.stream(), version);
         if self.is_template {
             launch.make_template(version);

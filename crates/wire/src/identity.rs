@@ -26,6 +26,7 @@ pub(crate) fn may_call(caller: Role, callee: Role) -> bool {
     matches!(
         (caller, callee),
         (Frontend, Control)
+            | (Worker, Frontend)
             | (Etcd, Etcd)
             | (Frontend | Dispatcher | Control | Worker, Placement)
             | (Frontend | Dispatcher | Worker, Worker)

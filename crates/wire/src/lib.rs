@@ -26,5 +26,5 @@ pub use link::{Limits, Receiver, Sender, link};
 pub use listener::{Listener, listen};
 pub use patience::Patience;
 pub use redial::keep_linked;
-pub use stream::{Stream, connect};
+pub use stream::{SHARED_PORT_MARK, Stream, admit_on_shared_port, connect, connect_to_shared_port};
 pub use tasks::Tasks;

@@ -21,13 +21,31 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// The listener's first byte. It tells the caller that it was let in, and that the listener has read the
 /// last of the handshake, so that plain bytes may follow.
 const ADMITTED: u8 = b'+';
+/// Neither HTTP nor TLS starts with this byte.
+pub const SHARED_PORT_MARK: u8 = 0xfe;
 
 /// Calls the node at `address`, which must prove that it belongs there. Gives up by itself within seconds.
 pub async fn connect(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
+    connect_after(&[], identity, address).await
+}
+
+/// As [`connect`], to a port that serves strangers too. [`SHARED_PORT_MARK`] tells the two apart.
+pub async fn connect_to_shared_port(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
+    connect_after(&[SHARED_PORT_MARK], identity, address).await
+}
+
+/// The listener's side of [`connect_to_shared_port`], for a socket whose first unread byte is the mark.
+pub async fn admit_on_shared_port(identity: Identity, mut socket: TcpStream) -> io::Result<Stream> {
+    socket.read_u8().await?;
+    admit(identity, socket).await
+}
+
+async fn connect_after(prefix: &[u8], identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
     let name = identity.expected_at(address)?;
-    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let mut socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     let (connector, _) = identity.tls(prepare(&socket)?);
     let handshake = async {
+        socket.write_all(prefix).await?;
         let mut stream = Stream::after_handshake(connector.connect(name, socket).await?.into())?;
         match stream.read_u8().await {
             Ok(ADMITTED) => Ok(stream),

@@ -3,6 +3,7 @@
 //! [`lease::Scheduler`] makes every decision about leases, starts and evictions, and `effects` carries them out. An
 //! invoke arrives in `links`, is seen through by `run`, and reaches its sandbox by way of a [`backend`].
 
+mod api_relay;
 pub mod backend;
 mod code;
 mod effects;

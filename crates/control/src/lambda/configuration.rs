@@ -17,10 +17,8 @@ use crate::{runtimes, timestamp};
 
 pub const ARCHITECTURE: &str = if cfg!(target_arch = "aarch64") { "arm64" } else { "x86_64" };
 
-/// As on Lambda. We set them in the sandbox, but for the keys, since a handler gets no credentials.
-const RESERVED_VARIABLES: [&str; 15] = [
-    "AWS_ACCESS_KEY",
-    "AWS_ACCESS_KEY_ID",
+/// As on Lambda, except that a function may have AWS keys of its own, since no role gives it any.
+const RESERVED_VARIABLES: [&str; 12] = [
     "AWS_DEFAULT_REGION",
     "AWS_EXECUTION_ENV",
     "AWS_LAMBDA_FUNCTION_MEMORY_SIZE",
@@ -31,7 +29,6 @@ const RESERVED_VARIABLES: [&str; 15] = [
     "AWS_LAMBDA_LOG_STREAM_NAME",
     "AWS_LAMBDA_RUNTIME_API",
     "AWS_REGION",
-    "AWS_SECRET_ACCESS_KEY",
     "LAMBDA_RUNTIME_DIR",
     "LAMBDA_TASK_ROOT",
 ];

@@ -11,6 +11,7 @@ mod logging;
 mod named;
 mod policies;
 mod provisioned;
+mod recursion;
 pub mod state;
 mod tags;
 mod upload;
@@ -33,6 +34,7 @@ pub fn routes() -> Routes {
         .merge(layers::routes())
         .merge(policies::routes())
         .merge(provisioned::routes())
+        .merge(recursion::routes())
         .merge(tags::routes())
         .merge(urls::routes())
         .merge(versions::routes())

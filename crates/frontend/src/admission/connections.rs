@@ -3,12 +3,13 @@
 //! One timer for each connection bounds every kind of slowness: in headers, in a body, or in reading the
 //! answer. Requests have no timers of their own. No rule here closes a connection that awaits an answer.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::cmp::Reverse;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use model::CallingFunction;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -36,6 +37,8 @@ pub struct Connection {
     pub uses_tls: Cell<bool>,
     /// Both of its ends are on this machine.
     pub is_local: Cell<bool>,
+    /// Set if a worker relays it for one of its sandboxes.
+    pub function: OnceCell<Box<CallingFunction>>,
     /// The node is stopping.
     pub is_leaving: Cell<bool>,
     /// Who last proved a request on it.
@@ -165,6 +168,7 @@ impl Connections {
             conduct: Conduct::new(&self.debt, &self.pressure),
             uses_tls: Cell::new(false),
             is_local: Cell::new(false),
+            function: OnceCell::new(),
             is_leaving: Cell::new(false),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),

@@ -164,6 +164,7 @@ impl Urls<'_> {
         let sender = Sender {
             account: url.account.clone(),
             pass: Pass { key, url: Some(url.seen.clone()), function: None },
+            function: None,
         };
         // Exact times would help a stranger to attack the function through its timing.
         let wants_timing = !url.is_public && timing::is_wanted(request.headers());

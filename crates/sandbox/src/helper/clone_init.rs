@@ -74,7 +74,7 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     let (network_namespace, name_server) = make_network().context("making a network namespace")?;
     let namespaces = [File::open("/proc/self/ns/mnt")?, network_namespace];
     let intercepted = inheritance.intercepted.try_clone_to_owned()?;
-    let network = Network::new(intercepted, name_server, mould.setup.egress.clone(), launch.tenant)?;
+    let network = Network::new(intercepted, name_server, mould.setup.egress.clone(), launch)?;
     // An ordinary init may inspect its runtime as the owner of its user namespace. This one is inside that namespace.
     jail::keep_capabilities(CapabilitySet::SYS_PTRACE)?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;

@@ -7,7 +7,8 @@
 //! Init makes every supervised call itself, on its own copy of the address and its own reference to the socket.
 //! If it let the kernel go on after a check, another of the tenant's threads could change either in between.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::io::Write;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,11 +19,15 @@ use rustix::fs::{fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
+use serde::{Deserialize, Serialize};
 
 use super::{EgressPolicy, epoll};
+use crate::launch::Launch;
 use crate::sys::{self, Intercepted};
 
 pub const NAME_SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 53)), 53);
+/// Where a function finds the platform's own API. Nothing listens there: init redirects the connection.
+pub const PLATFORM_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 902);
 const DNS_MESSAGE_BYTES: usize = 4096;
 const DNS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -38,6 +43,15 @@ const CARRIED_OPTIONS: [(i32, i32); 8] = [
     (libc::IPPROTO_TCP, libc::TCP_USER_TIMEOUT),
 ];
 
+/// How init connects a function to the platform's API.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PlatformAccess {
+    /// The worker's, on the machine's loopback interface.
+    pub relay: SocketAddr,
+    /// Says whose connection it is.
+    pub greeting: Vec<u8>,
+}
+
 /// Each call or query gets a thread, since it may block. The sandbox's limit on pids bounds them.
 pub struct Network {
     calls: Intercepted,
@@ -46,6 +60,7 @@ pub struct Network {
     inner_namespace: Vec<u8>,
     policy: EgressPolicy,
     tenant: TenantId,
+    platform: PlatformAccess,
 }
 
 impl Network {
@@ -53,10 +68,17 @@ impl Network {
         calls: OwnedFd,
         name_server: UdpSocket,
         policy: EgressPolicy,
-        tenant: TenantId,
+        launch: &Launch,
     ) -> io::Result<Arc<Self>> {
         let inner_namespace = namespace_of(&name_server)?;
-        Ok(Arc::new(Self { calls: Intercepted(calls), name_server, inner_namespace, policy, tenant }))
+        Ok(Arc::new(Self {
+            calls: Intercepted(calls),
+            name_server,
+            inner_namespace,
+            policy,
+            tenant: launch.tenant,
+            platform: launch.platform_access.clone(),
+        }))
     }
 
     pub fn calls(&self) -> &Intercepted {
@@ -102,6 +124,17 @@ impl Network {
         let address = caller.address(second, third as u32 as usize)?;
         let is_tcp = sockopt::socket_protocol(&socket)? == Some(net::ipproto::TCP);
         let wanted = parse_address(&address).filter(|_| name == libc::SYS_connect && is_tcp);
+        if let Some(wanted) =
+            wanted.filter(|to| SocketAddr::new(to.ip().to_canonical(), to.port()) == PLATFORM_API)
+        {
+            if !is_inner {
+                return Err(Errno::ISCONN.into());
+            }
+            let outer = self.connect_to_platform(wanted)?;
+            imitate(&socket, &outer)?;
+            let registrations = self.replace(&caller, call, &socket, &outer)?;
+            return epoll::transfer(&registrations, fd as RawFd, &socket, &outer);
+        }
         let outside = |to: &SocketAddr| *to == NAME_SERVER || !is_loopback(to.ip());
         match (wanted.filter(outside), is_inner) {
             // It stays within the sandbox.
@@ -111,14 +144,38 @@ impl Network {
             (Some(wanted), false) => self.connect(&socket, self.check(wanted)?),
             (Some(wanted), true) => {
                 let destination = self.check(wanted)?;
-                let outer = outer_twin(&socket, destination)?;
-                let registrations = caller.epoll_registrations(fd as RawFd, &socket)?;
-                self.calls.replace(call.id, fd as RawFd, &outer, caller.closes_on_exec(fd as RawFd)?)?;
+                let outer = outer_socket(destination, SocketType::STREAM)?;
+                imitate(&socket, &outer)?;
+                let registrations = self.replace(&caller, call, &socket, &outer)?;
                 let connected = self.connect(&outer, destination);
                 // Before `connect`, the new socket would be reported as hung up.
                 epoll::transfer(&registrations, fd as RawFd, &socket, &outer).and(connected)
             }
         }
+    }
+
+    /// Gives the caller `outer` in place of `inner`. Returns the places that `inner` had in its `epoll` sets.
+    fn replace(
+        &self,
+        caller: &Caller,
+        call: &libc::seccomp_notif,
+        inner: &OwnedFd,
+        outer: &OwnedFd,
+    ) -> io::Result<Vec<epoll::Registration>> {
+        let fd = call.data.args[0] as RawFd;
+        let registrations = caller.epoll_registrations(fd, inner)?;
+        self.calls.replace(call.id, fd, outer, caller.closes_on_exec(fd)?)?;
+        Ok(registrations)
+    }
+
+    /// The greeting is sent before the tenant has the socket, so nothing of the tenant's can come first.
+    fn connect_to_platform(&self, wanted: SocketAddr) -> io::Result<OwnedFd> {
+        // Both are on 127.0.0.1, which a dual-stack socket names in its IPv6 form.
+        let relay = SocketAddr::new(wanted.ip(), self.platform.relay.port());
+        let mut outer = TcpStream::from(outer_socket(relay, SocketType::STREAM)?);
+        self.connect(&outer, relay)?;
+        outer.write_all(&self.platform.greeting)?;
+        Ok(outer.into())
     }
 
     fn connect(&self, outer: impl AsFd, destination: SocketAddr) -> io::Result<()> {
@@ -190,14 +247,13 @@ impl Caller {
     }
 }
 
-/// A socket in the machine's network that behaves like the tenant's.
-fn outer_twin(inner: &OwnedFd, destination: SocketAddr) -> io::Result<OwnedFd> {
-    let outer = outer_socket(destination, SocketType::STREAM)?;
-    fcntl_setfl(&outer, fcntl_getfl(inner)?)?;
+/// Makes a socket in the machine's network behave like the tenant's.
+fn imitate(inner: &OwnedFd, outer: &OwnedFd) -> io::Result<()> {
+    fcntl_setfl(outer, fcntl_getfl(inner)?)?;
     for (level, name) in CARRIED_OPTIONS {
-        sys::set_socket_option(&outer, level, name, &sys::socket_option(inner, level, name, 16)?)?;
+        sys::set_socket_option(outer, level, name, &sys::socket_option(inner, level, name, 16)?)?;
     }
-    Ok(outer)
+    Ok(())
 }
 
 fn outer_socket(destination: SocketAddr, kind: SocketType) -> io::Result<OwnedFd> {

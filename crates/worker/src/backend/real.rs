@@ -9,12 +9,13 @@ use futures::future::{OptionFuture, try_join};
 use lease::message::Refusal;
 use lease::{MemoryReading, StartError, Time};
 use model::{
-    Invocation, Language, LogContent, NodeConfig, Outcome, RequestId, RunReport, RunStatus, Version,
+    Invocation, Language, LogContent, NodeConfig, Outcome, RequestId, Role, RunReport, RunStatus, Version,
 };
 use sandbox::{Folders, InstalledRuntime, LogWriter, Machine, ResponseSink, TemplateError};
 use store::nats::{CodeStore, LogSink};
 
 use super::{Backend, Monitor, Sandbox, Template};
+use crate::api_relay;
 use crate::code::{self, Cache, Relay, Unpacked};
 use crate::runtimes::Runtimes;
 
@@ -55,6 +56,11 @@ impl Real {
     pub fn open(config: &NodeConfig, identity: &wire::Identity) -> Result<Self> {
         let machine = Machine::open(config)?;
         tokio::task::spawn_local(keep_spares(machine.clone()));
+        api_relay::start(
+            machine.api_listener()?,
+            identity.clone(),
+            config.topology.addresses(Role::Frontend),
+        )?;
         let cores = std::thread::available_parallelism()?.get() / config.workers_on_machine();
         let cache_limit = config.settings.code_cache_mb << 20;
         let cache_root = config.data_dir.join("code");

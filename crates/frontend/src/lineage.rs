@@ -1,0 +1,92 @@
+//! Stops functions that invoke one another in a loop, as Lambda does.
+//!
+//! Inside a function, AWS's SDKs copy the trace header of the current invoke into every call that they make. So a
+//! count of each function's runs in that header follows a chain of invokes, through queued events too.
+
+use http::StatusCode;
+use model::{ApiError, RequestId};
+
+const MAX_RUNS_IN_CHAIN: u32 = 16;
+/// A chain forgets its earliest functions beyond this, to keep the header short.
+const MAX_FUNCTIONS: usize = 24;
+const KEPT_FIELDS: [&str; 3] = ["Root=", "Parent=", "Sampled="];
+const MAX_FIELD_BYTES: usize = 48;
+
+/// One function's invoke of another.
+pub struct Hop<'a> {
+    pub caller: &'a str,
+    pub callee: &'a str,
+    pub callee_allows_recursion: bool,
+    pub request_id: RequestId,
+}
+
+impl Hop<'_> {
+    /// The trace header for the callee, given the one that the caller sent.
+    pub fn trace(&self, sent: &str) -> Result<String, ApiError> {
+        let field = |name| sent.split(';').find(|field: &&str| field.starts_with(name));
+        let mut runs: Vec<_> = field("Lineage=").map_or(vec![], |field| parse(&field["Lineage=".len()..]));
+        if runs.is_empty() {
+            runs.push((hash(self.caller), 1));
+        }
+        let callee = hash(self.callee);
+        let earlier =
+            runs.iter().position(|(function, _)| *function == callee).map_or(0, |at| runs.remove(at).1);
+        if earlier >= MAX_RUNS_IN_CHAIN && !self.callee_allows_recursion {
+            return Err(self.refusal());
+        }
+        runs.push((callee, earlier.saturating_add(1).min(MAX_RUNS_IN_CHAIN)));
+        let recent = &runs[runs.len().saturating_sub(MAX_FUNCTIONS)..];
+        let lineage: Vec<_> =
+            recent.iter().map(|(function, count)| format!("{function:08x}:{count}")).collect();
+
+        let kept = KEPT_FIELDS.map(|name| field(name).filter(|field| field.len() <= MAX_FIELD_BYTES));
+        let new_root = || format!("Root=1-{:08x}-{:024x}", wire::unix_s(), self.request_id.0.as_u128() >> 32);
+        let root = kept[0].map_or_else(new_root, str::to_owned);
+        let others: String = kept[1..].iter().flatten().map(|field| format!(";{field}")).collect();
+        Ok(format!("{root}{others};Lineage={}", lineage.join(",")))
+    }
+
+    fn refusal(&self) -> ApiError {
+        let message = format!(
+            "{} has already run {MAX_RUNS_IN_CHAIN} times in this chain of invokes, which looks like a loop. \
+             PutFunctionRecursionConfig can allow that.",
+            self.callee
+        );
+        ApiError::new(StatusCode::BAD_REQUEST, "RecursiveInvocationException", message)
+    }
+}
+
+fn parse(lineage: &str) -> Vec<(u32, u32)> {
+    let entry = |entry: &str| {
+        let (function, count) = entry.split_once(':')?;
+        Some((u32::from_str_radix(function, 16).ok()?, count.parse::<u8>().ok()?.into()))
+    };
+    lineage.split(',').filter_map(entry).take(MAX_FUNCTIONS).collect()
+}
+
+fn hash(function: &str) -> u32 {
+    crc32fast::hash(function.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many runs a chain has, up to a thousand, if it goes round these functions.
+    fn runs_in_loop(functions: usize) -> usize {
+        let name = |run: usize| format!("f{}", run % functions);
+        let mut trace = String::new();
+        let is_refused = |run: &usize| {
+            let (caller, callee) = (&name(run - 1), &name(*run));
+            let hop = Hop { caller, callee, callee_allows_recursion: false, request_id: RequestId::random() };
+            assert!(trace.len() <= 512);
+            hop.trace(&trace).map(|next| trace = next).is_err()
+        };
+        (1..1000).find(is_refused).unwrap_or(1000)
+    }
+
+    #[test]
+    fn each_function_of_a_loop_runs_sixteen_times() {
+        assert_eq!([1, 2, 24, 100].map(runs_in_loop), [16, 32, 384, 1000]);
+    }
+}

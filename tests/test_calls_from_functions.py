@@ -1,0 +1,153 @@
+"""A handler invokes its tenant's functions with the runtime's own SDK, and can do nothing else."""
+
+import json
+import signal
+import struct
+
+import pytest
+from harness import INVOKE, Caller, dial, eventually, refused, returning, zip_of
+from harness.events import json_lines
+from harness.links import secured
+
+PYTHON = """
+import json, os, urllib.request
+import boto3, botocore.config, botocore.exceptions
+
+client = boto3.client("lambda", config=botocore.config.Config(retries={"total_max_attempts": 1}))
+
+def invoke(name, event=None, **options):
+    return json.loads(client.invoke(FunctionName=name, Payload=json.dumps(event), **options)["Payload"].read() or "null")
+
+def handler(event, context):
+    try:
+        return eval(event) if isinstance(event, str) else recurse(context.function_name, **event)
+    except botocore.exceptions.ClientError as error:
+        print(code := error.response["Error"]["Code"])
+        return code
+
+def recurse(name, depth, kind):
+    print("run", depth)
+    return depth if depth == 20 else invoke(name, {"depth": depth + 1, "kind": kind}, InvocationType=kind)
+"""
+NODE = """
+import { InvokeCommand, LambdaClient } from "@aws-sdk/client-lambda";
+const client = new LambdaClient();
+export const handler = async (name) =>
+  JSON.parse((await client.send(new InvokeCommand({ FunctionName: name }))).Payload.transformToString());
+"""
+
+
+def deploy(tenant, snap_start=False, **settings):
+    """Returns a way to evaluate an expression in the function."""
+    tenant.deploy("prices", code=returning(90))
+    create = tenant.deploy_with_snap_start if snap_start else tenant.deploy
+    create(code=zip_of({"index.py": PYTHON}), MemorySize=256, Timeout=120, **settings)
+    return lambda event: tenant.invoke("sample:1" if snap_start else "sample", event).result
+
+
+@pytest.mark.parametrize("snap_start", [False, True])
+def test_a_client_that_is_built_at_import_needs_no_configuration(tenant, snap_start):
+    evaluate = deploy(tenant, snap_start)
+
+    assert evaluate("os.environ['AWS_LAMBDA_INITIALIZATION_TYPE']") == (
+        "snap-start" if snap_start else "on-demand"
+    )
+    assert evaluate("[invoke('prices', 'x' * size) for size in (1, 5_000_000)]") == [90, 90]
+    streamed = "list(client.invoke_with_response_stream(FunctionName='prices')['EventStream'])"
+    assert evaluate(f"{streamed}[0]['PayloadChunk']['Payload'].decode()") == "90"
+    assert evaluate("boto3.client('sqs').meta.endpoint_url").endswith(".amazonaws.com")
+
+
+def test_nodes_sdk_needs_none_either(tenant):
+    tenant.deploy("prices", code=returning(90))
+    tenant.deploy(runtime="nodejs22.x", code=zip_of({"index.mjs": NODE}), MemorySize=256)
+
+    assert tenant.invoke(event="prices").result == 90
+
+
+def test_a_function_can_only_invoke_and_only_its_own_tenants_functions(cluster, tenant):
+    evaluate = deploy(tenant)
+    theirs = cluster.new_tenant().deploy("secret")["FunctionArn"]
+
+    for call in (
+        f"invoke('{theirs}')",
+        "client.list_functions()",
+        "client.delete_function(FunctionName='prices')",
+        "boto3.client('logs', endpoint_url=client.meta.endpoint_url).describe_log_groups()",
+    ):
+        assert evaluate(call) == "AccessDeniedException", call
+    assert evaluate("invoke('secret')") == "ResourceNotFoundException"
+    unsigned = f"urllib.request.urlopen(client.meta.endpoint_url + '{INVOKE}', b'1')"
+    assert "403" in tenant.invoke(event=unsigned).error["errorMessage"]
+
+
+def test_the_key_in_a_sandbox_is_worthless_outside_it(cluster, tenant):
+    key = deploy(tenant)(
+        "{name: os.environ['AWS_' + name.upper()] for name in ('access_key_id', 'secret_access_key')}"
+    )
+
+    with refused(403, "UnrecognizedClientException"):
+        Caller(cluster, key).client.invoke(FunctionName="prices")
+
+
+def test_a_function_may_have_aws_keys_of_its_own(tenant):
+    keys = {"AWS_ACCESS_KEY_ID": "AKIAOWN", "AWS_SECRET_ACCESS_KEY": "own", "AWS_SESSION_TOKEN": "token"}
+    evaluate = deploy(tenant, Environment={"Variables": keys})
+
+    assert evaluate("[boto3.Session().get_credentials().access_key, invoke('prices')]") == ["AKIAOWN", 90]
+
+
+@pytest.mark.parametrize("kind", ["RequestResponse", "Event"])
+def test_a_loop_is_stopped_after_sixteen_runs(tenant, kind):
+    deploy(tenant, snap_start=True)({"depth": 1, "kind": kind})
+
+    def printed():
+        return [line["message"] for line in json_lines(tenant, "logs", "sample")]
+
+    expected = {"RecursiveInvocationException", *(f"run {depth}" for depth in range(1, 17))}
+    eventually(lambda: set(printed()) >= expected)
+    assert sorted(printed()) == sorted(expected)
+
+
+def test_a_function_can_be_allowed_to_recurse(tenant, client):
+    evaluate = deploy(tenant)
+    assert client.get_function_recursion_config(FunctionName="sample")["RecursiveLoop"] == "Terminate"
+
+    client.put_function_recursion_config(FunctionName="sample", RecursiveLoop="Allow")
+
+    assert evaluate({"depth": 1, "kind": "RequestResponse"}) == 20
+
+
+def test_calls_go_on_while_a_front_end_is_frozen_and_only_https_is_served(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--set=frontend_requires_tls=true")
+    evaluate = deploy(cluster.new_tenant())
+
+    cluster.signal(cluster.node("frontend-1"), signal.SIGSTOP)
+
+    on_new_connections = (
+        "[boto3.client('lambda').invoke(FunctionName='prices')['StatusCode'] for _ in range(8)]"
+    )
+    assert evaluate(on_new_connections) == [200] * 8
+
+
+@pytest.mark.parametrize(("role", "answer"), [("worker", b"+HTTP/1.1 403"), ("placement", b"")])
+def test_a_certificate_alone_lets_no_node_invoke_for_a_tenant(cluster, tenant, role, answer):
+    account = int(tenant.deploy()["FunctionArn"].split(":")[4])
+    request = tenant.sign("POST", INVOKE, json.dumps({}).encode())
+    head = "".join(f"{name}: {value}\r\n" for name, value in request.headers.items())
+    connection = dial(cluster.endpoints[0])
+    connection.sendall(b"\xfe")
+
+    heard = b""
+    with secured(connection, cluster.credentials(role), "lanternfish/3") as link:
+        try:
+            link.sendall(struct.pack("<QQ64s", account, account, b"sample"))
+            link.sendall(
+                f"POST {INVOKE} HTTP/1.1\r\nHost: platform\r\n{head}Content-Length: 2\r\n\r\n{{}}".encode()
+            )
+            while len(heard) < 13 and (more := link.recv(13 - len(heard))):
+                heard += more
+        except OSError:
+            pass
+
+    assert heard == answer
