@@ -53,6 +53,13 @@ def test_starts(runtime):
     assert all(0 < metrics[f"{runtime}_{figure}"] < NEVER for figure in figures)
 
 
+def test_streams(cluster):
+    metrics = lab("streams", "--scale", 0.01, "--stretch", 0.1, "--cluster", cluster.dir / "cluster.json")
+    assert all(
+        0 < metrics[name] < NEVER for name in ("first_chunk_p99_ms", "stream_mb_per_s", "neighbour_p99_ms")
+    )
+
+
 def test_churn():
     assert lab("churn", "--scale", 0.005)["evicting_starts_per_s"] > 0
 

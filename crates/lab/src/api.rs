@@ -106,6 +106,14 @@ impl Api {
         tokio::time::timeout(PATIENCE, self.send(request)).await?.with_context(|| format!("GET {url}"))
     }
 
+    /// A GET of a public function URL, through the first front-end. Returns the body before it has arrived.
+    pub async fn browse(&self, host: &str, path: &str) -> Result<hyper::body::Incoming> {
+        let request = http::Request::get(format!("http://{}{path}", self.endpoints[0])).header("host", host);
+        let response = self.client.request(request.body(Full::default())?).await?;
+        anyhow::ensure!(response.status().is_success(), "GET {host}{path}: {}", response.status());
+        Ok(response.into_body())
+    }
+
     async fn send(&self, request: http::Request<Full<Bytes>>) -> Result<String> {
         let (head, body) = self.client.request(request).await?.into_parts();
         let body = String::from_utf8_lossy(&body.collect().await?.to_bytes()).into_owned();

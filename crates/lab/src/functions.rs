@@ -316,7 +316,7 @@ impl Lab {
             (self.rng().random_range(1..=u32::MAX), *spec);
         let packages = match handler {
             Handler::Checkout => Some(self.options.packages.zip(runtime).await?),
-            Handler::Probe | Handler::Hostile => None,
+            Handler::Probe | Handler::Hostile | Handler::Streaming => None,
         };
         let zip =
             tokio::task::spawn_blocking(move || runtime.zip(handler, packages.as_deref(), stamp, zip_bytes));

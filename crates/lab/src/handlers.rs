@@ -24,6 +24,8 @@ pub enum Handler {
     Checkout,
     /// Also burns CPU, memory, logs or forks. For Python.
     Hostile,
+    /// Streams its response, and returns no evidence. For Node.
+    Streaming,
 }
 
 impl Handler {
@@ -32,6 +34,7 @@ impl Handler {
             Self::Probe => "probe.handler",
             Self::Checkout => "checkout.handler",
             Self::Hostile => "hostile.handler",
+            Self::Streaming => "streaming.handler",
         }
     }
 
@@ -44,6 +47,7 @@ impl Handler {
             (Self::Checkout, _) => {
                 Some(("checkout.py", include_str!("../handlers/checkout/python/checkout.py")))
             }
+            (Self::Streaming, _) => Some(("streaming.js", include_str!("../handlers/streaming.js"))),
             (Self::Hostile, _) => Some(("hostile.py", include_str!("../handlers/hostile.py"))),
         }
     }

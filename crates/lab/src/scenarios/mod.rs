@@ -13,6 +13,7 @@ mod rebalance;
 mod region;
 mod stale_host;
 mod starts;
+mod streams;
 mod warm;
 
 use anyhow::Result;
@@ -27,6 +28,8 @@ use crate::session::Options;
 pub enum Scenario {
     /// The cost of a warm invoke, beside that of an nginx proxy hop.
     Warm,
+    /// The first chunk and the speed of a streamed response, and its effect on a neighbour.
+    Streams,
     /// The first invoke of code that no worker has seen, for each runtime, and with SnapStart.
     Cold,
     /// What one start of a real checkout costs in CPU and memory, as a clone and not, and after templates were lost.
@@ -57,6 +60,7 @@ impl Scenario {
     pub async fn run(self, options: &Options) -> Result<Report> {
         let lab = match self {
             Self::Warm => warm::run(options).await?,
+            Self::Streams => streams::run(options).await?,
             Self::Cold => cold::run(options).await?,
             Self::Starts => starts::run(options).await?,
             Self::Churn => churn::run(options).await?,
