@@ -36,7 +36,15 @@ def test_warm():
 
 def test_cold_against_a_running_cluster(cluster):
     metrics = lab("cold", "--scale", 0.02, "--cluster", cluster.dir / "cluster.json")
-    cases = ["native", "python", "node", "python_further", "snapstart_python", "snapstart_node"]
+    cases = [
+        "native",
+        "python",
+        "node",
+        "python_second",
+        "python_further",
+        "snapstart_python",
+        "snapstart_node",
+    ]
     assert all(metrics[f"{case}_p99_ms"] < NEVER for case in cases)
 
 

@@ -28,7 +28,8 @@ pub async fn run(options: &Options) -> Result<Lab> {
         let invokes = one_by_one(&lab, runtime.name(), &functions, 0.1).await?;
         report(&lab, runtime.name(), invokes.all().map(Entry::added_ms));
         if runtime == Runtime::Python {
-            further_sandboxes(&lab, &functions).await?;
+            further_sandboxes(&lab, "python_second", &functions, 1).await?;
+            further_sandboxes(&lab, "python_further", &functions, 2).await?;
         }
     }
     for runtime in [Runtime::Python, Runtime::Node] {
@@ -40,18 +41,21 @@ pub async fn run(options: &Options) -> Result<Lab> {
     Ok(lab)
 }
 
-/// Each function has one sandbox. It is kept busy while a second invoke arrives.
-async fn further_sandboxes(lab: &Lab, functions: &[Function]) -> Result<()> {
-    let once = |call, at_s| Stream::new(Pace::Sweep { clients: 1, pause_s: 0.0 }, [call]).after(at_s);
+/// Each function has `held` sandboxes. They are kept busy while one more invoke arrives.
+async fn further_sandboxes(lab: &Lab, case: &str, functions: &[Function], held: usize) -> Result<()> {
+    let at_once = |call, clients, at_s| {
+        Stream::new(Pace::Sweep { clients, pause_s: 0.0 }, vec![call; clients]).after(at_s)
+    };
     let pairs = functions.iter().zip(0..).flat_map(|(function, turn)| {
         let at_s = f64::from(turn) * 0.05;
-        [once(Call::to(function).lasting(Spread::fixed(0.5)), at_s), once(Call::to(function), at_s + 0.125)]
+        let holders = at_once(Call::to(function).lasting(Spread::fixed(0.5)), held, at_s);
+        [holders, at_once(Call::to(function), 1, at_s + 0.125)]
     });
     let invokes = lab.drive("further sandboxes", Load::of(pairs)).await?;
-    // A warm one came so late that the first sandbox was free again.
+    // A warm one came so late that a held sandbox was free again.
     let seconds =
         invokes.all().filter(|entry| entry.meant_us == 0 && (entry.was_cold() || !entry.succeeded()));
-    report(lab, "python_further", seconds.map(Entry::added_ms));
+    report(lab, case, seconds.map(Entry::added_ms));
     Ok(())
 }
 
