@@ -127,6 +127,7 @@ impl OwnedCgroup {
     }
 
     fn new(cgroup: Cgroup, janitor: Arc<Janitor>, parent: Option<Arc<Self>>) -> Arc<Self> {
+        janitor.note_use();
         Arc::new(Self { cgroup, is_reusable: false.into(), janitor, parent })
     }
 }
