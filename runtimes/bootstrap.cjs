@@ -93,6 +93,7 @@ async function initialize() {
     template.preloadCommonModules();
     await becomeClone(template, isBeforeImport);
   }
+  if (SETTINGS.LANTERNFISH_NO_COMPILE_CACHE) return { handler: await loadHandler(SETTINGS._HANDLER) };
   const cache = readExactly(readExactly(4).readUInt32LE(0));
   const finishCache = useCompileCache?.(cache);
   return { handler: await loadHandler(SETTINGS._HANDLER), compileCache: finishCache?.() };

@@ -64,10 +64,20 @@ def serve():
 
     `random` reseeds itself after a fork. OpenSSL and `tempfile` do so when they see that the pid has changed.
     """
+    event_loop = current_event_loop()
     log_stream = native.serve()
+    # asyncio forgets its loop at a fork, because it would share descriptors with the parent's. A clone has new ones.
+    if event_loop:
+        sys.modules["asyncio"].set_event_loop(event_loop)
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()
     if uuid := sys.modules.get("uuid"):
         # `uuid1` would otherwise keep the template's random node ID, and libuuid its clock sequence.
         uuid._node = uuid._generate_time_safe = None
     return log_stream
+
+
+def current_event_loop():
+    """Unlike asyncio's public functions, this never makes one."""
+    policy = getattr(sys.modules.get("asyncio.events"), "_event_loop_policy", None)
+    return getattr(getattr(policy, "_local", None), "_loop", None)

@@ -30,8 +30,9 @@ class Cluster:
         """`through` is a command that runs ours, such as `nsenter`."""
         return run(*through, self.binary, *arguments, "--dir", self.dir, **options)
 
-    def up(self, *flags, simulated=False, **options):
+    def up(self, *flags, simulated=False, binary=None, **options):
         """The lab takes the same commands, and starts workers whose sandboxes are `simulated`."""
+        self.binary = binary or self.binary
         if simulated:
             self.binary = ROOT / "target/release/lanternfish-lab"
         self.cli("up", "--port", 0, "--detach", *flags, **options)

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use model::{Invocation, Outcome, limits};
 
 const EVENT_HEADER_BYTES: usize = 60;
-const REPLY_HEADER_BYTES: usize = 8;
+pub(crate) const REPLY_HEADER_BYTES: usize = 8;
 
 /// A reply counts only if it ends with its event's token. So it can't be sent early, or twice, or be completed
 /// by whatever follows when its sender dies halfway.
@@ -85,6 +85,11 @@ impl Reply {
         }
         Ok(Some(Self { kind, length: body.end + trailer.len(), body }))
     }
+}
+
+/// The number of a reply's kind, and how many bytes follow its header. Neither has been checked.
+pub(crate) fn read_reply_header(header: &[u8; REPLY_HEADER_BYTES]) -> (usize, usize) {
+    (number_at(header, 0), number_at(header, 4) + size_of::<Token>())
 }
 
 pub fn write_reply(mut channel: impl Write, kind: Kind, body: &[u8], token: Token) -> io::Result<()> {

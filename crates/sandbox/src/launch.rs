@@ -35,6 +35,8 @@ pub struct Launch {
     pub platform_access: PlatformAccess,
     /// The program speaks Lambda's Runtime API to init, and not our own protocol to the worker.
     pub uses_runtime_api: bool,
+    /// As [`find_extensions`] returns them.
+    pub extensions: Option<Vec<String>>,
 }
 
 impl Launch {
@@ -46,23 +48,34 @@ impl Launch {
         api_relay: SocketAddr,
     ) -> anyhow::Result<Self> {
         let language = version.runtime.language();
-        let program = runtime.program.clone().unwrap_or_else(|| {
+        let mut program = runtime.program.clone().unwrap_or_else(|| {
             // A layer may bring the runtime, for a function that is only a script.
             let is_layers =
                 folders.layers.is_some() && folders.code.join("bootstrap").symlink_metadata().is_err();
             Path::new(if is_layers { LAYERS_DIR } else { CODE_DIR }).join("bootstrap")
         });
-        let arguments = match language {
+        let mut arguments = match language {
             Language::Python => vec!["-SB".into(), format!("{RUNTIME_DIR}/bootstrap.pyc")],
             Language::Node => node_arguments(version),
             Language::Java | Language::Provided | Language::Other => vec![],
         };
+        let uses_runtime_api = !matches!(language, Language::Python | Language::Node);
+        // As on Lambda, any other runtime's `bootstrap` sees to the wrapper itself.
+        if let Some(wrapper) = wrapper(version).filter(|_| !uses_runtime_api) {
+            arguments.insert(0, program.display().to_string());
+            program = wrapper.into();
+        }
         let mut mounts = runtime.mounts.clone();
         mounts.push((std::path::absolute(folders.code)?, CODE_DIR.into()));
         if let Some(layers) = folders.layers {
             mounts.push((std::path::absolute(layers)?, LAYERS_DIR.into()));
         }
         let function_arn = model::function_arn(region, version.tenant, &version.function_name, None::<&str>);
+        let mut environment = environment(version, runtime, region, &function_arn);
+        let extensions = find_extensions(version, folders);
+        if extensions.is_some() {
+            environment.insert("LANTERNFISH_NO_COMPILE_CACHE".into(), "1".into());
+        }
         Ok(Self {
             tenant: version.tenant,
             mounts,
@@ -70,13 +83,14 @@ impl Launch {
             tmp_mb: version.tmp_mb,
             program,
             arguments,
-            environment: environment(version, runtime, region, &function_arn),
+            environment,
             function_arn,
             platform_access: PlatformAccess {
                 relay: api_relay,
                 greeting: CallingFunction::of(version).to_bytes(),
             },
-            uses_runtime_api: !matches!(language, Language::Python | Language::Node),
+            uses_runtime_api,
+            extensions,
         })
     }
 
@@ -104,6 +118,32 @@ impl Launch {
 }
 
 const TEMPLATE_VARIABLE: &str = "LANTERNFISH_TEMPLATE";
+
+/// Lambda's limit.
+pub const MAX_EXTENSIONS: usize = 10;
+/// Beneath the layers' folder.
+pub const EXTENSIONS_DIR: &str = "extensions";
+
+/// The names of the programs to start beside the runtime, up to one too many. It is `None` if the version has no use for
+/// the Extensions API, and empty if it has only a wrapper, which may load an extension into the runtime's own process.
+pub fn find_extensions(version: &Version, folders: Folders) -> Option<Vec<String>> {
+    // A link would be followed on this machine, not in the sandbox.
+    let is_folder = |path: &PathBuf| path.symlink_metadata().is_ok_and(|found| found.is_dir());
+    let folder = folders.layers.map(|layers| layers.join(EXTENSIONS_DIR)).filter(is_folder);
+    let entries = folder.and_then(|folder| folder.read_dir().ok()).into_iter().flatten().flatten();
+    let programs = entries.take(10 * MAX_EXTENSIONS).filter(|entry| !is_folder(&entry.path()));
+    let names: Vec<_> =
+        programs.filter_map(|entry| entry.file_name().into_string().ok()).take(MAX_EXTENSIONS + 1).collect();
+    (!names.is_empty() || wrapper(version).is_some()).then_some(names)
+}
+
+fn wrapper(version: &Version) -> Option<&str> {
+    version
+        .environment
+        .get("AWS_LAMBDA_EXEC_WRAPPER")
+        .map(|value| value.0.as_str())
+        .filter(|path| !path.is_empty())
+}
 
 fn node_arguments(version: &Version) -> Vec<String> {
     /// What Node needs outside V8's heap.

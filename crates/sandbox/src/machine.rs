@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::compile_cache::{CompileCache, CompileCaches};
 use crate::helper::{self, EgressPolicy, Order, Setup, Spawners};
-use crate::launch::{Folders, Launch};
+use crate::launch::{Folders, Launch, find_extensions};
 use crate::output::Log;
 use crate::runtime::InstalledRuntime;
 use crate::template::Cgroups;
@@ -380,7 +380,9 @@ impl Blank {
         folders: Folders<'_>,
         log: LogWriter,
     ) -> Result<Sandbox, StartError> {
-        let compile_cache = self.machine.compile_cache(version);
+        // An extension that answers the invokes itself would not read the cache.
+        let has_extensions = find_extensions(version, folders).is_some();
+        let compile_cache = self.machine.compile_cache(version).filter(|_| !has_extensions);
         let mut sandbox = self.launch(version, folders, log, 1.0).await?;
         sandbox.await_init(compile_cache).await.map_err(StartError::Init)?;
         Ok(sandbox)

@@ -103,7 +103,7 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     // If the clone has ended, its exit status is reported like any other.
     let _ = message::send_bytes(&clone, log_stream.as_bytes(), &[channel.as_fd(), output]);
     let _ = message::send_bytes(&clone, &pages_to_prefetch, &[]);
-    Ok(Running { runtime, children, network, calls: Calls::Forwarded(calls), api: None })
+    Ok(Running { runtime, children, network, calls: Calls::Forwarded(calls), api: None, relay: None })
 }
 
 fn send_receipt_naming(pid: Pid, channel: &UnixStream) -> io::Result<()> {

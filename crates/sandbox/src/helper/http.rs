@@ -17,6 +17,8 @@ pub struct Request {
     pub method: String,
     pub path: String,
     pub content_type: Option<String>,
+    pub extension_name: Option<String>,
+    pub extension_id: Option<String>,
     /// From a header or, if the runtime failed while it sent the body, from a trailer.
     pub error_type: Option<String>,
     /// From a trailer.
@@ -45,9 +47,11 @@ impl Request {
             method: parsed.method.unwrap_or_default().into(),
             path: parsed.path.unwrap_or_default().into(),
             content_type: header("content-type"),
-            error_type: header(ERROR_TYPE),
             error_body: None,
             length: if says("transfer-encoding", "chunked") { None } else { Some(length()?) },
+            extension_name: header("lambda-extension-name"),
+            extension_id: header("lambda-extension-identifier"),
+            error_type: header(ERROR_TYPE).or_else(|| header("lambda-extension-function-error-type")),
             body: Some(Vec::new()),
             is_last: says("connection", "close") || parsed.version == Some(0),
         })

@@ -21,7 +21,9 @@ use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, ThreadNameSpac
 
 use super::calls::{Calls, Router};
 use super::clone_init::Inheritance;
+use super::extensions::Extensions;
 use super::network::Network;
+use super::relay::Relay;
 use super::runtime_api::RuntimeApi;
 use super::{Mould, Order, clone_spawner, jail};
 use crate::cgroup::Cgroup;
@@ -39,6 +41,7 @@ pub(super) struct Running {
     pub network: Arc<Network>,
     pub calls: Calls,
     pub api: Option<(TcpListener, Arc<RuntimeApi>)>,
+    pub relay: Option<Arc<Relay>>,
 }
 
 pub(super) fn run(mould: &Mould, order: &Order, channel: &UnixStream, output: BorrowedFd) {
@@ -50,7 +53,10 @@ pub(super) fn serve_and_report(built: &anyhow::Result<Running>, mut channel: &Un
     let reported = match built {
         Err(error) => channel.write_all(format!("{error:#}").as_bytes()),
         Ok(running) => running.serve().and_then(|status| match &running.api {
-            Some((_, api)) => api.report_exit(status),
+            Some((_, api)) => {
+                api.report_exit(status)?;
+                running.relay.as_deref().map_or(Ok(()), Relay::finish)
+            }
             None => channel::write_reply(channel, Kind::Exited, &status.to_le_bytes(), Token::NONE),
         }),
     };
@@ -122,14 +128,24 @@ fn build(
     };
     jail::keep_capabilities(CapabilitySet::empty())?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
-    let api = match launch.uses_runtime_api {
-        true => Some((api_listener.into(), RuntimeApi::new(channel.try_clone()?, &launch.function_arn))),
-        false => None,
-    };
+    let extensions = Arc::new(Extensions::new(&launch));
+    let relay = launch.extensions.as_ref().map(|_| Relay::new(channel.try_clone()?, extensions.clone()));
+    let (relay, relayed_channel) = relay.transpose()?.unzip();
+    let mut api = None;
+    // With any runtime, an extension may answer the invokes itself.
+    if launch.uses_runtime_api || relay.is_some() {
+        let channel = relayed_channel.as_ref().unwrap_or(channel).try_clone()?;
+        let served = RuntimeApi::with_extensions(channel, &launch.function_arn, Some(extensions));
+        api = Some((api_listener.into(), served));
+    }
     // The second must come before any tenant code runs, which this message to the runtime's process starts.
     message::send_bytes(channel, &[0], &[])?;
     message::send(&jail, &launch, &[])?;
-    Ok(Running { runtime, children, network, calls, api })
+    if let (Some(relay), Some(relayed_channel)) = (&relay, relayed_channel) {
+        message::send(&jail, &(), &[relayed_channel.as_fd()])?;
+        relay.start(jail, launch.extensions.unwrap_or_default())?;
+    }
+    Ok(Running { runtime, children, network, calls, api, relay })
 }
 
 /// Being root is not enough: the root of a user namespace, as in an unprivileged container, has only a few.

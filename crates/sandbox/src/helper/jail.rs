@@ -6,21 +6,22 @@ use std::net::{TcpListener, UdpSocket};
 use std::os::fd::{AsFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use model::Outcome;
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::MountFlags;
-use rustix::process::{self, DumpableBehavior, Resource, Rlimit};
+use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, Resource, Rlimit};
 use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, UnshareFlags};
 
 use super::network::NAME_SERVER;
-use super::root::{CODE_DIR, HOST_NAME, USER};
+use super::root::{CODE_DIR, HOST_NAME, LAYERS_DIR, USER};
 use super::{Mould, RUNTIME_API};
 use crate::cgroup::Cgroup;
 use crate::channel::{self, Kind, Token};
-use crate::launch::Launch;
+use crate::launch::{EXTENSIONS_DIR, Launch, MAX_EXTENSIONS};
 use crate::{message, sys};
 
 /// Where our own runtimes find the channel.
@@ -53,13 +54,26 @@ pub(super) fn run(mould: &Mould, template: Option<&Cgroup>, init: &UnixStream, c
     let Ok(requests) = template.map(|_| message::receive::<(), 1>(init)).transpose() else { return };
     let Ok((launch, [])) = message::receive::<Launch, 0>(init) else { return };
 
+    let Ok(relayed) = launch.extensions.as_ref().map(|_| message::receive::<(), 1>(init)).transpose() else {
+        return;
+    };
+    let channel = relayed.as_ref().map_or(channel.as_fd(), |((), [relayed])| relayed.as_fd());
+
     // The channel may have one of the numbers that are about to be replaced.
     let Ok(channel) = rustix::io::fcntl_dupfd_cloexec(channel, REQUESTS_FD + 1).map(UnixStream::from) else {
         return;
     };
+    if let Err(error) =
+        launch.extensions.as_ref().map_or(Ok(()), |names| start_extensions(names, &launch, init))
+    {
+        let error = Outcome::function_error("Extension.LaunchError", &format!("{error:#}"));
+        let _ = channel::write_reply(channel, Kind::Fatal, &error.payload, Token::NONE);
+        return;
+    }
     let (Err(error) | Ok(error)) =
         execute(&launch, &channel, requests.as_ref().map(|((), [requests])| requests));
     let hint = match error.kind() {
+        _ if !launch.uses_runtime_api => "",
         ErrorKind::NotFound => " The zip needs an executable named bootstrap, built for Linux, at its top.",
         ErrorKind::PermissionDenied => " Run `chmod +x bootstrap` before you zip it.",
         _ => "",
@@ -131,14 +145,35 @@ pub fn keep_capabilities(kept: CapabilitySet) -> io::Result<()> {
     Ok(thread::set_no_new_privs(true)?)
 }
 
+/// Returns when init says that they have all registered.
+fn start_extensions(names: &[String], launch: &Launch, init: &UnixStream) -> anyhow::Result<()> {
+    ensure!(names.len() <= MAX_EXTENSIONS, "A function may have {MAX_EXTENSIONS} extensions");
+    // They are the tenant's code, and this process is still ours. Running the runtime's program undoes this.
+    process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    let mut processes = Vec::new();
+    for name in names {
+        let path = Path::new(LAYERS_DIR).join(EXTENSIONS_DIR).join(name);
+        let child =
+            command(&path, launch).spawn().with_context(|| format!("Couldn't run {}", path.display()))?;
+        processes.push(process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?);
+    }
+    message::send_bytes(init, &[0], &processes.iter().map(AsFd::as_fd).collect::<Vec<_>>())?;
+    Ok(message::receive_bytes(init, &mut [0]).map(drop)?)
+}
+
 /// Returns only if it fails.
 fn execute(launch: &Launch, channel: &UnixStream, requests: Option<&OwnedFd>) -> io::Result<io::Error> {
     requests.map_or(Ok(()), |requests| sys::pass_on_as(requests, REQUESTS_FD))?;
     if !launch.uses_runtime_api {
         sys::pass_on_as(channel, CHANNEL_FD)?;
     }
-    let mut command = Command::new(&launch.program);
-    Ok(command.args(&launch.arguments).env_clear().envs(&launch.environment).current_dir(CODE_DIR).exec())
+    Ok(command(&launch.program, launch).args(&launch.arguments).exec())
+}
+
+fn command(program: &Path, launch: &Launch) -> Command {
+    let mut command = Command::new(program);
+    command.env_clear().envs(&launch.environment).current_dir(CODE_DIR);
+    command
 }
 
 fn write_at(dir: &File, name: &str, text: &str) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! Lambda's Runtime API, for `provided.al2023`. Init translates it to and from the channel, so the worker has
+//! Lambda's Runtime API, for every runtime but Python and Node. Init translates it to and from the channel, so the worker has
 //! one protocol for all runtimes and never parses a tenant's HTTP.
 
 use std::io::{self, BufRead, BufReader, Write};
@@ -10,6 +10,7 @@ use std::{mem, thread};
 use bytes::Bytes;
 use model::{Outcome, limits};
 
+use super::extensions::Extensions;
 use super::http::{self, Request};
 use crate::channel::{self, Event, Kind, Token};
 
@@ -19,6 +20,8 @@ pub const RUNTIME_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHO
 pub struct RuntimeApi {
     channel: UnixStream,
     function_arn: String,
+    /// Their API is served on the same port.
+    extensions: Option<Arc<Extensions>>,
     /// Also held for every write to the channel.
     state: Mutex<State>,
 }
@@ -60,7 +63,16 @@ enum Refusal {
 
 impl RuntimeApi {
     pub fn new(channel: UnixStream, function_arn: &str) -> Arc<Self> {
-        Arc::new(Self { channel, function_arn: function_arn.into(), state: Mutex::new(State::Initializing) })
+        Self::with_extensions(channel, function_arn, None)
+    }
+
+    pub(super) fn with_extensions(
+        channel: UnixStream,
+        function_arn: &str,
+        extensions: Option<Arc<Extensions>>,
+    ) -> Arc<Self> {
+        let state = Mutex::new(State::Initializing);
+        Arc::new(Self { channel, function_arn: function_arn.into(), extensions, state })
     }
 
     /// Each connection gets a thread, or is closed if the sandbox has used up its pids.
@@ -97,6 +109,12 @@ impl RuntimeApi {
                 _ => request.read_body(&mut input)?,
             }
             let is_last = request.is_last;
+            let answered = self.extensions.as_ref().and_then(|api| api.respond(&path, &request, &mut output));
+            match answered.transpose()? {
+                Some(()) if is_last => return Ok(()),
+                Some(()) => continue,
+                None => {}
+            }
             let handled = match (request.method.as_str(), &route[..]) {
                 ("GET", ["invocation", "next"]) => self.next()?.map(Some),
                 ("POST", ["invocation", id, "response"]) => self.finish(id, request, false)?.map(|()| None),

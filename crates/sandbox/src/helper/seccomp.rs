@@ -36,8 +36,10 @@ impl Filters {
         let init_rules = [(SYS_setsockopt, picking_ports), (SYS_socket, routing)];
         let intercepted = supervised.map(|call| (call, give(SECCOMP_RET_USER_NOTIF)));
         let entering = if_one_of(1, &[CLONE_NEWPID, CLONE_NEWNS, CLONE_NEWNET], allow(), fail(EPERM));
+        // The runtime's process uses this to hide from extensions, while it still runs our own program.
+        let hiding = if_one_of(0, &[PR_SET_DUMPABLE], allow(), process_controls());
         Self {
-            tenant: program(&intercepted, &[]),
+            tenant: program(&[&intercepted[..], &[(SYS_prctl, hiding)]].concat(), &[]),
             template: program(&[&intercepted[..], &[(SYS_setns, entering)]].concat(), &[SYS_capset]),
             init: program(&init_rules, &[&supervised[..], &supervising].concat()),
         }
@@ -54,7 +56,6 @@ impl Filters {
 
 /// The calls that are allowed only with some arguments.
 fn checked_calls() -> Vec<(c_long, Code)> {
-    const PR_GET_AUXV: i32 = 0x4155_5856;
     const SIOCATMARK: i32 = 0x8905;
     let namespaces = CLONE_NEWNS
         | CLONE_NEWCGROUP
@@ -80,20 +81,6 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         MADV_DODUMP,
         MADV_WIPEONFORK,
     ];
-    let controls = [
-        PR_SET_NAME,
-        PR_GET_NAME,
-        PR_SET_PDEATHSIG,
-        PR_GET_PDEATHSIG,
-        PR_GET_DUMPABLE,
-        PR_SET_VMA,
-        PR_GET_AUXV,
-        PR_CAPBSET_READ,
-        PR_GET_SECCOMP,
-        PR_SET_NO_NEW_PRIVS,
-        PR_GET_NO_NEW_PRIVS,
-        PR_SET_CHILD_SUBREAPER,
-    ];
     // Not F_NOTIFY or F_SETLEASE, which would watch or hold up other tenants' use of the shared runtime files.
     #[rustfmt::skip]
     let commands = [
@@ -108,7 +95,7 @@ fn checked_calls() -> Vec<(c_long, Code)> {
     vec![
         (SYS_clone, if_any_bit(0, namespaces, fail(EPERM), allow())),
         (SYS_madvise, if_one_of(2, &advice, allow(), fail(EINVAL))),
-        (SYS_prctl, if_one_of(0, &controls, allow(), fail(EINVAL))),
+        (SYS_prctl, process_controls()),
         (SYS_fcntl, if_one_of(1, &commands, allow(), fail(EINVAL))),
         (SYS_ioctl, if_one_of(1, &requests, allow(), supervisor_requests())),
         (SYS_socket, socket_kinds()),
@@ -122,6 +109,25 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         (SYS_sendmsg, plain_send(2)),
         (SYS_sendmmsg, plain_send(3)),
     ]
+}
+
+fn process_controls() -> Code {
+    const PR_GET_AUXV: i32 = 0x4155_5856;
+    let controls = [
+        PR_SET_NAME,
+        PR_GET_NAME,
+        PR_SET_PDEATHSIG,
+        PR_GET_PDEATHSIG,
+        PR_GET_DUMPABLE,
+        PR_SET_VMA,
+        PR_GET_AUXV,
+        PR_CAPBSET_READ,
+        PR_GET_SECCOMP,
+        PR_SET_NO_NEW_PRIVS,
+        PR_GET_NO_NEW_PRIVS,
+        PR_SET_CHILD_SUBREAPER,
+    ];
+    if_one_of(0, &controls, allow(), fail(EINVAL))
 }
 
 /// Unix, TCP and UDP sockets.

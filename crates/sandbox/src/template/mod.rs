@@ -78,6 +78,9 @@ impl Machine {
         if !version.runtime.supports_snap_start() {
             return Err(TemplateError::NotCloneable(format!("{} has no templates", version.runtime.name())));
         }
+        if crate::launch::find_extensions(version, folders).is_some() {
+            return Err(TemplateError::NotCloneable("it has an extension or a wrapper script".into()));
+        }
         let launch = async {
             let (spawner, far_spawner) = message::packet_pair()?;
             rustix::io::ioctl_fionbio(&spawner, true)?;

@@ -1,0 +1,100 @@
+"""Real applications with pinned packages, unmodified, in every version of their language."""
+
+import json
+import shutil
+import sys
+
+import pytest
+from harness import SAMPLE, browse, eventually, exclusively, require, run, zip_of
+from harness.code import JAVAS, NODES, PYTHONS, SAMPLES
+from harness.events import json_lines
+
+
+def build(language, variant, *commands):
+    """The files of the application's folder, once these commands have run in it."""
+    with exclusively(f"application-{variant}") as folder:
+        if not folder.exists():
+            shutil.copytree(SAMPLES / "applications" / language, folder)
+            for command in commands:
+                run(*command, cwd=folder)
+        files = [
+            path
+            for path in folder.rglob("*")
+            if path.is_file() and "tests" not in path.relative_to(folder).parts
+        ]
+        return {str(path.relative_to(folder)): path.read_bytes() for path in files}
+
+
+def python_application(runtime):
+    wheels = f"--python-version={runtime.removeprefix('python')} --only-binary=:all: --no-compile --no-deps"
+    platforms = "--platform=manylinux_2_28_x86_64 --platform=manylinux2014_x86_64"
+    pip = [sys.executable, *f"-m pip install --target=. -r requirements.txt {wheels} {platforms}".split()]
+    return build("python", runtime, pip)
+
+
+def check_web_application(tenant, runtime, files):
+    tenant.deploy_with_snap_start(runtime=runtime, code=zip_of(files), Handler="web.handler", MemorySize=512)
+    tenant.client.create_alias(**SAMPLE, Name="live", FunctionVersion="1")
+    url = tenant.client.create_function_url_config(**SAMPLE, Qualifier="live", AuthType="NONE")["FunctionUrl"]
+
+    answer = browse("POST", url + "shows/hamlet", '{"seats": 2}', {"Content-Type": "application/json"})
+
+    assert (answer.status, answer.json()) == (200, {"show": "hamlet", "seats": 2})
+    assert (
+        tenant.client.get_function_configuration(FunctionName="sample:1")["SnapStart"]["OptimizationStatus"]
+        == "On"
+    )
+    (sold,) = eventually(
+        lambda: [line for line in json_lines(tenant, "logs", "sample") if "sold" in line["message"]]
+    )
+    assert json.loads(sold["message"])["function_request_id"] == sold["request_id"]
+
+
+@pytest.mark.parametrize("runtime", PYTHONS)
+def test_fastapi_with_powertools(runtime, tenant):
+    files = {
+        path: content
+        for path, content in python_application(runtime).items()
+        if not path.startswith(("pandas", "numpy"))
+    }
+    check_web_application(tenant, runtime, files)
+
+
+@pytest.mark.parametrize("runtime", NODES)
+def test_express_with_powertools(runtime, tenant):
+    require("npm")
+    check_web_application(tenant, runtime, build("node", "node", "npm ci --no-audit --no-fund".split()))
+
+
+@pytest.mark.parametrize("runtime", PYTHONS)
+def test_pandas_and_psutil(runtime, tenant):
+    tenant.deploy(
+        runtime=runtime, code=zip_of(python_application(runtime)), Handler="report.handler", MemorySize=2048
+    )
+    sales = [{"show": "hamlet", "seats": 2}, {"show": "hamlet", "seats": 3}]
+    assert tenant.invoke(event={"sales": sales}).result == {"sales": {"hamlet": 5}, "mb": 2048, "cpus": 2}
+
+
+@pytest.mark.parametrize("runtime", JAVAS)
+def test_netty(runtime, tenant):
+    require("javac")
+    copy = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies"
+    files = build(
+        "java",
+        "java",
+        ["mvn", "-q", "-B", copy, "-DoutputDirectory=lib"],
+        "javac -cp lib/* Echo.java".split(),
+    )
+    tenant.deploy(
+        runtime=runtime, code=zip_of(files), Handler="Echo::handleRequest", MemorySize=512, Timeout=60
+    )
+
+    for transport in "nio", "epoll":
+        answer = tenant.invoke(event={"text": "hello", "transport": transport}).result
+        assert answer == {
+            "echo": "hello",
+            "java": int(runtime[4:]),
+            "cpus": 1,
+            "heapFits": True,
+            "trustsSome": True,
+        }
