@@ -48,9 +48,44 @@ Standard output is a socket, for [a reason of security](security-review.md), and
 
 The library runs with the function's own privileges, so it changes nothing about isolation.
 
+## What it cost
+
+`lanternfish-lab run cold --scale 0.3` and `run starts --scale 0.3`, with Python 3.11 and Node 20, on 16 cores of a 32-core AMD EPYC virtual machine whose other cores were busy.
+
+| | The machine's files | Images |
+|---|---|---|
+| A cold start at p50, native, Python and Node | 11.9, 25.5 and 51.2 ms | 12.0, 25.5 and 51.6 ms |
+| The same with `SnapStart`, the Python and Node checkouts | 33.3 and 40.2 ms | 34.9 and 40.0 ms |
+| CPU of a clone until it is ready, Python and Node | 20.6 and 26.8 ms | 22.3 and 29.1 ms |
+| CPU of an ordinary start of the Python checkout | 559 ms | 516 ms |
+
+Each is one run.
+
+## Extensions
+
+Only a function with an extension or a wrapper pays for them. Its init then relays the channel, so that it sees each event and each reply, and the worker is unchanged.
+Init holds a reply until the extensions are done. Lambda answers first and keeps the sandbox running, which we could do only by teaching the scheduler and the lease protocol
+a state between busy and idle. Answering first without that would let the sandbox be frozen or evicted while an extension was still flushing its data.
+
+Extensions start while the runtime's process is still a fork of our own program, with init's address layout. So that process first makes itself undumpable, and the filter
+for ordinary sandboxes now allows `PR_SET_DUMPABLE`. A function can't hide from its init with it, because init owns its user namespace.
+
+## Added runtimes
+
+| How workers learn of one | Why not |
+|---|---|
+| Each version names its image | An update would rewrite every version of every tenant, and the first invoke on each worker would wait for the download |
+| Owners send the list | It would add to the lease protocol something that has nothing to do with leases |
+| **Workers read a list from the code store every two seconds** | Chosen. They can read that store already, and it works while the control plane is down |
+
+Only the last was built. A version names only its runtime, and a worker switches to a new image once it has unpacked it.
+
 ## Wrong guesses
 
 - **That Python's fork protocol is the same in every version.** From 3.13 on, `PyOS_BeforeFork` takes a lock that is not recursive. Our template
   never calls `os.fork` afterwards, but the hostile tests' template did, and hung.
 - **That Node 24 could not be cloned before the import.** It hides the generator that seeds `Math.random` in new `vm` contexts. V8's `--random-seed` flag
   overrides that generator, so each new context now makes its first draw while the flag holds a fresh seed.
+- **That a clone keeps the event loop that was made at import.** From Python 3.12 on, asyncio forgets it at a fork, and 3.14 no longer makes a new one when asked. So FastAPI under
+  Mangum failed with `SnapStart`, in 3.14 alone. The clone now gets its template's loop back.
+- **That one invoke shows a runtime to work.** Java's client needs a fourth library, which it first loads after it has sent its first answer.

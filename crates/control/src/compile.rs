@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bytecode::{Job, Python};
+use bytecode::Job;
 use bytes::Bytes;
 use model::{Account, Code, Compiled, Function, Language, Runtime, TenantId, Version};
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -16,8 +16,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::Control;
 use crate::caller::Caller;
+use crate::{Control, runtimes};
 
 /// A smaller zip holds about a millisecond of compiling at most. Leaving it alone keeps small deploys quick.
 const MIN_ZIP_BYTES: u64 = 2048;
@@ -142,7 +142,7 @@ async fn compile_one_of(control: &Arc<Control>, tenant: TenantId) -> Result<bool
         return Ok(false);
     };
     // A node without this Python would otherwise fetch every waiting zip in every round.
-    let python = python(pending.runtime).await?;
+    let python = runtimes::python(control, pending.runtime).await?;
     spawn_blocking(move || bytecode::check_compiler(&python)).await??;
     let deadline = Deadline::KeepPartial(Instant::now() + BACKGROUND_TIMEOUT);
     let compiled = compile(control, &account, pending, None, deadline).await?;
@@ -169,7 +169,7 @@ async fn compile(
     }
     ensure!(has_room(control, account, pending), "the account has no room for bytecode");
     let Pending { upload, runtime } = pending;
-    let python = python(runtime).await?;
+    let python = runtimes::python(control, runtime).await?;
     let zip = if let Some(zip) = zip { zip } else { control.code.get(upload).await? };
     let job = spawn_blocking(move || Job::new(zip, python)).await??;
     let without_bytecode = Compiled { upload: upload.hash, runtime, zip: None };
@@ -189,11 +189,6 @@ async fn compile(
     let Some((code, zip)) = output? else { return Ok(without_bytecode) };
     control.code.put(code, zip).await?;
     Ok(Compiled { zip: Some(code), ..without_bytecode })
-}
-
-async fn python(runtime: Runtime) -> Result<Python> {
-    ensure!(image::is_available_offline(runtime), "{runtime} is not on this machine yet");
-    Ok(Python { runtime, image: spawn_blocking(move || image::prepare(runtime)).await?? })
 }
 
 fn has_room(control: &Control, account: &Account, pending: Pending) -> bool {

@@ -60,6 +60,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         desks: caller::Desks::default(),
         uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
         compilers: compile::CompilerSlots::default(),
+        added_images: image::AddedImages::new(config.data_dir.join("runtimes"))?,
         tenants_dealt: AtomicUsize::new(rand::random::<u16>().into()),
         url_base: url_base(&config),
         topology: config.topology.clone(),
@@ -108,6 +109,7 @@ struct Control {
     desks: caller::Desks,
     uploads: Arc<Semaphore>,
     compilers: compile::CompilerSlots,
+    added_images: image::AddedImages,
     /// New tenants are dealt round the partitions.
     tenants_dealt: AtomicUsize,
 }

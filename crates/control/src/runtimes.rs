@@ -1,18 +1,22 @@
-//! Prepares a built-in runtime when a function first names it, and keeps the function `Pending` meanwhile.
+//! The runtimes that functions may name.
 //!
-//! This happens only after `make up`, where all nodes share one machine and so one cache of images. `make build`
+//! A built-in runtime that this machine lacks is prepared when a function first names it, and the function is
+//! `Pending` meanwhile. This happens only after `make up`, where all nodes share one machine and so one cache of images. `make build`
 //! and `make dist` bring every runtime with them.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::{Account, Runtime, TenantId, Version, VersionState};
+use anyhow::Context;
+use bytecode::Python;
+use model::{Account, AddedRuntimes, Runtime, TenantId, Version, VersionState};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
 use crate::Control;
 use crate::caller::Caller;
+use crate::error::{Error, Result};
 use crate::lambda::state;
 
 /// How often the catalog is searched while this machine lacks a runtime or a version is waiting, and otherwise.
@@ -22,9 +26,38 @@ const RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A transaction in etcd holds a limited number of records.
 const MAX_VERSIONS_PER_CHANGE: usize = 32;
 
-/// The state of `$LATEST` when it is given this runtime.
-pub fn initial_state(runtime: Runtime) -> VersionState {
-    if image::is_available_offline(runtime) { VersionState::Active } else { VersionState::AwaitingRuntime }
+/// The runtime of this name, and the state of `$LATEST` when it is given that runtime.
+pub async fn choose(control: &Control, name: &str) -> Result<(Runtime, VersionState)> {
+    let added = control.catalog().await?.runtimes.clone();
+    let known: BTreeSet<_> = Runtime::BUILT_IN.iter().chain(added.keys()).collect();
+    let Some(&&runtime) = known.iter().find(|runtime| runtime.name() == name) else {
+        let known = known.into_iter().map(Runtime::name).collect::<Vec<_>>().join(", ");
+        return Err(Error::invalid(format!(
+            "The runtime {name} is not supported. Use one of {known}. An operator can add another from an OCI image, \
+             with `lanternfish runtime add`."
+        )));
+    };
+    let state = if is_ready(&added, runtime) { VersionState::Active } else { VersionState::AwaitingRuntime };
+    Ok((runtime, state))
+}
+
+/// For compiling bytecode, which is the same for all releases of one version of Python.
+pub async fn python(control: &Control, runtime: Runtime) -> anyhow::Result<Python> {
+    if image::is_available_offline(runtime) {
+        return Ok(Python { runtime, image: spawn_blocking(move || image::prepare(runtime)).await?? });
+    }
+    let all_added = control.mirror.catalog().runtimes.clone();
+    let added = all_added.get(&runtime).cloned().with_context(|| format!("{runtime} is not here yet"))?;
+    if let Some(image) = control.added_images.find(&added) {
+        return Ok(Python { runtime, image });
+    }
+    let (images, archive) = (control.added_images.clone(), control.code.get(added.archive).await?);
+    let unpack = move || images.keep_only(&all_added).and_then(|()| images.unpack(&added, &archive));
+    Ok(Python { runtime, image: spawn_blocking(unpack).await?? })
+}
+
+fn is_ready(added: &AddedRuntimes, runtime: Runtime) -> bool {
+    added.contains_key(&runtime) || image::is_available_offline(runtime)
 }
 
 /// Runs until it is dropped.
@@ -35,10 +68,11 @@ pub async fn prepare_in_background(control: Arc<Control>) {
         let waiting =
             catalog.accounts.values().flat_map(|account| account.versions()).filter(|it| is_waiting(it));
         let waiting: BTreeSet<_> = waiting.map(|version| (version.tenant, version.runtime)).collect();
+        let added = catalog.runtimes.clone();
         drop(catalog);
         preparing.retain(|_, task| !task.is_finished());
         for &(tenant, runtime) in &waiting {
-            if image::is_available_offline(runtime) {
+            if is_ready(&added, runtime) {
                 activate(&control, tenant, runtime).await;
             } else {
                 preparing.entry(runtime).or_insert_with(|| tokio::spawn(prepare(runtime)));
@@ -58,12 +92,12 @@ async fn prepare(runtime: Runtime) {
 
 /// A failure is logged where it happens, and the next round tries again.
 async fn activate(control: &Arc<Control>, tenant: TenantId, runtime: Runtime) {
-    let is_ready = |version: &Version| is_waiting(version) && version.runtime == runtime;
+    let is_due = |version: &Version| is_waiting(version) && version.runtime == runtime;
     let edit = |account: &mut Account| {
-        let functions = account.functions.values_mut().filter(|it| it.versions().any(|it| is_ready(it)));
+        let functions = account.functions.values_mut().filter(|it| it.versions().any(|it| is_due(it)));
         let versions =
             functions.map(Arc::make_mut).flat_map(|it| it.published.values_mut().chain([&mut it.latest]));
-        for version in versions.filter(|it| is_ready(it)).take(MAX_VERSIONS_PER_CHANGE).map(Arc::make_mut) {
+        for version in versions.filter(|it| is_due(it)).take(MAX_VERSIONS_PER_CHANGE).map(Arc::make_mut) {
             version.state = VersionState::Active;
             version.state = state::initial(version);
         }

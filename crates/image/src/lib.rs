@@ -3,6 +3,7 @@
 //! A built-in image is assembled from the packages in `runtimes/images/`, and kept in a cache that every cluster on
 //! the machine shares. All calls here block.
 
+mod added;
 mod archive;
 mod build;
 mod cache;
@@ -14,6 +15,7 @@ mod tree;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+pub use added::{AddedImages, flatten};
 use anyhow::{Context, Result, ensure};
 pub use cache::{export, find, is_available_offline, prepare, progress};
 pub use tree::{BUNDLED_CA_CERTIFICATES, MACHINE_FILES_DIR};

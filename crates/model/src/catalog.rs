@@ -20,6 +20,7 @@ pub struct Catalog {
     pub host_orders: OrdMap<HostId, HostOrder>,
     /// Where an operator has sent a host. The others belong where the topology says.
     pub host_moves: OrdMap<HostId, PartitionId>,
+    pub runtimes: Arc<AddedRuntimes>,
 }
 
 impl Catalog {

@@ -1,9 +1,12 @@
 //! The runtimes that functions name. Operators can add to them, so a runtime is a name and not a fixed list.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+
+use crate::Code;
 
 const MAX_NAME_BYTES: usize = 23;
 
@@ -15,6 +18,20 @@ pub struct Runtime {
     name: [u8; MAX_NAME_BYTES],
     language: Language,
 }
+
+/// The runtimes that an operator has added. One may take the place of a built-in runtime.
+pub type AddedRuntimes = BTreeMap<Runtime, AddedRuntime>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AddedRuntime {
+    /// The OCI image that it was made from, with its digest.
+    pub source: String,
+    /// Its files, in the code store.
+    pub archive: Code,
+}
+
+/// A worker sets this gauge to the revision of the catalog whose added runtimes it has installed.
+pub const RUNTIMES_REVISION_GAUGE: &str = "lanternfish_runtimes_revision";
 
 /// Decides how a runtime's process is started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -60,7 +60,7 @@ pub struct InstalledRuntime {
 
 impl InstalledRuntime {
     /// Writes our files into a new folder beneath `parent`. It blocks.
-    pub(crate) fn new(runtime: Runtime, image: Image, parent: &Path) -> Result<Self> {
+    pub fn new(runtime: Runtime, image: Image, parent: &Path) -> Result<Self> {
         let own_dir = parent.join(format!("{runtime}-{:08x}", rand::random::<u32>()));
         let (program, runtime_dir) = match runtime.language() {
             Language::Python => {

@@ -1,4 +1,4 @@
-//! Backups of tenants, their keys, functions and code. Queued events and logs are left out.
+//! Backups of tenants, their keys, functions and code, and of added runtimes. Queued events and logs are left out.
 //!
 //! A backup is a zip: `records.json` has etcd's records as of one revision, still sealed, and `code/` has
 //! every uploaded zip that they name. Bytecode is left out, and compiled again after a restore.
@@ -75,7 +75,9 @@ pub async fn restore(config: &NodeConfig, file: impl Read + Seek, old_seal_key: 
     }
     // Access keys go last, so that no tenant sees half of its functions.
     let is_a_tenants = |id: &str| saved.keys[id].holder != Principal::Operator;
-    let accounts = records.iter().filter(|(key, _)| key.starts_with("name/") || key.starts_with("tenant/"));
+    let accounts = records
+        .iter()
+        .filter(|(key, _)| ["name/", "runtimes#", "tenant/"].iter().any(|prefix| key.starts_with(prefix)));
     let keys = records
         .iter()
         .filter(|(key, _)| matches!(Key::mirrored(key), Some(Key::Access(id)) if is_a_tenants(id)));
@@ -217,5 +219,9 @@ fn code_in(catalog: &Catalog) -> BTreeMap<String, Code> {
         .accounts
         .iter()
         .flat_map(|(tenant, account)| account.zips().into_iter().map(|code| (*tenant, code)));
-    owned.map(|(tenant, code)| (format!("code/{tenant}/{}.zip", code.hash), code)).collect()
+    let runtimes = catalog
+        .runtimes
+        .iter()
+        .map(|(runtime, added)| (format!("runtimes/{runtime}.tar.zst"), added.archive));
+    owned.map(|(tenant, code)| (format!("code/{tenant}/{}.zip", code.hash), code)).chain(runtimes).collect()
 }

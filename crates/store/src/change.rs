@@ -89,6 +89,10 @@ impl Change {
         self.set(Key::HostOrder(host), order.as_ref());
     }
 
+    pub fn set_runtimes(&mut self, runtimes: &AddedRuntimes) {
+        self.put(Key::Runtimes, runtimes);
+    }
+
     pub fn move_host(&mut self, host: HostId, partition: PartitionId) {
         self.put(Key::HostMove(host), &partition);
     }

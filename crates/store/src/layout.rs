@@ -25,6 +25,8 @@ pub(crate) enum Key<'a> {
     Allowances(TenantId),
     HostOrder(HostId),
     HostMove(HostId),
+    /// All that the operator has added.
+    Runtimes,
     /// Keeps tenants' names unique. Not mirrored.
     TenantName(&'a str),
     /// Says that a key from a file has been entered, so that it is not entered again once revoked.
@@ -65,6 +67,7 @@ impl<'a> Key<'a> {
             Self::Allowances(tenant) => format!("allowances/{tenant}"),
             Self::HostOrder(host) => format!("host/{host}"),
             Self::HostMove(host) => format!("host/{host}/partition"),
+            Self::Runtimes => "runtimes".to_owned(),
             Self::TenantName(name) => format!("name/{name}"),
             Self::Entered(id) => format!("entered/{id}"),
             Self::Restoring(backup) => format!("restoring/{backup:08x}"),
@@ -87,6 +90,7 @@ impl<'a> Key<'a> {
             ["allowances", tenant] => Self::Allowances(tenant.parse().ok()?),
             ["host", host] => Self::HostOrder(host.parse().ok()?),
             ["host", host, "partition"] => Self::HostMove(host.parse().ok()?),
+            ["runtimes"] => Self::Runtimes,
             _ => return None,
         })
     }
@@ -131,6 +135,7 @@ pub(crate) fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Rev
         Key::Allowances(tenant) => _ = catalog.allowances.insert(tenant, decode(json)?),
         Key::HostOrder(host) => _ = catalog.host_orders.insert(host, decode(json)?),
         Key::HostMove(host) => _ = catalog.host_moves.insert(host, decode(json)?),
+        Key::Runtimes => catalog.runtimes = decode(json)?,
         Key::TenantName(_) | Key::Entered(_) | Key::Restoring(_) | Key::Operator => {}
     }
     Ok(())
@@ -155,6 +160,7 @@ pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) {
         Some(Key::Allowances(tenant)) => _ = catalog.allowances.remove(&tenant),
         Some(Key::HostOrder(host)) => _ = catalog.host_orders.remove(&host),
         Some(Key::HostMove(host)) => _ = catalog.host_moves.remove(&host),
+        Some(Key::Runtimes) => catalog.runtimes = Arc::default(),
         Some(Key::TenantName(_) | Key::Entered(_) | Key::Restoring(_) | Key::Operator) | None => {}
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use base64::prelude::*;
-use model::{Code, Language, Layers, Runtime, Secret, Version, limits};
+use model::{Code, Language, Layers, Runtime, Secret, Version, VersionState, limits};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
@@ -50,6 +50,8 @@ pub struct Settings {
     logging_config: Option<LoggingConfig>,
     #[serde(skip)]
     attached: Option<Layers>,
+    #[serde(skip)]
+    chosen_runtime: Option<(Runtime, VersionState)>,
     #[serde(flatten)]
     unsupported: Unsupported,
 }
@@ -76,6 +78,9 @@ impl Settings {
     /// Does the slow part, so that [`Self::apply`] can be repeated. Returns the merged layers, if they
     /// must be stored for the settings to work.
     pub async fn prepare(&mut self, caller: &Caller) -> Result<Option<Zip>> {
+        if let Some(name) = &self.runtime {
+            self.chosen_runtime = Some(runtimes::choose(&caller.control, name).await?);
+        }
         let (attached, merged) = layers::attach(caller, self.layers.as_deref().unwrap_or_default()).await?;
         self.attached = attached;
         Ok(merged)
@@ -83,9 +88,9 @@ impl Settings {
 
     pub fn apply(&self, version: &mut Version) -> Result<()> {
         self.unsupported.refuse()?;
-        if let Some(name) = &self.runtime {
-            version.runtime = runtime(name)?;
-            version.state = runtimes::initial_state(version.runtime);
+        if let Some((runtime, state)) = &self.chosen_runtime {
+            version.runtime = *runtime;
+            version.state = state.clone();
         }
         if let Some(role) = &self.role {
             version.role = role_arn(role)?;
@@ -172,13 +177,6 @@ impl Unsupported {
             None => Ok(()),
         }
     }
-}
-
-fn runtime(name: &str) -> Result<Runtime> {
-    Runtime::BUILT_IN.into_iter().find(|runtime| runtime.name() == name).ok_or_else(|| {
-        let known = Runtime::BUILT_IN.map(String::from).join(", ");
-        Error::invalid(format!("The runtime {name} is not supported. Use one of {known}."))
-    })
 }
 
 /// Whether Lambda has it, not whether we do.

@@ -7,9 +7,11 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{Code, NodeConfig};
+use rand::seq::IndexedRandom;
 use tokio::task::spawn_blocking;
 
 use super::room::CodeRoom;
+use super::runtime_list::RuntimeList;
 use super::servers::{Servers, spawn, within};
 use super::session::Session;
 use crate::parcel::{self, Opener, Parcel};
@@ -49,6 +51,13 @@ impl CodeStore {
         metrics::counter!(FETCHED_BYTES).increment(code.zip_bytes);
         let servers = self.servers.clone();
         spawn(async move { read_any(code, &servers).await }).await?
+    }
+
+    /// One server's copy, which may be older than another's.
+    pub async fn runtime_list(&self) -> Result<RuntimeList> {
+        let connected: Vec<_> = self.servers.iter().filter_map(|server| server.current()).collect();
+        let session = connected.choose(&mut rand::rng()).cloned().context("no store is connected")?;
+        spawn(async move { RuntimeList::read(&session).await }).await?
     }
 
     /// Still sealed.

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::code::{self, Blob};
 use super::failures::report_failure;
+use super::runtime_list;
 use super::servers::{Server, Servers, within};
 use super::session::Session;
 use crate::Mirror;
@@ -75,7 +76,9 @@ impl CodeUpkeep<'_> {
             let newest = self.mirror.catch_up().await;
             let is_current = self.succeeded("collect_code", newest.context("reading the catalog").map(drop));
             let catalog = self.mirror.catalog();
-            let uploads: HashSet<_> = catalog.accounts.values().flat_map(|account| account.zips()).collect();
+            let runtimes = catalog.runtimes.values().map(|added| added.archive);
+            let uploads: HashSet<_> =
+                catalog.accounts.values().flat_map(|account| account.zips()).chain(runtimes).collect();
             let compiled = catalog.accounts.values().flat_map(|account| account.compiled_zips());
             let used: HashSet<_> = compiled.chain(uploads.iter().copied()).collect();
             drop(catalog);
@@ -156,7 +159,10 @@ impl Garbage {
     async fn search(&mut self, session: &Session, used: &HashSet<String>) -> Result<()> {
         let last = within(REQUEST_TIMEOUT, session.extent("CODE")).await?.last;
         let chunks = within(REQUEST_TIMEOUT, session.subjects("CODE", "code.*.*")).await?;
-        let names = chunks.keys().filter_map(|subject| Some(subject.rsplit_once('.')?.0));
+        let names = chunks
+            .keys()
+            .filter(|subject| *subject != runtime_list::SUBJECT)
+            .filter_map(|subject| Some(subject.rsplit_once('.')?.0));
         for name in names.filter(|name| !used.contains(*name)) {
             self.zips.entry(name.to_owned()).or_insert((Instant::now(), last));
         }

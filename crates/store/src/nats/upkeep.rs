@@ -7,8 +7,8 @@ use futures::future::join_all;
 use model::NodeConfig;
 
 use super::code_upkeep::CodeUpkeep;
-use super::logs;
 use super::servers::{Servers, spawn};
+use super::{logs, runtime_list};
 use crate::Mirror;
 
 /// Runs in the background from now on.
@@ -19,7 +19,8 @@ pub fn start_upkeep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
     spawn(async move {
         let look_after = |server| {
             let code = CodeUpkeep { servers: &servers, mirror: &mirror, server, retention };
-            futures::future::join(code.run(), logs::quota::enforce(server, log_limits))
+            let runtimes = runtime_list::keep_published(server, &mirror);
+            futures::future::join3(code.run(), logs::quota::enforce(server, log_limits), runtimes)
         };
         join_all(servers.iter().map(look_after)).await;
     });

@@ -24,7 +24,7 @@ const SPARE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Real {
     machine: Machine,
-    runtimes: Runtimes,
+    runtimes: Rc<Runtimes>,
     code: Rc<Cache<Arc<Relay>>>,
     relay: Arc<Relay>,
     /// This worker's share of the machine's.
@@ -64,9 +64,10 @@ impl Real {
         let cores = std::thread::available_parallelism()?.get() / config.workers_on_machine();
         let cache_limit = config.settings.code_cache_mb << 20;
         let cache_root = config.data_dir.join("code");
-        let relay = Relay::new(CodeStore::connect(config)?, identity.clone(), config, cache_root.clone());
+        let store = CodeStore::connect(config)?;
+        let relay = Relay::new(store.clone(), identity.clone(), config, cache_root.clone());
         Ok(Self {
-            runtimes: Runtimes::new(machine.clone()),
+            runtimes: Runtimes::open(config, machine.clone(), store)?,
             machine,
             code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,

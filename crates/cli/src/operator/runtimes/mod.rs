@@ -1,6 +1,9 @@
 //! `lanternfish runtime`
 
-use std::collections::HashMap;
+mod add;
+mod oci;
+
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,12 +13,21 @@ use futures::future::join_all;
 use model::Runtime;
 use tokio::task::spawn_blocking;
 
-use crate::output::note;
+use crate::Folder;
+use crate::output::{note, say};
+use crate::plan::Plan;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
 pub enum RuntimeCommand {
+    /// Add a runtime to a running cluster, or update one, from an OCI image
+    #[command(
+        after_help = "Example:\n  lanternfish runtime add python3.12 registry.example/lambda/python:3.12"
+    )]
+    Add(add::Add),
+    /// List a cluster's runtimes
+    List(Folder),
     /// Build the built-in runtimes on this machine now, and not at their first use
     Prepare {
         /// Such as python3.13 [default: all]
@@ -29,6 +41,8 @@ pub enum RuntimeCommand {
 impl RuntimeCommand {
     pub async fn run(self) -> Result<()> {
         match self {
+            Self::Add(add) => add.run().await,
+            Self::List(folder) => list(&folder).await,
             Self::Prepare { runtimes, export } => {
                 let runtimes = if runtimes.is_empty() { Runtime::BUILT_IN.into() } else { runtimes };
                 tokio::select! {
@@ -38,6 +52,16 @@ impl RuntimeCommand {
             }
         }
     }
+}
+
+async fn list(Folder { dir }: &Folder) -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let config = Plan::read(dir)?.act_as_control(dir, scratch.path())?;
+    let added = store::Mirror::start(&config).await?.catalog().runtimes.clone();
+    let mut sources = BTreeMap::from(Runtime::BUILT_IN.map(|runtime| (runtime, "built in")));
+    sources.extend(added.iter().map(|(runtime, added)| (*runtime, added.source.as_str())));
+    sources.iter().for_each(|(runtime, source)| say!("{runtime:16} {source}"));
+    Ok(())
 }
 
 /// One that fails does not stop the others.

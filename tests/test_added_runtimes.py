@@ -1,0 +1,154 @@
+"""An operator adds and updates runtimes from OCI images, which are kept in Debian's docker-registry."""
+
+import gzip
+import hashlib
+import io
+import json
+import shutil
+import signal
+import socket
+import subprocess
+import tarfile
+
+import pytest
+import urllib3
+from harness import BINARY, INVOKE, Load, eventually, require, zip_of
+
+pytestmark = pytest.mark.xdist_group("added runtimes")
+
+MANIFEST = "application/vnd.oci.image.manifest.v1+json"
+READS_MARK = zip_of({"index.py": "handler = lambda *_: open('/etc/mark').read()"})
+# A whole runtime, in the place where AWS's base images have theirs.
+BOOTSTRAP = """#!/bin/sh
+api=http://$AWS_LAMBDA_RUNTIME_API/2018-06-01/runtime/invocation
+while id=$(curl -sS -o /dev/null -w '%header{lambda-runtime-aws-request-id}' $api/next); do
+    curl -sS -d "\\"$(sh $_HANDLER)\\"" $api/$id/response
+done
+"""
+
+
+def layer_of(files):
+    buffer = io.BytesIO()
+    with tarfile.open(fileobj=buffer, mode="w") as archive:
+        for path, text in files.items():
+            entry = tarfile.TarInfo(path)
+            entry.size, entry.mode = len(text), 0o755
+            archive.addfile(entry, io.BytesIO(text.encode()))
+    return gzip.compress(buffer.getvalue())
+
+
+def describe(blob, media_type="application/vnd.oci.image.layer.v1.tar+gzip"):
+    return {
+        "mediaType": media_type,
+        "digest": f"sha256:{hashlib.sha256(blob).hexdigest()}",
+        "size": len(blob),
+    }
+
+
+def manifest_of(layers):
+    config = describe(b"{}", "application/vnd.oci.image.config.v1+json")
+    layers = [describe(layer) for layer in layers]
+    return json.dumps(
+        {"schemaVersion": 2, "mediaType": MANIFEST, "config": config, "layers": layers}
+    ).encode()
+
+
+def write_layout(folder, *layers):
+    manifest = manifest_of(layers)
+    (folder / "blobs/sha256").mkdir(parents=True)
+    for blob in *layers, manifest:
+        (folder / "blobs" / describe(blob)["digest"].replace(":", "/")).write_bytes(blob)
+    (folder / "index.json").write_text(json.dumps({"manifests": [describe(manifest, MANIFEST)]}))
+    return folder
+
+
+@pytest.fixture(scope="module")
+def base():
+    """A layer with a shell and Python 3.11."""
+    (archive,) = BINARY.with_name("runtimes").glob("provided.al2023-*")
+    return archive.read_bytes()
+
+
+@pytest.fixture
+def push(tmp_path):
+    """Pushes layers as an image, and returns its name."""
+    require("docker-registry")
+    with socket.create_server(("127.0.0.1", 0)) as spare:
+        address = f"127.0.0.1:{spare.getsockname()[1]}"
+    storage = {"filesystem": {"rootdirectory": str(tmp_path / "registry")}}
+    (tmp_path / "registry.yml").write_text(
+        json.dumps({"version": "0.1", "storage": storage, "http": {"addr": address}})
+    )
+    call = urllib3.PoolManager(retries=urllib3.Retry(connect=100, backoff_factor=0.05, backoff_max=1)).request
+
+    def push(*layers):
+        for blob in *layers, b"{}":
+            upload = call("POST", f"http://{address}/v2/python/blobs/uploads/").headers["Location"]
+            assert call("PUT", f"{upload}&digest={describe(blob)['digest']}", body=blob).status == 201
+        url = f"http://{address}/v2/python/manifests/new"
+        assert call("PUT", url, body=manifest_of(layers), headers={"Content-Type": MANIFEST}).status == 201
+        return f"http://{address}/python:new"
+
+    with subprocess.Popen(["docker-registry", "serve", tmp_path / "registry.yml"]) as registry:
+        yield push
+        registry.kill()
+    shutil.rmtree(tmp_path / "registry")
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster):
+    return module_cluster("--workers", 2)
+
+
+def test_a_runtime_is_updated_under_load_and_no_invoke_fails(cluster, tenant, base, push):
+    tenant.deploy()
+    tenant.deploy("mark", code=READS_MARK)
+    assert tenant.invoke("mark").error["errorType"] == "FileNotFoundError"
+
+    with Load(tenant) as load:
+        for mark in "first", "second":
+            load.goes_on()
+            cluster.cli("runtime", "add", "python3.11", push(base, layer_of({"etc/mark": mark})))
+            assert tenant.invoke("mark").result == mark
+        load.goes_on()
+
+    assert "/python:new@sha256:" in cluster.cli("runtime", "list").stdout
+
+
+def test_a_new_runtime_reaches_a_worker_that_was_down_and_a_restored_cluster(
+    cluster, tenant, base, own_cluster, tmp_path
+):
+    image = write_layout(tmp_path / "image", base, layer_of({"var/runtime/bootstrap": BOOTSTRAP}))
+    cluster.signal(cluster.node("worker-0"), signal.SIGKILL)
+
+    assert "worker-0 does not answer" in cluster.cli("runtime", "add", "ruby3.4", image).stderr
+    tenant.deploy(runtime="ruby3.4", code=zip_of({"hello": "echo hello"}), Handler="hello")
+    assert tenant.invoke().result == "hello"
+
+    cluster.cli("node", "start", "worker-0")
+    cluster.until_serving()
+    cluster.cli("worker", "drain", "worker-1")
+    assert tenant.invoke().result == "hello"
+    cluster.cli("worker", "resume", "worker-1")
+
+    cluster.cli("backup", tmp_path / "backup")
+    restored = own_cluster("--workers", 1)
+    restored.cli("restore", tmp_path / "backup", "--seal-key", cluster.dir / "secrets/seal.key")
+    newcomer = restored.new_tenant()
+    newcomer.deploy(runtime="ruby3.4", code=zip_of({"hello": "echo again"}), Handler="hello")
+    eventually(lambda: newcomer.http("POST", INVOKE, {}).data == b'"again"')
+
+
+def test_an_image_that_cannot_serve_changes_nothing(cluster, base, tmp_path):
+    damaged = write_layout(tmp_path / "damaged", layer_of({"etc/mark": "one"}))
+    for blob in (damaged / "blobs/sha256").iterdir():
+        blob.write_bytes(blob.read_bytes()[::-1])
+    cases = {
+        "has no python3.12": write_layout(tmp_path / "other", base),
+        "leads out of the image": write_layout(tmp_path / "escaping", layer_of({"usr/../../escaped": ""})),
+        "does not match its digest": damaged,
+    }
+
+    for complaint, image in cases.items():
+        assert complaint in cluster.cli("runtime", "add", "python3.12", image, check=False).stderr
+    assert "python3.12" not in cluster.cli("runtime", "list").stdout

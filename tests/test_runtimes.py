@@ -1,0 +1,103 @@
+"""What the built-in runtimes give a function, and how a machine gets them."""
+
+import shutil
+
+import pytest
+from harness import BINARY, SAMPLE, eventually, refused, run, zip_of
+from harness.code import NODES, PYTHONS
+from harness.events import json_lines
+
+PYTHON_PROBE = """
+import os, sys, boto3
+client = boto3.client("dynamodb")
+async def handler(event, context):
+    is_compiled = os.path.exists(__cached__)
+    return ["python%d.%d" % sys.version_info[:2], os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"], is_compiled]
+"""
+NODE_PROBE = """
+import os from "node:os";
+import { S3Client } from "@aws-sdk/client-s3";
+import { name } from "./required.cjs";
+const client = new S3Client();
+export const handler = async () =>
+  [`nodejs${parseInt(process.versions.node)}.x`, process.env.AWS_LAMBDA_INITIALIZATION_TYPE, name, os.totalmem() >> 20, os.availableParallelism()];
+"""
+SHELL = zip_of(
+    {
+        "index.py": "import subprocess\nhandler = lambda script, _: subprocess.check_output(script, shell=True, text=True)"
+    }
+)
+
+
+@pytest.mark.parametrize("runtime", PYTHONS)
+def test_python_has_the_sdk_bytecode_and_snap_start(runtime, tenant):
+    filler = "".join(f"number{number} = {number**5}\n" for number in range(2000))
+    tenant.deploy_with_snap_start(
+        runtime=runtime, code=zip_of({"index.py": PYTHON_PROBE + filler}), MemorySize=256
+    )
+    eventually(lambda: tenant.invoke(Qualifier="1").result[:2] == [runtime, "snap-start"])
+    assert tenant.invoke().result == [runtime, "on-demand", True]
+
+
+@pytest.mark.parametrize("runtime", NODES)
+def test_node_has_the_sdk_and_snap_start(runtime, tenant):
+    required = "exports.name = require('@aws-sdk/lib-dynamodb').GetCommand.name + require('top')"
+    code = zip_of({"index.mjs": NODE_PROBE, "required.cjs": required, "top.js": "module.exports = '!'"})
+    tenant.deploy_with_snap_start(runtime=runtime, code=code, MemorySize=256)
+    eventually(lambda: tenant.invoke(Qualifier="1").result == [runtime, "snap-start", "GetCommand!", 256, 1])
+
+
+def test_a_functions_own_sdk_comes_first(tenant):
+    tenant.deploy(
+        code=zip_of({"index.py": "from boto3 import handler", "boto3.py": "handler = lambda *_: 'own'"})
+    )
+    assert tenant.invoke().result == "own"
+
+
+@pytest.mark.parametrize("runtime", ["python3.13", "python3.14"])
+def test_a_sandbox_has_what_shell_scripts_expect(runtime, tenant):
+    tenant.deploy(runtime=runtime, code=SHELL, MemorySize=3000)
+    expected = {
+        "set -o pipefail; cd /tmp; touch a; cp a b; tar czf c b; tar tf c | xargs find | awk 1 | sort | tee d": "b",
+        "whoami; stat -c %U /var/task | grep -c -e nobody -e function": "function\n1",
+        ". /etc/os-release; echo $ID $PWD $LANG; locale charmap": "debian /var/task en_US.UTF-8\nUTF-8",
+        "getent services https | awk '{ print $2 }'; TZ=Asia/Tokyo date -d @0 +%H": "443/tcp\n09",
+        "nproc; grep -c processor /proc/cpuinfo; grep MemTotal /proc/meminfo": "2\n2\nMemTotal: 3072000 kB",
+        "python -c 'import boto3, os; print(os.cpu_count())'": "2",
+        "echo shell >/dev/stderr; python -c \"open('/dev/stderr', 'a').write('python')\"": "",
+    }
+
+    assert {script: tenant.invoke(event=script).result.strip() for script in expected} == expected
+    eventually(
+        lambda: [line["message"] for line in json_lines(tenant, "logs", "sample")] == ["shell", "python"]
+    )
+
+
+def test_a_missing_runtime_is_refused_with_advice(tenant):
+    with refused(400, "InvalidParameterValueException", "python3.13, python3.14. An operator can add"):
+        tenant.deploy(runtime="python3.12", code=SHELL)
+
+
+def test_a_function_is_pending_until_its_runtime_has_been_prepared(own_cluster, tmp_path):
+    """The cluster has programs but no runtimes, as after `make up`, and a Debian mirror that fails."""
+    for program in "lanternfish", "etcd", "nats-server":
+        shutil.copy(BINARY.with_name(program), tmp_path)
+    cache = tmp_path / "cache"
+    env = {"LANTERNFISH_RUNTIMES": str(cache), "DEBIAN_MIRROR": f"file:{tmp_path}/no-mirror"}
+    tenant = own_cluster("--workers", 1, binary=tmp_path / "lanternfish", env=env).new_tenant()
+
+    def described():
+        return tenant.client.get_function_configuration(**SAMPLE)
+
+    assert tenant.deploy(code=SHELL, Publish=True)["State"] == "Pending"
+    eventually(lambda: "failed" in described()["StateReason"])
+    for kind in "RequestResponse", "Event":
+        with refused(409, "ResourceConflictException", "Pending"):
+            tenant.client.invoke(**SAMPLE, InvocationType=kind)
+
+    # This program has the archive beside it, and so needs no network.
+    run(BINARY, "runtime", "prepare", "python3.11", env=env)
+    eventually(lambda: described()["State"] == "Active")
+    assert tenant.invoke(event="echo ready", Qualifier="1").result == "ready\n"
+    tenant.cluster.down()
+    shutil.rmtree(cache)
