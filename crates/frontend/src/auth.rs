@@ -97,6 +97,7 @@ impl Keys {
         let (body, hash) = upload.read(route.body_limit()).await?;
         let catalog = directory.catalog();
         let caller = self.verify(&catalog, &claim, hash)?;
+        upload.connection.reads.note_signer(caller.principal());
         Ok((caller, Seen { id: claim.access_key_id.into(), at: catalog.revision }, body))
     }
 

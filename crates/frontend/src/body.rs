@@ -4,7 +4,7 @@ use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::BodyExt;
@@ -13,9 +13,10 @@ use model::ApiError;
 use sigv4::BodyHash;
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 
+use crate::admission::Holder;
 use crate::admission::connections::{Connection, Running};
-use crate::admission::memory::{Charge, Holder, Standing};
-use crate::error;
+use crate::admission::memory::{Charge, Standing};
+use crate::admission::requests::over_budget;
 use crate::streaming::StreamBody;
 
 /// What a request costs beyond its body: its task, its headers, and its place in the invoker.
@@ -41,19 +42,12 @@ pub struct Upload<'a> {
     /// It is the one request that its connection may always have: any on HTTP/1.1, which has one at a time,
     /// and the first on HTTP/2.
     pub is_sole_request: bool,
-    pub queued_for: Duration,
 }
 
 impl<'a> Upload<'a> {
     /// Charges the request to the tenant that it has proved to be for, unless that tenant is over a quota.
     pub fn admit(&mut self, holder: Holder) -> Result<Running<'a>, ApiError> {
-        if self.charge.hand_to(holder) > Standing::Fair {
-            return Err(error::over_budget());
-        }
-        if !self.connection.has_room_for(holder) {
-            return Err(error::too_many_connections());
-        }
-        Ok(self.connection.run_for(holder))
+        self.connection.admit_request(holder, self.charge)
     }
 
     /// Reads the whole body, and hashes it as it comes.
@@ -68,7 +62,7 @@ impl<'a> Upload<'a> {
                 return Err(ApiError::too_large(limit));
             }
             if self.charge.set(OVERHEAD_BYTES + length) > Standing::Fair && !self.is_welcome(length) {
-                return Err(error::over_budget());
+                return Err(over_budget());
             }
             hash.update(&piece);
             if length > PIECE_BYTES {
@@ -84,7 +78,7 @@ impl<'a> Upload<'a> {
 
     /// When the timeout began, if the body has just been read. Our delay counts against it, and the client's doesn't.
     pub fn arrived(&self) -> Instant {
-        Instant::now() - self.queued_for
+        Instant::now() - self.connection.reads.delay.get()
     }
 
     fn is_welcome(&self, length: usize) -> bool {

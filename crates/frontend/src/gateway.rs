@@ -2,7 +2,6 @@
 
 use std::io;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Request, Response, Version};
@@ -16,7 +15,9 @@ use store::nats::events::EventQueue;
 use tokio_rustls::TlsAcceptor;
 
 use crate::admission::connections::Connection;
-use crate::admission::memory::{Budget, Charge, Holder, Standing};
+use crate::admission::memory::{Budget, Charge, Standing};
+use crate::admission::requests::over_budget;
+use crate::admission::{Holder, count_shed};
 use crate::auth::{Caller, Keys};
 use crate::body::{Download, OVERHEAD_BYTES, Upload};
 use crate::directory::Directory;
@@ -70,7 +71,10 @@ impl Gateway {
         let answer = match received {
             Ok(Received::Invoke(ref order)) => {
                 let _running = connection.run_for(charge.holder());
-                self.invokes.carry_out(order).await
+                match connection.admit_invoke(charge.holder(), order.timeout).await {
+                    Ok(()) => self.invokes.carry_out(order).await,
+                    Err(error) => Err(error),
+                }
             }
             Ok(Received::Answered(response)) => Ok(response),
             Ok(Received::Streamed(mut response, stream)) => {
@@ -86,7 +90,7 @@ impl Gateway {
         });
         let length = response.body().len();
         if charge.set(OVERHEAD_BYTES + length) == Standing::FarOver && length > OVERHEAD_BYTES {
-            metrics::counter!("lanternfish_frontend_shed_total", "what" => "answer").increment(1);
+            count_shed("answer");
             response = stand_in(response);
             charge.set(OVERHEAD_BYTES);
         }
@@ -111,14 +115,14 @@ impl Gateway {
             Ok((Route::Url(_), _)) => |_| url::failed(),
             Ok((Route::Invoke { .. }, _)) => invoke::result_dropped,
             Ok((Route::StreamedInvoke { .. }, _)) => event_stream::result_dropped,
-            _ => |_| error::over_budget().response(),
+            _ => |_| over_budget().response(),
         };
         match charge.set(OVERHEAD_BYTES) {
             Standing::FarOver if !is_sole_request => return Err(io::ErrorKind::QuotaExceeded.into()),
-            Standing::Over if !is_sole_request => return Ok((Err(error::over_budget()), stand_in)),
+            Standing::Over if !is_sole_request => return Ok((Err(over_budget()), stand_in)),
             _ => {}
         }
-        let mut upload = Upload { incoming, connection, charge, is_sole_request, queued_for: Duration::ZERO };
+        let mut upload = Upload { incoming, connection, charge, is_sole_request };
         let received = match routed {
             Ok((route, request)) => self.follow(route, request, request_id, &mut upload).await,
             Err(rejection) => Err(ApiError::bad_signature(rejection)),
@@ -145,7 +149,6 @@ impl Gateway {
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
-        upload.queued_for = upload.connection.conduct.intake.admit().ok_or_else(error::overloaded)?;
         if self.requires_tls && !upload.connection.is_private() {
             return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
         }
@@ -214,6 +217,7 @@ impl Gateway {
         let body = (body, upload.arrived());
         match self.invokes.receive(&self.directory, sender, function, request, request_id, body).await? {
             Received::Invoke(order) if is_streamed => {
+                upload.connection.admit_invoke(upload.charge.holder(), order.timeout).await?;
                 Box::pin(event_stream::serve(&self.invokes, order, upload)).await
             }
             received => Ok(received),

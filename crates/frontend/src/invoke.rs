@@ -87,7 +87,7 @@ impl Sender {
 pub struct Order {
     partition: PartitionId,
     /// The partition's owner says whether the function exists. Our catalog only hints at its timeout.
-    timeout: Duration,
+    pub timeout: Duration,
     pass: Pass,
     pub target: Target,
     pub invocation: Invocation,

@@ -43,11 +43,11 @@ use crate::gateway::Gateway;
 use crate::server::Accepted;
 
 /// Connections that may wait for one thread. Beyond that they wait in the kernel's backlog.
-const HANDOVER_QUEUE: usize = 32;
+const HANDOVER_QUEUE: usize = 128;
 
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let count = config.settings.frontend_threads.max(1);
-    let most_connections = connections_per_thread(&config, count);
+    let max_connections = connections_per_thread(&config, count);
     let mirror = Mirror::start(&config).await?;
     let events = EventQueue::connect(&config)?;
     let listener = wire::listen(config.node.address)?;
@@ -64,7 +64,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
                 wire::event_loop()?.block_on(async {
                     let gateway = Rc::new(Gateway::new(&config, mirror, events)?);
                     let _ = report.try_send(Ok(()));
-                    server::serve(gateway, arrivals, most_connections).await;
+                    server::serve(gateway, arrivals, max_connections).await;
                     anyhow::Ok(())
                 })
             };
@@ -79,7 +79,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         reports.recv().await.context("a serving thread died as it started")??;
     }
     metrics::gauge!(model::READY_GAUGE).set(1);
-    tracing::info!(address = %config.node.address, threads = count, most_connections, "serving");
+    tracing::info!(address = %config.node.address, threads = count, max_connections, "serving");
     let stopping = async {
         terminate.recv().await;
         metrics::gauge!(model::READY_GAUGE).set(0);

@@ -5,7 +5,6 @@ use std::net::IpAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::TryFutureExt;
 use http::StatusCode;
@@ -16,12 +15,13 @@ use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, unconstrained};
 
 use crate::admission::connections::{Connection, Connections};
-use crate::admission::handshakes::Handshakes;
-use crate::admission::pacing::Paced;
+use crate::admission::reads::ScheduledSocket;
+use crate::admission::requests::RequestGuard;
 use crate::admission::timers::read_timeout;
+use crate::admission::tuning::HANDSHAKE_TIMEOUT;
 use crate::calling_function;
 use crate::cork::Corked;
 use crate::gateway::Gateway;
@@ -31,8 +31,6 @@ const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 8192;
 /// More than a connection can have queued. Otherwise bodies would wait at the client, where we can't see how long.
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// For the first byte, and again for the TLS handshake.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(20);
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 
 pub struct Accepted {
@@ -42,22 +40,26 @@ pub struct Accepted {
 }
 
 /// Returns when no more connections can arrive, and the last has had its answers.
-pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>, most_connections: usize) {
+pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>, max_connections: usize) {
     let http = Rc::new(http_settings());
-    let handshakes = Handshakes::start();
-    let mut connections = Connections::new(most_connections);
+    let mut connections = Connections::new(max_connections);
     let open = metrics::gauge!("lanternfish_frontend_connections");
-    while let Some(Accepted { socket, peer, load }) = arrivals.recv().await {
+    // In overload, connections must be taken faster than their requests are served. Otherwise they would wait in the
+    // kernel's backlog, where a quiet tenant's can't overtake a flood.
+    while let Some(Accepted { socket, peer, load }) = unconstrained(arrivals.recv()).await {
         let Some(connection) = connections.admit(peer) else { continue };
-        let (gateway, http, handshakes, open) =
-            (gateway.clone(), http.clone(), handshakes.clone(), open.clone());
+        connection.unread_socket.set(Some(socket));
+        let newest = connections.exchange_for_newest(connection);
+        let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());
         spawn_local(async move {
+            let connection = newest.await;
+            let Some(socket) = connection.unread_socket.take() else { return };
             open.increment(1);
             tokio::select! {
                 biased;
                 () = connection.evicted() => {}
-                ended = greet(socket, &handshakes, &http, &gateway, &connection) => {
-                    tracing::debug!(%peer, ?ended, "a connection ended");
+                ended = greet(socket, &http, &gateway, &connection) => {
+                    tracing::debug!(peer = %connection.peer, ?ended, "a connection ended");
                 }
             }
             connection.close();
@@ -65,7 +67,7 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
             drop(load);
         });
     }
-    connections.see_off().await;
+    connections.drain().await;
 }
 
 fn http_settings() -> Builder<ThisThread> {
@@ -82,7 +84,6 @@ fn http_settings() -> Builder<ThisThread> {
 /// One port serves TLS, plain HTTP, and workers that relay their functions' calls. The first byte tells which it is.
 async fn greet(
     socket: std::net::TcpStream,
-    handshakes: &Handshakes,
     http: &Builder<ThisThread>,
     gateway: &Rc<Gateway>,
     connection: &Rc<Connection>,
@@ -91,26 +92,24 @@ async fn greet(
     socket.set_nodelay(true)?;
     connection.is_local.set(socket.local_addr()?.ip() == connection.peer);
     let mut first = [0];
-    read_timeout(GREETING_TIMEOUT, socket.peek(&mut first)).await?;
+    read_timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first)).await?;
     if first == [wire::SHARED_PORT_MARK] {
         return Box::pin(async {
-            let handshake =
-                handshakes.run(connection.peer, calling_function::accept(gateway.identity.clone(), socket));
-            let (function, stream) = read_timeout(GREETING_TIMEOUT, handshake).await?;
+            let handshake = connection.handshake(calling_function::accept(gateway.identity.clone(), socket));
+            let (function, stream) = read_timeout(HANDSHAKE_TIMEOUT, handshake).await?;
             connection.uses_tls.set(stream.is_encrypted());
             connection.function.get_or_init(|| function.into());
-            converse(Paced::new(stream, connection.conduct.clone()), http, gateway, connection).await
+            converse(stream, http, gateway, connection).await
         })
         .await;
     }
-    let socket = Paced::new(socket, connection.conduct.clone());
     if first != [TLS_HANDSHAKE_RECORD] {
         return converse(socket, http, gateway, connection).await;
     }
     // Boxed, so that plain connections don't carry room for TLS.
     Box::pin(async {
-        let handshake = handshakes.run(connection.peer, gateway.tls.accept(socket));
-        let socket = read_timeout(GREETING_TIMEOUT, handshake).await?;
+        let handshake = connection.handshake(gateway.tls.accept(socket));
+        let socket = read_timeout(HANDSHAKE_TIMEOUT, handshake).await?;
         connection.uses_tls.set(true);
         converse(socket, http, gateway, connection).await
     })
@@ -125,24 +124,24 @@ async fn converse(
 ) -> io::Result<()> {
     let service = service_fn(|request: http::Request<_>| {
         let (is_http1, connection) = (request.version() < http::Version::HTTP_2, connection.clone());
-        let verdict = connection.conduct.begin();
+        let guard = RequestGuard::new(connection.clone(), request.version());
         gateway.clone().serve(connection.clone(), request).map_ok(move |mut response| {
             // A handler's own 4xx is the result of an invoke that ran, and not a refusal.
             let is_from_handler = response.extensions().get::<FromHandler>().is_some();
-            verdict.answered(if is_from_handler { StatusCode::OK } else { response.status() });
+            guard.answered(if is_from_handler { StatusCode::OK } else { response.status() });
             if is_http1 && connection.is_leaving.get() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             response
         })
     });
-    let socket = Corked::new(socket);
+    let socket = Corked::new(ScheduledSocket::new(socket, connection.clone()));
     let mut conversation = pin!(http.serve_connection(TokioIo::new(socket.clone()), service));
     tokio::select! {
         biased;
         ended = socket.serving(conversation.as_mut()) => return ended,
-        () = connection.outstayed() => conversation.as_mut().graceful_shutdown(),
-        () = connection.dismissed() => conversation.as_mut().graceful_shutdown(),
+        () = connection.idle_too_long() => conversation.as_mut().graceful_shutdown(),
+        () = connection.asked_to_close() => conversation.as_mut().graceful_shutdown(),
     }
     tokio::select! {
         biased;

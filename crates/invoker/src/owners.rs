@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use lease::message::*;
 use lease::time::PLACEMENT_LINK_SILENCE;
-use lease::{CallEvent, Reach, Warnings};
+use lease::{CallEvent, Reach, Throttle, Warnings};
 use metrics::Histogram;
 use model::{Epoch, FunctionId, PartitionId, Pass, Role, Target, Topology};
 use rustc_hash::FxHashMap;
@@ -39,6 +39,7 @@ struct State {
     waiting: FxHashMap<Ticket, Waiting>,
     last_ticket: Ticket,
     warnings: Warnings,
+    throttle: Throttle,
 }
 
 struct Waiting {
@@ -77,9 +78,14 @@ impl Owners {
         pass: &Pass,
         dice: u32,
     ) -> CallEvent {
+        if !self.state.borrow_mut().throttle.admits(target.tenant, wire::now) {
+            return CallEvent::Denied(Throttle::DENIAL);
+        }
         let began = dice.is_multiple_of(TIMED_ONE_IN).then(Instant::now);
         let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice };
-        let event = match self.ask(partition, |ticket| Request::Acquire(partition, acquire(ticket))).await {
+        let response = self.ask(partition, |ticket| Request::Acquire(partition, acquire(ticket))).await;
+        self.state.borrow_mut().throttle.note_response(target.tenant, &response, wire::now);
+        let event = match response {
             Response::Granted(_, _, grant) => CallEvent::Granted(grant),
             other => CallEvent::Denied(denial(other)),
         };

@@ -1,4 +1,4 @@
-//! Taking CPU from a worker and its sandboxes, with a cgroup beneath the lab's own.
+//! Taking CPU from a node, or from a worker and its sandboxes, with a cgroup beneath the lab's own.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,12 @@ const PERIOD_US: f64 = 10_000.0;
 
 /// A cgroup with a CPU quota. It is removed when dropped, which must be after the cluster has stopped.
 pub struct CpuQuota(PathBuf);
+
+/// Limits one process until it is dropped.
+pub struct ProcessQuota {
+    quota: CpuQuota,
+    pid: i32,
+}
 
 impl Lab {
     /// Restarts a worker so that it and its sandboxes together get at most this many cores.
@@ -34,6 +40,16 @@ impl Lab {
         start.args(["-c", r#"echo $$ > "$0" && exec "$@""#]).arg(members).arg(self.cluster.program()?);
         run(start.args(["node", "start", &worker.name, "--dir"]).arg(&worker.dir)).await?;
         self.cluster.until_serving().await
+    }
+
+    /// Gives a running node at most this many cores, without its children.
+    pub fn limit_process(&self, node: &Node, cores: f64) -> Result<ProcessQuota> {
+        let pid = node.pid.filter(|_| self.cluster.own.is_some());
+        let pid = pid.context("the lab limits a node's CPU only in a cluster that it started")?;
+        let quota = CpuQuota::create(&node.name, cores)
+            .context("limiting a node's CPU needs root, and the cpu controller of cgroup v1")?;
+        fs::write(quota.0.join("cgroup.procs"), pid.to_string())?;
+        Ok(ProcessQuota { quota, pid })
     }
 
     /// For how many seconds the limited workers have been held back, summed over them.
@@ -60,6 +76,13 @@ impl CpuQuota {
         fs::write(quota.0.join("cpu.cfs_period_us"), PERIOD_US.to_string())?;
         fs::write(quota.0.join("cpu.cfs_quota_us"), (cores * PERIOD_US).round().to_string())?;
         Ok(quota)
+    }
+}
+
+impl Drop for ProcessQuota {
+    fn drop(&mut self) {
+        // This fails only if the process has ended, and then the cgroup is empty anyway.
+        _ = fs::write(self.quota.0.with_file_name("cgroup.procs"), self.pid.to_string());
     }
 }
 

@@ -206,13 +206,14 @@ impl Lab {
 
     fn plan(&self, load: Load, machines: usize) -> Result<Plan> {
         let api = &self.cluster.api;
+        let frontends = api.endpoints.iter().take(load.clients.frontends.unwrap_or(usize::MAX));
         let has_urls = self.targets.borrow().iter().any(|target| target.url_host.is_some());
         Ok(Plan {
             trust: has_urls.then(|| self.cluster.trust()).transpose()?,
             endpoints: load
                 .peer
                 .as_ref()
-                .map_or_else(|| api.endpoints.clone(), |(address, _)| vec![address.clone()]),
+                .map_or_else(|| frontends.cloned().collect(), |(address, _)| vec![address.clone()]),
             load,
             targets: self.targets.borrow().clone(),
             region: api.region.clone(),
@@ -230,8 +231,13 @@ impl Lab {
 
     /// Reports one case's figure as `CASE_METRIC`, and the highest of all cases as `METRIC`.
     pub fn report_case(&self, case: &str, metric: &str, value: f64) {
+        self.report_worst(case, metric, value, f64::max);
+    }
+
+    /// The same, for a metric whose worst value may be its lowest.
+    pub fn report_worst(&self, case: &str, metric: &str, value: f64, worse: fn(f64, f64) -> f64) {
         self.report(&format!("{case}_{metric}"), value);
-        let worst = self.metrics.borrow().get(metric).map_or(value, |worst| worst.max(value));
+        let worst = self.metrics.borrow().get(metric).map_or(value, |worst| worse(*worst, value));
         self.report(metric, worst);
     }
 

@@ -10,6 +10,7 @@ mod eviction;
 mod hedge;
 mod host;
 pub mod message;
+mod overload;
 mod owner;
 mod placement;
 mod reach;
@@ -22,6 +23,7 @@ pub mod window;
 
 pub use call::{Call, CallEvent, Step};
 pub use hedge::{Hedge, HedgeEvent, HedgeStep};
+pub use overload::Throttle;
 pub use placement::{CallerId, Effect, Placement, PlacementConfig};
 pub use reach::{Reach, Warnings};
 pub use scheduler::{

@@ -12,8 +12,10 @@ use model::{
 use crate::Time;
 use crate::candidate::Candidate;
 use crate::message::*;
+use crate::overload::{AcquireQueue, Next, QueuedAcquire, Throttle};
 use crate::owner::Owner;
 use crate::time::AwakeClock;
+use crate::tuning::MAX_SHED_AT_ONCE;
 
 /// The node promises to call [`tick`](Self::tick) every [`OWNER_TICK`](crate::time::OWNER_TICK), to show
 /// catalogs in the order of their revisions, and to tell of every link that breaks.
@@ -24,6 +26,7 @@ pub struct Placement {
     awake: AwakeClock,
     partitions: Vec<Standing>,
     unreachable: Unreachable,
+    queue: AcquireQueue,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -76,15 +79,22 @@ impl Placement {
         let awake = AwakeClock::new(now);
         let candidate = |index| Standing::Candidate(Candidate::new(PartitionId(index), &catalog, awake.now));
         let partitions = (0..config.partitions).map(candidate).collect();
-        Self { config, catalog, awake, partitions, unreachable: Unreachable::new() }
+        Self {
+            config,
+            catalog,
+            awake,
+            partitions,
+            unreachable: Unreachable::new(),
+            queue: AcquireQueue::default(),
+        }
     }
 
     pub fn request(&mut self, caller: CallerId, request: Request, now: Time, out: &mut Vec<Effect>) {
         match request {
-            Request::Acquire(partition, acquire) => match self.owner(partition, now, out) {
-                Some((owner, mut turn)) => owner.acquire(caller, acquire, &mut turn),
-                None => out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow))),
-            },
+            Request::Acquire(partition, acquire) if self.has_queued() => {
+                self.enqueue(caller, partition, acquire)
+            }
+            Request::Acquire(partition, acquire) => self.acquire(caller, partition, acquire, now, out),
             Request::Vet(partition, acquire) => {
                 let owner = self.owner(partition, now, out);
                 let verdict = owner.map_or(Err(Denial::NotNow), |(owner, _)| owner.vet(&acquire, now));
@@ -107,6 +117,56 @@ impl Placement {
                 self.unreachable.retain(|_, workers| !workers.is_empty());
             }
             Request::Tallies { .. } => {}
+        }
+    }
+
+    /// Takes an acquire that the node has no time for just now. The node must then call
+    /// [`serve_queued`](Self::serve_queued) until the queue is empty, and until then all acquires join it.
+    pub fn enqueue(&mut self, caller: CallerId, partition: PartitionId, acquire: Acquire) {
+        self.queue.push(QueuedAcquire { caller, partition, acquire, queued_at: self.awake.now });
+    }
+
+    /// Serves up to `count` queued acquires, and returns how many it shed on the way.
+    pub fn serve_queued(&mut self, count: usize, now: Time, out: &mut Vec<Effect>) -> u64 {
+        let Some(since) = self.queue.waiting_since() else { return 0 };
+        for standing in &mut self.partitions {
+            if let Standing::Owner(owner) = standing {
+                owner.expect_backlog(self.awake.now - since, now);
+            }
+        }
+        let mut served = 0;
+        let mut shed = 0;
+        while served < count && shed < MAX_SHED_AT_ONCE {
+            match self.queue.pop(self.awake.now) {
+                Some(Next::Serve(QueuedAcquire { caller, partition, acquire, .. })) => {
+                    self.acquire(caller, partition, acquire, now, out);
+                    served += 1;
+                }
+                Some(Next::Shed(QueuedAcquire { caller, acquire, .. })) => {
+                    out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Throttle::DENIAL)));
+                    shed += 1;
+                }
+                None => break,
+            }
+        }
+        shed
+    }
+
+    pub fn has_queued(&self) -> bool {
+        self.queue.waiting_since().is_some()
+    }
+
+    fn acquire(
+        &mut self,
+        caller: CallerId,
+        partition: PartitionId,
+        acquire: Acquire,
+        now: Time,
+        out: &mut Vec<Effect>,
+    ) {
+        match self.owner(partition, now, out) {
+            Some((owner, mut turn)) => owner.acquire(caller, acquire, &mut turn),
+            None => out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow))),
         }
     }
 
@@ -181,18 +241,10 @@ impl Placement {
 
     pub fn caller_lost(&mut self, caller: CallerId, now: Time, out: &mut Vec<Effect>) {
         self.unreachable.remove(&caller);
+        self.queue.forget(caller);
         for partition in (0..self.config.partitions).map(PartitionId) {
             if let Some((owner, mut turn)) = self.owner(partition, now, out) {
                 owner.caller_lost(caller, &mut turn);
-            }
-        }
-    }
-
-    /// One caller's requests have come faster than they could be read, ever since then.
-    pub fn behind_since(&mut self, since: Time, now: Time) {
-        for standing in &mut self.partitions {
-            if let Standing::Owner(owner) = standing {
-                owner.expect_backlog(now - since, now);
             }
         }
     }

@@ -194,11 +194,21 @@ pub enum InvokeError {
     /// 503.
     #[error("no sandbox could be reached in time; retry later")]
     Unavailable,
+    /// 503.
+    #[error("the account is sending more than its share of what its partition can serve; retry later")]
+    Overloaded,
 }
 
 impl InvokeError {
     /// Whether it is answered with 503.
     pub fn is_our_fault(self) -> bool {
-        matches!(self, Self::OutOfCapacity | Self::HostsSilent | Self::CodeUnavailable | Self::Unavailable)
+        matches!(
+            self,
+            Self::OutOfCapacity
+                | Self::HostsSilent
+                | Self::CodeUnavailable
+                | Self::Unavailable
+                | Self::Overloaded
+        )
     }
 }

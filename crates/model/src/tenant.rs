@@ -52,7 +52,7 @@ pub const PRINCIPAL_HEADER: &str = "x-lanternfish-principal";
 /// And with which key, since the front-end may not have heard of its revocation.
 pub const KEY_HEADER: &str = "x-lanternfish-key";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Principal {
     Tenant(TenantId),
     Operator,

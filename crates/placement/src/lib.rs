@@ -26,6 +26,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let node = Node::new(&config, changes.borrow_and_update().clone(), Etcd::connect(&config).await?)?;
     let mut listener = Listener::bind(&identity, config.node.address)?;
     spawn_local(gauges::publish(node.clone(), config.topology.partitions));
+    spawn_local(node.clone().serve_queued());
     spawn_local(watches::keep(node.clone()));
     metrics::gauge!(READY_GAUGE).set(1);
 

@@ -13,7 +13,8 @@ use model::{Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Re
 use rustc_hash::FxHashMap;
 use store::Etcd;
 use store::nats::report_failure;
-use tokio::task::spawn_local;
+use tokio::sync::Notify;
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::timeout;
 use wire::{Sender, now};
 
@@ -23,6 +24,8 @@ use crate::watches::Watches;
 const ETCD_PATIENCE: Duration = Duration::from_secs(2);
 /// Control has given up on a change by then.
 const QUERY_LIFE: Duration = Duration::from_secs(10);
+/// How many queued acquires are served before the links are read again.
+const QUEUED_PER_ITERATION: usize = 128;
 const MOST_QUERIES: usize = 4096;
 
 pub struct Node {
@@ -30,6 +33,7 @@ pub struct Node {
     effects: RefCell<Vec<Effect>>,
     pub links: RefCell<Links>,
     pub watches: RefCell<Watches>,
+    has_queued: Notify,
     etcd: Etcd,
 }
 
@@ -73,7 +77,7 @@ impl Node {
         };
         let placement = RefCell::new(Placement::new(config, catalog, now()));
         let (effects, links, watches) = Default::default();
-        Ok(Rc::new(Self { placement, effects, links, watches, etcd }))
+        Ok(Rc::new(Self { placement, effects, links, watches, has_queued: Notify::new(), etcd }))
     }
 
     pub fn step<T>(self: &Rc<Self>, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>) -> T) -> T {
@@ -99,6 +103,27 @@ impl Node {
             }
         }
         result
+    }
+
+    pub fn enqueue(&self, caller: CallerId, partition: PartitionId, acquire: Acquire) {
+        let mut placement = self.placement.borrow_mut();
+        if !placement.has_queued() {
+            self.has_queued.notify_one();
+        }
+        placement.enqueue(caller, partition, acquire);
+    }
+
+    pub async fn serve_queued(self: Rc<Self>) {
+        let shed = metrics::counter!("lanternfish_acquires_shed_total");
+        loop {
+            self.has_queued.notified().await;
+            while self.placement.borrow().has_queued() {
+                self.step(|placement, now, out| {
+                    shed.increment(placement.serve_queued(QUEUED_PER_ITERATION, now, out))
+                });
+                yield_now().await;
+            }
+        }
     }
 
     pub fn tick(self: &Rc<Self>) {

@@ -1,54 +1,47 @@
 //! One task for each link, which feeds what it hears to the node.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use lease::CallerId;
 use lease::message::*;
 use lease::time::PLACEMENT_LINK_SILENCE;
-use model::{HostId, InvokeError, PartitionId, Topology};
+use model::{HostId, PartitionId, Topology};
 use rustc_hash::FxHashMap;
-use wire::{Limits, Patience, Stream};
+use wire::{Limits, Stream};
 
 use crate::node::Node;
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
+/// When a link has more acquires waiting than this, the node is behind, and the rest go to its fair queue.
+const MAX_SERVED_IN_A_ROW: usize = 64;
 /// A backlog of requests must not keep workers from being heard. They would call for another owner, and we
 /// would start sandboxes while the news of idle ones sat unread.
-const REQUESTS_IN_A_ROW: usize = 64;
-/// Long enough to work off the invokes that waited out a takeover.
-const PATIENCE_WITH_BURSTS: Duration = Duration::from_secs(2);
+const MAX_READ_IN_A_ROW: usize = 1024;
 
 pub async fn caller(node: Rc<Node>, stream: Stream) {
     let (sender, mut receiver) = wire::link(stream, LIMITS);
     let caller = CallerId(node.links.borrow_mut().next_id());
     node.links.borrow_mut().callers.insert(caller, sender.clone());
     node.step(|placement, now, out| placement.caller_joined(caller, now, out));
-    let shed = metrics::counter!("lanternfish_acquires_shed_total");
-    let mut patience = Patience::new(PATIENCE_WITH_BURSTS);
-    let (mut caught_up_at, mut is_shedding) = (wire::now(), false);
-    for in_a_row in (1..=REQUESTS_IN_A_ROW).cycle() {
+    let mut in_a_row = 0;
+    loop {
+        in_a_row += 1;
         let request = match receiver.recv().now_or_never() {
             Some(request) => request,
-            None => receiver.recv().inspect(|_| (caught_up_at, is_shedding) = (wire::now(), false)).await,
+            None => receiver.recv().inspect(|_| in_a_row = 1).await,
         };
         match request {
             Ok(Request::Tallies { tenant, second, tallies }) => {
                 node.watches.borrow_mut().hear(tenant, second, tallies)
             }
-            // A lease that comes too late is given back, so an owner that stayed behind would serve nobody.
-            Ok(Request::Acquire(_, acquire)) if is_shedding => {
-                sender.send(&Response::Denied(acquire.ticket, Denial::Because(InvokeError::Unavailable)));
-                shed.increment(1);
+            Ok(Request::Acquire(partition, acquire)) if in_a_row > MAX_SERVED_IN_A_ROW => {
+                node.enqueue(caller, partition, acquire)
             }
             Ok(request) => node.step(|placement, now, out| placement.request(caller, request, now, out)),
             Err(_closed) => break,
         }
-        if in_a_row == REQUESTS_IN_A_ROW {
-            let now = wire::now();
-            is_shedding = patience.refuses(now - caught_up_at, now);
-            node.step(|placement, now, _| placement.behind_since(caught_up_at, now));
+        if in_a_row % MAX_READ_IN_A_ROW == 0 {
             tokio::task::yield_now().await;
         }
     }

@@ -53,6 +53,8 @@ struct Worker<B: Backend> {
     state: RefCell<State<B>>,
     run_queues: RunQueues,
     guard: Guard,
+    /// Shares this thread among tenants when invokes come faster than it can pass them on.
+    turns: Rc<wire::FairScheduler<model::TenantId>>,
     owed: stopping::Owed,
     tasks: wire::Tasks,
     runs: metrics::Counter,
@@ -73,6 +75,7 @@ impl<B: Backend> Worker<B> {
             backend,
             state: RefCell::new(State::new(Scheduler::new(config, now()))),
             guard: Guard::default(),
+            turns: wire::FairScheduler::start(),
             owed: stopping::Owed::default(),
             tasks: wire::Tasks::default(),
             runs: metrics::counter!("lanternfish_worker_runs_total"),

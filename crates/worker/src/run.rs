@@ -96,6 +96,8 @@ impl<B: Backend> Worker<B> {
         arrived: Time,
         queued: Duration,
     ) -> Result<Outcome, Failure> {
+        let cost = wire::INVOKE_COST + run.invocation.payload.len();
+        self.turns.turn(run.lease.claim.tenant, cost).await;
         let mut wait = None;
         let (id, mut sandbox) = loop {
             let id = match admission {

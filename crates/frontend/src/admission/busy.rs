@@ -9,10 +9,8 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 
-use crate::admission::memory::Holder;
-
-/// A tenant may have this many busy connections for each one that is not busy, so 7/8 of them if it is alone.
-const MAX_BUSY_PER_FREE: usize = 7;
+use super::Holder;
+use super::tuning::MAX_BUSY_PER_FREE;
 
 /// The busy connections of one thread.
 pub struct BusyConnections {

@@ -1,12 +1,14 @@
-//! How long a connection may stay, and whose goes when there are too many.
+//! The first stage: how long a connection may stay, whose is closed when there are too many, and TLS handshakes.
 //!
 //! One timer for each connection bounds every kind of slowness: in headers, in a body, or in reading the
 //! answer. Requests have no timers of their own. No rule here closes a connection that awaits an answer.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::cmp::Reverse;
-use std::net::IpAddr;
+use std::net::{IpAddr, TcpStream};
+use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use model::CallingFunction;
@@ -14,26 +16,18 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::admission::busy::{BusyConnections, RunningRequests};
-use crate::admission::intake::Pressure;
-use crate::admission::memory::Holder;
-use crate::admission::pacing::{Conduct, Debt};
-use crate::admission::timers::sleep_and_read;
-
-/// How long a connection may take to show a good signature.
-const STRANGER_PATIENCE: Duration = Duration::from_secs(20);
-/// How long it may idle after one. As long as AWS allows, since clients' pools are tuned to that.
-const IDLE_PATIENCE: Duration = Duration::from_secs(350);
-/// Once asked to leave, a connection must move [`LEAST_PROGRESS_BYTES`] of bodies in each such period.
-const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
-const LEAST_PROGRESS_BYTES: usize = 32 << 10;
-/// Closing a connection between requests races with the next one. So when the node stops, a busy client
-/// is told in an answer, and only one that stays quiet for this long is hung up on.
-const NOTICE: Duration = Duration::from_secs(1);
+use super::busy::{BusyConnections, RunningRequests};
+use super::reads::{ReadLimits, ReadState};
+use super::timers::sleep_and_read;
+use super::tuning::*;
+use super::{Holder, count_shed};
 
 pub struct Connection {
     pub peer: IpAddr,
-    pub conduct: Rc<Conduct>,
+    /// Its socket is kept here until it is first served, so that an eviction can close it.
+    pub unread_socket: Cell<Option<TcpStream>>,
+    pub reads: ReadState,
+    pub(super) is_http2: Cell<bool>,
     pub uses_tls: Cell<bool>,
     /// Both of its ends are on this machine.
     pub is_local: Cell<bool>,
@@ -50,7 +44,7 @@ pub struct Connection {
     is_fresh: Cell<bool>,
     closed: Cell<bool>,
     eviction: Notify,
-    dismissal: Notify,
+    close_request: Notify,
 }
 
 impl Connection {
@@ -71,7 +65,7 @@ impl Connection {
     }
 
     /// Whether the holder's quota of busy connections lets it start a request on this one.
-    pub fn has_room_for(&self, holder: Holder) -> bool {
+    pub(super) fn has_room_for(&self, holder: Holder) -> bool {
         self.running.has_room_for(holder)
     }
 
@@ -84,23 +78,44 @@ impl Connection {
         self.moved_bytes.update(|moved| moved.saturating_add(bytes));
     }
 
+    /// Runs a TLS handshake in the turns of the client's address. A handshake costs us a signature and its client
+    /// nothing, but none is refused, because a load balancer also opens thousands of connections from one address.
+    pub async fn handshake<T>(&self, handshake: impl Future<Output = T>) -> T {
+        let mut handshake = pin!(handshake);
+        loop {
+            // Every step takes a turn, since the client chooses which of its packets completes a message.
+            self.reads.limits.scheduler.turn(Some(Holder::stranger(self.peer)), HANDSHAKE_STEP_COST).await;
+            match futures::poll!(&mut handshake) {
+                Poll::Ready(result) => return result,
+                // Until its socket wakes this task.
+                Poll::Pending => futures::pending!(),
+            }
+        }
+    }
+
     pub fn close(&self) {
         self.closed.set(true);
+        self.unread_socket.take();
     }
 
     pub async fn evicted(&self) {
         self.eviction.notified().await;
     }
 
-    pub async fn dismissed(&self) {
-        self.dismissal.notified().await;
+    /// Begins a graceful shutdown, in which requests that have been read still get their answers.
+    pub fn ask_to_close(&self) {
+        self.close_request.notify_one();
+    }
+
+    pub async fn asked_to_close(&self) {
+        self.close_request.notified().await;
     }
 
     /// Returns when it is time to ask the client to leave.
-    pub async fn outstayed(&self) {
+    pub async fn idle_too_long(&self) {
         let idle_timeout = || match self.holder() {
-            Holder::Stranger(_) => STRANGER_PATIENCE,
-            Holder::Known(_) => IDLE_PATIENCE,
+            Holder::Stranger(_) => UNAUTHENTICATED_TIMEOUT,
+            Holder::Known(_) => IDLE_TIMEOUT,
         };
         let idle_deadline = || self.last_served.get() + idle_timeout();
         loop {
@@ -121,7 +136,7 @@ impl Connection {
             self.moved_bytes.set(0);
             sleep_and_read(PROGRESS_PERIOD).await;
             let is_quiet = self.running.is_empty() && self.last_served.get().elapsed() >= PROGRESS_PERIOD;
-            if is_quiet && self.moved_bytes.get() < LEAST_PROGRESS_BYTES {
+            if is_quiet && self.moved_bytes.get() < MIN_PROGRESS_BYTES {
                 return;
             }
         }
@@ -144,14 +159,22 @@ pub struct Connections {
     capacity: usize,
     sweep_at: usize,
     busy: Rc<BusyConnections>,
-    debt: Debt,
-    pressure: Rc<Pressure>,
+    read_limits: Rc<ReadLimits>,
+    /// Those that have not been served yet, oldest first.
+    unread: Rc<RefCell<Vec<Rc<Connection>>>>,
 }
 
 impl Connections {
     pub fn new(capacity: usize) -> Self {
         let busy = BusyConnections::new(capacity);
-        Self { all: Vec::new(), capacity, sweep_at: 0, busy, debt: Debt::default(), pressure: Rc::default() }
+        Self {
+            all: Vec::new(),
+            capacity,
+            sweep_at: 0,
+            busy,
+            read_limits: ReadLimits::start(),
+            unread: Rc::default(),
+        }
     }
 
     /// Makes room for a newcomer, unless every connection awaits an answer.
@@ -160,12 +183,14 @@ impl Connections {
             self.sweep();
         }
         if self.all.len() >= self.capacity {
-            metrics::counter!("lanternfish_frontend_shed_total", "what" => "new_connection").increment(1);
+            count_shed("new_connection");
             return None;
         }
         let connection = Rc::new(Connection {
             peer,
-            conduct: Conduct::new(&self.debt, &self.pressure),
+            unread_socket: Cell::new(None),
+            reads: ReadState::new(self.read_limits.clone(), Holder::stranger(peer)),
+            is_http2: Cell::new(false),
             uses_tls: Cell::new(false),
             is_local: Cell::new(false),
             function: OnceCell::new(),
@@ -177,17 +202,33 @@ impl Connections {
             is_fresh: Cell::new(true),
             closed: Cell::new(false),
             eviction: Notify::new(),
-            dismissal: Notify::new(),
+            close_request: Notify::new(),
         });
         self.all.push(connection.clone());
         Some(connection)
     }
 
+    /// Adds a connection to those that wait to be served, and returns the newest of them when the thread has time.
+    ///
+    /// Nothing tells yet whose they are. Last in, first out, a quiet client's connection does not wait behind the
+    /// thousands that a flood has opened.
+    pub fn exchange_for_newest(
+        &self,
+        connection: Rc<Connection>,
+    ) -> impl Future<Output = Rc<Connection>> + use<> {
+        let (unread, limits) = (self.unread.clone(), self.read_limits.clone());
+        unread.borrow_mut().push(connection);
+        async move {
+            limits.scheduler.turn(None, NEW_CONNECTION_COST).await;
+            unread.borrow_mut().pop().expect("each turn has a connection")
+        }
+    }
+
     /// Asks every client to leave, and returns when all have.
-    pub async fn see_off(mut self) {
+    pub async fn drain(mut self) {
         self.all.iter().for_each(|connection| connection.is_leaving.set(true));
-        let _ = timeout(NOTICE, self.all_closed()).await;
-        self.all.iter().for_each(|connection| connection.dismissal.notify_one());
+        let _ = timeout(DRAIN_NOTICE, self.all_closed()).await;
+        self.all.iter().for_each(|connection| connection.ask_to_close());
         self.all_closed().await;
     }
 
@@ -218,7 +259,7 @@ impl Connections {
             (Reverse(held[&connection.holder()]), connection.last_served.get())
         });
         for connection in idle.into_iter().take(count) {
-            metrics::counter!("lanternfish_frontend_shed_total", "what" => "idle_connection").increment(1);
+            count_shed("idle_connection");
             connection.close();
             connection.eviction.notify_one();
         }
@@ -235,8 +276,8 @@ mod tests {
     const NEIGHBOUR: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2));
     const TENANT: Holder = Holder::Known(Principal::Tenant(TenantId(7)));
 
-    #[test]
-    fn a_flood_pushes_out_only_its_own_connections() {
+    #[tokio::test(flavor = "local")]
+    async fn a_flood_pushes_out_only_its_own_connections() {
         let mut connections = Connections::new(100);
         let neighbours = connections.admit(NEIGHBOUR).unwrap();
 
@@ -246,8 +287,8 @@ mod tests {
         assert!(flood.iter().filter(|connection| !connection.closed.get()).count() < 100);
     }
 
-    #[test]
-    fn a_connection_that_awaits_an_answer_is_never_evicted() {
+    #[tokio::test(flavor = "local")]
+    async fn a_connection_that_awaits_an_answer_is_never_evicted() {
         let mut connections = Connections::new(1);
         let only = connections.admit(NEIGHBOUR).unwrap();
         let running = only.run_for(TENANT);
@@ -257,29 +298,29 @@ mod tests {
         assert!(connections.admit(FLOODER).is_some());
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn patience_is_short_for_strangers_long_for_tenants_and_endless_during_a_run() {
+    #[tokio::test(flavor = "local", start_paused = true)]
+    async fn the_idle_timeout_is_short_for_strangers_long_for_tenants_and_off_during_a_run() {
         let connection = Connections::new(1).admit(NEIGHBOUR).unwrap();
-        assert!(timeout(STRANGER_PATIENCE * 2, connection.outstayed()).await.is_ok());
+        assert!(timeout(UNAUTHENTICATED_TIMEOUT * 2, connection.idle_too_long()).await.is_ok());
 
         let running = connection.run_for(TENANT);
-        assert!(timeout(IDLE_PATIENCE * 3, connection.outstayed()).await.is_err());
-        assert!(timeout(IDLE_PATIENCE * 3, connection.stalled()).await.is_err());
+        assert!(timeout(IDLE_TIMEOUT * 3, connection.idle_too_long()).await.is_err());
+        assert!(timeout(IDLE_TIMEOUT * 3, connection.stalled()).await.is_err());
 
         drop(running);
-        assert!(timeout(IDLE_PATIENCE / 2, connection.outstayed()).await.is_err());
-        assert!(timeout(IDLE_PATIENCE, connection.outstayed()).await.is_ok());
+        assert!(timeout(IDLE_TIMEOUT / 2, connection.idle_too_long()).await.is_err());
+        assert!(timeout(IDLE_TIMEOUT, connection.idle_too_long()).await.is_ok());
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test(flavor = "local", start_paused = true)]
     async fn a_pause_before_the_timer_is_set_still_leaves_time_to_read() {
         let connection = Connections::new(1).admit(NEIGHBOUR).unwrap();
-        tokio::time::advance(STRANGER_PATIENCE * 2).await;
+        tokio::time::advance(UNAUTHENTICATED_TIMEOUT * 2).await;
 
-        assert!(timeout(Duration::from_millis(10), connection.outstayed()).await.is_err());
+        assert!(timeout(Duration::from_millis(10), connection.idle_too_long()).await.is_err());
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test(flavor = "local", start_paused = true)]
     async fn an_upload_may_go_on_only_while_it_keeps_pace() {
         let connection = Connections::new(1).admit(NEIGHBOUR).unwrap();
         let upload = async |bytes_per_second| {
@@ -288,7 +329,7 @@ mod tests {
                 sleep(Duration::from_secs(1)).await;
             }
         };
-        for (pace, is_cut_off) in [(LEAST_PROGRESS_BYTES, false), (100, true)] {
+        for (pace, is_cut_off) in [(MIN_PROGRESS_BYTES, false), (100, true)] {
             tokio::select! {
                 () = connection.stalled() => assert!(is_cut_off),
                 () = upload(pace) => assert!(!is_cut_off),

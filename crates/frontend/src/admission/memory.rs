@@ -6,28 +6,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::hash_map::Entry;
-use std::net::{IpAddr, Ipv6Addr};
 use std::rc::Rc;
 
-use model::Principal;
 use rustc_hash::FxHashMap;
 
-/// Who is charged. A key's ID is no secret, so until its signature is checked a request is not its tenant's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Holder {
-    Stranger(IpAddr),
-    Known(Principal),
-}
-
-impl Holder {
-    /// An IPv6 client commands a whole /64.
-    pub fn stranger(address: IpAddr) -> Self {
-        Self::Stranger(match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        })
-    }
-}
+use super::Holder;
 
 pub struct Budget {
     capacity: usize,
@@ -106,7 +89,7 @@ impl Drop for Charge {
 
 #[cfg(test)]
 mod tests {
-    use model::TenantId;
+    use model::{Principal, TenantId};
 
     use super::*;
 

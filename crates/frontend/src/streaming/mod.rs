@@ -12,8 +12,8 @@ use lease::window::WINDOW_BYTES;
 use model::{ApiError, Ending, Outcome};
 
 use crate::admission::memory::Standing;
+use crate::admission::requests::over_budget;
 use crate::body::{OVERHEAD_BYTES, Upload};
-use crate::error;
 use crate::invoke::Order;
 
 /// What a stream is charged for as long as it lasts: its window, and as much again for a prelude, an error and framing.
@@ -22,7 +22,7 @@ pub const STREAM_BYTES: usize = OVERHEAD_BYTES + 2 * WINDOW_BYTES;
 /// Reserves a stream's memory before the run, so that a tenant who has too many gets 429 rather than broken streams.
 pub fn open(order: &mut Order, upload: &mut Upload) -> Result<ResponseStream, ApiError> {
     if upload.charge.set(STREAM_BYTES + order.invocation.payload.len()) > Standing::Fair {
-        return Err(error::over_budget());
+        return Err(over_budget());
     }
     let (sender, stream) = invoker::response_stream(&order.target, order.arrived);
     order.invocation.accepts_stream = true;

@@ -18,8 +18,8 @@ use model::{
 use sigv4::NormalizedRequest;
 
 use self::forwarding::Peer;
+use crate::admission::Holder;
 use crate::admission::connections::Connection;
-use crate::admission::memory::Holder;
 use crate::auth::{Caller, Keys};
 use crate::body::Upload;
 use crate::directory::Directory;
@@ -142,7 +142,8 @@ impl Urls<'_> {
                 }
             }
         };
-        let _running = upload.admit(Holder::Known(model::Principal::Tenant(tenant)))?;
+        let holder = Holder::Known(model::Principal::Tenant(tenant));
+        let _running = upload.admit(holder)?;
 
         let arrived = upload.arrived();
         let signer = key.as_ref().map(|_| tenant);
@@ -169,6 +170,7 @@ impl Urls<'_> {
         // Exact times would help a stranger to attack the function through its timing.
         let wants_timing = !url.is_public && timing::is_wanted(request.headers());
         let mut order = Order::new(sender, url.target.clone(), invocation, arrived, wants_timing);
+        upload.connection.admit_invoke(holder, order.timeout).await?;
         // An HTTP/1.0 response ends by closing the connection, so one that broke off would look complete.
         let stream = match url.is_streamed && request.version() > http::Version::HTTP_10 {
             true => Some(streaming::open(&mut order, upload)?),

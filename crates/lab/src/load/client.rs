@@ -54,11 +54,16 @@ pub enum Lost {
 
 impl Client {
     pub fn new(plan: &Plan, first_turn: usize) -> Result<Self> {
+        let clients = plan.load.clients;
         let endpoint = |(index, host): (usize, &String)| {
             let pool = if plan.load.http1 {
-                Pool::Http1(http1::Pool::new(host))
+                Pool::Http1(http1::Pool::new(host, !clients.never_reuse_connections))
             } else {
-                Pool::Http2(http2::Pool::new(host, plan.lanes_per_machine * plan.machines))
+                Pool::Http2(http2::Pool::new(
+                    host,
+                    plan.lanes_per_machine * plan.machines,
+                    clients.http2_connections,
+                ))
             };
             let tls = plan.trust.as_ref().map(|trust| tls::Connector::new(trust, index)).transpose()?;
             Ok(Endpoint { host: host.parse()?, pool, tls, shunned_until_us: Cell::new(0) })

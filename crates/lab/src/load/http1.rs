@@ -13,12 +13,13 @@ use crate::stages::ServerTiming;
 
 pub struct Pool {
     host: String,
+    reuses_connections: bool,
     idle: RefCell<Vec<TcpStream>>,
 }
 
 impl Pool {
-    pub fn new(host: &str) -> Self {
-        Self { host: host.into(), idle: RefCell::default() }
+    pub fn new(host: &str, reuses_connections: bool) -> Self {
+        Self { host: host.into(), reuses_connections, idle: RefCell::default() }
     }
 
     pub async fn connect_ahead(&self) {
@@ -32,7 +33,10 @@ impl Pool {
             None => Box::pin(connect(&self.host)).await.map_err(|error| Lost::NotSent(error.to_string()))?,
         };
         let (reply, keep_alive) = exchange(&mut stream, &request).await?;
-        if keep_alive {
+        if !self.reuses_connections {
+            // A reset leaves no TIME_WAIT, which would use up the machine's ports.
+            stream.set_zero_linger().ok();
+        } else if keep_alive {
             self.idle.borrow_mut().push(stream);
         }
         Ok(reply)

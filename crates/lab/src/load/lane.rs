@@ -163,7 +163,7 @@ impl Lane {
         entry: &mut Entry,
         request: &probe::Request<'_>,
     ) -> Result<Reply, Lost> {
-        if self.in_flight.get() > MOST_IN_FLIGHT {
+        if self.in_flight.get() > self.plan.load.clients.max_in_flight.unwrap_or(MOST_IN_FLIGHT) {
             return Err(Lost::NotSent("the generator has too many invokes in flight".into()));
         }
         let mut tries_left = self.plan.endpoints.len();

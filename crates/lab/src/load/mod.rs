@@ -31,12 +31,26 @@ pub struct Load {
     pub streams: Vec<Stream>,
     /// One connection for each invoke in flight, in place of HTTP/2.
     pub http1: bool,
+    pub clients: Clients,
     /// Gives each stream lanes of its own, so that the generator's work on one can't delay another.
     pub apart: bool,
     /// Runs the lanes at real-time priority, so that a machine whose cores are all busy does not delay them.
     pub real_time: bool,
     /// For measuring a server that is not Lanternfish: where it is, and the answer that it must give.
     pub peer: Option<(String, String)>,
+}
+
+/// How each lane's client differs from the usual one.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Clients {
+    /// It uses only this many of the front-ends.
+    pub frontends: Option<usize>,
+    /// An invoke that is due while this many are in flight is not sent.
+    pub max_in_flight: Option<usize>,
+    /// It begins with this many to each front-end.
+    pub http2_connections: Option<usize>,
+    /// For HTTP/1.1.
+    pub never_reuse_connections: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

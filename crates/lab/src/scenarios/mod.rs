@@ -9,6 +9,7 @@ mod disks;
 mod events;
 mod failover;
 mod onsale;
+mod overload;
 mod rebalance;
 mod region;
 mod stale_host;
@@ -46,6 +47,8 @@ pub enum Scenario {
     Alias,
     /// 40,000 tenants on 3,000 full hosts, at the highest rate that they hold.
     Region,
+    /// A front-end, an owner or a worker is offered five times what it can serve.
+    Overload,
     /// Events, while every role is killed, paused, cut off and wiped, and beside a backlog of a million.
     Async,
     /// A busy tenant, and then its hosts, are moved to another partition.
@@ -69,6 +72,7 @@ impl Scenario {
             Self::StaleHost => stale_host::run(options).await?,
             Self::Alias => alias::run(options).await?,
             Self::Region => region::run(options).await?,
+            Self::Overload => overload::run(options).await?,
             Self::Async => events::run(options).await?,
             Self::Disks => disks::run(options).await?,
             Self::Rebalance => rebalance::run(options).await?,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lease::message::*;
-use lease::{Call, CallEvent, Reach, Step, Time};
+use lease::{Call, CallEvent, Reach, Step, Throttle, Time};
 use model::{Epoch, PartitionId, Pass};
 
 use super::hedge::Hedged;
@@ -14,6 +14,7 @@ use crate::world::{Event, Name, Node, Packet, Port, World};
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Caller {
     owners: BTreeMap<PartitionId, (Epoch, Node)>,
+    throttle: Throttle,
     pub(super) reach: BTreeMap<Node, Reach>,
     pub(super) calls: BTreeMap<CallId, OpenCall>,
 }
@@ -139,6 +140,13 @@ impl World {
 
     fn owner_responds(&mut self, port: Port, response: Response) {
         let (node, asked) = (port.node, Wait::Owner(Some(port.peer)));
+        let now = self.clock(node);
+        let Caller { calls, throttle, .. } = self.caller(node);
+        if let Response::Granted(_, ticket, _) | Response::Denied(ticket, _) = response
+            && let Some(open) = calls.get(&CallId::of(ticket))
+        {
+            throttle.note_response(open.name.tenant, &response, || now);
+        }
         match response {
             Response::Owns(partition, epoch) => {
                 let owner = self.caller(node).owners.entry(partition).or_insert((epoch, port.peer));
@@ -237,6 +245,10 @@ impl World {
         open.ticket += 1;
         let wakes_at = match step {
             Step::Acquire { pause, until } if pause.is_zero() => {
+                let tenant = open.name.tenant;
+                if !self.caller(node).throttle.admits(tenant, || now) {
+                    return self.advance(node, call, CallEvent::Denied(Throttle::DENIAL));
+                }
                 self.ask(node, call);
                 until
             }

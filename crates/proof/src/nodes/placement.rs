@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lease::message::{PartitionStatus, Response};
+use lease::message::{PartitionStatus, Request, Response};
 use lease::time::OWNER_TICK;
 use lease::{CallerId, Effect, Placement, PlacementConfig, Time};
 use model::{PartitionId, PlacementId};
@@ -47,6 +47,9 @@ impl World {
     pub fn placement_ticks(&mut self, node: Node) {
         self.after(OWNER_TICK, Event::Tick(node));
         self.place(node, Placement::tick);
+        if let Some(count) = self.setup.acquires_per_tick {
+            self.place(node, |placement, now, out| _ = placement.serve_queued(count, now, out));
+        }
     }
 
     pub fn placement_receives(&mut self, port: Port, packet: Packet) {
@@ -63,7 +66,13 @@ impl World {
             }
             (_, Packet::Request(request)) => {
                 self.judge.requested(node, &request, self.now);
-                self.place(node, |placement, now, out| placement.request(caller, request, now, out));
+                let is_slow = self.setup.acquires_per_tick.is_some();
+                self.place(node, |placement, now, out| match request {
+                    Request::Acquire(partition, acquire) if is_slow => {
+                        placement.enqueue(caller, partition, acquire)
+                    }
+                    request => placement.request(caller, request, now, out),
+                });
             }
             (worker, Packet::Opened) => {
                 if let Some(stale) = links.workers.insert(worker, port) {

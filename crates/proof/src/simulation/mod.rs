@@ -25,6 +25,8 @@ const GREEDY: [Name; 3] = [name(2, "a"), name(2, "b"), name(3, "c")];
 
 /// From this seed on, every function asks to be run again when its host is lost.
 pub const FIRST_SEED_WITH_SECOND_RUNS: u64 = 1_000_000_000;
+/// From this seed on, owners are also too slow for their load.
+pub const FIRST_SEED_WITH_SLOW_OWNERS: u64 = 2_000_000_000;
 
 /// What a number of seeds have been through.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,7 +67,7 @@ pub fn sweep(seeds: Range<u64>) -> Result<Tally, String> {
 }
 
 pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
-    let mut world = populate(Luck::seeded(seed), seed >= FIRST_SEED_WITH_SECOND_RUNS, traced);
+    let mut world = populate(seed, traced);
     let faults = storm::rage(&mut world);
     recovery::expect(&mut world);
     let calls = &world.judge.calls;
@@ -82,7 +84,9 @@ pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
     world.judge.verdict.map_or(Ok(tally), Err)
 }
 
-fn populate(mut luck: Luck, second_runs: bool, traced: bool) -> World {
+fn populate(seed: u64, traced: bool) -> World {
+    let mut luck = Luck::seeded(seed);
+    let second_runs = seed >= FIRST_SEED_WITH_SECOND_RUNS;
     let patience = luck.pick(&[1, 2, 3]);
     let mut changes = vec![
         Change::Tenant { id: PATIENT.tenant, concurrency: patience },
@@ -116,6 +120,7 @@ fn populate(mut luck: Luck, second_runs: bool, traced: bool) -> World {
         cloned_languages: luck.percent(50).then_some(Language::Python).into_iter().collect(),
         init_time: Duration::ZERO,
         time_to_die: Duration::from_millis(luck.pick(&[0, 0, 300])),
+        acquires_per_tick: (seed >= FIRST_SEED_WITH_SLOW_OWNERS).then_some(1),
         changes,
         traced,
     };
@@ -160,6 +165,12 @@ mod tests {
         let seeds = FIRST_SEED_WITH_SECOND_RUNS..FIRST_SEED_WITH_SECOND_RUNS + 150;
         let tally = sweep(seeds).unwrap_or_else(|failure| panic!("{failure}"));
         assert!(tally.second_runs > tally.seeds, "too few hosts were lost under a run: {tally:?}");
+    }
+
+    #[test]
+    fn no_seed_with_slow_owners_breaks_a_promise() {
+        let seeds = FIRST_SEED_WITH_SLOW_OWNERS..FIRST_SEED_WITH_SLOW_OWNERS + 60;
+        sweep(seeds).unwrap_or_else(|failure| panic!("{failure}"));
     }
 
     #[test]

@@ -15,6 +15,8 @@ mod leasing;
 #[cfg(test)]
 mod moving;
 #[cfg(test)]
+mod overload;
+#[cfg(test)]
 mod recording;
 #[cfg(test)]
 mod second_runs;

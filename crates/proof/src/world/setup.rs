@@ -23,6 +23,8 @@ pub struct Setup {
     pub init_time: Duration,
     /// How long a run that has timed out goes on before it is dead.
     pub time_to_die: Duration,
+    /// Makes owners slow: they queue every acquire, and serve this many in each tick.
+    pub acquires_per_tick: Option<usize>,
     pub callers: u16,
     pub keep_alive: Duration,
     pub drift: bool,
@@ -61,6 +63,7 @@ impl Default for Setup {
             cloned_languages: Vec::new(),
             init_time: Duration::ZERO,
             time_to_die: Duration::ZERO,
+            acquires_per_tick: None,
             callers: 2,
             keep_alive: Duration::from_secs(600),
             drift: false,

@@ -31,8 +31,9 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(host: &str, lanes: usize) -> Self {
-        let first_connections = CONNECTIONS_IN_ALL.div_ceil(lanes).min(CONNECTIONS_PER_LANE);
+    pub fn new(host: &str, lanes: usize, connections: Option<usize>) -> Self {
+        let first_connections =
+            connections.unwrap_or(CONNECTIONS_IN_ALL.div_ceil(lanes).min(CONNECTIONS_PER_LANE));
         Self { host: host.into(), first_connections, connections: RefCell::default(), turn: Cell::new(0) }
     }
 

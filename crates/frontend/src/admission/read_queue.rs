@@ -1,0 +1,108 @@
+//! The bytes of an HTTP/2 connection that wait for their turn.
+//!
+//! They wait here and not in the kernel, because only then can we tell how long they have waited. They wait as
+//! bytes, because a parsed request takes twenty times the memory and has already cost half of an invoke.
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::Context;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::time::Instant;
+
+use super::Holder;
+use super::frames::{Frames, NewStreamFilter};
+use super::memory::{Charge, Standing};
+use super::tuning::READ_CHUNK_BYTES;
+
+pub struct ReadQueue {
+    /// With the time at which each was taken from the socket.
+    chunks: VecDeque<(Instant, Bytes)>,
+    bytes: usize,
+    charge: Charge,
+    /// The position of the first chunk in the connection's frames.
+    pub frames: Frames,
+    filter: Option<NewStreamFilter>,
+}
+
+impl ReadQueue {
+    pub fn new(charge: Charge) -> Self {
+        Self { chunks: VecDeque::new(), bytes: 0, charge, frames: Frames::at_preface(), filter: None }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        let chunk: Bytes = self.filter.as_mut().map_or_else(|| bytes.to_vec(), |it| it.apply(bytes)).into();
+        if !chunk.is_empty() {
+            self.bytes += chunk.len();
+            self.charge.set(self.bytes);
+            self.chunks.push_back((Instant::now(), chunk));
+        }
+    }
+
+    /// Takes what has arrived, until the queue has `max_bytes` or the holder has used its share of memory.
+    pub fn read_ahead(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        holder: Holder,
+        max_bytes: usize,
+        cx: &mut Context,
+    ) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); READ_CHUNK_BYTES];
+        while self.bytes < max_bytes && self.charge.hand_to(holder) == Standing::Fair {
+            let mut chunk = ReadBuf::uninit(&mut space);
+            if Pin::new(&mut *socket).poll_read(cx, &mut chunk)?.is_pending() || chunk.filled().is_empty() {
+                break;
+            }
+            self.push(chunk.filled());
+        }
+        Ok(())
+    }
+
+    /// The length and the cost of the next turn.
+    pub fn measure_turn(&self, max_cost: usize) -> (usize, usize) {
+        let mut frames = self.frames;
+        let mut cost = 0;
+        let lengths = self.chunks.iter().map(|(_, chunk)| frames.advance(chunk, &mut cost, max_cost));
+        (lengths.take_while(|&length| length > 0).sum(), cost)
+    }
+
+    /// How long the oldest bytes have waited.
+    pub fn delay(&self) -> Duration {
+        self.chunks.front().map_or(Duration::ZERO, |(since, _)| since.elapsed())
+    }
+
+    /// Moves up to `max_bytes` of the first chunk to `buffer`, and returns how many.
+    pub fn pop(&mut self, buffer: &mut ReadBuf, max_bytes: usize) -> usize {
+        let Some((_, chunk)) = self.chunks.front_mut() else { return 0 };
+        let length = chunk.len().min(buffer.remaining()).min(max_bytes);
+        self.frames.advance(&chunk[..length], &mut 0, usize::MAX);
+        buffer.put_slice(&chunk[..length]);
+        chunk.advance(length);
+        self.chunks.pop_front_if(|(_, chunk)| chunk.is_empty());
+        self.bytes -= length;
+        self.charge.set(self.bytes);
+        length
+    }
+
+    /// Discards every request that the server has not begun to read, now and from now on.
+    pub fn drop_new_streams(&mut self) {
+        self.filter = Some(NewStreamFilter::starting_at(self.frames));
+        self.bytes = 0;
+        self.charge.set(0);
+        for (_, chunk) in std::mem::take(&mut self.chunks) {
+            self.push(&chunk);
+        }
+    }
+
+    pub fn drops_new_streams(&self) -> bool {
+        self.filter.is_some()
+    }
+}

@@ -1,0 +1,55 @@
+//! The constants of admission control. Each applies to one serving thread.
+
+use std::time::Duration;
+
+// Connections.
+
+/// For a connection's first byte, and again for its TLS handshake.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a connection may take to show a good signature.
+pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long it may be idle after that. This is as long as AWS allows, since clients' pools are tuned to it.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(350);
+/// A connection that was asked to close must move [`MIN_PROGRESS_BYTES`] of bodies in each such period.
+pub const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
+pub const MIN_PROGRESS_BYTES: usize = 32 << 10;
+/// Closing a connection between requests races with the next one. So when the node stops, a busy client is told
+/// in an answer, and a connection is closed without one only if it stays quiet for this long.
+pub const DRAIN_NOTICE: Duration = Duration::from_secs(1);
+
+// The scheduler. Cost is counted in bytes read, plus a fixed amount for each thing that takes more than its bytes.
+
+pub const REQUEST_COST: usize = wire::INVOKE_COST;
+/// An HTTP/1.1 request needs system calls of its own.
+pub const HTTP1_REQUEST_COST: usize = 2 * REQUEST_COST;
+/// Less than it takes, so that new connections are identified faster than their requests are served. Otherwise a
+/// flood would wait among them, where a quiet tenant can't overtake it.
+pub const NEW_CONNECTION_COST: usize = REQUEST_COST;
+pub const FRAME_COST: usize = 128;
+pub const HANDSHAKE_STEP_COST: usize = 8 * REQUEST_COST;
+/// What has waited this long for its turn is refused, or sooner if that is half of its function's timeout.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
+
+// Reads.
+
+/// Memory for HTTP/2 bytes that wait for their turn. A lone tenant gets half, and the rest waits in the kernel.
+pub const READ_QUEUE_BYTES: usize = 128 << 20;
+pub const READ_CHUNK_BYTES: usize = 16 << 10;
+/// How often the socket of a waiting connection is emptied into its queue, which dates the bytes.
+pub const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(200);
+/// One request, which is enough to learn whose connection it is.
+pub const MAX_UNIDENTIFIED_TURN_COST: usize = 2 * REQUEST_COST;
+/// Bounds the pipelined HTTP/1.1 requests that one turn can bring.
+pub const MAX_HELD_BACK_READ_BYTES: usize = 4 << 10;
+/// A connection is rate-limited while its bad requests lead its good ones by this many. Twice as many are remembered.
+pub const MAX_BAD_REQUEST_LEAD: u32 = 32;
+/// The rate that all such connections share.
+pub const BAD_REQUESTS_PER_S: u64 = 10_000;
+pub const BAD_REQUEST_BURST: Duration = Duration::from_millis(50);
+pub const MAX_RATE_LIMIT_WAIT: Duration = Duration::from_secs(1);
+pub const MAX_RATE_LIMITED_TURN_COST: usize = 16 * REQUEST_COST;
+
+// Requests.
+
+/// A tenant may have this many busy connections for each one that is not busy, so 7/8 of them if it is alone.
+pub const MAX_BUSY_PER_FREE: usize = 7;

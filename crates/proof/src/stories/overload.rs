@@ -1,0 +1,65 @@
+//! An owner that can serve only 1,000 acquires a second.
+
+use model::InvokeError::Overloaded;
+
+use super::cast::*;
+
+const NEIGHBOUR: Name = Name { tenant: TenantId(3), function: "neighbour" };
+
+fn with_a_slow_owner() -> World {
+    let mut world = World::selling(Setup { seats: 16, acquires_per_tick: Some(10), ..workers(3) }, 1000, 10);
+    world.change(Change::Tenant { id: NEIGHBOUR.tenant, concurrency: 1000 });
+    world.change(Change::Deploy { name: NEIGHBOUR, timeout_s: 10 });
+    world.wait(secs(1));
+    world
+}
+
+impl World {
+    fn send_checkouts(&mut self, count: usize) -> Vec<CallId> {
+        (0..count).map(|_| self.invoke_at(CALLER, CHECKOUT, Duration::ZERO)).collect()
+    }
+}
+
+#[test]
+fn a_burst_waits_and_none_of_it_is_shed() {
+    let mut world = with_a_slow_owner();
+    for call in world.send_checkouts(1000) {
+        assert_eq!(world.outcome(call), Ok(Success));
+    }
+}
+
+#[test]
+fn a_flood_is_shed_mostly_by_its_caller_and_delays_no_other_tenant() {
+    let mut world = with_a_slow_owner();
+    let mut flood = Vec::new();
+    let mut refused_at_once = 0;
+    for _ in 0..100 {
+        let calls = world.send_checkouts(100);
+        refused_at_once += calls.iter().filter(|&&call| world.judge.call(call).answer.is_some()).count();
+        flood.extend(calls);
+        let neighbours = world.invoke_at(CALLER, NEIGHBOUR, Duration::ZERO);
+        world.wait(ms(20));
+        assert!(world.judge.call(neighbours).succeeded());
+    }
+    world.wait(ms(300));
+
+    let served = flood.iter().filter(|&&call| world.judge.call(call).succeeded()).count();
+    let refused =
+        flood.iter().filter(|&&call| world.judge.call(call).answer == Some(Err(Overloaded))).count();
+    assert_eq!(served + refused, flood.len());
+    assert!(served >= 1900, "the owner had time for 1,900, and served {served}");
+    assert!(refused_at_once > refused / 2, "{refused_at_once} of {refused}");
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
+fn the_queued_acquires_of_a_caller_that_has_gone_get_no_leases() {
+    let mut world = with_a_slow_owner();
+    world.send_checkouts(1000);
+    world.wait(ms(1));
+
+    world.inflict(Fault::Kill(CALLER, FOR_GOOD));
+    world.wait(ms(50));
+
+    assert!(!world.placements[&FIRST].protocol.has_queued());
+}
