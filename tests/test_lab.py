@@ -123,6 +123,18 @@ def test_onsale_with_a_slow_worker():
     assert sale("--variant", "slow-worker")["sale_failed_share"] == 0
 
 
+@pytest.mark.parametrize("node", ["frontend", "owner", "worker"])
+def test_overload(node):
+    """A late or missing answer is a violation. How soon the others are served is for the full form to judge."""
+    can_limit = os.access("/sys/fs/cgroup/cpu/cpu.cfs_quota_us", os.W_OK)
+    skip_unless(can_limit, "limiting a node's CPU needs root, and the cpu controller of cgroup v1")
+    cases = [f"{node}_http2", "frontend_http1" if node == "frontend" else f"{node}_even_http2"]
+    metrics = lab("overload", "--scale", 0.5, "--stretch", 0.25, "--cases", ",".join(cases))
+    assert metrics["bystander_failed"] == metrics["failed_afterwards"] == 0
+    assert metrics[f"{node}_http2_failed_share"] > 0, "the flood was too small to be refused"
+    assert metrics["goodput_share"] > 0.1, "it collapsed"
+
+
 def test_failover():
     metrics = faults("failover", "--scale", 0.02, "--cases", "killed,unheard,silent_host")
     assert metrics["failed"] == metrics["warm_sandboxes_lost"] == 0

@@ -3,13 +3,14 @@
 use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use lease::message::*;
 use lease::time::PLACEMENT_LINK_SILENCE;
-use lease::{CallEvent, Reach, Throttle, Warnings};
+use lease::tuning::ACQUIRE_WINDOW;
+use lease::{AcquireWindow, Admission, CallEvent, Reach, Warnings};
 use metrics::Histogram;
-use model::{Epoch, FunctionId, PartitionId, Pass, Role, Target, Topology};
+use model::{Epoch, FunctionId, InvokeError, PartitionId, Pass, Role, Target, Topology};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -39,14 +40,24 @@ struct State {
     waiting: FxHashMap<Ticket, Waiting>,
     last_ticket: Ticket,
     warnings: Warnings,
-    throttle: Throttle,
+    windows: FxHashMap<PartitionId, AcquireWindow>,
 }
 
 struct Waiting {
     partition: PartitionId,
     request: Request,
+    slot: Slot,
     asked: Option<NodeIndex>,
     answer: oneshot::Sender<Response>,
+}
+
+/// A request's place in its partition's window.
+#[derive(Clone, Copy, PartialEq)]
+enum Slot {
+    /// It may not be sent yet.
+    Awaited,
+    Taken,
+    NotNeeded,
 }
 
 impl Owners {
@@ -77,15 +88,12 @@ impl Owners {
         target: &Target,
         pass: &Pass,
         dice: u32,
+        time_left: Duration,
     ) -> CallEvent {
-        if !self.state.borrow_mut().throttle.admits(target.tenant, wire::now) {
-            return CallEvent::Denied(Throttle::DENIAL);
-        }
         let began = dice.is_multiple_of(TIMED_ONE_IN).then(Instant::now);
         let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice };
-        let response = self.ask(partition, |ticket| Request::Acquire(partition, acquire(ticket))).await;
-        self.state.borrow_mut().throttle.note_response(target.tenant, &response, wire::now);
-        let event = match response {
+        let request = |ticket| Request::Acquire(partition, acquire(ticket));
+        let event = match self.ask(partition, request, time_left).await {
             Response::Granted(_, _, grant) => CallEvent::Granted(grant),
             other => CallEvent::Denied(denial(other)),
         };
@@ -105,7 +113,7 @@ impl Owners {
         pass: &Pass,
     ) -> Result<FunctionId, Denial> {
         let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice: 0 };
-        match self.ask(partition, |ticket| Request::Vet(partition, acquire(ticket))).await {
+        match self.ask(partition, |ticket| Request::Vet(partition, acquire(ticket)), Duration::MAX).await {
             Response::Vetted(_, function) => Ok(function),
             other => Err(denial(other)),
         }
@@ -115,9 +123,14 @@ impl Owners {
         self.state.borrow().links.len() as f64 / self.placement_nodes.max(1) as f64
     }
 
-    async fn ask(&self, partition: PartitionId, request: impl FnOnce(Ticket) -> Request) -> Response {
+    async fn ask(
+        &self,
+        partition: PartitionId,
+        request: impl FnOnce(Ticket) -> Request,
+        time_left: Duration,
+    ) -> Response {
         let (answer, answered) = oneshot::channel();
-        let ticket = self.state.borrow_mut().enqueue(partition, request, answer);
+        let ticket = self.state.borrow_mut().enqueue(partition, request, time_left, answer);
         let mut question = Question { owners: self, partition, ticket, answered };
         (&mut question.answered).await.expect("only its asker withdraws a question")
     }
@@ -165,6 +178,7 @@ impl Owners {
                 Response::Vetted(ticket, _) | Response::Denied(ticket, _) => {
                     _ = state.answer(ticket, node, response)
                 }
+                Response::Held(ticket) => state.release_slot(ticket, true),
                 Response::Watched(tenants) => self.tallies.borrow_mut().watch(tenants),
             }
         }
@@ -181,22 +195,38 @@ fn denial(response: Response) -> Denial {
 }
 
 impl State {
-    fn owner(&self, partition: PartitionId) -> Option<(NodeIndex, &Sender<Request>)> {
+    /// Returns the node that was asked, if the partition has an owner that can be.
+    fn send(&self, partition: PartitionId, request: &Request) -> Option<NodeIndex> {
         let &(_, node) = self.owners.get(&partition)?;
-        Some((node, self.links.get(&node)?))
+        self.links.get(&node)?.send(request);
+        Some(node)
     }
 
     fn enqueue(
         &mut self,
         partition: PartitionId,
         request: impl FnOnce(Ticket) -> Request,
+        time_left: Duration,
         answer: oneshot::Sender<Response>,
     ) -> Ticket {
         self.last_ticket += 1;
         let ticket = self.last_ticket;
         let request = request(ticket);
-        let asked = self.owner(partition).inspect(|(_, link)| link.send(&request)).map(|(node, _)| node);
-        self.waiting.insert(ticket, Waiting { partition, request, asked, answer });
+        let slot = match &request {
+            Request::Acquire(_, acquire) => {
+                match self.window(partition).admit(acquire.target.tenant, ticket, time_left, wire::now) {
+                    Admission::Send => Slot::Taken,
+                    Admission::Wait => Slot::Awaited,
+                    Admission::Refuse => {
+                        _ = answer.send(Response::Denied(ticket, Denial::Because(InvokeError::Overloaded)));
+                        return ticket;
+                    }
+                }
+            }
+            _ => Slot::NotNeeded,
+        };
+        let asked = if slot == Slot::Awaited { None } else { self.send(partition, &request) };
+        self.waiting.insert(ticket, Waiting { partition, request, slot, asked, answer });
         ticket
     }
 
@@ -205,8 +235,9 @@ impl State {
             return;
         }
         self.owners.insert(partition, (epoch, node));
+        self.window(partition).owner_changed();
         for waiting in self.waiting.values_mut().filter(|waiting| waiting.partition == partition) {
-            if waiting.asked.replace(node) != Some(node) {
+            if waiting.slot != Slot::Awaited && waiting.asked.replace(node) != Some(node) {
                 self.links[&node].send(&waiting.request);
             }
         }
@@ -217,7 +248,38 @@ impl State {
         let std::collections::hash_map::Entry::Occupied(waiting) = self.waiting.entry(ticket) else {
             return false;
         };
-        waiting.get().asked == Some(node) && waiting.remove().answer.send(response).is_ok()
+        if waiting.get().asked != Some(node) {
+            return false;
+        }
+        let Waiting { partition, slot, answer, .. } = waiting.remove();
+        if slot == Slot::Taken {
+            self.pass_slot_on(partition, true);
+        }
+        answer.send(response).is_ok()
+    }
+
+    fn window(&mut self, partition: PartitionId) -> &mut AcquireWindow {
+        self.windows.entry(partition).or_insert_with(|| AcquireWindow::new(ACQUIRE_WINDOW))
+    }
+
+    fn release_slot(&mut self, ticket: Ticket, is_response: bool) {
+        if let Some(waiting) = self.waiting.get_mut(&ticket).filter(|waiting| waiting.slot == Slot::Taken) {
+            waiting.slot = Slot::NotNeeded;
+            let partition = waiting.partition;
+            self.pass_slot_on(partition, is_response);
+        }
+    }
+
+    fn pass_slot_on(&mut self, partition: PartitionId, is_response: bool) {
+        let window = self.windows.get_mut(&partition).expect("a slot is in a window");
+        if is_response {
+            window.count_response(wire::now);
+        }
+        let Some(ticket) = window.release(|ticket| self.waiting.contains_key(&ticket)) else { return };
+        let asked = self.send(partition, &self.waiting[&ticket].request);
+        let waiting = self.waiting.get_mut(&ticket).expect("it is wanted");
+        waiting.slot = Slot::Taken;
+        waiting.asked = asked;
     }
 }
 
@@ -234,7 +296,9 @@ impl Drop for Question<'_> {
         match self.answered.try_recv() {
             Ok(Response::Granted(_, _, grant)) => self.owners.give_back(self.partition, grant.lease),
             Err(oneshot::error::TryRecvError::Empty) => {
-                _ = self.owners.state.borrow_mut().waiting.remove(&self.ticket)
+                let mut state = self.owners.state.borrow_mut();
+                state.release_slot(self.ticket, false);
+                state.waiting.remove(&self.ticket);
             }
             _ => {}
         }

@@ -23,7 +23,7 @@ pub mod window;
 
 pub use call::{Call, CallEvent, Step};
 pub use hedge::{Hedge, HedgeEvent, HedgeStep};
-pub use overload::Throttle;
+pub use overload::{AcquireWindow, Admission};
 pub use placement::{CallerId, Effect, Placement, PlacementConfig};
 pub use reach::{Reach, Warnings};
 pub use scheduler::{

@@ -111,6 +111,8 @@ pub enum Response {
     Denied(Ticket, Denial),
     /// Send [`Request::Tallies`] for these tenants, for the next few seconds.
     Watched(Vec<TenantId>),
+    /// The acquire waits for a recount or a sandbox, and not for the owner's time, so it leaves the caller's window.
+    Held(Ticket),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

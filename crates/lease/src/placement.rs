@@ -6,16 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::{
-    Catalog, CellWrite, Epoch, HostId, HostSpec, PartitionId, PlacementId, Revision, TenantId, VersionId,
+    Catalog, CellWrite, Epoch, HostId, HostSpec, InvokeError, PartitionId, PlacementId, Revision, TenantId,
+    VersionId,
 };
 
 use crate::Time;
 use crate::candidate::Candidate;
 use crate::message::*;
-use crate::overload::{AcquireQueue, Next, QueuedAcquire, Throttle};
+use crate::overload::{AcquireQueue, QueuedAcquire};
 use crate::owner::Owner;
 use crate::time::AwakeClock;
-use crate::tuning::MAX_SHED_AT_ONCE;
+use crate::tuning::MAX_ACQUIRE_DELAY;
 
 /// The node promises to call [`tick`](Self::tick) every [`OWNER_TICK`](crate::time::OWNER_TICK), to show
 /// catalogs in the order of their revisions, and to tell of every link that breaks.
@@ -126,34 +127,31 @@ impl Placement {
         self.queue.push(QueuedAcquire { caller, partition, acquire, queued_at: self.awake.now });
     }
 
-    /// Serves up to `count` queued acquires, and returns how many it shed on the way.
+    /// Answers up to `count` queued acquires, and returns how many of them it shed.
     pub fn serve_queued(&mut self, count: usize, now: Time, out: &mut Vec<Effect>) -> u64 {
-        let Some(since) = self.queue.waiting_since() else { return 0 };
-        for standing in &mut self.partitions {
-            if let Standing::Owner(owner) = standing {
-                owner.expect_backlog(self.awake.now - since, now);
-            }
-        }
-        let mut served = 0;
         let mut shed = 0;
-        while served < count && shed < MAX_SHED_AT_ONCE {
-            match self.queue.pop(self.awake.now) {
-                Some(Next::Serve(QueuedAcquire { caller, partition, acquire, .. })) => {
-                    self.acquire(caller, partition, acquire, now, out);
-                    served += 1;
-                }
-                Some(Next::Shed(QueuedAcquire { caller, acquire, .. })) => {
-                    out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Throttle::DENIAL)));
-                    shed += 1;
-                }
-                None => break,
+        for _ in 0..count {
+            let Some(QueuedAcquire { caller, partition, acquire, queued_at }) = self.queue.pop() else {
+                break;
+            };
+            let delay = self.awake.now - queued_at;
+            if let Some((owner, _)) = self.owner(partition, now, out) {
+                owner.note_delay(acquire.target.tenant, delay, now);
+            }
+            if delay <= MAX_ACQUIRE_DELAY {
+                self.acquire(caller, partition, acquire, now, out);
+            } else {
+                // A lease that comes too late is given back, so an owner that stayed behind would serve nobody.
+                let denial = Denial::Because(InvokeError::Overloaded);
+                out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, denial)));
+                shed += 1;
             }
         }
         shed
     }
 
     pub fn has_queued(&self) -> bool {
-        self.queue.waiting_since().is_some()
+        !self.queue.is_empty()
     }
 
     fn acquire(

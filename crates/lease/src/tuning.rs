@@ -76,22 +76,17 @@ pub const TEMPLATE_MEMORY_PERCENT: u64 = 25;
 
 // An overloaded owner.
 
-/// A backlog of acquires that can be served in this long is a burst, as after a takeover, and none of it is shed.
-pub const MAX_ACQUIRE_BACKLOG: Duration = ms(2000);
-/// In overload, an acquire that has waited this long is shed.
-pub const MAX_ACQUIRE_DELAY: Duration = ms(200);
-/// Shedding more than this in one step would keep the owner from its other work for too long.
-pub const MAX_SHED_AT_ONCE: u64 = 1024;
-/// An overload is over when nothing has been shed for this long.
-pub const OVERLOAD_MEMORY: Duration = ms(2000);
-/// A caller throttles a tenant for this long after one of its acquires was shed.
-pub const THROTTLE_TIME: Duration = ms(500);
-/// Meanwhile it sends as many as were served, and one more for each this many.
-pub const ACQUIRES_PER_EXTRA_TOKEN: u32 = 8;
+/// A caller has at most this many acquires at a partition's owner. It allows 100,000 a second on a round trip of 20 ms.
+pub const ACQUIRE_WINDOW: usize = 2048;
+/// A caller refuses an acquire that would wait longer than this for its window, or than a third of its timeout.
+/// An owner sheds one that has waited this long in its own queue.
+pub const MAX_ACQUIRE_DELAY: Duration = ms(1000);
+/// A caller refuses nothing until its queue has been moving for this long.
+pub const MIN_RATE_SAMPLE: Duration = ms(200);
+/// After this many searches have found no seat for a version, the owner does not search again until its next tick.
+pub const MAX_FAILED_SEARCHES: u32 = 2;
 
 const _: () = {
-    // The throttle must last until the acquires that it let through have been answered.
-    assert!(MAX_ACQUIRE_DELAY.as_millis() < THROTTLE_TIME.as_millis());
     assert!(MIN_QUEUE_TIMEOUT.as_millis() <= MAX_QUEUE_TIMEOUT.as_millis());
     // A clone on a full host must be preferred to building a template on one that has room.
     assert!(EVICTION_COST.as_millis() < TEMPLATE_BUILD_TIME.as_millis());

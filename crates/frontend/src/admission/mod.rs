@@ -13,6 +13,7 @@
 mod busy;
 pub mod connections;
 mod frames;
+mod http2_reader;
 pub mod memory;
 mod read_queue;
 pub mod reads;

@@ -20,14 +20,14 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use model::{Principal, TokenBucket};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, sleep};
 use wire::FairScheduler;
 
+use super::Holder;
 use super::connections::Connection;
+use super::http2_reader::Http2Reader;
 use super::memory::Budget;
-use super::read_queue::ReadQueue;
 use super::tuning::*;
-use super::{Holder, count_shed};
 
 /// How HTTP/2's preface begins. No method that we serve does.
 const HTTP2_START: &[u8] = b"PRI";
@@ -35,8 +35,8 @@ const HTTP2_START: &[u8] = b"PRI";
 /// What the connections of one thread share.
 pub struct ReadLimits {
     /// Connections that are opening or closing take their turns together, as `None`.
-    pub scheduler: Rc<FairScheduler<Option<Holder>>>,
-    queue_memory: Rc<Budget>,
+    pub(super) scheduler: Rc<FairScheduler<Option<Holder>>>,
+    pub(super) queue_memory: Rc<Budget>,
     bad_requests: RefCell<TokenBucket>,
 }
 
@@ -57,16 +57,16 @@ impl ReadLimits {
 
 /// What a connection's requests and its reader tell each other.
 pub struct ReadState {
-    pub limits: Rc<ReadLimits>,
+    pub(super) limits: Rc<ReadLimits>,
     /// Whose turns it takes. Only a signature changes this, since anybody can call a tenant's public URL.
-    signer: Cell<Holder>,
+    pub(super) signer: Cell<Holder>,
     bad_request_lead: Cell<u32>,
     /// How long the bytes that were read last had waited.
     pub delay: Cell<Duration>,
-    max_delay: Cell<Duration>,
+    pub(super) max_delay: Cell<Duration>,
     is_held_back: Cell<bool>,
     /// HTTP/1.1 only: the current request, or the next if there is none, has had its turn.
-    pub has_turn: Cell<bool>,
+    pub(super) has_turn: Cell<bool>,
 }
 
 impl ReadState {
@@ -87,13 +87,13 @@ impl ReadState {
     }
 
     /// Notes the timeout of a function that was invoked, and returns how long its invokes may wait for a turn.
-    pub fn note_timeout(&self, timeout: Duration) -> Duration {
+    pub(super) fn note_timeout(&self, timeout: Duration) -> Duration {
         let max_delay = MAX_QUEUE_DELAY.min(timeout / 2);
         self.max_delay.update(|shortest| shortest.min(max_delay));
         max_delay
     }
 
-    pub fn note_request(&self, was_bad: bool) {
+    pub(super) fn note_request(&self, was_bad: bool) {
         self.bad_request_lead.update(|lead| match was_bad {
             true => (lead + 1).min(2 * MAX_BAD_REQUEST_LEAD),
             false => lead.saturating_sub(1),
@@ -105,11 +105,11 @@ impl ReadState {
     }
 
     /// Makes an HTTP/1.1 connection wait for a turn before each request is read, until a turn needs no wait.
-    pub fn hold_back(&self) {
+    pub(super) fn hold_back(&self) {
         self.is_held_back.set(true);
     }
 
-    fn is_rate_limited(&self) -> bool {
+    pub(super) fn is_rate_limited(&self) -> bool {
         self.bad_request_lead.get() >= MAX_BAD_REQUEST_LEAD
     }
 
@@ -157,11 +157,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for ScheduledSocket<S> {
                 } else if *matched + read.len() < HTTP2_START.len() {
                     *matched += read.len();
                 } else {
-                    let reads = &connection.reads;
-                    let mut queue = ReadQueue::new(reads.limits.queue_memory.open(reads.signer.get()));
-                    queue.frames.advance(&[&HTTP2_START[..*matched], read].concat(), &mut 0, usize::MAX);
-                    *protocol =
-                        Protocol::Http2(Box::new(Http2Reader { queue, granted_bytes: 0, wait: None }));
+                    let reader = Http2Reader::new(connection, &[&HTTP2_START[..*matched], read].concat());
+                    *protocol = Protocol::Http2(Box::new(reader));
                 }
                 Poll::Ready(Ok(()))
             }
@@ -196,123 +193,13 @@ fn poll_read_http1(
     Poll::Ready(Ok(()))
 }
 
-fn next_turn(
+pub(super) fn next_turn(
     connection: &Rc<Connection>,
     holder: Option<Holder>,
     cost: usize,
 ) -> LocalBoxFuture<'static, ()> {
     let connection = connection.clone();
     async move { connection.reads.turn(holder, cost).await }.boxed_local()
-}
-
-fn max_turn_cost(connection: &Connection) -> usize {
-    match connection.holder() {
-        _ if connection.reads.is_rate_limited() => MAX_RATE_LIMITED_TURN_COST,
-        Holder::Stranger(_) => MAX_UNIDENTIFIED_TURN_COST,
-        Holder::Known(_) => connection.reads.limits.scheduler.max_turn_cost(),
-    }
-}
-
-struct Http2Reader {
-    queue: ReadQueue,
-    /// The bytes at the front of the queue that have had their turn.
-    granted_bytes: usize,
-    wait: Option<Wait>,
-}
-
-struct Wait {
-    turn: LocalBoxFuture<'static, ()>,
-    bytes: usize,
-    read_ahead: Pin<Box<Sleep>>,
-}
-
-impl Http2Reader {
-    fn poll_read(
-        &mut self,
-        socket: &mut (impl AsyncRead + Unpin),
-        connection: &Rc<Connection>,
-        cx: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let reads = &connection.reads;
-        while self.granted_bytes == 0 {
-            if self.queue.is_empty() {
-                let start = buffer.filled().len();
-                ready!(Pin::new(&mut *socket).poll_read(cx, buffer))?;
-                let read = &buffer.filled()[start..];
-                if read.is_empty() || self.try_turn(connection, read) {
-                    reads.delay.set(Duration::ZERO);
-                    return Poll::Ready(Ok(()));
-                }
-                self.queue.push(read);
-                buffer.set_filled(start);
-            } else {
-                self.granted_bytes = ready!(self.poll_turn(socket, connection, cx))?;
-            }
-        }
-        reads.delay.set(self.queue.delay());
-        self.granted_bytes -= self.queue.pop(buffer, self.granted_bytes);
-        Poll::Ready(Ok(()))
-    }
-
-    /// The usual case, in which bytes pass without being queued.
-    fn try_turn(&mut self, connection: &Connection, bytes: &[u8]) -> bool {
-        let reads = &connection.reads;
-        let mut frames = self.queue.frames;
-        let mut cost = 0;
-        let passes = !self.queue.drops_new_streams()
-            && !reads.is_rate_limited()
-            && frames.advance(bytes, &mut cost, max_turn_cost(connection)) == bytes.len()
-            && reads.limits.scheduler.try_turn(cost);
-        if passes {
-            self.queue.frames = frames;
-        }
-        passes
-    }
-
-    /// Returns how many bytes may be read, which is none if the queue has been shed.
-    fn poll_turn(
-        &mut self,
-        socket: &mut (impl AsyncRead + Unpin),
-        connection: &Rc<Connection>,
-        cx: &mut Context,
-    ) -> Poll<io::Result<usize>> {
-        let Self { queue, wait, .. } = self;
-        let reads = &connection.reads;
-        let holder = reads.signer.get();
-        let Wait { turn, bytes, read_ahead } = match wait {
-            Some(wait) => wait,
-            None => {
-                let max_cost = max_turn_cost(connection);
-                queue.read_ahead(socket, holder, max_cost, cx)?;
-                let (bytes, cost) = queue.measure_turn(max_cost);
-                // What is left of a connection that was shed is little, and the GOAWAY waits for it.
-                let key = (!queue.drops_new_streams()).then_some(holder);
-                let read_ahead = Box::pin(sleep(READ_AHEAD_INTERVAL));
-                wait.insert(Wait { turn: next_turn(connection, key, cost), bytes, read_ahead })
-            }
-        };
-        let granted = turn.poll_unpin(cx).map(|()| *bytes);
-        // The backlog of a connection that has carried no tenant's request may as well stay in the kernel.
-        if matches!(connection.holder(), Holder::Known(_)) && !queue.drops_new_streams() {
-            if queue.delay() > reads.max_delay.get() {
-                count_shed("http2_connection");
-                queue.drop_new_streams();
-                connection.ask_to_close();
-                *wait = None;
-                return Poll::Ready(Ok(0));
-            }
-            if granted.is_ready() && queue.delay() > READ_AHEAD_INTERVAL / 10 {
-                queue.read_ahead(socket, holder, usize::MAX, cx)?;
-            }
-            while granted.is_pending() && read_ahead.poll_unpin(cx).is_ready() {
-                read_ahead.as_mut().reset(Instant::now() + READ_AHEAD_INTERVAL);
-                queue.read_ahead(socket, holder, usize::MAX, cx)?;
-            }
-        }
-        wait.take_if(|_| granted.is_ready());
-        granted.map(Ok)
-    }
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for ScheduledSocket<S> {

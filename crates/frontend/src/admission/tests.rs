@@ -1,1 +1,187 @@
+//! The stages together, with a stand-in for the HTTP server.
 
+use std::cell::Cell;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use http::{StatusCode, Version};
+use model::{Principal, TenantId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, advance, timeout};
+
+use super::Holder;
+use super::connections::{Connection, Connections};
+use super::frames::tests::{PREFACE, ping, request};
+use super::reads::ScheduledSocket;
+use super::requests::RequestGuard;
+use super::tuning::*;
+
+const ADDRESS: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+fn holder(tenant: u64) -> Holder {
+    Holder::Known(Principal::Tenant(TenantId(tenant)))
+}
+
+fn requests(count: u32) -> Vec<u8> {
+    (0..count).flat_map(|number| request(2 * number + 1)).collect()
+}
+
+/// A tenant's HTTP/2 connection, whose client has sent these frames and closed it.
+async fn http2(
+    connections: &mut Connections,
+    tenant: u64,
+    sent: &[u8],
+) -> (Rc<Connection>, ScheduledSocket<DuplexStream>) {
+    let connection = connections.admit(ADDRESS).unwrap();
+    connection.reads.note_signer(Principal::Tenant(TenantId(tenant)));
+    drop(connection.run_for(holder(tenant)));
+    let (socket, mut client) = duplex(PREFACE.len() + sent.len());
+    client.write_all(&[PREFACE, sent].concat()).await.unwrap();
+    let mut socket = ScheduledSocket::new(socket, connection.clone());
+    socket.read_exact(&mut [0; PREFACE.len()]).await.unwrap();
+    (connection, socket)
+}
+
+/// Reads in the background, and counts the bytes.
+fn count_reads(mut socket: ScheduledSocket<DuplexStream>, bytes: &Rc<Cell<usize>>) {
+    let bytes = bytes.clone();
+    spawn_local(async move {
+        while let count @ 1.. = socket.read(&mut [0; 8192]).await.unwrap() {
+            bytes.update(|bytes| bytes + count);
+        }
+    });
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_backlog_larger_than_the_queue_comes_whole_and_in_order() {
+    let sent = requests((READ_QUEUE_BYTES / 2 / request(1).len()) as u32 + 5000);
+    let (connection, mut socket) = http2(&mut Connections::new(10), 1, &sent).await;
+    let mut read = vec![0; 1 << 20];
+
+    socket.read_exact(&mut read[..1 << 19]).await.unwrap();
+    advance(READ_AHEAD_INTERVAL).await;
+    socket.read_exact(&mut read[1 << 19..]).await.unwrap();
+    socket.read_to_end(&mut read).await.unwrap();
+
+    assert!(read == sent);
+    assert!(timeout(TIMEOUT, connection.asked_to_close()).await.is_err());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_tenant_gets_no_more_for_having_more_connections_and_an_iteration_begins_a_bounded_number() {
+    let mut connections = Connections::new(100);
+    let (sent, request_bytes) = (requests(5000), request(1).len());
+    let (of_one, of_many) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    count_reads(http2(&mut connections, 1, &sent).await.1, &of_one);
+    for _ in 0..32 {
+        count_reads(http2(&mut connections, 2, &sent).await.1, &of_many);
+    }
+
+    while of_one.get() < sent.len() {
+        let before = of_one.get() + of_many.get();
+        spawn_local(async {}).await.unwrap();
+        assert!(of_one.get() + of_many.get() - before < 1024 * request_bytes);
+    }
+
+    assert!(of_many.get() < 3 * of_one.get(), "{of_many:?} against {of_one:?}");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn requests_that_have_waited_too_long_are_dropped_on_that_connection_alone() {
+    let mut connections = Connections::new(10);
+    let sent = [requests(5000), ping()].concat();
+    let (flooder, mut flood) = http2(&mut connections, 1, &sent).await;
+    let mut read = vec![0; 1000 * request(1).len()];
+    flood.read_exact(&mut read).await.unwrap();
+    advance(READ_AHEAD_INTERVAL).await;
+    flood.read_buf(&mut read).await.unwrap();
+    let (neighbour, mut trickle) = http2(&mut connections, 2, &request(1)).await;
+
+    advance(MAX_QUEUE_DELAY).await;
+    flood.read_to_end(&mut read).await.unwrap();
+
+    let served = read.len() / request(1).len();
+    assert!(served < 2000 && read == [requests(served as u32), ping()].concat());
+    assert!(timeout(TIMEOUT, flooder.asked_to_close()).await.is_ok());
+    assert_eq!(trickle.read_to_end(&mut Vec::new()).await.unwrap(), request(1).len());
+    assert_eq!(neighbour.reads.delay.get(), Duration::ZERO);
+    assert!(timeout(TIMEOUT, neighbour.asked_to_close()).await.is_err());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn an_http1_invoke_overtakes_a_flood_which_is_refused_in_time() {
+    let mut connections = Connections::new(10_000);
+    let mut invoke = |tenant| {
+        let connection = connections.admit(ADDRESS).unwrap();
+        spawn_local(async move { connection.admit_invoke(holder(tenant), Duration::from_secs(1)).await })
+    };
+    let flood: Vec<_> = (0..5000).map(|_| invoke(1)).collect();
+
+    assert!(invoke(2).await.unwrap().is_ok());
+    assert!(flood.iter().filter(|invoke| invoke.is_finished()).count() < 2500);
+
+    advance(Duration::from_millis(501)).await;
+    let last = futures::future::join_all(flood).await.pop().unwrap().unwrap();
+    assert_eq!(last.unwrap_err().status, StatusCode::SERVICE_UNAVAILABLE);
+}
+
+/// How long it takes to read so many requests from a client that never lets up.
+async fn serve(
+    (connection, mut socket): (Rc<Connection>, ScheduledSocket<DuplexStream>),
+    status: impl Fn(u32) -> Option<StatusCode>,
+) -> Duration {
+    let began = Instant::now();
+    let mut number = 0;
+    while socket.read_exact(&mut request(1)).await.is_ok() {
+        let guard = RequestGuard::new(connection.clone(), Version::HTTP_2);
+        if let Some(status) = status(number) {
+            guard.answered(status);
+        }
+        number += 1;
+    }
+    began.elapsed()
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn floods_of_bad_requests_share_one_rate_and_hold_up_nobody_else() {
+    let mut connections = Connections::new(10);
+    let mut client = async |tenant| {
+        let (connection, socket) = http2(&mut connections, tenant, &requests(10_000)).await;
+        // A stranger's backlog is never shed.
+        drop(connection.run_for(Holder::stranger(ADDRESS)));
+        (connection, socket)
+    };
+    let (first, second, third) = (client(1).await, client(2).await, client(3).await);
+
+    let (refused, cancelled, at_its_limit) = tokio::join!(
+        serve(first, |_| Some(StatusCode::FORBIDDEN)),
+        serve(second, |_| None),
+        serve(third, |n| Some(if n % 2 == 0 { StatusCode::OK } else { StatusCode::TOO_MANY_REQUESTS })),
+    );
+
+    assert!(refused.max(cancelled) > Duration::from_millis(1900), "{refused:?} {cancelled:?}");
+    assert_eq!(at_its_limit, Duration::ZERO);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_few_hundred_bad_requests_are_refused_at_once() {
+    let client = http2(&mut Connections::new(10), 1, &requests(500)).await;
+    assert_eq!(serve(client, |_| Some(StatusCode::FORBIDDEN)).await, Duration::ZERO);
+}
+
+#[tokio::test(flavor = "local")]
+async fn a_newcomers_handshake_goes_ahead_of_a_crowds_and_the_whole_crowd_is_served() {
+    let (mut connections, served) = (Connections::new(10_000), Rc::new(Cell::new(0)));
+    let mut arrive = |host: u8| {
+        let (connection, served) = (connections.admit([192, 0, 2, host].into()).unwrap(), served.clone());
+        spawn_local(async move { connection.handshake(async { served.replace(served.get() + 1) }).await })
+    };
+    let crowd: Vec<_> = (0..5000).map(|_| arrive(1)).collect();
+
+    assert!(arrive(2).await.unwrap() < 128);
+    futures::future::join_all(crowd).await;
+    assert_eq!(served.get(), 5001);
+}

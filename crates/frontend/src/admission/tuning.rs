@@ -28,7 +28,7 @@ pub const NEW_CONNECTION_COST: usize = REQUEST_COST;
 pub const FRAME_COST: usize = 128;
 pub const HANDSHAKE_STEP_COST: usize = 8 * REQUEST_COST;
 /// What has waited this long for its turn is refused, or sooner if that is half of its function's timeout.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1800);
 
 // Reads.
 

@@ -24,6 +24,7 @@ const FLOOD_LANES: usize = 4;
 const HTTP1_CONNECTIONS: usize = 4000;
 const BEFORE_S: f64 = 1.0;
 const AFTER_S: f64 = 3.0;
+const RECOVERY_S: f64 = 2.0;
 /// An invoke that waits longer than this shows that all is not yet back to normal.
 const NORMAL_WAIT_MS: f64 = 100.0;
 
@@ -73,9 +74,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
         ..Shape::default()
     };
     let lab = Lab::open(options, shape, 1 + FLOOD_LANES).await?;
-    let cores = options.scale.unwrap_or(0.25);
+    let cores = options.scale.unwrap_or(0.5);
     if is_real {
-        lab.limit_cpu(&lab.cluster.with_role(Role::Worker)?[0], 8.0 * cores).await?;
+        lab.limit_cpu(&lab.cluster.with_role(Role::Worker)?[0], 4.0 * cores).await?;
     }
     // No limit of its own holds a tenant back.
     let spec = Spec { limit: Limit::Tenant(20_000), timeout_s: TIMEOUT_S, ..Spec::new(Runtime::Native) };
@@ -86,7 +87,7 @@ pub async fn run(options: &Options) -> Result<Lab> {
     for &(case, role, flood) in if is_real { &REAL_CASES[..] } else { &CASES } {
         if lab.wants(case) {
             // An invoke costs a front-end several times what it costs the others.
-            let cores = if role == Role::Frontend { cores } else { 0.4 * cores };
+            let cores = if role == Role::Frontend { cores } else { cores / 5.0 };
             let node = &lab.cluster.with_role(role)?[0];
             let _quota = (!is_real).then(|| lab.limit_process(node, cores)).transpose()?;
             Case { lab: &lab, name: case, role, flood, functions: &functions }.run().await?;
@@ -178,7 +179,15 @@ impl Case<'_> {
             normal_from_us.saturating_sub(invokes.start.plus_us(end_s)) as f64 / 1e6,
         );
 
+        let afterwards = invokes.due(end_s + RECOVERY_S..end_s + AFTER_S);
+        lab.report_case(
+            name,
+            "failed_afterwards",
+            afterwards.filter(|entry| !entry.succeeded()).count() as f64,
+        );
+
         let during = invokes.due(BEFORE_S..end_s);
+        lab.report(&format!("{name}_failed_share"), stats::share(during.clone(), |entry| !entry.succeeded()));
         if let [flooder] = self.flooders() {
             let is_bystander = |entry: &&Entry| entry.function != flooder.index;
             let waits = stats::added_ms(during.filter(is_bystander));

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use model::VersionId;
+use model::{TenantId, VersionId};
 
 use super::Owner;
 use super::grant::Place;
@@ -19,7 +19,7 @@ use crate::table::Table;
 use crate::{CallerId, Effect, Time};
 
 /// A backlog costs no sandboxes if its invokes can wait as long again as they have. This covers a takeover.
-pub const MOST_PATIENCE: Duration = Duration::from_millis(750);
+const MOST_PATIENCE: Duration = Duration::from_millis(750);
 /// Patience fades over this many times itself, so a version grows by at most one part in this many.
 const FADES_OVER: u32 = 8;
 /// The wait comes out of the invoke's time to run, so it is at most one part in this many of that.
@@ -31,6 +31,8 @@ const ARRIVES_WITHIN: Duration = Duration::from_millis(500);
 pub struct Backlog {
     arrived_by: Time,
     worked_off_by: Time,
+    /// The same for each tenant that a slow owner has delayed. In a flood that is the flooder alone.
+    delayed_tenants: Table<TenantId, Time>,
     /// No more wait than their pool has room for, so they are bounded, and no 429 is delayed.
     queues: Table<Pool, Table<VersionId, VecDeque<Waiter>>>,
 }
@@ -53,23 +55,30 @@ impl Backlog {
 }
 
 impl Owner {
-    /// Invokes have been held up for about this long.
-    pub fn expect_backlog(&mut self, delay: Duration, now: Time) {
-        if delay < MERE_HICCUP {
-            return;
+    /// Every tenant's invokes have waited for a takeover.
+    pub(super) fn expect_backlog(&mut self, now: Time) {
+        self.backlog.arrived_by = now + ARRIVES_WITHIN;
+        self.backlog.worked_off_by = now + MOST_PATIENCE * FADES_OVER;
+    }
+
+    /// One of the tenant's acquires has waited this long for the owner's time.
+    pub fn note_delay(&mut self, tenant: TenantId, delay: Duration, now: Time) {
+        if delay >= MERE_HICCUP {
+            let backlog = &mut self.backlog;
+            backlog.arrived_by = backlog.arrived_by.max(now + delay.min(ARRIVES_WITHIN));
+            let end = backlog.delayed_tenants.entry(tenant).or_default();
+            *end = (*end).max(now + delay.min(MOST_PATIENCE) * FADES_OVER);
         }
-        let (backlog, patience) = (&mut self.backlog, delay.min(MOST_PATIENCE));
-        backlog.arrived_by = backlog.arrived_by.max(now + patience.min(ARRIVES_WITHIN));
-        backlog.worked_off_by = backlog.worked_off_by.max(now + patience * FADES_OVER);
     }
 
     /// True while a rise in runs is more likely a backlog than a ramp.
     pub(super) fn has_backlog(&self, now: Time) -> bool {
-        now < self.backlog.arrived_by || self.patience(now).is_some()
+        now < self.backlog.arrived_by || self.patience(None, now).is_some()
     }
 
-    fn patience(&self, now: Time) -> Option<Duration> {
-        let end = self.backlog.worked_off_by;
+    fn patience(&self, tenant: Option<TenantId>, now: Time) -> Option<Duration> {
+        let tenants_end = tenant.and_then(|tenant| self.backlog.delayed_tenants.get(&tenant).copied());
+        let end = self.backlog.worked_off_by.max(tenants_end.unwrap_or_default());
         (now < end && self.seats.are_scarce()).then(|| (end - now) / FADES_OVER)
     }
 
@@ -80,7 +89,7 @@ impl Owner {
         acquire: Acquire,
         turn: &mut Turn,
     ) -> Option<Acquire> {
-        let patience = self.patience(turn.now);
+        let patience = self.patience(Some(acquire.target.tenant), turn.now);
         if patience.is_none() && self.backlog.queues.is_empty() {
             return Some(acquire);
         }
@@ -124,6 +133,7 @@ impl Owner {
     }
 
     pub(super) fn work_off_all(&mut self, turn: &mut Turn) {
+        self.backlog.delayed_tenants.retain(|_, end| turn.now < *end);
         let pools = self.backlog.queues.iter();
         let all = pools.flat_map(|(&pool, queues)| queues.keys().map(move |&version| (pool, version)));
         for (pool, version) in all.collect::<Vec<_>>() {

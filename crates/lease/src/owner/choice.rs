@@ -130,6 +130,10 @@ impl Owner {
         if starting.is_some_and(|id| start_wait(id) < TEMPLATE_BUILD_TIME) {
             return starting;
         }
+        // A search costs the most when there is nothing to find, and that is when a flood asks for one after another.
+        if self.failed_searches.count(&version.id) >= MAX_FAILED_SEARCHES {
+            return starting;
+        }
         let requester = Requester::Tenant { id: version.tenant, slack: FAIR_SHARE_SLACK_SEATS };
         let new = self.seat_to_start_in(version, hosts, fit, requester, now);
         starting.into_iter().chain(new).min_by_key(|&id| start_wait(id))

@@ -50,9 +50,10 @@ enum Setback {
 
 impl Owner {
     pub fn acquire(&mut self, caller: CallerId, acquire: Acquire, turn: &mut Turn) {
-        if let Some(acquire) = self.hold_back(caller, acquire, turn)
-            && let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn)
-        {
+        let held = Effect::Respond(caller, Response::Held(acquire.ticket));
+        let Some(acquire) = self.hold_back(caller, acquire, turn) else { return turn.out.push(held) };
+        if let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn) {
+            turn.out.push(held);
             self.await_recount(pool, caller, acquire, turn);
         }
     }
@@ -90,7 +91,15 @@ impl Owner {
         let wish = self.resolve(acquire).map_err(Setback::Denied)?;
         self.admit(&wish, place, turn)?;
         let spread = Spread::new(wish.claim.pool(), wish.limit, self.ring.len());
-        let id = self.choose_seat(&wish, spread, caller, acquire.dice, turn).map_err(Setback::Denied)?;
+        let id = match self.choose_seat(&wish, spread, caller, acquire.dice, turn) {
+            Ok(id) => id,
+            Err(denial) => {
+                if denial == Denial::Because(InvokeError::OutOfCapacity) {
+                    self.failed_searches.increment(wish.version.id);
+                }
+                return Err(Setback::Denied(denial));
+            }
+        };
         let cold = !matches!(self.seats[id].state, State::Idle { version, .. } if version == wish.version.id);
 
         let Wish { version, claim, .. } = wish;

@@ -70,6 +70,8 @@ pub struct Owner {
     /// The committed roster, in the order that allowances refer to.
     ring: Vec<MemberIndex>,
     seats: Seats,
+    /// Since the last tick.
+    failed_searches: Table<model::VersionId, u32>,
     prewarmer: Prewarmer,
     provisioning: Provisioning,
     templates: Templates,
@@ -103,6 +105,7 @@ impl Owner {
             member_index: Table::default(),
             ring: Vec::new(),
             seats: Seats::default(),
+            failed_searches: Table::default(),
             prewarmer: Prewarmer::default(),
             provisioning: Provisioning::default(),
             templates: Templates::default(),
@@ -146,6 +149,7 @@ impl Owner {
         self.suspect(turn);
         self.mark_slow_hosts();
         self.sweep(turn);
+        self.failed_searches.clear();
         self.prewarmer.expire(turn.now);
         self.provision(turn);
         self.maintain_templates(turn);
@@ -163,7 +167,7 @@ impl Owner {
         let serving = self.is_serving(turn.now);
         if serving && !self.announced {
             if self.epoch > Epoch(1) {
-                self.expect_backlog(backlog::MOST_PATIENCE, turn.now);
+                self.expect_backlog(turn.now);
             }
             turn.out.push(Effect::Announce(self.announcement()));
         }

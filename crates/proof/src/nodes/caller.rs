@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lease::message::*;
-use lease::{Call, CallEvent, Reach, Step, Throttle, Time};
-use model::{Epoch, PartitionId, Pass};
+use lease::{AcquireWindow, Admission, Call, CallEvent, Reach, Step, Time};
+use model::{Epoch, InvokeError, PartitionId, Pass};
 
 use super::hedge::Hedged;
 use crate::judge::CallId;
@@ -14,7 +14,9 @@ use crate::world::{Event, Name, Node, Packet, Port, World};
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Caller {
     owners: BTreeMap<PartitionId, (Epoch, Node)>,
-    throttle: Throttle,
+    windows: BTreeMap<PartitionId, AcquireWindow>,
+    /// The calls that have a slot, and in which window.
+    slots: BTreeMap<CallId, PartitionId>,
     pub(super) reach: BTreeMap<Node, Reach>,
     pub(super) calls: BTreeMap<CallId, OpenCall>,
 }
@@ -36,6 +38,7 @@ enum Wait {
     Pause {
         until: Time,
     },
+    Window,
     /// With the node that was asked, if any could be.
     Owner(Option<Node>),
     Offer(Node),
@@ -140,18 +143,19 @@ impl World {
 
     fn owner_responds(&mut self, port: Port, response: Response) {
         let (node, asked) = (port.node, Wait::Owner(Some(port.peer)));
-        let now = self.clock(node);
-        let Caller { calls, throttle, .. } = self.caller(node);
-        if let Response::Granted(_, ticket, _) | Response::Denied(ticket, _) = response
-            && let Some(open) = calls.get(&CallId::of(ticket))
+        if let Response::Granted(_, ticket, _) | Response::Denied(ticket, _) | Response::Held(ticket) =
+            response
+            && let Some(&partition) = self.callers[&node].slots.get(&CallId::of(ticket))
         {
-            throttle.note_response(open.name.tenant, &response, || now);
+            let now = self.clock(node);
+            self.window(node, partition).count_response(|| now);
         }
         match response {
             Response::Owns(partition, epoch) => {
                 let owner = self.caller(node).owners.entry(partition).or_insert((epoch, port.peer));
                 if owner.0 <= epoch {
                     *owner = (epoch, port.peer);
+                    self.window(node, partition).owner_changed();
                     let must_ask =
                         |open: &OpenCall| matches!(open.waits_for, Wait::Owner(_)) && open.waits_for != asked;
                     for call in
@@ -165,6 +169,15 @@ impl World {
                 let unused = Request::Unused(partition, grant.lease);
                 if !self.answer(node, ticket, asked, CallEvent::Granted(grant)) {
                     self.send(port, Packet::Request(unused));
+                }
+            }
+            Response::Held(ticket) => {
+                if self.callers[&node]
+                    .calls
+                    .get(&CallId::of(ticket))
+                    .is_some_and(|open| open.ticket == ticket)
+                {
+                    self.release_slot(node, CallId::of(ticket));
                 }
             }
             Response::Vetted(..) | Response::Watched(_) => {}
@@ -239,17 +252,25 @@ impl World {
     }
 
     pub(super) fn take_step(&mut self, node: Node, call: CallId, step: Step) {
+        self.release_slot(node, call);
         let (now, open) = (self.clock(node), self.open_call(node, call));
         let grant = open.protocol.grant().cloned();
         let grant = || grant.expect("offers and sends follow a grant");
         open.ticket += 1;
         let wakes_at = match step {
             Step::Acquire { pause, until } if pause.is_zero() => {
-                let tenant = open.name.tenant;
-                if !self.caller(node).throttle.admits(tenant, || now) {
-                    return self.advance(node, call, CallEvent::Denied(Throttle::DENIAL));
+                let (tenant, partition, ticket) = (open.name.tenant, open.protocol.partition(), open.ticket);
+                match self.window(node, partition).admit(tenant, ticket, until - now, || now) {
+                    Admission::Send => self.ask_in_slot(node, call),
+                    Admission::Wait => self.open_call(node, call).waits_for = Wait::Window,
+                    Admission::Refuse => {
+                        return self.advance(
+                            node,
+                            call,
+                            CallEvent::Denied(Denial::Because(InvokeError::Overloaded)),
+                        );
+                    }
                 }
-                self.ask(node, call);
                 until
             }
             Step::Acquire { pause, until } => {
@@ -285,6 +306,28 @@ impl World {
             }
         };
         self.agenda.set(Event::CallWakes(node, call), self.when(node, wakes_at).max(self.now));
+    }
+
+    fn window(&mut self, node: Node, partition: PartitionId) -> &mut AcquireWindow {
+        let slots = self.setup.acquire_window;
+        self.caller(node).windows.entry(partition).or_insert_with(|| AcquireWindow::new(slots))
+    }
+
+    fn ask_in_slot(&mut self, node: Node, call: CallId) {
+        let partition = self.open_call(node, call).protocol.partition();
+        self.caller(node).slots.insert(call, partition);
+        self.ask(node, call);
+    }
+
+    pub(super) fn release_slot(&mut self, node: Node, call: CallId) {
+        let Caller { windows, slots, calls, .. } = self.caller(node);
+        let Some(window) = slots.remove(&call).and_then(|partition| windows.get_mut(&partition)) else {
+            return;
+        };
+        let is_wanted = |ticket| calls.get(&CallId::of(ticket)).is_some_and(|open| open.ticket == ticket);
+        if let Some(next) = window.release(is_wanted) {
+            self.ask_in_slot(node, CallId::of(next));
+        }
     }
 
     fn ask(&mut self, node: Node, call: CallId) {

@@ -71,6 +71,7 @@ impl World {
                 if let Some(second) = self.open_call(node, call).hedged.take().and_then(|it| it.second) {
                     self.open_call(node, second).protocol.give_back();
                     self.return_unused(node, second);
+                    self.release_slot(node, second);
                     self.caller(node).calls.remove(&second);
                     self.agenda.cancel(Event::CallWakes(node, second));
                     self.judge.abandoned(second, self.now);

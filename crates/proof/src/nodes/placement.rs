@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use lease::message::{PartitionStatus, Request, Response};
 use lease::time::OWNER_TICK;
+use lease::tuning::ACQUIRE_WINDOW;
 use lease::{CallerId, Effect, Placement, PlacementConfig, Time};
 use model::{PartitionId, PlacementId};
 
@@ -122,6 +123,8 @@ impl World {
                     self.send(port, Packet::ToHost(message));
                 }
             }
+            // This matters only to a window that can fill, and would multiply the model checker's states.
+            Effect::Respond(_, Response::Held(_)) if self.setup.acquire_window == ACQUIRE_WINDOW => {}
             Effect::Respond(caller, response) => {
                 if let Response::Granted(_, ticket, grant) = &response {
                     self.judge.granted(*ticket, grant, self.now);

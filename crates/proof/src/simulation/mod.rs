@@ -25,7 +25,7 @@ const GREEDY: [Name; 3] = [name(2, "a"), name(2, "b"), name(3, "c")];
 
 /// From this seed on, every function asks to be run again when its host is lost.
 pub const FIRST_SEED_WITH_SECOND_RUNS: u64 = 1_000_000_000;
-/// From this seed on, owners are also too slow for their load.
+/// From this seed on, owners are also too slow for their load, and callers' windows are small.
 pub const FIRST_SEED_WITH_SLOW_OWNERS: u64 = 2_000_000_000;
 
 /// What a number of seeds have been through.
@@ -121,6 +121,7 @@ fn populate(seed: u64, traced: bool) -> World {
         init_time: Duration::ZERO,
         time_to_die: Duration::from_millis(luck.pick(&[0, 0, 300])),
         acquires_per_tick: (seed >= FIRST_SEED_WITH_SLOW_OWNERS).then_some(1),
+        acquire_window: if seed >= FIRST_SEED_WITH_SLOW_OWNERS { 2 } else { lease::tuning::ACQUIRE_WINDOW },
         changes,
         traced,
     };

@@ -6,8 +6,12 @@ use super::cast::*;
 
 const NEIGHBOUR: Name = Name { tenant: TenantId(3), function: "neighbour" };
 
-fn with_a_slow_owner() -> World {
-    let mut world = World::selling(Setup { seats: 16, acquires_per_tick: Some(10), ..workers(3) }, 1000, 10);
+fn with_a_slow_owner(acquire_window: usize) -> World {
+    let mut world = World::selling(
+        Setup { seats: 16, acquires_per_tick: Some(10), acquire_window, ..workers(3) },
+        1000,
+        10,
+    );
     world.change(Change::Tenant { id: NEIGHBOUR.tenant, concurrency: 1000 });
     world.change(Change::Deploy { name: NEIGHBOUR, timeout_s: 10 });
     world.wait(secs(1));
@@ -22,15 +26,15 @@ impl World {
 
 #[test]
 fn a_burst_waits_and_none_of_it_is_shed() {
-    let mut world = with_a_slow_owner();
+    let mut world = with_a_slow_owner(100);
     for call in world.send_checkouts(1000) {
         assert_eq!(world.outcome(call), Ok(Success));
     }
 }
 
 #[test]
-fn a_flood_is_shed_mostly_by_its_caller_and_delays_no_other_tenant() {
-    let mut world = with_a_slow_owner();
+fn a_flood_is_refused_by_its_caller_and_delays_no_other_tenant() {
+    let mut world = with_a_slow_owner(100);
     let mut flood = Vec::new();
     let mut refused_at_once = 0;
     for _ in 0..100 {
@@ -41,20 +45,48 @@ fn a_flood_is_shed_mostly_by_its_caller_and_delays_no_other_tenant() {
         world.wait(ms(20));
         assert!(world.judge.call(neighbours).succeeded());
     }
-    world.wait(ms(300));
+    world.wait(ms(1500));
 
     let served = flood.iter().filter(|&&call| world.judge.call(call).succeeded()).count();
     let refused =
         flood.iter().filter(|&&call| world.judge.call(call).answer == Some(Err(Overloaded))).count();
     assert_eq!(served + refused, flood.len());
-    assert!(served >= 1900, "the owner had time for 1,900, and served {served}");
-    assert!(refused_at_once > refused / 2, "{refused_at_once} of {refused}");
+    assert!(served >= 2500, "the owner had time for about 2,900, and served {served}");
+    assert!(refused_at_once == refused, "the owner had to refuse {}", refused - refused_at_once);
     assert_eq!(world.try_to_buy(), Ok(Success));
 }
 
 #[test]
+fn an_owner_sheds_what_has_waited_too_long_in_its_own_queue() {
+    let mut world = with_a_slow_owner(5000);
+    let flood = world.send_checkouts(2000);
+    let neighbours = world.invoke_at(CALLER, NEIGHBOUR, Duration::ZERO);
+
+    assert_eq!(world.outcome(neighbours), Ok(Success));
+    assert_eq!(world.outcome(flood[900]), Ok(Success));
+    assert_eq!(world.outcome(flood[1100]), Err(Overloaded));
+}
+
+#[test]
+fn acquires_that_wait_for_a_recount_do_not_fill_the_window() {
+    let mut world = with_a_slow_owner(10);
+    world.reserve(Some(1));
+    let call = world.buy(FOR_GOOD);
+    world.wait(ms(100));
+    world.lag(world.worker_of(call), FIRST, ms(80));
+    let excess = world.send_checkouts(10);
+    world.wait(ms(5));
+
+    let neighbours = world.invoke_at(CALLER, NEIGHBOUR, Duration::ZERO);
+    world.wait(ms(30));
+
+    assert!(world.judge.call(neighbours).host().is_some());
+    assert_eq!(world.judge.call(excess[0]).answer, None);
+}
+
+#[test]
 fn the_queued_acquires_of_a_caller_that_has_gone_get_no_leases() {
-    let mut world = with_a_slow_owner();
+    let mut world = with_a_slow_owner(1000);
     world.send_checkouts(1000);
     world.wait(ms(1));
 

@@ -25,6 +25,7 @@ pub struct Setup {
     pub time_to_die: Duration,
     /// Makes owners slow: they queue every acquire, and serve this many in each tick.
     pub acquires_per_tick: Option<usize>,
+    pub acquire_window: usize,
     pub callers: u16,
     pub keep_alive: Duration,
     pub drift: bool,
@@ -64,6 +65,7 @@ impl Default for Setup {
             init_time: Duration::ZERO,
             time_to_die: Duration::ZERO,
             acquires_per_tick: None,
+            acquire_window: lease::tuning::ACQUIRE_WINDOW,
             callers: 2,
             keep_alive: Duration::from_secs(600),
             drift: false,

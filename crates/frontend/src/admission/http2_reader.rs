@@ -1,0 +1,142 @@
+//! Reads an HTTP/2 connection in turns, and sheds it when its bytes have waited too long.
+
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::connections::Connection;
+use super::read_queue::ReadQueue;
+use super::reads::next_turn;
+use super::tuning::*;
+use super::{Holder, count_shed};
+
+pub struct Http2Reader {
+    queue: ReadQueue,
+    /// The bytes at the front of the queue that have had their turn.
+    granted_bytes: usize,
+    wait: Option<Wait>,
+    /// Drawn at random, so that the connections of a flood are not all shed, and reopened, at the same moment.
+    share_of_max_delay: f32,
+}
+
+struct Wait {
+    turn: LocalBoxFuture<'static, ()>,
+    bytes: usize,
+    read_ahead: Pin<Box<Sleep>>,
+}
+
+impl Http2Reader {
+    /// `read` is what the server has already been given of the preface.
+    pub fn new(connection: &Connection, read: &[u8]) -> Self {
+        let mut queue = ReadQueue::new(connection.reads.limits.queue_memory.open(connection.holder()));
+        queue.frames.advance(read, &mut 0, usize::MAX);
+        Self { queue, granted_bytes: 0, wait: None, share_of_max_delay: rand::random_range(0.5..1.0) }
+    }
+
+    pub fn poll_read(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        connection: &Rc<Connection>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let reads = &connection.reads;
+        while self.granted_bytes == 0 {
+            if self.queue.is_empty() {
+                let start = buffer.filled().len();
+                ready!(Pin::new(&mut *socket).poll_read(cx, buffer))?;
+                let read = &buffer.filled()[start..];
+                if read.is_empty() || self.try_turn(connection, read) {
+                    reads.delay.set(Duration::ZERO);
+                    return Poll::Ready(Ok(()));
+                }
+                self.queue.push(read);
+                buffer.set_filled(start);
+            } else {
+                self.granted_bytes = ready!(self.poll_turn(socket, connection, cx))?;
+            }
+        }
+        reads.delay.set(self.queue.delay());
+        self.granted_bytes -= self.queue.pop(buffer, self.granted_bytes);
+        Poll::Ready(Ok(()))
+    }
+
+    /// The usual case, in which bytes pass without being queued.
+    fn try_turn(&mut self, connection: &Connection, bytes: &[u8]) -> bool {
+        let reads = &connection.reads;
+        let mut frames = self.queue.frames;
+        let mut cost = 0;
+        let passes = !self.queue.drops_new_streams()
+            && !reads.is_rate_limited()
+            && frames.advance(bytes, &mut cost, max_turn_cost(connection)) == bytes.len()
+            && reads.limits.scheduler.try_turn(cost);
+        if passes {
+            self.queue.frames = frames;
+        }
+        passes
+    }
+
+    /// Returns how many bytes may be read, which is none if the queue has been shed.
+    fn poll_turn(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        connection: &Rc<Connection>,
+        cx: &mut Context,
+    ) -> Poll<io::Result<usize>> {
+        let Self { queue, wait, share_of_max_delay, .. } = self;
+        let reads = &connection.reads;
+        let holder = reads.signer.get();
+        let Wait { turn, bytes, read_ahead } = match wait {
+            Some(wait) => wait,
+            None => {
+                let max_cost = max_turn_cost(connection);
+                queue.read_ahead(socket, holder, max_cost, cx)?;
+                let (bytes, cost) = queue.measure_turn(max_cost);
+                // What is left of a connection that was shed is little, and the GOAWAY waits for it.
+                let key = (!queue.drops_new_streams()).then_some(holder);
+                let read_ahead = Box::pin(sleep(jittered(READ_AHEAD_INTERVAL)));
+                wait.insert(Wait { turn: next_turn(connection, key, cost), bytes, read_ahead })
+            }
+        };
+        let granted = turn.poll_unpin(cx).map(|()| *bytes);
+        // The backlog of a connection that has carried no tenant's request may as well stay in the kernel.
+        if matches!(connection.holder(), Holder::Known(_)) && !queue.drops_new_streams() {
+            if queue.delay() > reads.max_delay.get().mul_f32(*share_of_max_delay) {
+                count_shed("http2_connection");
+                queue.drop_new_streams();
+                connection.ask_to_close();
+                *wait = None;
+                return Poll::Ready(Ok(0));
+            }
+            // Turns may come too often for the timer ever to fire, and still too rarely to keep up.
+            if granted.is_ready() && queue.delay() > READ_AHEAD_INTERVAL / 10 {
+                queue.read_ahead(socket, holder, usize::MAX, cx)?;
+            }
+            while granted.is_pending() && read_ahead.poll_unpin(cx).is_ready() {
+                read_ahead.as_mut().reset(Instant::now() + jittered(READ_AHEAD_INTERVAL));
+                queue.read_ahead(socket, holder, usize::MAX, cx)?;
+            }
+        }
+        wait.take_if(|_| granted.is_ready());
+        granted.map(Ok)
+    }
+}
+
+fn jittered(interval: Duration) -> Duration {
+    interval.mul_f32(rand::random_range(0.5..1.5))
+}
+
+fn max_turn_cost(connection: &Connection) -> usize {
+    match connection.holder() {
+        _ if connection.reads.is_rate_limited() => MAX_RATE_LIMITED_TURN_COST,
+        Holder::Stranger(_) => MAX_UNIDENTIFIED_TURN_COST,
+        Holder::Known(_) => connection.reads.limits.scheduler.max_turn_cost(),
+    }
+}
