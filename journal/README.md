@@ -26,7 +26,7 @@ gone from the tree; where it was built, its file names the commit.
 - [slow-starts](slow-starts.md): a long queue of starts, and a kernel full of sandboxes.
 - [stampede](stampede.md): who waits when a sale opens, and why.
 - [region](region.md): the whole workload on many machines, and what gave way.
-- [overload](overload.md): why a few invokes too many cost most of the rest, and a queue of bytes.
+- [overload](overload.md): fair queueing and backpressure at five times capacity, and why refusing is not enough.
 - [invoke-cost](invoke-cost.md): a second try at half a million a second on one machine, which gained 5%.
 - [streaming](streaming.md): flow control for streamed responses, and why a stream's start ends its call.
 - [run-reports](run-reports.md): START, END and REPORT without a cost on every invoke.

@@ -1,5 +1,9 @@
 # Bounding floods at the front-end
 
+**The decision now.** Memory and busy connections are shared by dynamic thresholds, each connection has one timer, and bad requests share a rate
+limit. The slow start for new connections and the separate turns for handshakes, which are described below, have been replaced by
+[one scheduler](overload.md). A 429 no longer counts as a bad request, so a tenant that is far over its limit gets its 429s promptly.
+
 **The problem.** SigV4 covers the body, so a front-end must hold a whole body, up to 67 MiB, before it knows who sent
 it. Results are worse: they arrive from workers unasked, and a client can decline to read them. A bound on each
 request is not enough, because HTTP/2 gives one connection thousands of streams, and a single bound on the total lets

@@ -1,5 +1,89 @@
 # Overload
 
+**The decision now.** Every busy thread shares its time among tenants with a fair queue, and the excess waits where it costs
+least, before anything is refused. A front-end holds back HTTP/1.1 by delaying the one request that a connection has, and HTTP/2 by
+leaving its bytes unparsed; a connection whose bytes are too old gets a GOAWAY. Each caller has a fixed window of acquires at an
+owner, and refuses its own excess. [docs/overload.md](../docs/overload.md) has the rules, and
+[performance.md](../docs/performance.md#overload) the results.
+
+## Five times capacity
+
+**The problem.** [The first design](#the-first-design-refusing-what-had-queued) refused what had waited too long. A refusal costs a
+front-end half an invoke, so a thread that serves *g* of its peak while it refuses the rest of five times that needs
+*g* + (5 − *g*) / 2 of its time: over twice what it has, even if it serves nothing. It also shared by connection and not by tenant, ignored
+HTTP/1.1, and let an owner refuse all tenants alike.
+
+The figures below are single runs of `lanternfish-lab run overload`, with floods of 4 to 6 s, on 16 cores of a 32-core AMD EPYC virtual
+machine whose other cores were busy.
+
+### The front-end
+
+Backpressure alone keeps the goodput, but not the promise. An HTTP/2 client may have 8,192 requests on each connection, so a few
+dozen connections hold many seconds of work. It would all be served late, and the flood would outlast its end. We needed a refusal
+that costs next to nothing. These were weighed on paper:
+
+| Option | Why not |
+|---|---|
+| Allow fewer streams on a connection | A sale needs 20,000 at once. The limit can't be changed on an open connection with `h2`, and clients answer it by opening more |
+| Write a canned 503, without decoding the request | HPACK is stateful: a header block that is skipped corrupts every later one |
+| Leave the bytes in the kernel | Most wait in the client's buffers, so we can't tell how old they are |
+| **GOAWAY, and drop the frames of the streams that it refuses** | Chosen. The connection takes no more requests, so HPACK's state no longer matters. Envoy sheds HTTP/2 with GOAWAY too |
+
+Dropping frames needs only their nine-byte headers. Following those also counts requests exactly, before they are parsed, which replaced
+two guesses: the size of a connection's requests, and a slow start for new connections. The turns for TLS handshakes became entries
+in the same queue. So one scheduler does the work of three mechanisms.
+
+For HTTP/1.1 the request waits, and not the read. That costs a parse before the wait, but then the tenant is known, even on a new connection
+or one that a load balancer shares.
+
+What we got wrong, with a quarter of a core:
+
+- **A fixed budget of 256 invokes an iteration** was 35 ms on so slow a thread, and an invoke needs about ten iterations. Other tenants'
+  p99 was 456 ms. With a budget that follows a target of 4 ms it was 108.
+- **A new HTTP/2 connection waited for a full turn as a stranger,** behind 400 others and behind what was left of those that had been
+  shed. Answers came after 5 s, and 99,000 were late. A stranger's turn is now one request, and closing connections have their own queue.
+- **Accepting 4,000 connections at once stalled the thread for 0.8 s.** New connections now take turns too, newest first, since nothing
+  else tells a quiet client's from a flood's.
+- **Connections that began together were shed together,** and reopened together. Their limits now have jitter.
+
+### The owner
+
+We built two designs. Both read every link promptly, and serve acquires from a queue that is fair among tenants.
+
+| With 0.1 cores | Goodput | Other tenants' p99 |
+|---|---|---|
+| The owner sheds what has waited 200 ms, and callers then throttle that tenant to what is served, as in Google's SRE book (@LOSER@) | 20%, 36%, 46% | 670 ms; in two runs thousands failed |
+| Each caller has a window of 2,048 acquires, and queues and refuses the rest itself | 81% | 264 ms |
+| **The same, with the corrections below** | See [performance.md](../docs/performance.md#overload) | |
+
+**We expected the throttle to win,** because it does nothing until there is an overload, and so can't harm a takeover or a sale. But we had
+guessed that reading an acquire costs a tenth of granting it, and it is about a third. By the time that an acquire has waited 200 ms the owner
+does nothing but read, and a third of its profile was page faults and copying for the queue. Each time the throttle lapsed, that began again.
+A window has no such onset. It is the design that we had rejected before, on the ground that a caller can't tell a slow owner from
+acquires that wait on purpose. The owner now tells it, with `Held`.
+
+The comparison is not quite even, because the window came together with a bound on failed searches for a seat. On a full cell each of a
+flood's acquires had scanned every sandbox of four hosts.
+
+Two corrections followed. One caller's whole window can wait behind another's, so a quiet tenant may overdraw a full window. We first had the
+owner take callers in turn instead, and the simulation refused that (seed 2000000001): a later acquire overtook an earlier one of the same
+tenant, which then got a false 429.
+And the [wait for a warm sandbox after a backlog](failover.md) now applies only to tenants whose acquires were delayed: a flood had switched
+it on for everybody, which added up to 300 ms.
+
+### The worker
+
+A worker's input is already bounded, by its seats. It needed only the front-end's scheduler, so that one tenant's 1,500 invokes do not make an
+iteration so long that heartbeats are late and the host is taken for dead. Before that and the window, goodput was 12 to 19%, and other tenants failed.
+
+### Measuring it
+
+The same front-end peaked at 15,000 or at 30,000 a second, depending on how busy the machine's other cores were; we take them to be
+hardware threads of the same physical cores. A flood makes them busy and a closed loop does not, so goodput seemed to be as low as 40 to 50% of
+the peak, while a profile showed under a tenth of the thread's time going to the excess. Final figures are therefore taken with idle-priority spinners on every core.
+
+## The first design: refusing what had queued
+
 **The problem.** Offered 500,000 invokes a second, a few in a hundred over its peak, one machine served 140,000 and answered
 190,334 late or never. An owner that lost 72% of its CPU failed 56% of its invokes. We had [shed load](region.md#shedding-or-not) at
 the front-end, twice over, and had guessed at the rest.
@@ -20,7 +104,7 @@ There were two collapses, and neither was gradual.
 - *The owner answered questions that nobody was waiting for.* With 5% of a core it served 8,000 a second until its queue
   was as long as the timeout. From then on every lease came too late and was given back, and it served **none**.
 
-## The owner
+### The owner
 
 An owner that has not caught up with a caller's link for two seconds refuses that link's acquires, which costs it next to nothing,
 until it has. From then on it waits only 200 ms, until it has refused nothing for two seconds. The caller answers 503.
@@ -30,7 +114,7 @@ A window of acquires at each caller would have kept the excess off the network t
 a slow owner from its own slow thread, or from acquires that wait on purpose. The price of the simple rule is that it is blind to
 tenants: in overload, all in the partition lose the same share.
 
-## The front-end
+### The front-end
 
 Two threads, offered 110,000 a second:
 
@@ -51,7 +135,7 @@ Refusing at once failed for a like reason: a thread that reads all that has arri
 cache, and there a refusal took 17 µs. Nothing helps once a request has been parsed, so the limit must be on reading.
 
 We had [put that off](region.md#shedding-or-not), because it hides the wait in the client's buffers. The answer is to go on emptying
-the socket, into a queue of bytes that knows when each piece came ([`intake.rs`](../crates/frontend/src/admission/intake.rs)). The delay is then exact,
+the socket, into a queue of bytes that knows when each piece came. The delay is then exact,
 counts against the timeout, and belongs to one connection, so a quiet neighbour never queues. Two simpler signs were rejected on
 paper. "The socket has not been empty for a second" is also true of closed loops that are served well, and a kernel's buffer
 is often too small to show 200 ms.
@@ -68,15 +152,3 @@ gets slower for it. On 20 cores, at 0.6 of the region, closed loops peaked at 39
 The command and seed that had collapsed on 32 cores of an EPYC served 498,000 a second on a Xeon's, and none failed. The fairest
 comparison, [three turns each on one quiet machine](../docs/performance.md#on-one-machine), is less striking: the old code collapsed in one run and the new in none,
 and when both hold they cost the same.
-
-## What remains
-
-- **A refusal costs about 10 µs,** half of an invoke, nearly all of it in HTTP/2. At twice its capacity a thread serves half of
-  what it could, and from about two and a half times it can't even refuse in time.
-- **Offered 600,000 a second, the lab itself failed.** Its generator opens another connection when one is full, and ran out of
-  its 20,000 descriptors, so that run has no verdict. Thousands of busy connections would also defeat the limit on a lap,
-  since each may read 8 KiB. HTTP/1.1 clients are never shed: each connection has one request at a time.
-- **Workers shed nothing.** With eight of them on one core, and all placement nodes on another, 120,000 a second offered gave 82,000
-  and no late answer. But the median wait was 3 s, the owner kept changing, and 13,000 invokes ended with an unknown outcome.
-- **Its cost at a light load is not settled.** In one pair of runs at 100,000 a second on one partition, the added p50 and p99 were
-  1.16 and 3.5 ms, against 1.02 and 3.0 before.

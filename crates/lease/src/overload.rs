@@ -107,9 +107,9 @@ impl AcquireWindow {
 /// the node's awake clock, so that a pause is not taken for an overload.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct AcquireQueue {
-    /// Callers take turns too. Otherwise one's whole window could wait behind another's, and with it the quiet
-    /// tenants that need a slot there. An entry is emptied when its caller's link breaks.
-    queue: FairQueue<(TenantId, CallerId), Option<Box<QueuedAcquire>>>,
+    /// A tenant's acquires stay in order, whichever callers they come from. Otherwise a later one could take the last
+    /// slot of a limit, and an earlier one get a false 429. An entry is emptied when its caller's link breaks.
+    queue: FairQueue<TenantId, Option<Box<QueuedAcquire>>>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -126,7 +126,7 @@ impl AcquireQueue {
     }
 
     pub fn push(&mut self, queued: QueuedAcquire) {
-        self.queue.push((queued.acquire.target.tenant, queued.caller), 1, Some(Box::new(queued)));
+        self.queue.push(queued.acquire.target.tenant, 1, Some(Box::new(queued)));
     }
 
     pub fn pop(&mut self) -> Option<QueuedAcquire> {
