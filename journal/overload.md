@@ -52,7 +52,7 @@ We built two designs. Both read every link promptly, and serve acquires from a q
 
 | With 0.1 cores | Goodput | Other tenants' p99 |
 |---|---|---|
-| The owner sheds what has waited 200 ms, and callers then throttle that tenant to what is served, as in Google's SRE book (@LOSER@) | 20%, 36%, 46% | 670 ms; in two runs thousands failed |
+| The owner sheds what has waited 200 ms, and callers then throttle that tenant to what is served, as in Google's SRE book (commit "Share front-ends, owners and workers among tenants by fair queueing") | 20%, 36%, 46% | 670 ms; in two runs thousands failed |
 | Each caller has a window of 2,048 acquires, and queues and refuses the rest itself | 81% | 264 ms |
 | **The same, with the corrections below** | See [performance.md](../docs/performance.md#overload) | |
 
@@ -75,6 +75,10 @@ it on for everybody, which added up to 300 ms.
 
 A worker's input is already bounded, by its seats. It needed only the front-end's scheduler, so that one tenant's 1,500 invokes do not make an
 iteration so long that heartbeats are late and the host is taken for dead. Before that and the window, goodput was 12 to 19%, and other tenants failed.
+
+While its invokes wait, a flood leases every seat that its limit allows, and on a starved machine other tenants then found none.
+So a pool may now lease only fifteen seats for each that is left. That costs a sale a sixteenth of a partition that is too small for it,
+and nothing if it is the only tenant.
 
 ### Measuring it
 

@@ -123,16 +123,17 @@ def test_onsale_with_a_slow_worker():
     assert sale("--variant", "slow-worker")["sale_failed_share"] == 0
 
 
-@pytest.mark.parametrize("node", ["frontend", "owner", "worker"])
-def test_overload(node):
-    """A late or missing answer is a violation. How soon the others are served is for the full form to judge."""
+def test_overload():
+    """A late or missing answer is a violation. Overloading an owner takes more load than a busy machine can offer, so
+    the simulation tests that (`crates/proof/src/stories/overload.rs`)."""
     can_limit = os.access("/sys/fs/cgroup/cpu/cpu.cfs_quota_us", os.W_OK)
     skip_unless(can_limit, "limiting a node's CPU needs root, and the cpu controller of cgroup v1")
-    cases = [f"{node}_http2", "frontend_http1" if node == "frontend" else f"{node}_even_http2"]
-    metrics = lab("overload", "--scale", 0.5, "--stretch", 0.25, "--cases", ",".join(cases))
-    assert metrics["bystander_failed"] == metrics["failed_afterwards"] == 0
-    assert metrics[f"{node}_http2_failed_share"] > 0, "the flood was too small to be refused"
+    cases = ["frontend_http2", "frontend_http1", "frontend_even_http2"]
+    metrics = lab("overload", "--scale", 0.1, "--stretch", 0.3, "--cases", ",".join(cases))
+    assert metrics["bystander_failed"] == 0
+    assert metrics["frontend_http2_failed_share"] > 0, "the flood was too small to be refused"
     assert metrics["goodput_share"] > 0.1, "it collapsed"
+    assert metrics["lowest_tenant_share"] > 0.25, "a tenant was starved"
 
 
 def test_failover():

@@ -191,7 +191,9 @@ impl Gateway {
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
         let account = calling_function::authenticate(function, &self.directory, request).await?;
-        let _running = upload.admit(Holder::Known(model::Principal::Tenant(account.tenant.id)))?;
+        let principal = model::Principal::Tenant(account.tenant.id);
+        upload.connection.reads.note_signer(principal);
+        let _running = upload.admit(Holder::Known(principal))?;
         let (body, _) = upload.read(route.body_limit().min(model::limits::SYNC_REQUEST_BYTES)).await?;
         let sender = Sender { account, pass: Pass::default(), function: Some(function.name.clone()) };
         self.invoke(sender, route, request, request_id, body, upload).await

@@ -83,6 +83,10 @@ pub const ACQUIRE_WINDOW: usize = 2048;
 pub const MAX_ACQUIRE_DELAY: Duration = ms(1000);
 /// A caller refuses nothing until its queue has been moving for this long.
 pub const MIN_RATE_SAMPLE: Duration = ms(200);
+/// While other tenants are active, a pool may lease this many seats for each that is not leased, so 15/16 at most.
+pub const MAX_LEASED_PER_FREE_SEAT: usize = 15;
+/// That rule does not apply to a pool with fewer leases than this.
+pub const MIN_LEASES_FOR_HEADROOM: usize = 256;
 /// After this many searches have found no seat for a version, the owner does not search again until its next tick.
 pub const MAX_FAILED_SEARCHES: u32 = 2;
 

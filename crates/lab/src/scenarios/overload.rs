@@ -5,6 +5,7 @@
 use anyhow::Result;
 use model::Role;
 
+use super::scaled;
 use crate::cluster::Shape;
 use crate::functions::{Function, Limit, Spec};
 use crate::handlers::Runtime;
@@ -20,8 +21,9 @@ const TENANTS: usize = 50;
 const QUIET_SHARE: f64 = 0.05;
 /// The generator's lanes that flood. One more is for the other tenants.
 const FLOOD_LANES: usize = 4;
-/// An HTTP/1.1 client needs a connection for each invoke in flight. It sends nothing while all are in use.
-const HTTP1_CONNECTIONS: usize = 4000;
+/// At scale 1. An HTTP/1.1 client needs a connection for each invoke in flight, and sends nothing while all are in use.
+const HTTP1_CONNECTIONS: usize = 8000;
+const MANY_HTTP2_CONNECTIONS: usize = 800;
 const BEFORE_S: f64 = 1.0;
 const AFTER_S: f64 = 3.0;
 const RECOVERY_S: f64 = 2.0;
@@ -74,9 +76,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
         ..Shape::default()
     };
     let lab = Lab::open(options, shape, 1 + FLOOD_LANES).await?;
-    let cores = options.scale.unwrap_or(0.5);
+    let scale = options.scale.unwrap_or(0.5);
     if is_real {
-        lab.limit_cpu(&lab.cluster.with_role(Role::Worker)?[0], 4.0 * cores).await?;
+        lab.limit_cpu(&lab.cluster.with_role(Role::Worker)?[0], 4.0 * scale).await?;
     }
     // No limit of its own holds a tenant back.
     let spec = Spec { limit: Limit::Tenant(20_000), timeout_s: TIMEOUT_S, ..Spec::new(Runtime::Native) };
@@ -87,10 +89,10 @@ pub async fn run(options: &Options) -> Result<Lab> {
     for &(case, role, flood) in if is_real { &REAL_CASES[..] } else { &CASES } {
         if lab.wants(case) {
             // An invoke costs a front-end several times what it costs the others.
-            let cores = if role == Role::Frontend { cores } else { cores / 5.0 };
+            let cores = if role == Role::Frontend { scale } else { scale / 5.0 };
             let node = &lab.cluster.with_role(role)?[0];
             let _quota = (!is_real).then(|| lab.limit_process(node, cores)).transpose()?;
-            Case { lab: &lab, name: case, role, flood, functions: &functions }.run().await?;
+            Case { lab: &lab, name: case, scale, role, flood, functions: &functions }.run().await?;
         }
     }
     Ok(lab)
@@ -99,6 +101,7 @@ pub async fn run(options: &Options) -> Result<Lab> {
 struct Case<'a> {
     lab: &'a Lab,
     name: &'a str,
+    scale: f64,
     role: Role,
     flood: Flood,
     functions: &'a [Function],
@@ -152,11 +155,15 @@ impl Case<'_> {
         let http1 = matches!(self.flood, Flood::Http1 | Flood::Http1NewConnections | Flood::EvenHttp1);
         let clients = Clients {
             frontends: (self.role == Role::Frontend).then_some(1),
-            max_in_flight: http1.then_some(HTTP1_CONNECTIONS / FLOOD_LANES),
-            http2_connections: (self.flood == Flood::Http2ManyConnections).then_some(100),
+            max_in_flight: http1.then_some(scaled(HTTP1_CONNECTIONS / FLOOD_LANES, self.scale, 1)),
+            http2_connections: (self.flood == Flood::Http2ManyConnections).then_some(scaled(
+                MANY_HTTP2_CONNECTIONS / FLOOD_LANES,
+                self.scale,
+                1,
+            )),
             never_reuse_connections: self.flood == Flood::Http1NewConnections,
         };
-        Load { http1, clients, ..Load::of(streams) }
+        Load { http1, clients, real_time: true, ..Load::of(streams) }
     }
 
     fn report(&self, invokes: &Invokes, peak_per_s: f64, end_s: f64) {

@@ -27,6 +27,10 @@ impl Owner {
         dice: u32,
         turn: &Turn,
     ) -> Result<SeatId, Denial> {
+        let leased = self.seats.usage(wish.claim.pool()).map_or(0, |usage| usage.total);
+        if !self.headroom.allows(leased, self.seats.unleased(), turn.now) {
+            return Err(Denial::Because(InvokeError::OutOfCapacity));
+        }
         let is_allowed = self.allowed_hosts(wish.claim.pool(), spread, turn);
         let is_trusted = self.trusted_hosts(caller, turn);
         let hosts = self.hosts_in(spread, dice);

@@ -14,6 +14,7 @@ mod authority;
 mod backlog;
 mod choice;
 mod grant;
+mod headroom;
 mod hearing;
 mod host_clock;
 mod inheritance;
@@ -72,6 +73,7 @@ pub struct Owner {
     seats: Seats,
     /// Since the last tick.
     failed_searches: Table<model::VersionId, u32>,
+    headroom: headroom::Headroom,
     prewarmer: Prewarmer,
     provisioning: Provisioning,
     templates: Templates,
@@ -106,6 +108,7 @@ impl Owner {
             ring: Vec::new(),
             seats: Seats::default(),
             failed_searches: Table::default(),
+            headroom: headroom::Headroom::default(),
             prewarmer: Prewarmer::default(),
             provisioning: Provisioning::default(),
             templates: Templates::default(),

@@ -17,6 +17,7 @@ pub struct Seats {
     hosts: Vec<HostSeats>,
     total: usize,
     empty: usize,
+    leased: usize,
     versions: Table<VersionId, Stock>,
     pools: Table<Pool, Usage>,
     /// Runs of each function, in whichever pool they were granted.
@@ -189,6 +190,10 @@ impl Seats {
         self.empty * 10 < self.total
     }
 
+    pub fn unleased(&self) -> usize {
+        self.total - self.leased
+    }
+
     pub fn is_full(&self, member: MemberIndex) -> bool {
         self.load(member).resident as usize == self.of(member).len()
     }
@@ -256,7 +261,10 @@ impl Seats {
                 self.unlink(id, version, STARTING).starting -= 1;
                 self.hosts[id.member()].load.starts -= 1;
             }
-            State::Leased(run) => self.uncount(id.member(), &run),
+            State::Leased(run) => {
+                self.uncount(id.member(), &run);
+                self.leased -= 1;
+            }
         }
         match state {
             State::Empty => {
@@ -272,7 +280,10 @@ impl Seats {
                 self.append(id, version, STARTING).starting += 1;
                 self.hosts[id.member()].load.starts += 1;
             }
-            State::Leased(run) => self.count(id.member(), &run),
+            State::Leased(run) => {
+                self.count(id.member(), &run);
+                self.leased += 1;
+            }
         }
         if let Some(version) = previous.version()
             && state.version() != Some(version)

@@ -1,17 +1,18 @@
-//! An owner that can serve only 1,000 acquires a second.
+//! More invokes than an owner or its workers can serve.
 
-use model::InvokeError::Overloaded;
+use model::InvokeError::{OutOfCapacity, Overloaded};
 
 use super::cast::*;
 
 const NEIGHBOUR: Name = Name { tenant: TenantId(3), function: "neighbour" };
 
+/// It serves 1,000 acquires a second.
 fn with_a_slow_owner(acquire_window: usize) -> World {
-    let mut world = World::selling(
-        Setup { seats: 16, acquires_per_tick: Some(10), acquire_window, ..workers(3) },
-        1000,
-        10,
-    );
+    with_a_neighbour(Setup { seats: 16, acquires_per_tick: Some(10), acquire_window, ..workers(3) })
+}
+
+fn with_a_neighbour(setup: Setup) -> World {
+    let mut world = World::selling(setup, 1000, 10);
     world.change(Change::Tenant { id: NEIGHBOUR.tenant, concurrency: 1000 });
     world.change(Change::Deploy { name: NEIGHBOUR, timeout_s: 10 });
     world.wait(secs(1));
@@ -94,4 +95,23 @@ fn the_queued_acquires_of_a_caller_that_has_gone_get_no_leases() {
     world.wait(ms(50));
 
     assert!(!world.placements[&FIRST].protocol.has_queued());
+}
+
+#[test]
+fn one_tenant_may_lease_every_seat_only_if_it_is_alone() {
+    for (has_neighbour, expected_runs) in [(false, 320), (true, 300)] {
+        let mut world = with_a_neighbour(Setup { seats: 160, ..workers(2) });
+        if has_neighbour {
+            let call = world.invoke_at(CALLER, NEIGHBOUR, Duration::ZERO);
+            assert_eq!(world.outcome(call), Ok(Success));
+        }
+
+        let flood = world.buy_for_good(321);
+
+        assert_eq!(world.outcome(flood[320]), Err(OutOfCapacity));
+        assert_eq!(
+            flood.iter().filter(|&&call| world.judge.call(call).host().is_some()).count(),
+            expected_runs
+        );
+    }
 }
