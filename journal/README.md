@@ -20,6 +20,8 @@ gone from the tree; where it was built, its file names the commit.
 - [links](links.md): what carries messages between nodes, and why it is not gRPC.
 - [cold-starts](cold-starts.md): what an ordinary start costs, and why we first decided against forking.
 - [templates](templates.md): importing a handler once, and forking sandboxes from it.
+- [scheduler](scheduler.md): one pool for each version, and one eviction policy.
+- [sale-bottlenecks](sale-bottlenecks.md): page faults, a hostile neighbour and cgroup removal, once starts are clones.
 - [bytecode](bytecode.md): compiling Python at upload, in a process that can only compute.
 - [runtime-images](runtime-images.md): pinned root file systems, and how a blank sandbox gets one.
 - [code-distribution](code-distribution.md): getting a 20 MB zip to every machine within a second.

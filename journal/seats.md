@@ -1,5 +1,7 @@
 # A lease names a seat, not a sandbox
 
+**The decision.** A lease names a seat and its serial. Since [the scheduler](scheduler.md), a seat is only a permit, and the worker picks the sandbox.
+
 **The problem.** A lease must be usable once, leases reach a host out of order from many front-ends, and the owner
 has 200 bytes for each resident sandbox. A cold lease also names a sandbox that does not exist yet.
 

@@ -1,5 +1,7 @@
 # When starts can't keep up
 
+**Since replaced.** The worker's mechanisms described here gave way to [one scheduler](scheduler.md), and [docs/cold-starts.md](../docs/cold-starts.md) says what stands now.
+
 Three troubles had one root, a queue of starts that behaved badly once it was long. [stampede.md](stampede.md) has the
 design that they were found in. Every figure is from a 32-core AMD EPYC virtual machine that was busy
 with other work (load average up to 400), old and new taking turns or running side by side.

@@ -1,6 +1,9 @@
 # The sale: who waits, and why
 
-[Performance](../docs/performance.md) has the results. This is how we got them. Getting the code there is in
+**Partly replaced.** Prewarming stands. The worker's mechanisms gave way to [one scheduler](scheduler.md), and
+[sale-bottlenecks.md](sale-bottlenecks.md) goes on from here.
+
+This is how the sale was first made fast, with a tiny checkout. Getting the code there is in
 [code-distribution.md](code-distribution.md), and the cost of one start in [cold-starts.md](cold-starts.md).
 
 Unless it says otherwise, a figure is one run of `lanternfish-lab run onsale --stretch 0.35` on a quiet 32-core AMD EPYC

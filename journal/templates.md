@@ -34,6 +34,7 @@ function's start. The template costs one ordinary start and its memory, so witho
 
 **A template forks one clone at a time,** in about 4 ms for the checkout. That is why its p50 is 30 ms when eight wait, and why one worker starts
 about 250 a second however many cores it has. The price of copy-on-write comes at the first invoke, which took 0.5 ms of CPU in a small clone and 0.25 ms in an ordinary sandbox.
+For the checkout it is [1,900 pages](sale-bottlenecks.md#a-clones-first-invoke).
 
 The other ways to skip the import were tried only in prototypes, on 8 cores of a Xeon virtual machine. They were never in this repository.
 

@@ -1,0 +1,84 @@
+# What limits the sale once starts are clones
+
+**The decisions.** A prewarmed clone prefetches the pages of its first invoke. Vacated cgroups are removed only in the gaps between starts. The platform's event loops
+outweigh all sandboxes, and a tenant that uses more CPU than it has bought runs at idle priority. An alias with traffic moves only after its next version has been prewarmed.
+What limits the sale now is the CPU that copying a clone's pages takes. [Performance](../docs/performance.md#the-sale) has the current figures.
+
+Unless it says otherwise, a figure is from one run of `lanternfish-lab run onsale --checkout python --snapstart` on a 32-core AMD EPYC virtual machine.
+
+## Where we began
+
+With [templates](templates.md) and [the new scheduler](scheduler.md), at 39ceaa9:
+
+| Case | Buyers' p99, ms | Other tenants' p99, ms (4 to 6 when quiet) | The slowest buyers' time went to |
+|---|---|---|---|
+| Plain, two runs | 55, 108 | 11, 35 | The handler |
+| Node | 119 | 45 | The handler |
+| `step` | 1,280 | 43 | The queue of starts |
+| `two-sales` | 475 | 138 | The queue of starts |
+| `alias-move` | 8% failed | 55 | |
+| `hostile` | 89% refused | 677 | The lease, 2.9 s |
+
+## A clone's first invoke
+
+No buyer waited for a start, because prewarming had a clone ready. But its first purchase took 37 ms, against 2 for later ones and 5 outside a sandbox. A fifth of the ramp's
+buyers are a clone's first, so that set the p99.
+
+The first purchase writes to 1,900 pages that the clone shares with its template, mostly to change reference counts. Nearly half of Python's CPU in the ramp was in `do_wp_page`, and
+most of that in the first touch of the new page. On these virtual machines a page that the guest has not used lately must be faulted in by the host too: 4.5 to 6 µs against 1.6
+with one thread, and about 7 in a sale. With memory that has just been freed, the same purchase takes 10 ms.
+
+| Option | Result |
+|---|---|
+| Fill the holes in Python's allocator before forking, so that new objects share pages | 1,973 faults against 1,907. Our guess that allocation scattered the writes was wrong |
+| Also clear the type cache | 1,860 |
+| The tenant makes one purchase in a before-snapshot hook | 1,258. It is good advice, but we can't do it for them |
+| Keep a reserve of memory that the host has backed | Not built. A sale needs 18 GB, and it would help only on such virtual machines |
+| **Copy the pages while the clone is a spare** | Chosen. The first invoke's p50 fell from 37 to 7 ms, and the buyers' p99 to 18 ms |
+
+This is working-set prefetching, as in REAP. The worker reads `/proc/PID/pagemap` of the 1st, 2nd, 4th… clone to be invoked, and a prewarmed clone calls `MADV_POPULATE_WRITE` on
+those ranges before it reports that it is ready. The reading is taken 50 ms into the invoke and not at its end, because the handler takes a second, and the first second of the ramp is 1% of its
+buyers. A clone that an invoke is waiting for prefetches nothing.
+
+It moves the cost and hardly lowers it. So it does nothing for `step` and `two-sales`, which need more CPU than the machine has, and nothing for the first clones of a version that has never run.
+
+## A hostile tenant
+
+We expected fair shares among tenants to be enough, and they were not, for two reasons. The nodes of a local cluster share one scheduling group, whose weight equalled that of each
+worker's sandboxes, so with ten workers the platform got an eleventh of a saturated machine. And an equal share is too little: the sale needs nearly half the machine.
+
+Eight 8-core machines ran `--variant hostile --scale 0.02` with three workers, taking turns with these settings. None of the settings was committed but the last.
+
+| | Buyers' p99, ms | Other tenants' p99, ms |
+|---|---|---|
+| As it was | 2,460 | 75 |
+| With time slices of 3 ms for sandboxes, and not 0.1 (2 runs) | 107, 500 | 43, 87 |
+| The platform before all sandboxes, by `nice`, `cpu.idle` or weight (9 runs) | 274 to 2,170 | 18 to 41 |
+| The same, and a tenant in excess has 1/16 or 1/64 of the weight (7 runs) | 64 to 231 | 19 to 29 |
+| **The same, and a tenant in excess has idle priority** (8 runs) | 33 to 95 | 11 to 20 |
+
+In the last three rows, time slices of 0.1, 0.7 and 3 ms made no difference that we could see, so they stayed as they were. One machine with Linux 6.18 is left out of the table: there other tenants' p99 was 95 to 242 ms in all three
+runs, nearly all of it between the worker and the handler. That kernel holds the cgroup lock for longer when [a clone is moved](templates.md#how-a-clone-gets-into-its-cgroups), so thaws are the likely cause.
+
+*Excess* is what Lambda would not have given: over one core for each 1,769 MB of the tenant's active sandboxes. In those runs a tenant was demoted for two seconds after any excess. That would have given one that is
+only just over its share far less than it had bought, so it became a token bucket. A tenant that declares enough memory is never in excess, and still gets an equal share.
+
+## Full hosts
+
+On three 8-core workers with 4,000 sandboxes each, beside 10,000 invokes a second (`--variant busy-partition --scale 0.1`), the sale collapsed: 17% failed, and a clone took 220 ms
+although a fifth of the CPU was idle. Kernel threads spent nearly a core in `memcg_reparent_list_lrus`, and the starts were spinning on the cgroup mutex behind it.
+
+Removing a memory cgroup visits every superblock on the machine, and each sandbox has three. We knew that, and paced removals, but only until 1,000 were waiting. On a full host every start evicts, so a sale
+passed that bound, and the removals then held the lock almost all the time. Earlier sales in a row on one cluster had probably slowed down for the same reason.
+
+Removals now wait for a gap of 50 ms between starts, and 8,000 may wait. On the same machines, at scale 0.06, two sales in a row then had a p99 of 86 and 62 ms, with no failure. That was also less
+load, so the two changes were not measured apart; the removals' share of the machine fell from 10% to under 3%. A machine that evicts more than about 70 sandboxes a second for minutes still
+reaches the bound. Using one tenant's empty cgroup for another would avoid removals altogether, but cgroup v2 can't move a cgroup to another parent.
+
+## An alias that moves at the peak
+
+Control asks the owner every 10 ms to start more of the next version, until it has as many sandboxes as the alias has used in the last second or 3 s have passed, and then commits. The
+owner keeps no state for this, so a failover needs no care.
+
+The new version has never run, so nothing can be prefetched, and 2,000 first invokes fall within the second after the move. Shifting traffic gradually would spread them. We did not build that, because an
+alias would no longer change at one moment. A canary has the same effect and is the tenant's choice: its invokes record the working set that the promotion then prefetches.
