@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 from random import Random
 
-from . import timetable, witness, workload
+from . import features, hostile, timetable, witness, workload
 from .clients import Clients
 from .cluster import KEEP_ALIVE_S, NODES, Cluster, LocalCluster, describe
 from .faults import LocalFaults
@@ -127,16 +127,21 @@ def prepare(cluster, journal):
     fork(witness.serve, journal, cluster.witness)
     clients = Clients(cluster, journal)
     workload.set_up(clients)
+    features.set_up(clients)
+    hostile.set_up(clients)
     return clients
 
 
 def load(clients, options, *meanwhile):
     end = time.time() + options.seconds
-    streams = [fork(s, clients, Random(f"{options.seed} {s.__name__}"), end) for s in workload.STREAMS]
+    tenants = workload.STREAMS + features.STREAMS + hostile.STREAMS
+    streams = [fork(s, clients, Random(f"{options.seed} {s.__name__}"), end) for s in tenants]
     workload.together(*[lambda task=task: task(end) for task in meanwhile], *[s.join for s in streams])
     clients.journal.write("endings", what="crashed clients", found=[s.name for s in streams if s.exitcode])
     workload.look_back(clients)
+    features.look_back(clients)
     time.sleep(KEEP_ALIVE_S + 5)
+    features.use_provisioned(clients)
 
 
 def fork(task, *arguments):

@@ -13,7 +13,7 @@ import boto3
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
-from . import sockets, witness
+from . import sockets, streams, witness
 
 TIMEOUT_S = 4  # Of every function.
 CONFIG = Config(
@@ -27,6 +27,7 @@ class Clients:
     def __init__(self, cluster, journal):
         self.cluster, self.journal = cluster, journal
         self.keys, self.sdks = {}, {}
+        self.handlers = {}  # The file to pack for each function that is not a plain handler.py.
         self.session = boto3.Session()
         sockets.watch_botocore()
 
@@ -82,17 +83,31 @@ class Clients:
         self.journal.write("calls", **call)
         return call
 
+    def stream(self, function, seconds, act, url=None):
+        """Asks for a streamed response, from InvokeWithResponseStream or else from the function's URL."""
+        token = uuid.uuid4().hex
+        tenant, name = function.split("/")
+        payload = json.dumps({"token": token, "seconds": seconds, "act": act, "pieces": streams.PIECES})
+        if url:
+            frontend = random.choice(list(self.cluster.frontends))
+            answer = streams.post(self.cluster.frontends[frontend], url, payload) | {"frontend": frontend}
+        else:
+            answer = self.send(tenant, "invoke_with_response_stream", FunctionName=name, Payload=payload)
+        mode = "URL" if url else "RequestResponse"
+        call = dict(token=token, function=function, act=act, mode=mode, key=None, phase="stream")
+        self.journal.write("calls", **call, **answer)
+
     def change(self, what, function, value, operation, **arguments):
         tenant, name = function.split("/")
         answer = self.send(tenant, operation, FunctionName=name, **arguments)
-        acknowledged = answer["status"] in (200, 201, 204)
+        acknowledged = answer["status"] in (200, 201, 202, 204)
         self.journal.write(
             "changes", what=what, of=function, value=value, acknowledged=acknowledged, **answer
         )
         return acknowledged
 
-    def create(self, function, what="code", build=1):
-        settings = dict(Runtime="python3.11", Handler="handler.handle", Timeout=TIMEOUT_S, Publish=True)
+    def create(self, function, what="code", build=1, **own):
+        settings = dict(Runtime="python3.11", Handler="handler.handle", Timeout=TIMEOUT_S, Publish=True) | own
         role, code = "arn:aws:iam::123456789012:role/audit", {"ZipFile": self.pack(function, build)}
         return self.change(what, function, build, "create_function", Role=role, Code=code, **settings)
 
@@ -109,9 +124,11 @@ class Clients:
 
     def pack(self, function, version):
         build = {"code": f"{function}/{version}", "witness": [self.cluster.witness, witness.PORT]}
+        build["reports_memory"] = function in self.handlers
+        handler = Path(__file__).with_name(self.handlers.get(function, "handler.py"))
         packed = io.BytesIO()
         with zipfile.ZipFile(packed, "w") as archive:
-            archive.write(Path(__file__).with_name("handler.py"), "handler.py")
+            archive.write(handler, f"handler{handler.suffix}")
             archive.writestr("build.json", json.dumps(build))
         return packed.getvalue()
 
@@ -131,10 +148,12 @@ class Clients:
             answer.update(result=json.loads(body or "null"), version=reply.get("ExecutedVersion"))
             if "FunctionError" in reply:
                 answer["error"] = answer["result"]["errorType"]
+            if "EventStream" in reply:
+                answer.update(streams.read_events(reply["EventStream"]))
         except ClientError as error:
             reply = error.response
             answer.update(error=reply["Error"]["Code"], result=reply["Error"].get("Message"))
-        except BotoCoreError as error:
+        except (BotoCoreError, streams.BrokeOff) as error:
             reply, answer["error"] = {}, type(error).__name__
             for other in self.keys:  # Their idle connections may be just as dead.
                 self.sdk(other, frontend).close()

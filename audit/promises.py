@@ -4,16 +4,19 @@ import itertools
 import math
 
 from .clients import TIMEOUT_S
-from .cluster import RETRY_S, named
+from .cluster import KEEP_ALIVE_S, RETRY_S, named
 from .excuses import SLACK_S, blackout, disturbed, stale, two_stores_down
+from .features import CLONED, LIMITED, MOVING, RETRIED, RETRYING, STREAMED
 from .history import History
+from .hostile import ACTS
 from .leaks import GROWTH, long_lives
 from .record import Fact, grouped
-from .workload import ALIASED, BYSTANDERS, DIARY, PARCELS, POLITE, REBORN, RESERVED, TENANTS
+from .workload import ALIASED, BYSTANDERS, DIARY, EVENTS, PARCELS, POLITE, REBORN, RESERVED, TENANTS
 
 LEASE_S = TIMEOUT_S + 0.5 + 1.5  # The longest that a run can hold a slot (docs/protocol.md, rule 6).
 OUTAGE_S = 10
 RETURN_S = 0.1  # A run may be stopped this early, for its answer to be back in time.
+PREWARM_S = 3
 ROUTINE = {"restart", "hand-over", "move tenant", "drain"}
 
 PROMISES = []
@@ -90,7 +93,7 @@ def limits_hold(record):
 
     def pool_of(run):
         tenant, name, _ = run.code.split("/")
-        return f"{tenant}/{name}" if f"{tenant}/{name}" in RESERVED else tenant
+        return f"{tenant}/{name}" if f"{tenant}/{name}" in RESERVED | LIMITED else tenant
 
     for pool, runs in grouped(record.runs, pool_of).items():
         limits, running = History(record, "limit", pool), []
@@ -127,9 +130,10 @@ def no_false_429(record):
 
 
 def alias_is_followed(record, grace):
-    versions, runs = History(record, "alias", ALIASED), record.runs_by_token
-    for call in (call for call in record.calls if call.function == f"{ALIASED}:live"):
-        for run in runs[call.token]:
+    aliases = {f"{function}:live": History(record, "alias", function) for function in [ALIASED, *MOVING]}
+    for call in (call for call in record.calls if call.function in aliases):
+        versions = aliases[call.function]
+        for run in record.runs_by_token[call.token]:
             yield (call, run), int(run.code.split("/")[2]) in versions.possible(call.sent - grace, run.began)
 
 
@@ -224,10 +228,109 @@ def refusal_is_true(record):
 
 @promise
 def never_twice(record):
-    """No synchronous invoke runs twice."""
+    """No synchronous invoke runs twice, unless its function has asked for that. None runs three times."""
     runs = record.runs_by_token
+    for call in (call for call in record.calls if call.mode != "Event"):
+        allowed = 2 if name_of(call) in RETRYING else 1
+        yield (call, runs[call.token]), len(runs[call.token]) <= allowed
+
+
+@promise
+def second_runs_match(record):
+    """A second run has the first one's version and request ID, and another sandbox."""
+    for call in (call for call in record.calls if name_of(call) in RETRYING):
+        for first, second in itertools.pairwise(record.runs_by_token[call.token]):
+            same = (first.code, first.request_id) == (second.code, second.request_id)
+            yield (first, second), same and first.sandbox != second.sandbox
+
+
+@promise
+def lost_hosts_are_retried(record):
+    """With room for a second run, an invoke that asked for one succeeds though one worker fails under it."""
     for call in synchronous(record):
-        yield (call, runs[call.token]), len(runs[call.token]) <= 1
+        if name_of(call) == RETRIED and call.act == "finish" and call.status == 200:
+            struck = {node for fault in record.faults_during(call.sent, call.done) for node in fault.nodes}
+            one_worker = len(struck & set(named("worker"))) == 1
+            if one_worker and not disturbed(record, call, (call.frontend, "placement"), LEASE_S):
+                yield (call, record.runs_by_token[call.token]), succeeded(call)
+
+
+@promise
+def clones_draw_their_own_numbers(record):
+    """No random value is drawn twice, by clones of one template or by any other sandboxes."""
+    drawn = set()
+    for run in reporting_memory(record):
+        yield run, drawn.isdisjoint(run.draws)
+        drawn.update(run.draws)
+
+
+@promise
+def clones_inherit_only_an_import(record):
+    """A process remembers only its own sandbox's runs, and what its own version made at import."""
+    runs, importers = {run.run: run for run in reporting_memory(record)}, {}
+    for run in runs.values():
+        own_past = run.previous is None or (
+            run.previous in runs and runs[run.previous].sandbox == run.sandbox
+        )
+        yield run, own_past and importers.setdefault(run.imported, run.code) == run.code
+
+
+@promise
+def only_snap_start_shares_an_import(record):
+    """Sandboxes share an import if their function has SnapStart on, and only then."""
+    for function, runs in grouped(reporting_memory(record), lambda run: run.code.rsplit("/", 1)[0]).items():
+        imports, sandboxes = len({run.imported for run in runs}), len({run.sandbox for run in runs})
+        yield (function, imports, sandboxes), (imports < sandboxes) == (function in CLONED)
+
+
+@promise
+def streams_end_truthfully(record):
+    """A stream that looks complete has every piece, in order, of one run that finished."""
+    for call in (call for call in record.calls if call.phase == "stream"):
+        finished = [run for run in record.runs_by_token[call.token] if run.step == "finished"]
+        whole = call.result in [{"run": run.run, "token": run.token} for run in finished]
+        yield call, whole or not succeeded(call)
+
+
+@promise
+def provisioned_sandboxes_wait(record):
+    """After the faults, provisioned sandboxes are ready again, and outlast the keep-alive with no invoke."""
+    for ending in (ending for ending in record.endings if ending.what == "provisioned"):
+        yield ending, ending.found == ["READY"]
+    for call in (call for call in record.calls if call.phase == "provisioned"):
+        runs = record.runs_by_token[call.token]
+        yield (call, runs), succeeded(call) and all(run.age > KEEP_ALIVE_S for run in runs)
+
+
+@promise
+def aliases_move_in_time(record):
+    """An alias waits at most three seconds for its new sandboxes, if nothing that a change needs is failing."""
+    for change in (change for change in record.changes if change.what == "alias" and change.acknowledged):
+        if not disturbed(record, change, (change.frontend, "control", "placement", "etcd"), OUTAGE_S):
+            yield change, change.done - change.sent <= PREWARM_S + SLACK_S
+
+
+@promise
+def neighbours_are_not_throttled(record):
+    """Whatever the hostile tenants do, and in any fault, no call within its own tenant's limits gets 429."""
+    roomy = {*BYSTANDERS, *EVENTS, *CLONED, *STREAMED, RETRIED, ALIASED, PARCELS, DIARY}
+    for call in [*(call for call in record.calls if name_of(call) in roomy), *record.changes]:
+        yield call, call.status != 429
+
+
+@promise
+def hostile_tenants_did_their_worst(record):
+    """Each hostile act was carried out, so that every other check was made beside them."""
+    done = set(found(record, "hostile acts"))
+    for act in ACTS:
+        yield act, act in done
+
+
+@promise
+def snoopers_find_only_themselves(record):
+    """A search of every process and file that a sandbox can read finds its own tenant's marks and no other's."""
+    for ending in (ending for ending in record.endings if ending.what == "snooping"):
+        yield ending, ending.found == [ending.tenant]
 
 
 @promise
@@ -293,8 +396,9 @@ def logs_outlast_a_store(record):
 def stores_and_routine_fail_nothing(record):
     """No invoke fails for a store's failure, an outage of etcd, a restart, a hand-over or a move."""
     failures = {fault.kind for fault in record.faults} - ROUTINE - {"cut from etcd"}
+    judged = {*BYSTANDERS, *CLONED, *STREAMED, RETRIED, ALIASED}
     for call in synchronous(record):
-        if call.function in BYSTANDERS and call.act == "finish" and call.status is not None:
+        if name_of(call) in judged and call.act == "finish" and call.status is not None:
             if not disturbed(record, call, ("frontend", "placement", "worker"), LEASE_S, failures):
                 runs = record.runs_by_token[call.token]
                 yield (call, runs), succeeded(call) or two_stores_down(record, call)
@@ -373,6 +477,14 @@ def down_leaves_nothing(record):
 
 def synchronous(record):
     return (call for call in record.calls if call.mode == "RequestResponse")
+
+
+def reporting_memory(record):
+    return (run for run in record.runs if hasattr(run, "draws"))
+
+
+def name_of(call):
+    return call.function.split(":")[0]
 
 
 def succeeded(call):

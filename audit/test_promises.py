@@ -5,6 +5,8 @@ import itertools
 import pytest
 
 from .cluster import ROLES
+from .features import CLONED, PROVISIONED, RETRIED, RETRIED_AT_LIMIT, STREAMED
+from .hostile import ACTS
 from .promises import PROMISES, answered_in_time, nothing_creeps
 from .record import Fact, Record, runs_of
 from .timetable import timetable
@@ -64,6 +66,26 @@ class Story(Record):
         self.endings += [Fact(what=what, found=items) for what, items in found.items()]
         self.endings.append(Fact(what="diary", token="diary", found=["diary"], at=13))
         self.endings.append(Fact(what="panics", node="worker-0", found=[]))
+        self.use_features()
+
+    def use_features(self):
+        for function in (CLONED[0], RETRIED, PROVISIONED):
+            self.change("alias", function, 1, at=0)
+        self.change("limit", RETRIED_AT_LIMIT, 1, at=0)
+        self.change("limit", PROVISIONED, 1, at=0)
+        for name, at, sandbox, previous in [("a", 10, "a", None), ("b", 10, "b", None), ("c", 12, "a", "a")]:
+            self.serve(name, f"{CLONED[0]}:live", at=at, sandbox=sandbox)
+            self.alter_run(name, imported="template", previous=previous, draws=[name])
+        self.faults.append(Fact(kind="kill", nodes=["worker-1"], began=100.5, ended=102, trouble=None))
+        self.serve("retried", f"{RETRIED}:live", at=100)
+        self.run("retried", f"{RETRIED}/1", at=100.6, step="alive", sandbox="elsewhere")
+        self.serve("stream", STREAMED[0], at=10, phase="stream")
+        self.ask("broken stream", STREAMED[0], at=10, phase="stream", mode="URL", result=None, **CLOSED)
+        self.serve("provisioned", f"{PROVISIONED}:live", at=200, phase="provisioned")
+        self.alter_run("provisioned", imported="its own", previous=None, draws=[], age=20)
+        self.endings.append(Fact(what="provisioned", found=["READY"]))
+        self.endings.append(Fact(what="hostile acts", found=list(ACTS)))
+        self.endings.append(Fact(what="snooping", tenant="mallory", found=["mallory"]))
 
     def change(self, what, of, value, at, status=200, result=None):
         answer = dict(status=status, acknowledged=status == 200, result=result, sent=at, done=at + 0.1)
@@ -181,6 +203,29 @@ PLANTED = [
     ("new_keys_work", lambda s: s.alter_call("new key", status=403)),
     ("logs_outlast_a_store", lambda s: s.endings[3].found.clear()),
     ("down_leaves_nothing", lambda s: s.endings[2].found.append("/proc/7")),
+    ("never_twice", lambda s: s.run("retried", f"{RETRIED}/1", at=101)),
+    ("never_twice", lambda s: [s.run("broken stream", f"{STREAMED[0]}/1", at=at) for at in (10, 11)]),
+    ("limits_hold", lambda s: [s.run("retried", f"{RETRIED_AT_LIMIT}/1", at=at) for at in (100, 100.2)]),
+    ("alias_at_once", lambda s: s.alter_run("b", code=f"{CLONED[0]}/2")),
+    ("second_runs_match", lambda s: s.alter_run("retried", code=f"{RETRIED}/2")),
+    ("second_runs_match", lambda s: s.alter_run("retried", request_id="another")),
+    ("second_runs_match", lambda s: s.alter_run("retried", sandbox="elsewhere")),
+    ("lost_hosts_are_retried", lambda s: s.alter_call("retried", error="Lanternfish.OutcomeUnknown")),
+    ("clones_draw_their_own_numbers", lambda s: s.alter_run("b", draws=["new", "a"])),
+    ("clones_inherit_only_an_import", lambda s: s.alter_run("b", previous="a")),
+    ("clones_inherit_only_an_import", lambda s: s.alter_run("b", code=f"{CLONED[0]}/2")),
+    ("only_snap_start_shares_an_import", lambda s: s.alter_run("b", imported="another")),
+    ("only_snap_start_shares_an_import", lambda s: [s.alter_run(run, code=f"{RETRIED}/1") for run in "ab"]),
+    ("streams_end_truthfully", lambda s: s.alter_call("broken stream", status=200, error=None)),
+    ("streams_end_truthfully", lambda s: s.alter_run("stream", step="failed")),
+    ("provisioned_sandboxes_wait", lambda s: s.alter_run("provisioned", age=0.1)),
+    ("provisioned_sandboxes_wait", lambda s: setattr(s.endings[-3], "found", ["IN_PROGRESS"])),
+    ("aliases_move_in_time", lambda s: setattr(s.changes[4], "done", 24.2)),
+    ("neighbours_are_not_throttled", lambda s: s.alter_call("event", status=429)),
+    ("neighbours_are_not_throttled", lambda s: s.change("limit", CAPPED, 3, at=61, status=429)),
+    ("hostile_tenants_did_their_worst", lambda s: s.endings[-2].found.pop()),
+    ("snoopers_find_only_themselves", lambda s: s.endings[-1].found.append("shop")),
+    ("snoopers_find_only_themselves", lambda s: s.endings[-1].found.clear()),
 ]
 
 
