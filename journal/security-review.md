@@ -19,7 +19,7 @@ mostly one tenant making others wait or die, and one way to take over an account
 | `fcntl(F_NOTIFY)`, the forerunner of inotify, on a shared folder | A signal whenever anyone on the machine read a file there | An allow-list of `fcntl` commands | `tests/hostile` |
 | `fcntl(F_SETLEASE)` | Allowed. Without root, sandboxes own files that all share, so a lease should hold up others' starts (not tried) | The same | `tests/hostile` |
 | Keep some 40 functions of 250 MB warm | By reading: they pin the whole 10 GB cache, and every other tenant's new code is refused | A tenant may take half of what others leave | `worker` |
-| `SIGSTOP` the guard with the worker | Known: nothing was killed | A kernel timer sends the guard `SIGCONT` every 200 ms | `sandbox` |
+| `SIGSTOP` the guard with the worker | Known: nothing was killed | A kernel timer sends the guard `SIGCONT` every 200 ms. Later ones back it up, because a stop discards a pending `SIGCONT` and its timer is then never re-armed | `sandbox` |
 | Answer a function URL with a cookie whose `Domain` is the parent of all URLs | It was passed on, for browsers to send to other tenants' functions | The attribute is dropped | `test_urls.py` |
 | Attach several layers in a request that will be refused | The merged zip was stored all the same, outside the tenant's quota | It is stored only after the edit is rehearsed, quota included | `test_layers.py` |
 | Start many large functions at once on one worker | Their fetches filled the 512 MB for loading, and another tenant's waited behind them all | A tenant may hold half, and its other loads queue behind its own | `worker` |

@@ -6,6 +6,8 @@ use std::io;
 use std::mem::zeroed;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
+use std::sync::OnceLock;
+use std::time::Duration;
 
 use rustix::process::Pid;
 use rustix::thread::UnshareFlags;
@@ -81,20 +83,46 @@ pub fn set_ignored(signal: i32, ignored: bool) {
     unsafe { libc::signal(signal, if ignored { libc::SIG_IGN } else { libc::SIG_DFL }) };
 }
 
-/// Has the kernel send this process `SIGCONT` for ever, so that nothing stops it for longer than `period`.
-pub fn keep_continuing(period: std::time::Duration) -> io::Result<()> {
-    // The timer of a signal that is ignored is not set again.
-    extern "C" fn take_no_notice(_: i32) {}
-    // SAFETY: the handler does nothing, the structures are all integers, and the pointers are valid.
-    unsafe {
-        libc::signal(libc::SIGCONT, take_no_notice as *const () as libc::sighandler_t);
-        let (mut event, mut timer): (libc::sigevent, libc::timer_t) = zeroed();
-        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGCONT);
-        check(libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut timer))?;
-        let period = libc::timespec { tv_sec: period.as_secs() as _, tv_nsec: period.subsec_nanos().into() };
-        let times = libc::itimerspec { it_value: period, it_interval: period };
-        check(libc::timer_settime(timer, 0, &times, std::ptr::null_mut())).map(drop)
+/// Has the kernel send this process `SIGCONT` for ever, so that a stop is undone within `period`.
+///
+/// One periodic timer is not enough. A `SIGSTOP` discards a pending `SIGCONT`, and a timer is re-armed only when
+/// its signal is delivered. So there are several, due one, two, four and more periods after the last delivery.
+/// A stop that discards the first one's signal is undone by the second, and so on for a starved process.
+pub fn keep_continuing(period: Duration) -> io::Result<()> {
+    /// Each timer's ID and delay. The last delay is over half a million periods.
+    static TIMERS: OnceLock<[(usize, Duration); 20]> = OnceLock::new();
+
+    extern "C" fn restart_timers(_: i32) {
+        // SAFETY: `timer_settime` may be called in a signal handler, and `errno` is put back. In a forked
+        // child, which inherits the handler and no timers, the calls just fail.
+        unsafe {
+            let errno = *libc::__errno_location();
+            for (timer, delay) in TIMERS.get().into_iter().flatten() {
+                let mut once: libc::itimerspec = zeroed();
+                once.it_value.tv_sec = delay.as_secs() as _;
+                once.it_value.tv_nsec = delay.subsec_nanos().into();
+                libc::timer_settime(*timer as libc::timer_t, 0, &once, std::ptr::null_mut());
+            }
+            *libc::__errno_location() = errno;
+        }
     }
+
+    let mut timers = std::array::from_fn(|doublings| (0, period * (1 << doublings)));
+    // SAFETY: the structures are all integers, the pointers are valid, and the handler is safe as it says.
+    unsafe {
+        let mut event: libc::sigevent = zeroed();
+        event.sigev_notify = libc::SIGEV_SIGNAL;
+        event.sigev_signo = libc::SIGCONT;
+        for (id, _) in &mut timers {
+            let mut timer = zeroed();
+            check(libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut timer))?;
+            *id = timer as usize;
+        }
+        libc::signal(libc::SIGCONT, restart_timers as *const () as libc::sighandler_t);
+    }
+    TIMERS.set(timers).map_err(|_| io::ErrorKind::AlreadyExists)?;
+    restart_timers(libc::SIGCONT);
+    Ok(())
 }
 
 /// Undoes what this process inherited or chose, which the next program would inherit in turn.
@@ -297,4 +325,41 @@ pub fn set_socket_option(socket: impl AsFd, level: i32, name: i32, value: &[u8])
 
 fn check<T: Default + PartialOrd>(result: T) -> io::Result<T> {
     if result < T::default() { Err(io::Error::last_os_error()) } else { Ok(result) }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
+
+    use super::*;
+
+    #[test]
+    fn a_stop_that_discards_a_pending_sigcont_is_undone_too() {
+        // SAFETY: the child makes only system calls, and all zeroes is the empty set.
+        let child = unsafe {
+            let child = check(libc::fork()).unwrap();
+            if child == 0 {
+                // A blocked signal stays pending, as it does for a process that is waiting for a CPU.
+                let (mut blocked, mut pending) = zeroed();
+                libc::sigaddset(&mut blocked, libc::SIGCONT);
+                libc::sigprocmask(libc::SIG_BLOCK, &blocked, std::ptr::null_mut());
+                keep_continuing(Duration::from_millis(20)).unwrap_or_else(|_| exit(1));
+                while libc::sigismember(&pending, libc::SIGCONT) == 0 {
+                    libc::sigpending(&mut pending);
+                }
+                libc::raise(libc::SIGSTOP);
+                exit(0);
+            }
+            Pid::from_raw(child).unwrap()
+        };
+        let ended = (0..2000).find_map(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            waitpid(Some(child), WaitOptions::NOHANG).unwrap()
+        });
+        let Some((_, status)) = ended else {
+            kill_process(child, Signal::KILL).unwrap();
+            panic!("the process stayed stopped");
+        };
+        assert_eq!(status.exit_status(), Some(0));
+    }
 }
