@@ -10,11 +10,13 @@
 use std::cmp::Reverse;
 
 use model::TenantId;
+use rustc_hash::FxHashMap;
 
 use crate::Time;
 use crate::tuning::{LONG_IDLE, RECENTLY_USED};
 
 /// A sandbox on the host or worker that needs room.
+#[derive(Clone, Copy)]
 pub struct Resident<K> {
     pub key: K,
     pub tenant: TenantId,
@@ -60,43 +62,104 @@ pub struct Rank {
 /// The sandboxes that may be evicted for `requester`, in no particular order.
 pub fn victims<K: Copy>(mut residents: Vec<Resident<K>>, requester: Requester, now: Time) -> Vec<Victim<K>> {
     residents.sort_unstable_by_key(|it| (it.tenant, Reverse(it.idle.map(|idle| idle.since))));
-    let requester_holds = match requester {
-        Requester::Prewarm => 0,
-        Requester::Tenant { id, .. } => total(residents.iter().filter(|it| it.tenant == id)),
-    };
+    let by_tenant = || residents.chunk_by(|one, other| one.tenant == other.tenant);
+    let totals: FxHashMap<_, u64> =
+        by_tenant().map(|own| (own[0].tenant, own.iter().map(|it| it.size).sum())).collect();
     let mut victims = Vec::new();
-    for own in residents.chunk_by(|one, other| one.tenant == other.tenant) {
-        let spares_recent = match requester {
-            Requester::Prewarm => true,
-            Requester::Tenant { slack, .. } => is_over_fair_share(requester_holds, total(own.iter()), slack),
-        };
-        let mut held_by_group = [0; 2];
+    for own in by_tenant() {
+        let spares_recent =
+            requester.spares_recent(own[0].tenant, |tenant| totals.get(&tenant).copied().unwrap_or(0));
+        let mut held_by_group = [0; 3];
         for resident in own {
-            let Some(Idleness { since, is_prewarmed }) = resident.idle else { continue };
-            let is_recent = now - since < RECENTLY_USED;
-            let was_used_lately = now - since < LONG_IDLE;
-            let held = &mut held_by_group[usize::from(was_used_lately)];
-            let is_counted = !(is_recent && is_prewarmed);
-            if is_counted {
-                *held += resident.size;
-            }
-            if !(is_recent && spares_recent) {
-                let tenant_holds = Reverse(if is_counted { *held } else { 0 });
-                let rank = Rank { was_used_lately, tenant_holds, since };
-                victims.push(Victim { key: resident.key, size: resident.size, rank });
-            }
+            let Some(group) = resident.idle.map(|idleness| Group::of(idleness, now)) else { continue };
+            let held = &mut held_by_group[group as usize];
+            *held += resident.size;
+            victims.extend(resident.as_victim(group, *held, || spares_recent, now));
         }
     }
     victims
 }
 
+/// The lowest ranked of the [`victims`], found in one pass. An owner needs one for every cold start in a full cell,
+/// and sorting for it would take as long as thirty warm leases.
+pub fn first_victim<K: Copy>(
+    residents: impl Iterator<Item = Resident<K>>,
+    requester: Requester,
+    now: Time,
+) -> Option<Victim<K>> {
+    // Of one tenant's sandboxes in one group, the least recently used has the lowest rank.
+    let mut tenants = FxHashMap::<TenantId, u64>::default();
+    let mut groups = FxHashMap::<(TenantId, Group), (u64, Resident<K>)>::default();
+    groups.reserve(residents.size_hint().1.unwrap_or(0));
+    tenants.reserve(groups.capacity());
+    for resident in residents {
+        *tenants.entry(resident.tenant).or_default() += resident.size;
+        let Some(idleness) = resident.idle else { continue };
+        let (held, oldest) =
+            groups.entry((resident.tenant, Group::of(idleness, now))).or_insert((0, resident));
+        *held += resident.size;
+        if oldest.idle.is_some_and(|oldest| idleness.since < oldest.since) {
+            *oldest = resident;
+        }
+    }
+    let holds = |tenant| tenants.get(&tenant).copied().unwrap_or(0);
+    let candidates = groups.into_iter().filter_map(|((_, group), (held, oldest))| {
+        oldest.as_victim(group, held, || requester.spares_recent(oldest.tenant, holds), now)
+    });
+    candidates.min_by_key(|victim| victim.rank)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Group {
+    LongIdle,
+    UsedLately,
+    JustPrewarmed,
+}
+
+impl Group {
+    fn of(Idleness { since, is_prewarmed }: Idleness, now: Time) -> Self {
+        if since.0 + LONG_IDLE.as_micros() as u64 <= now.0 {
+            Self::LongIdle
+        } else if is_prewarmed && now - since < RECENTLY_USED {
+            Self::JustPrewarmed
+        } else {
+            Self::UsedLately
+        }
+    }
+}
+
+impl<K: Copy> Resident<K> {
+    /// `held` is the size of this and of its tenant's newer sandboxes in its `group`.
+    fn as_victim(
+        &self,
+        group: Group,
+        held: u64,
+        spares_recent: impl Fn() -> bool,
+        now: Time,
+    ) -> Option<Victim<K>> {
+        let since = self.idle?.since;
+        if now - since < RECENTLY_USED && spares_recent() {
+            return None;
+        }
+        let tenant_holds = Reverse(if group == Group::JustPrewarmed { 0 } else { held });
+        let rank = Rank { was_used_lately: group != Group::LongIdle, tenant_holds, since };
+        Some(Victim { key: self.key, size: self.size, rank })
+    }
+}
+
+impl Requester {
+    /// Whether it must leave alone the sandboxes that `tenant` has used recently.
+    fn spares_recent(self, tenant: TenantId, holds: impl Fn(TenantId) -> u64) -> bool {
+        match self {
+            Self::Prewarm => true,
+            Self::Tenant { id, slack } => is_over_fair_share(holds(id), holds(tenant), slack),
+        }
+    }
+}
+
 /// Whether a tenant that holds `ours` must leave alone what a tenant that holds `theirs` is using.
 pub fn is_over_fair_share(ours: u64, theirs: u64, slack: u64) -> bool {
     ours > 2 * theirs + slack
-}
-
-fn total<'a, K: 'a>(residents: impl Iterator<Item = &'a Resident<K>>) -> u64 {
-    residents.map(|resident| resident.size).sum()
 }
 
 #[cfg(test)]
@@ -123,8 +186,10 @@ mod tests {
     }
 
     fn order(residents: Vec<Resident<&'static str>>, requester: Requester) -> Vec<&'static str> {
+        let first = first_victim(residents.iter().copied(), requester, NOW);
         let mut victims = victims(residents, requester, NOW);
         victims.sort_by_key(|victim| victim.rank);
+        assert_eq!(first.map(|victim| victim.key), victims.first().map(|victim| victim.key));
         victims.into_iter().map(|victim| victim.key).collect()
     }
 

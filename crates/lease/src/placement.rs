@@ -206,13 +206,18 @@ impl Placement {
     }
 
     pub fn tick(&mut self, now: Time, out: &mut Vec<Effect>) {
+        for partition in (0..self.config.partitions).map(PartitionId) {
+            self.tick_partition(partition, now, out);
+        }
+    }
+
+    /// One partition's part of a [`tick`](Self::tick), so that a node can grant leases between the parts.
+    pub fn tick_partition(&mut self, partition: PartitionId, now: Time, out: &mut Vec<Effect>) {
         self.awake.tick(now);
         let turn = &mut Turn { now, awake: self.awake.now, unreachable: &self.unreachable, out };
-        for standing in &mut self.partitions {
-            match standing {
-                Standing::Candidate(candidate) => candidate.tick(&self.config, &self.catalog, turn),
-                Standing::Owner(owner) => owner.tick(turn),
-            }
+        match &mut self.partitions[usize::from(partition.0)] {
+            Standing::Candidate(candidate) => candidate.tick(&self.config, &self.catalog, turn),
+            Standing::Owner(owner) => owner.tick(turn),
         }
     }
 

@@ -15,6 +15,8 @@ use crate::{Worker, now};
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// So that no step of a sweep holds up invokes and heartbeats.
 const SWEPT_PER_STEP: usize = 400;
+/// A worker with very many sandboxes takes longer over a sweep, so that its cost does not grow with their number.
+const MIN_SWEEP_PAUSE: Duration = Duration::from_millis(100);
 
 impl<B: Backend> Worker<B> {
     pub fn start_upkeep(self: &Rc<Self>) {
@@ -43,7 +45,7 @@ impl<B: Backend> Worker<B> {
         loop {
             let ids: Vec<_> = self.state.borrow().entries.keys().copied().collect();
             let steps = ids.chunks(SWEPT_PER_STEP);
-            let pause = SWEEP_INTERVAL / (steps.len() as u32 + 1);
+            let pause = (SWEEP_INTERVAL / (steps.len() as u32 + 1)).max(MIN_SWEEP_PAUSE);
             sleep(pause).await;
             for ids in steps {
                 sleep(pause).await;

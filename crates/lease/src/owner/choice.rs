@@ -39,7 +39,8 @@ impl Owner {
                 .or_else(|| self.cold_seat(wish.version, hosts.clone(), fit, turn.now))
         };
         // A host that callers complain of is chosen last, but chosen (rule 7).
-        match among(&|index| is_allowed(index) && is_trusted(index)).or_else(|| among(&is_allowed)) {
+        let trusted = among(&|index| is_allowed(index) && is_trusted(index));
+        match trusted.or_else(|| among(&|index| !is_trusted(index) && is_allowed(index))) {
             Some(id) => Ok(id),
             None if hosts.clone().any(is_allowed) => Err(Denial::Because(InvokeError::OutOfCapacity)),
             None => Err(Denial::NotNow),
@@ -64,6 +65,7 @@ impl Owner {
         let holders = self.workers_with_template(version.id);
         let has_template =
             |index: MemberIndex| self.members[index].worker.is_some_and(|it| holders.contains(&it));
+        let with_empty_seats = self.seats.with_empty_seats(hosts.clone()).filter(|&index| fit(index));
         let hosts = hosts.filter(|&index| fit(index));
         let has_free_seat =
             |&index: &MemberIndex| (self.seats.load(index).leased as usize) < self.seats.of(index).len();
@@ -71,7 +73,7 @@ impl Owner {
         let with_template =
             hosts.clone().take_while(|_| !holders.is_empty()).filter(|&index| has_template(index));
         let mut choices: Vec<_> = with_template.filter(has_free_seat).take(HOST_CHOICES).collect();
-        choices.extend(self.seats.with_empty_seats(hosts.clone()).take(HOST_CHOICES));
+        choices.extend(with_empty_seats.take(HOST_CHOICES));
         choices.extend(hosts.filter(has_free_seat).take(HOST_CHOICES));
         let template_cost = if version.snap_start { TEMPLATE_BUILD_TIME } else { RUNTIME_START_TIME };
         let cost = |index| {
@@ -89,6 +91,15 @@ impl Owner {
         for index in choices {
             if let Some(empty) = self.seats.empty_seat(index) {
                 return Some(empty);
+            }
+            let min_idle_time = match requester {
+                _ if fallback.is_some() => Some(LONG_IDLE),
+                Requester::Prewarm => Some(RECENTLY_USED),
+                Requester::Tenant { .. } => None,
+            };
+            // Ranking a host's sandboxes is the dearest step of a cold lease, so it is done only if it can matter.
+            if min_idle_time.is_some_and(|time| !self.has_idle_since(index, now.earlier_by(time))) {
+                continue;
             }
             match self.victim_on(index, version.id, requester, now) {
                 Some(victim) if !victim.rank.was_used_lately => return Some(victim.key),
@@ -153,6 +164,11 @@ impl Owner {
         capacity.start_wait + delay + Duration::from_millis(load.into())
     }
 
+    fn has_idle_since(&self, index: MemberIndex, time: Time) -> bool {
+        let is_old = |state| matches!(state, State::Idle { idleness, .. } if idleness.since <= time);
+        self.seats.of(index).iter().any(|seat| is_old(seat.state))
+    }
+
     fn victim_on(
         &self,
         index: MemberIndex,
@@ -170,7 +186,6 @@ impl Owner {
             };
             Some(Resident { key, tenant: state.tenant()?, size: 1, idle })
         };
-        let residents = self.seats.ids(index).filter_map(resident).collect();
-        eviction::victims(residents, requester, now).into_iter().min_by_key(|victim| victim.rank)
+        eviction::first_victim(self.seats.ids(index).filter_map(resident), requester, now)
     }
 }

@@ -30,6 +30,7 @@ mod suspicion;
 mod sweep;
 mod templates;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ use authority::Authority;
 use backlog::Backlog;
 use inheritance::Inheritance;
 use member::{Member, MemberIndex};
-use model::{Catalog, Epoch, HostId, HostOrder, HostSpec, PartitionId, Revision};
+use model::{Catalog, Epoch, HostId, HostOrder, HostSpec, PartitionId, Revision, VersionId};
 use prewarm::Prewarmer;
 use provisioning::Provisioning;
 use recording::Recorder;
@@ -83,6 +84,8 @@ pub struct Owner {
     gathering: Option<Time>,
     announced: bool,
     sweep_progress: usize,
+    /// The versions that had sandboxes but no longer existed, when this round of the sweep began.
+    obsolete: BTreeSet<VersionId>,
     leases_granted: u64,
 }
 
@@ -117,6 +120,7 @@ impl Owner {
             gathering: Some(turn.awake),
             announced: false,
             sweep_progress: 0,
+            obsolete: BTreeSet::new(),
             leases_granted: 0,
         };
         owner.adopt_roster(turn);

@@ -138,7 +138,8 @@ impl Owner {
         // More sandboxes than a host's allowance could never all be leased.
         let could_be_leased = || {
             let held = self.seats.of(index).iter().filter(|seat| seat.state.version() == Some(version));
-            self.seats.load(index).resident < spread.allowance || held.count() < spread.allowance as usize
+            self.seats.load(index).resident.min(self.seats.stock(version).total()) < spread.allowance
+                || held.count() < spread.allowance as usize
         };
         member.takes_new_work() && member.capacity.start_wait < PREWARM_LEAD && could_be_leased()
     }

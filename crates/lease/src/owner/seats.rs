@@ -185,6 +185,10 @@ impl Seats {
         self.versions.get(&version).copied().unwrap_or_default()
     }
 
+    pub fn versions(&self) -> impl Iterator<Item = VersionId> {
+        self.versions.keys().copied()
+    }
+
     /// Less than a tenth of the cell is empty.
     pub fn are_scarce(&self) -> bool {
         self.empty * 10 < self.total

@@ -22,6 +22,10 @@ impl Owner {
     pub(super) fn sweep(&mut self, turn: &mut Turn) {
         self.inheritance.expire(self.authority.alone_for(turn.now));
         self.sweep_progress = (self.sweep_progress + 1) % TICKS_PER_ROUND;
+        if self.sweep_progress == 0 {
+            // One look-up for each version costs far less than one for each of its seats.
+            self.obsolete = self.seats.versions().filter(|&it| self.accounts.is_obsolete(it)).collect();
+        }
         for index in (self.sweep_progress..self.members.len()).step_by(TICKS_PER_ROUND) {
             self.sweep_host(index, turn);
             self.pin_provisioned(index, turn);
@@ -76,7 +80,9 @@ impl Owner {
                 }
                 State::Idle { version, .. } | State::Starting { version, .. } if member.is_heard() => {
                     let is_draining = member.order.is_some();
-                    let is_obsolete = cleared < MOST_CLEARED_A_ROUND && self.accounts.is_obsolete(version);
+                    let is_obsolete = cleared < MOST_CLEARED_A_ROUND
+                        && self.obsolete.contains(&version)
+                        && self.accounts.is_obsolete(version);
                     let has_expired = self.has_expired(id, turn.now) && !self.must_keep(version);
                     if is_draining || is_obsolete || has_expired {
                         cleared += 1;
