@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
-use invoker::Invoker;
+use invoker::LinkThread;
 use ipnet::IpNet;
 use model::{ApiError, CallingFunction, NodeConfig, Pass, RequestId};
 use sigv4::NormalizedRequest;
@@ -22,6 +22,7 @@ use crate::auth::{Caller, Keys};
 use crate::body::{Download, OVERHEAD_BYTES, Upload};
 use crate::directory::Directory;
 use crate::invoke::{self, Invokes, Order, Sender};
+use crate::links::Links;
 use crate::proxy::Proxy;
 use crate::route::Route;
 use crate::streaming::{STREAM_BYTES, StreamBody, event_stream};
@@ -44,7 +45,12 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(config: &NodeConfig, mirror: Mirror, events: EventQueue) -> anyhow::Result<Self> {
+    pub fn new(
+        config: &NodeConfig,
+        mirror: Mirror,
+        events: EventQueue,
+        link_thread: Option<LinkThread>,
+    ) -> anyhow::Result<Self> {
         let identity = wire::Identity::load(config)?;
         Ok(Self {
             tls: crate::tls::acceptor(config)?,
@@ -53,7 +59,7 @@ impl Gateway {
             budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
-            invokes: Invokes::new(config, Invoker::new(config, &identity), events),
+            invokes: Invokes::new(config, Links::new(config, &identity, link_thread), events),
             proxy: Proxy::new(config, &identity),
             identity,
         })

@@ -9,7 +9,6 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
-use invoker::Invoker;
 use invoker::StreamSender;
 use metrics::Counter;
 use model::{
@@ -25,6 +24,7 @@ use tokio::time::sleep;
 use crate::directory::Directory;
 use crate::gateway::Received;
 use crate::lineage::Hop;
+use crate::links::Links;
 use crate::route;
 use crate::timing::{self, Moments, SERVER_TIMING};
 
@@ -51,7 +51,7 @@ const MOST_FAILURES_LOGGED_A_SECOND: u32 = 200;
 
 pub struct Invokes {
     region: String,
-    invoker: Invoker,
+    invoker: Links,
     events: EventQueue,
     successes: Counter,
     function_errors: Counter,
@@ -126,7 +126,7 @@ impl Order {
 }
 
 impl Invokes {
-    pub fn new(config: &NodeConfig, invoker: Invoker, events: EventQueue) -> Self {
+    pub fn new(config: &NodeConfig, invoker: Links, events: EventQueue) -> Self {
         let ended = |ending| metrics::counter!("lanternfish_frontend_invokes_total", "ending" => ending);
         Self {
             region: config.topology.region.clone(),

@@ -18,6 +18,7 @@ mod foreign_errors;
 mod gateway;
 mod invoke;
 mod lineage;
+mod links;
 pub mod proxy;
 pub mod route;
 mod server;
@@ -52,6 +53,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let events = EventQueue::connect(&config)?;
     let listener = wire::listen(config.node.address)?;
 
+    let mut link_threads = links::spawn_link_threads(&config)?.into_iter().cycle();
     let (report, mut reports) = mpsc::channel(count);
     let mut threads = Vec::new();
     for index in 0..count {
@@ -59,10 +61,11 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         threads.push(Thread { handover, load: Arc::default() });
         let (config, mirror, events, report) =
             (config.clone(), mirror.clone(), events.clone(), report.clone());
+        let link_thread = link_threads.next();
         std::thread::Builder::new().name(format!("serve-{index}")).spawn(move || {
             let serve = || {
                 wire::event_loop()?.block_on(async {
-                    let gateway = Rc::new(Gateway::new(&config, mirror, events)?);
+                    let gateway = Rc::new(Gateway::new(&config, mirror, events, link_thread)?);
                     let _ = report.try_send(Ok(()));
                     server::serve(gateway, arrivals, max_connections).await;
                     anyhow::Ok(())

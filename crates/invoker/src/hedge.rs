@@ -27,7 +27,16 @@ impl Invoker {
         let run_again = async || {
             metrics::counter!("lanternfish_second_runs_total").increment(1);
             let same_version = Target { qualifier: Some(Qualifier::Version(grant.number)), ..target.clone() };
-            Box::pin(self.drive(|now| call.second_run(now), &same_version, pass, invocation, stream)).await.0
+            Box::pin(self.drive(
+                |now| call.second_run(now),
+                Duration::ZERO,
+                &same_version,
+                pass,
+                invocation,
+                stream,
+            ))
+            .await
+            .0
         };
         let mut first = pin!(
             timeout(time_left, worker.run_or_stream(grant, budget, time_left, invocation, stream)).fuse()

@@ -5,6 +5,7 @@
 
 mod hedge;
 mod owners;
+mod shared;
 mod stream;
 mod tallies;
 mod workers;
@@ -21,6 +22,7 @@ use model::{
     Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target,
 };
 use owners::Owners;
+pub use shared::{LinkThread, SharedInvoker};
 pub use stream::{Credit, Part, ResponseStream, StreamSender, response_stream};
 use tokio::time::{Sleep, sleep};
 use wire::Identity;
@@ -60,12 +62,8 @@ impl Invoker {
         arrived: Instant,
         timeout_hint: Duration,
     ) -> impl Future<Output = (Result<Answer, InvokeError>, Duration)> {
-        let waited = arrived.elapsed();
-        let begin = move |now: Time| {
-            let arrived = Duration::from(now).saturating_sub(waited).into();
-            Call::begin(invocation.request_id, partition, arrived, timeout_hint, now)
-        };
-        self.drive(begin, target, pass, invocation, stream)
+        let begin = begin(partition, invocation, arrived, timeout_hint);
+        self.drive(begin, Duration::ZERO, target, pass, invocation, stream)
     }
 
     /// Runs a queued event at most once. Its timeout starts when it is sent to a worker.
@@ -78,7 +76,7 @@ impl Invoker {
         timeout_hint: Duration,
     ) -> Result<Answer, InvokeError> {
         let begin = move |now| Call::begin_event(invocation.request_id, partition, timeout_hint, now);
-        self.drive(begin, target, pass, invocation, None).await.0
+        self.drive(begin, Duration::ZERO, target, pass, invocation, None).await.0
     }
 
     /// The share of placement nodes that this thread has a link to, times the share of workers that answer it.
@@ -86,9 +84,11 @@ impl Invoker {
         self.owners.linked_share() * self.workers.answering_share()
     }
 
+    /// `queued_for` is the time that the invoke took to reach this thread. It counts as part of the first lease's time.
     async fn drive(
         &self,
         begin: impl FnOnce(Time) -> (Call, Step),
+        mut queued_for: Duration,
         target: &Target,
         pass: &Pass,
         invocation: &Invocation,
@@ -105,12 +105,15 @@ impl Invoker {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
             let event = match step {
                 Step::Acquire { pause, until } => {
+                    let queued_for = std::mem::take(&mut queued_for);
                     let acquire = pin!(async {
                         if !pause.is_zero() {
                             sleep(pause).await;
                         }
                         let dice = invocation.request_id.dice();
-                        self.owners.acquire(open.call.partition(), target, pass, dice, until - now).await
+                        self.owners
+                            .acquire(open.call.partition(), target, pass, dice, until - now, queued_for)
+                            .await
                     });
                     within(until - now, alarm.as_mut(), acquire).await.unwrap_or(CallEvent::TimeUp)
                 }
@@ -172,6 +175,17 @@ impl Invoker {
             }
             sleep(VET_AGAIN_AFTER).await;
         }
+    }
+}
+
+fn begin(
+    partition: PartitionId,
+    invocation: &Invocation,
+    arrived: Instant,
+    timeout_hint: Duration,
+) -> impl FnOnce(Time) -> (Call, Step) {
+    move |now| {
+        Call::begin(invocation.request_id, partition, now.earlier_by(arrived.elapsed()), timeout_hint, now)
     }
 }
 

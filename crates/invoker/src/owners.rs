@@ -1,6 +1,6 @@
 //! Links to the placement nodes, and the acquires that wait on them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -14,13 +14,17 @@ use model::{Epoch, FunctionId, InvokeError, PartitionId, Pass, Role, Target, Top
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
-use wire::{Identity, Limits, Receiver, Sender};
+use wire::{BusyPoller, Identity, Limits, Receiver, Sender};
 
 use crate::tallies::Tallies;
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 32 << 20, silence: PLACEMENT_LINK_SILENCE };
 /// All threads share the histogram, so timing every lease would slow them.
 const TIMED_ONE_IN: u32 = 16;
+/// From this rate on, a thread polls for its leases instead of sleeping until they come.
+const MIN_POLLED_ACQUIRES_PER_S: u32 = 3000;
+/// When leases take longer than this, a wake-up is little of their time, and polling is not worth its CPU.
+const MAX_POLLED_LEASE_TIME: Duration = Duration::from_millis(1);
 
 /// A placement node's position in the topology.
 type NodeIndex = usize;
@@ -31,6 +35,8 @@ pub struct Owners {
     placement_nodes: usize,
     workers: usize,
     warm_lease_seconds: Histogram,
+    last_lease_time: Cell<Duration>,
+    poller: Rc<BusyPoller>,
 }
 
 #[derive(Default)]
@@ -69,6 +75,8 @@ impl Owners {
             placement_nodes: topology.with_role(Role::Placement).count(),
             workers: topology.with_role(Role::Worker).count(),
             warm_lease_seconds,
+            last_lease_time: Cell::default(),
+            poller: BusyPoller::start(MIN_POLLED_ACQUIRES_PER_S),
         });
         for (node, address) in topology.addresses(Role::Placement).into_iter().enumerate() {
             let (owners, identity) = (owners.clone(), identity.clone());
@@ -89,7 +97,11 @@ impl Owners {
         pass: &Pass,
         dice: u32,
         time_left: Duration,
+        queued_for: Duration,
     ) -> CallEvent {
+        self.poller.count_message();
+        let _polling =
+            (self.last_lease_time.get() < MAX_POLLED_LEASE_TIME).then(|| self.poller.expect_message());
         let began = dice.is_multiple_of(TIMED_ONE_IN).then(Instant::now);
         let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice };
         let request = |ticket| Request::Acquire(partition, acquire(ticket));
@@ -100,7 +112,8 @@ impl Owners {
         if let Some(began) = began
             && matches!(&event, CallEvent::Granted(grant) if grant.start.is_none())
         {
-            self.warm_lease_seconds.record(began.elapsed());
+            self.last_lease_time.set(queued_for + began.elapsed());
+            self.warm_lease_seconds.record(self.last_lease_time.get());
         }
         event
     }

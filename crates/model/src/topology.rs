@@ -141,9 +141,12 @@ pub struct Settings {
     pub lend_cgroup_files: Option<bool>,
     /// The most disk that one worker uses for tenants' code.
     pub code_cache_mb: u64,
-    /// Front-ends, owners and workers wake at most once in this long, and so send fewer, fuller packets.
+    /// Ignored, since links now batch by themselves. Earlier versions wrote it into every machine's file.
+    #[serde(skip_serializing)]
     pub batch_window_us: u16,
     pub frontend_threads: usize,
+    /// Threads that hold the links to owners and workers for all of those. With none, each has links of its own.
+    pub frontend_link_threads: usize,
     /// The requests and answers that one such thread holds at once. A tenant may have half.
     pub frontend_thread_memory_mb: usize,
     /// Fewer if the limit on open files demands it.
@@ -216,6 +219,7 @@ impl Default for Settings {
             code_cache_mb: 10_240,
             batch_window_us: 0,
             frontend_threads: 2,
+            frontend_link_threads: 0,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,
             frontend_requires_tls: false,

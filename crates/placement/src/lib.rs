@@ -30,12 +30,13 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     spawn_local(watches::keep(node.clone()));
     metrics::gauge!(READY_GAUGE).set(1);
 
+    let _requests_may_always_come = node.poller.expect_message();
     let topology = Rc::new(config.topology);
     let mut ticks = interval(OWNER_TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-            _ = ticks.tick() => node.tick(),
+            _ = ticks.tick() => node.tick(topology.partitions).await,
             changed = changes.changed() => {
                 changed.context("the mirror of etcd stopped")?;
                 let catalog = changes.borrow_and_update().clone();

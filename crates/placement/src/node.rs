@@ -16,7 +16,7 @@ use store::nats::report_failure;
 use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::timeout;
-use wire::{Sender, now};
+use wire::{BusyPoller, Sender, now};
 
 use crate::watches::Watches;
 
@@ -26,6 +26,9 @@ const ETCD_PATIENCE: Duration = Duration::from_secs(2);
 const QUERY_LIFE: Duration = Duration::from_secs(10);
 /// How many queued acquires are served before the links are read again.
 const QUEUED_PER_ITERATION: usize = 128;
+/// From this rate on, the node polls its links instead of sleeping between requests.
+const MIN_POLLED_REQUESTS_PER_S: u32 = 15_000;
+const MAX_TICK_SLICE: Duration = Duration::from_micros(20);
 const MOST_QUERIES: usize = 4096;
 
 pub struct Node {
@@ -35,6 +38,7 @@ pub struct Node {
     pub watches: RefCell<Watches>,
     has_queued: Notify,
     etcd: Etcd,
+    pub poller: Rc<BusyPoller>,
 }
 
 #[derive(Default)]
@@ -77,7 +81,15 @@ impl Node {
         };
         let placement = RefCell::new(Placement::new(config, catalog, now()));
         let (effects, links, watches) = Default::default();
-        Ok(Rc::new(Self { placement, effects, links, watches, has_queued: Notify::new(), etcd }))
+        Ok(Rc::new(Self {
+            placement,
+            effects,
+            links,
+            watches,
+            has_queued: Notify::new(),
+            etcd,
+            poller: BusyPoller::start(MIN_POLLED_REQUESTS_PER_S),
+        }))
     }
 
     pub fn step<T>(self: &Rc<Self>, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>) -> T) -> T {
@@ -126,8 +138,16 @@ impl Node {
         }
     }
 
-    pub fn tick(self: &Rc<Self>) {
-        self.step(Placement::tick);
+    /// Reads the links whenever it has worked for a while, so that an acquire waits for one partition's tick at most.
+    pub async fn tick(self: &Rc<Self>, partitions: u16) {
+        let mut resumed = now();
+        for partition in (0..partitions).map(PartitionId) {
+            self.step(|placement, now, out| placement.tick_partition(partition, now, out));
+            if now() - resumed > MAX_TICK_SLICE {
+                yield_now().await;
+                resumed = now();
+            }
+        }
         self.acknowledge();
     }
 

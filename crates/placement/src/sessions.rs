@@ -31,6 +31,7 @@ pub async fn caller(node: Rc<Node>, stream: Stream) {
             Some(request) => request,
             None => receiver.recv().inspect(|_| in_a_row = 1).await,
         };
+        node.poller.count_message();
         match request {
             Ok(Request::Tallies { tenant, second, tallies }) => {
                 node.watches.borrow_mut().hear(tenant, second, tallies)

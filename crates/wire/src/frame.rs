@@ -1,7 +1,7 @@
 //! Messages as bytes, with no I/O.
 //!
 //! A frame opens with a little-endian `u32`: a kind in the low two bits and a number in the rest.
-//! The number is the length of the body that follows, except in a ping, which has no body.
+//! The number is the length of the body that follows.
 //!
 //! A message may have *cargo*: bytes that travel beside it unencoded. Large cargo is only ever handled in
 //! parts, so it neither holds up the link nor stalls the thread with one long copy.
@@ -11,8 +11,8 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// The largest encoded message, and the largest cargo. It leaves room for a whole zip of code.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -26,7 +26,7 @@ const WHOLE: u32 = 0;
 /// The length of a large cargo, and then its message. There is one under way at a time.
 const MANIFEST: u32 = 1;
 const PART: u32 = 2;
-/// Its number is the silence that its sender will put up with, in milliseconds.
+/// The silence that its sender tolerates, and [`Timestamps`].
 const PING: u32 = 3;
 
 fn header(kind: u32, number: usize) -> [u8; HEADER_BYTES] {
@@ -65,8 +65,9 @@ impl Encoder {
         Ok(())
     }
 
-    pub fn push_ping(&mut self, silence: Duration) {
-        self.frames.extend_from_slice(&header(PING, silence.as_millis() as usize));
+    pub fn push_ping(&mut self, silence: Duration, timestamps: Timestamps) {
+        let ping = (silence.as_millis() as u32, timestamps);
+        push_frame(&mut self.frames, PING, &ping, &[]).expect("a ping is small");
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -120,7 +121,17 @@ pub enum Frame<T> {
     Part,
     Ping {
         silence: Duration,
+        timestamps: Timestamps,
     },
+}
+
+/// For measuring the round trip, as TCP's timestamps do. They count microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Timestamps {
+    /// On the sender's clock.
+    pub sent: u32,
+    /// The last `sent` that the sender read, plus the time since it did so.
+    pub echo: Option<u32>,
 }
 
 impl<T> Default for Decoder<T> {
@@ -144,16 +155,16 @@ impl<T: DeserializeOwned> Decoder<T> {
         let Some((header, rest)) = self.unread.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
         let header = u32::from_le_bytes(*header);
         let (kind, number) = (header & 3, (header >> 2) as usize);
-        if kind == PING {
-            self.unread.advance(HEADER_BYTES);
-            return Ok(Some(Frame::Ping { silence: Duration::from_millis(number as u64) }));
-        }
         check_size(number)?;
         let Some(body) = rest.get(..number) else { return Ok(None) };
         let frame = match (kind, &mut self.arriving) {
             (WHOLE, _) => {
                 let (message, cargo) = postcard::take_from_bytes(body).map_err(invalid)?;
                 Frame::Message(message, Bytes::copy_from_slice(cargo))
+            }
+            (PING, _) => {
+                let (silence_ms, timestamps): (u32, _) = postcard::from_bytes(body).map_err(invalid)?;
+                Frame::Ping { silence: Duration::from_millis(silence_ms.into()), timestamps }
             }
             (MANIFEST, None) => {
                 let (length, message) = postcard::from_bytes(body).map_err(invalid)?;

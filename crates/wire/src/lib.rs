@@ -7,8 +7,10 @@
 //! This crate knows nothing of what the messages mean.
 
 mod batching;
+mod busy_poll;
 mod clock;
 mod credentials;
+mod event_loop;
 mod fair_scheduler;
 pub mod frame;
 mod identity;
@@ -18,9 +20,11 @@ mod redial;
 mod stream;
 mod tasks;
 
-pub use batching::{batch_for, event_loop};
+pub use batching::mean_write_interval;
+pub use busy_poll::{BusyPoller, Expectation};
 pub use clock::{Alarm, end_of_second, now, unix_ms, unix_s};
 pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, node_hostname, role_hostname};
+pub use event_loop::event_loop;
 pub use fair_scheduler::{FairScheduler, INVOKE_COST};
 pub use identity::{Identity, Peer, crypto_provider};
 pub use link::{Limits, Receiver, Sender, link};

@@ -1,4 +1,4 @@
-//! Typed messages over a stream, batched without a timer.
+//! Typed messages over a stream, written in batches.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -14,9 +14,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
+use crate::batching::Pacer;
 use crate::frame::{Decoder, Encoder, Frame, PART_BYTES};
+
+/// A batch of this size is worth a packet, and is never held back.
+const FULL_BATCH_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -35,13 +39,16 @@ pub fn link<Out: Serialize, In: DeserializeOwned>(
     limits: Limits,
 ) -> (Sender<Out>, Receiver<In>) {
     let mut encoder = Encoder::default();
-    encoder.push_ping(limits.silence);
+    let mut pacer = Pacer::new(Instant::now());
+    encoder.push_ping(limits.silence, pacer.stamp(Instant::now()));
     let shared = Rc::new(RefCell::new(Shared {
         stream: Some(Box::new(stream)),
         limits,
         encoder,
         batch: Vec::new(),
         written: 0,
+        pacer,
+        held_until: None,
         pulse: Pulse { period: beat_period(limits.silence), ..Pulse::default() },
         closed: None,
         writer: None,
@@ -118,7 +125,8 @@ impl<In: DeserializeOwned> Receiver<In> {
                 // A large cargo gives way to other tasks. Small messages must not: they are work that is
                 // nearly done, and a busy thread would take on new work faster than it finished the old.
                 Ok(Some(Frame::Part)) => return let_others_run(context),
-                Ok(Some(Frame::Ping { silence })) => {
+                Ok(Some(Frame::Ping { silence, timestamps })) => {
+                    shared.pacer.hear(timestamps, Instant::now());
                     shared.keep_pace_with(silence);
                     continue;
                 }
@@ -149,6 +157,9 @@ struct Shared {
     encoder: Encoder,
     batch: Vec<u8>,
     written: usize,
+    pacer: Pacer,
+    /// Set while the pacer holds a batch back.
+    held_until: Option<Instant>,
     pulse: Pulse,
     closed: Option<io::Error>,
     writer: Option<Waker>,
@@ -172,6 +183,7 @@ fn beat_period(silence: Duration) -> Duration {
 async fn drive(shared: Rc<RefCell<Shared>>) {
     let mut period = shared.borrow().pulse.period;
     let mut beat = pin!(sleep(period));
+    let mut hold = pin!(sleep(Duration::ZERO));
     poll_fn(|context| {
         let mut shared = shared.borrow_mut();
         while shared.pulse.period != period || beat.as_mut().poll(context).is_ready() {
@@ -179,7 +191,8 @@ async fn drive(shared: Rc<RefCell<Shared>>) {
             beat.as_mut().reset(Instant::now() + period);
             shared.beat();
         }
-        if let Poll::Ready(Err(error)) = shared.poll_write(context) {
+        let may_write = shared.poll_turn(context, hold.as_mut()).is_ready();
+        if may_write && let Poll::Ready(Err(error)) = shared.poll_write(context) {
             shared.close(error);
         }
         shared.writer = Some(context.waker().clone());
@@ -202,7 +215,27 @@ impl Shared {
         } else if self.buffered_bytes() > self.limits.max_buffered_bytes {
             self.close(io::Error::new(io::ErrorKind::QuotaExceeded, "the peer is not keeping up"));
         }
-        wake(&mut self.writer);
+        if self.held_until.is_none() || self.buffered_bytes() >= FULL_BATCH_BYTES {
+            wake(&mut self.writer);
+        }
+    }
+
+    /// Pending while the pacer holds the next batch back. A batch that is about to leave may be given timestamps.
+    fn poll_turn(&mut self, context: &mut Context, mut hold: Pin<&mut Sleep>) -> Poll<()> {
+        if self.written < self.batch.len() || self.buffered_bytes() == 0 {
+            return Poll::Ready(());
+        }
+        let now = Instant::now();
+        self.held_until = self.pacer.hold_until(now).filter(|_| self.buffered_bytes() < FULL_BATCH_BYTES);
+        if let Some(until) = self.held_until {
+            hold.as_mut().reset(until);
+            ready!(hold.poll(context));
+            self.held_until = None;
+        }
+        if self.pacer.note_write(now) {
+            self.encoder.push_ping(self.limits.silence, self.pacer.stamp(now));
+        }
+        Poll::Ready(())
     }
 
     fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -251,7 +284,7 @@ impl Shared {
             }
         }
         if !std::mem::take(&mut self.pulse.spoke) && self.buffered_bytes() == 0 {
-            self.encoder.push_ping(self.limits.silence);
+            self.encoder.push_ping(self.limits.silence, self.pacer.stamp(Instant::now()));
         }
     }
 

@@ -7,7 +7,6 @@ use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use model::Role;
@@ -32,9 +31,6 @@ pub async fn run(machine: &Machine, name: &str, worker: WorkerRole) -> Result<()
 
     if !node.role.is_engine() {
         telemetry::serve_metrics(&config)?;
-    }
-    if matches!(node.role, Role::Frontend | Role::Placement | Role::Worker) {
-        wire::batch_for(Duration::from_micros(config.settings.batch_window_us.into()));
     }
     match node.role {
         Role::Control => control::run(config).await,

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use rand::distr::{Alphanumeric, Distribution, SampleString};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sigv4::Signer;
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 
 use super::client::{Client, Lost, Reply};
 use super::{Call, Harvest, Plan, Tally, Target, pace};
@@ -50,6 +51,7 @@ struct Route {
     url_host: Option<Authority>,
     signer: Signer,
     patience: Duration,
+    partition: Option<u16>,
 }
 
 pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> Result<Harvest> {
@@ -63,6 +65,7 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
             url_host: target.url_host.as_deref().map(str::parse).transpose()?,
             signer: Signer::new(&target.keys, &plan.region),
             patience: Duration::from_secs(target.timeout_s.into()) + GRACE,
+            partition: target.partition,
         })
     };
     // Growing it later, or touching its pages for the first time, would stall the lane for milliseconds, and
@@ -84,10 +87,9 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
     if lane.plan.load.real_time {
         run_at_real_time_priority();
     }
-    wire::batch_for(Duration::from_micros(lane.plan.batch_window_us.into()));
     let streams = (0..lane.plan.load.streams.len())
         .map(|index| pace::follow(lane.clone(), index, start_us, SmallRng::from_rng(&mut seeds)));
-    wire::event_loop()?.block_on(async {
+    event_loop(Duration::from_micros(lane.plan.batch_window_us.into()))?.block_on(async {
         tokio::join!(lane.client.connect_ahead(), futures::future::try_join_all(streams)).1?;
         // Every invoke in flight holds the lane.
         while Rc::strong_count(&lane) > 1 {
@@ -96,6 +98,17 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
         anyhow::Ok(())
     })?;
     Ok(lane.harvest.take())
+}
+
+/// The loop wakes at most once in `window`, and so sends fewer and fuller packets.
+fn event_loop(window: Duration) -> std::io::Result<LocalRuntime> {
+    thread_local!(static WOKE_AT: Cell<Instant> = Cell::new(Instant::now()));
+    let mut builder = Builder::new_current_thread();
+    if !window.is_zero() {
+        builder.on_thread_park(move || std::thread::sleep(window.saturating_sub(WOKE_AT.get().elapsed())));
+        builder.on_thread_unpark(|| WOKE_AT.set(Instant::now()));
+    }
+    builder.enable_all().build_local(LocalOptions::default())
 }
 
 /// Applies to the calling thread. It needs root, and the run goes on without it.
@@ -168,7 +181,7 @@ impl Lane {
         }
         let mut tries_left = self.plan.endpoints.len();
         loop {
-            let endpoint = self.client.choose();
+            let endpoint = self.client.choose(self.routes[call.function as usize].partition);
             entry.endpoint = endpoint as u16;
             tries_left -= 1;
             match self.client.send(endpoint, self.sign(call, endpoint, request)).await {

@@ -10,6 +10,7 @@ use crate::histogram::Histogram;
 use crate::session::{Lab, Start};
 
 const LEASES: &str = "lanternfish_warm_lease_seconds";
+const ROUND_TRIPS: &str = "lanternfish_link_round_trip_seconds";
 
 pub struct Cost {
     pub cluster_us: f64,
@@ -17,6 +18,8 @@ pub struct Cost {
     /// From the nodes' own metrics, so they are known for other machines too, but leave out sandboxes.
     pub roles_us: Vec<(Role, f64)>,
     pub leases: Histogram,
+    /// On the front-ends' links. They include the time until the other end reads its socket.
+    pub round_trips: Histogram,
 }
 
 impl Cost {
@@ -34,7 +37,8 @@ impl Cost {
             roles_us.push((role, lab.cluster.metric(role, "process_cpu_seconds_total").await? * 1e6));
         }
         let leases = lab.cluster.histogram(Role::Frontend, LEASES).await?;
-        Ok(Self { cluster_us, lab_us, roles_us, leases })
+        let round_trips = lab.cluster.histogram(Role::Frontend, ROUND_TRIPS).await?;
+        Ok(Self { cluster_us, lab_us, roles_us, leases, round_trips })
     }
 
     fn since(self, before: Self) -> Self {
@@ -44,6 +48,7 @@ impl Cost {
             lab_us: self.lab_us - before.lab_us,
             roles_us: roles.map(|((role, after_us), (_, before_us))| (role, after_us - before_us)).collect(),
             leases: self.leases.since(&before.leases),
+            round_trips: self.round_trips.since(&before.round_trips),
         }
     }
 }

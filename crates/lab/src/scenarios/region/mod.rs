@@ -156,7 +156,15 @@ impl Region {
         let held = RISE_S..RISE_S + lab.stretched(60.0);
         let (invokes, cost) = lab
             .drive_while("the region", rising(rate, held.end, self.traffic.clone()), async |start| {
-                tokio::join!(Cost::during(lab, start, held.clone()), self.redeploy(start, held.end)).0
+                let outages = async {
+                    if lab.was_named("outages") { self.watch_outages(start, held.end).await } else { Ok(()) }
+                };
+                let (cost, (), outages) = tokio::join!(
+                    Cost::during(lab, start, held.clone()),
+                    self.redeploy(start, held.end),
+                    outages
+                );
+                outages.and(cost)
             })
             .await?;
         let per_s = successes_per_s(&invokes, held.clone());
@@ -171,6 +179,8 @@ impl Region {
             lab.report(&format!("{role}_cpu_us"), used_us / successes);
         }
         lab.report("region_lease_p99_us", cost.leases.percentile(99.0) * 1e6);
+        lab.report("round_trip_p50_ms", cost.round_trips.percentile(50.0) * 1e3);
+        lab.report("round_trip_p99_ms", cost.round_trips.percentile(99.0) * 1e3);
         lab.report("region_added_p50_ms", waits.percentile(50.0));
         lab.report("region_added_p99_ms", waits.percentile(99.0));
         lab.report(
@@ -207,6 +217,11 @@ impl Region {
         // With brief runs it is the leases that run out first, not the seats.
         let brief = traffic.into_iter().map(|call| call.lasting(Spread::fixed(0.002))).collect();
         self.peak("cell_peak_per_s", brief, rate / 2.0).await.map(drop)
+    }
+
+    /// On other machines, notes which front-ends are down, so that the checker can excuse their missing answers.
+    async fn watch_outages(&self, start: Start, end_s: f64) -> Result<()> {
+        self.lab.watch_from_afar(start.plus_us(end_s), self.functions[0].spec.timeout_s).await
     }
 
     /// Moves aliases to new code until `end_s`.

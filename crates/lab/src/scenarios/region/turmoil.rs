@@ -35,24 +35,31 @@ impl Region {
         let (invokes, faults) = lab
             .drive_while("a sale, and faults", load, async |start| {
                 let mut faults = Vec::new();
+                if !lab.cluster.is_local()? {
+                    let say = async |at_s, victims: &str| {
+                        start.at(at_s).await;
+                        lab.progress.say(&format!("Now is the time to kill {victims}."));
+                    };
+                    let worker = format!("{worker}, and a front-end");
+                    let outages = self.watch_outages(start, end_s);
+                    return tokio::join!(outages, say(worker_s, &worker), say(owner_s, &owner))
+                        .0
+                        .map(|()| faults);
+                }
                 for (at_s, victim) in [(worker_s, worker), (owner_s, owner)] {
                     start.at(at_s).await;
-                    if lab.cluster.is_local()? {
-                        faults.push(lab.inject(Fault::Kill(victim)).await?);
-                    } else {
-                        lab.progress.say(&format!("Now is the time to kill {victim}."));
-                        lab.record()
-                            .faults
-                            .push(crate::record::Fault { during_us: now_us()..u64::MAX, endpoint: None });
-                    }
+                    faults.push(lab.inject(Fault::Kill(victim)).await?);
                 }
                 Ok(faults)
             })
             .await?;
         lab.heal_all(faults).await?;
 
-        let buyers = invokes.due(ramp).filter(|entry| entry.function == checkout.index);
-        lab.report("sale_p99_ms", stats::added_ms(buyers).percentile(99.0));
+        let buyers = |seconds| invokes.due(seconds).filter(|entry| entry.function == checkout.index);
+        let at_peak = buyers(ramp.end..end_s);
+        lab.report("sale_p99_ms", stats::added_ms(buyers(ramp)).percentile(99.0));
+        lab.report("sale_peak_p99_ms", stats::added_ms(at_peak.clone()).percentile(99.0));
+        lab.report("sale_peak_failed_share", stats::share(at_peak, |entry| !entry.succeeded()));
         let failed = |seconds| invokes.due(seconds).filter(|entry| !entry.succeeded()).count() as f64;
         let slowest = |seconds| {
             stats::added_ms(invokes.due(seconds).filter(|entry| entry.succeeded())).percentile(100.0)

@@ -1,0 +1,64 @@
+//! Which thread holds a serving thread's links to owners and workers.
+
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use invoker::{Invoker, LinkThread, SharedInvoker, StreamSender};
+use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Target};
+use wire::Identity;
+
+pub enum Links {
+    Own(Invoker),
+    Shared(SharedInvoker),
+}
+
+/// The serving threads take these in turn. If there are none, each has links of its own.
+pub fn spawn_link_threads(config: &NodeConfig) -> anyhow::Result<Vec<LinkThread>> {
+    let identity = Identity::load(config)?;
+    let spawn = |index| Ok(LinkThread::spawn(format!("link-{index}"), config, &identity)?);
+    (0..config.settings.frontend_link_threads).map(spawn).collect()
+}
+
+impl Links {
+    pub fn new(config: &NodeConfig, identity: &Identity, link_thread: Option<LinkThread>) -> Self {
+        match link_thread {
+            Some(thread) => Self::Shared(thread.connect()),
+            None => Self::Own(Invoker::new(config, identity)),
+        }
+    }
+
+    /// See [`Invoker::invoke`].
+    #[expect(clippy::too_many_arguments, reason = "they are those of `Invoker::invoke`")]
+    pub fn invoke(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+        invocation: &Invocation,
+        stream: Option<&StreamSender>,
+        arrived: Instant,
+        timeout_hint: Duration,
+    ) -> impl Future<Output = (Result<Answer, InvokeError>, Duration)> {
+        match self {
+            Self::Own(it) => {
+                it.invoke(partition, target, pass, invocation, stream, arrived, timeout_hint).left_future()
+            }
+            Self::Shared(it) => {
+                it.invoke(partition, target, pass, invocation, stream, arrived, timeout_hint).right_future()
+            }
+        }
+    }
+
+    /// See [`Invoker::vet`].
+    pub async fn vet(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+    ) -> Result<FunctionId, InvokeError> {
+        match self {
+            Self::Own(invoker) => invoker.vet(partition, target, pass).await,
+            Self::Shared(invoker) => invoker.vet(partition, target, pass).await,
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! One set of links for several threads.
+//!
+//! If each of a large front-end's threads had its own link to every owner and worker, each link would carry little,
+//! and every message would cost a packet and a wake-up. Instead a few threads share a *link thread*, which runs an
+//! [`Invoker`] for them all. An invoke crosses to it once and back once, in batches. See `journal/link-count.md`.
+
+use std::cell::RefCell;
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use futures::future::{Either, select};
+use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Target};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use wire::{Identity, Tasks};
+
+use crate::{Invoker, StreamSender};
+
+/// A thread that runs an [`Invoker`] for others. It ends when this handle and all its clones are dropped.
+#[derive(Clone)]
+pub struct LinkThread {
+    clients: mpsc::UnboundedSender<(Batches<Job>, mpsc::UnboundedSender<Vec<Finished>>)>,
+}
+
+/// One thread's way to a [`LinkThread`]. Its methods do what those of [`Invoker`] do.
+///
+/// Its queues need no bound of their own, since each entry stands for a request that the front-end has admitted.
+pub struct SharedInvoker {
+    jobs: Rc<Outbox<Job>>,
+    _thread: LinkThread,
+}
+
+type Batches<T> = mpsc::UnboundedReceiver<Vec<T>>;
+type Answered = (Result<Answer, InvokeError>, Duration);
+type Vetted = Result<FunctionId, InvokeError>;
+
+enum Job {
+    Invoke(Box<Invoke>, oneshot::Sender<Answered>),
+    Vet(Box<(PartitionId, Target, Pass)>, oneshot::Sender<Vetted>),
+}
+
+struct Invoke {
+    partition: PartitionId,
+    target: Target,
+    pass: Pass,
+    invocation: Invocation,
+    stream: Option<StreamSender>,
+    arrived: Instant,
+    timeout_hint: Duration,
+    handed_over: Instant,
+}
+
+/// A result goes back with its channel, and is sent on the thread that waits for it. A task that is woken by
+/// another thread would queue behind all the new requests.
+struct Finished(oneshot::Sender<Answered>, Answered);
+
+impl LinkThread {
+    pub fn spawn(name: String, config: &NodeConfig, identity: &Identity) -> io::Result<Self> {
+        let (clients, mut joined) = mpsc::unbounded_channel();
+        let (config, identity) = (config.clone(), identity.clone());
+        std::thread::Builder::new().name(name).spawn(move || {
+            wire::event_loop().expect("a node can make an event loop as it starts").block_on(async {
+                let invoker = Rc::new(Invoker::new(&config, &identity));
+                while let Some((jobs, results)) = joined.recv().await {
+                    spawn_local(serve(
+                        invoker.clone(),
+                        jobs,
+                        Outbox::new(results, wire::mean_write_interval),
+                    ));
+                }
+            })
+        })?;
+        Ok(Self { clients })
+    }
+
+    /// Must be called where `spawn_local` works.
+    pub fn connect(self) -> SharedInvoker {
+        let (jobs, jobs_received) = mpsc::unbounded_channel();
+        let (results_sent, mut results) = mpsc::unbounded_channel::<Vec<Finished>>();
+        self.clients.send((jobs_received, results_sent)).expect("a link thread outlives its handles");
+        spawn_local(async move {
+            while let Some(batch) = results.recv().await {
+                batch.into_iter().for_each(|Finished(waiter, answered)| drop(waiter.send(answered)));
+            }
+        });
+        SharedInvoker { jobs: Outbox::new(jobs, || Duration::ZERO), _thread: self }
+    }
+}
+
+impl SharedInvoker {
+    #[expect(clippy::too_many_arguments, reason = "they are those of `Invoker::invoke`")]
+    pub fn invoke(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+        invocation: &Invocation,
+        stream: Option<&StreamSender>,
+        arrived: Instant,
+        timeout_hint: Duration,
+    ) -> impl Future<Output = Answered> {
+        let invoke = Invoke {
+            partition,
+            target: target.clone(),
+            pass: pass.clone(),
+            invocation: invocation.clone(),
+            stream: stream.cloned(),
+            arrived,
+            timeout_hint,
+            handed_over: Instant::now(),
+        };
+        let (waiter, answered) = oneshot::channel();
+        self.jobs.push(Job::Invoke(Box::new(invoke), waiter));
+        async { answered.await.expect("a link thread answers every invoke") }
+    }
+
+    pub async fn vet(&self, partition: PartitionId, target: &Target, pass: &Pass) -> Vetted {
+        let (waiter, vetted) = oneshot::channel();
+        self.jobs.push(Job::Vet(Box::new((partition, target.clone(), pass.clone())), waiter));
+        vetted.await.expect("a link thread answers every question")
+    }
+}
+
+/// Runs one thread's jobs. A job is dropped when its waiter is, as it would be on that thread.
+async fn serve(invoker: Rc<Invoker>, mut batches: Batches<Job>, results: Rc<Outbox<Finished>>) {
+    let tasks = Tasks::default();
+    while let Some(batch) = batches.recv().await {
+        for job in batch {
+            let (invoker, results) = (invoker.clone(), results.clone());
+            match job {
+                Job::Invoke(invoke, mut waiter) => tasks.spawn(async move {
+                    let Invoke {
+                        partition,
+                        target,
+                        pass,
+                        invocation,
+                        stream,
+                        arrived,
+                        timeout_hint,
+                        handed_over,
+                    } = &*invoke;
+                    let answered = {
+                        let begin = crate::begin(*partition, invocation, *arrived, *timeout_hint);
+                        let call = pin!(invoker.drive(
+                            begin,
+                            handed_over.elapsed(),
+                            target,
+                            pass,
+                            invocation,
+                            stream.as_ref()
+                        ));
+                        match select(pin!(waiter.closed()), call).await {
+                            Either::Left(_) => return,
+                            Either::Right((answered, _)) => answered,
+                        }
+                    };
+                    results.push(Finished(waiter, answered));
+                }),
+                Job::Vet(question, mut waiter) => drop(spawn_local(async move {
+                    let (partition, target, pass) = *question;
+                    tokio::select! {
+                        vetted = invoker.vet(partition, &target, &pass) => drop(waiter.send(vetted)),
+                        () = waiter.closed() => {}
+                    }
+                })),
+            }
+        }
+    }
+}
+
+/// Collects items for another thread, and sends them as one batch once this thread's ready tasks have run.
+struct Outbox<T> {
+    batch: RefCell<Vec<T>>,
+    has_items: Notify,
+}
+
+impl<T: 'static> Outbox<T> {
+    /// Batches are at least `interval` apart.
+    fn new(batches: mpsc::UnboundedSender<Vec<T>>, interval: fn() -> Duration) -> Rc<Self> {
+        let outbox = Rc::new(Self { batch: RefCell::default(), has_items: Notify::new() });
+        let flushed = outbox.clone();
+        spawn_local(async move {
+            loop {
+                flushed.has_items.notified().await;
+                let room = Vec::with_capacity(flushed.batch.borrow().len());
+                if batches.send(flushed.batch.replace(room)).is_err() {
+                    return;
+                }
+                if interval() >= Duration::from_millis(1) {
+                    sleep(interval()).await;
+                }
+            }
+        });
+        outbox
+    }
+
+    fn push(&self, item: T) {
+        let mut batch = self.batch.borrow_mut();
+        if batch.is_empty() {
+            self.has_items.notify_one();
+        }
+        batch.push(item);
+    }
+}
