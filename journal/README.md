@@ -18,6 +18,9 @@ gone from the tree; where it was built, its file names the commit.
 - [baseline](baseline.md): the commit that gains are measured against.
 - [warm-path](warm-path.md): where a warm invoke's CPU goes, and the targets that we missed.
 - [links](links.md): what carries messages between nodes, and why it is not gRPC.
+- [link-count](link-count.md): two ways to bound the number of links.
+- [batching](batching.md): spacing a link's writes by its queueing delay, in place of a setting.
+- [lease-latency](lease-latency.md): an owner's long steps, busy polling, and a tail that is the machine's.
 - [cold-starts](cold-starts.md): what an ordinary start costs, and why we first decided against forking.
 - [templates](templates.md): importing a handler once, and forking sandboxes from it.
 - [scheduler](scheduler.md): one pool for each version, and one eviction policy.

@@ -5,7 +5,8 @@ must not queue a small invoke behind a 6 MB one, and must tell a dead peer from 
 
 **Not gRPC.** It would give us TLS and multiplexing, but at the price of an HTTP/2 stream for each call, and with no
 order between calls, which the lease protocol relies on. A link is a length and a postcard message; sending appends to
-a buffer, which is written once the thread's ready tasks have run. So batches grow with load, and no timer delays them.
+a buffer, which is written once the thread's ready tasks have run. So batches grow with load. A timer delays them only
+while they [queue on the way](batching.md).
 
 **Identity.** A shared secret would let a worker, where strangers' code runs, pose as anything. So each node has a
 certificate with its name and role, and etcd and NATS take the same ones. The first version dialled only addresses in

@@ -161,7 +161,7 @@ Options:
   makes every invoke cross threads, and the second needs a load balancer that knows tenants. Neither was built.
 - *A timer on each link,* like Nagle's. It would miss the clients' connections, which are as many.
 - *Wake less often.* A thread that sleeps out the rest of a window before it looks at its sockets finds several messages on
-  each, and writes to each at most once. It is thirty lines ([`batching.rs`](../crates/wire/src/batching.rs)), and covers every
+  each, and writes to each at most once. It was thirty lines, since [replaced](batching.md), and covered every
   socket. An invoke crosses six event loops, so it waits about three windows more. It is a setting, off by default, since a
   node can't see that the network is what is full.
 

@@ -1,0 +1,1 @@
+# Bounding the number of links
