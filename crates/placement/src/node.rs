@@ -1,6 +1,6 @@
 //! Steps the state machine, and carries out its effects.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -37,6 +37,7 @@ pub struct Node {
     pub links: RefCell<Links>,
     pub watches: RefCell<Watches>,
     has_queued: Notify,
+    ticked_at: Cell<Time>,
     etcd: Etcd,
     pub poller: Rc<BusyPoller>,
 }
@@ -87,6 +88,7 @@ impl Node {
             links,
             watches,
             has_queued: Notify::new(),
+            ticked_at: Cell::new(now()),
             etcd,
             poller: BusyPoller::start(MIN_POLLED_REQUESTS_PER_S),
         }))
@@ -138,9 +140,15 @@ impl Node {
         }
     }
 
+    /// A tick is overdue, so the callers together have more waiting than can be served before hosts must be heard.
+    pub fn is_late(&self) -> bool {
+        now() - self.ticked_at.get() > 2 * lease::time::OWNER_TICK
+    }
+
     /// Reads the links whenever it has worked for a while, so that an acquire waits for one partition's tick at most.
     pub async fn tick(self: &Rc<Self>, partitions: u16) {
         let mut resumed = now();
+        self.ticked_at.set(resumed);
         for partition in (0..partitions).map(PartitionId) {
             self.step(|placement, now, out| placement.tick_partition(partition, now, out));
             if now() - resumed > MAX_TICK_SLICE {

@@ -36,7 +36,7 @@ pub async fn caller(node: Rc<Node>, stream: Stream) {
             Ok(Request::Tallies { tenant, second, tallies }) => {
                 node.watches.borrow_mut().hear(tenant, second, tallies)
             }
-            Ok(Request::Acquire(partition, acquire)) if in_a_row > MAX_SERVED_IN_A_ROW => {
+            Ok(Request::Acquire(partition, acquire)) if in_a_row > MAX_SERVED_IN_A_ROW || node.is_late() => {
                 node.enqueue(caller, partition, acquire)
             }
             Ok(request) => node.step(|placement, now, out| placement.request(caller, request, now, out)),

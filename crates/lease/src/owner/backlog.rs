@@ -24,6 +24,9 @@ const MOST_PATIENCE: Duration = Duration::from_millis(750);
 const FADES_OVER: u32 = 8;
 /// The wait comes out of the invoke's time to run, so it is at most one part in this many of that.
 const SHARE_OF_TIMEOUT: u32 = 10;
+/// Choosing a seat for a start takes long. Without this bound, a backlog could keep an owner from its hosts'
+/// heartbeats for so long that they replaced it.
+const MAX_STARTS_PER_TICK: u32 = 128;
 const MERE_HICCUP: Duration = Duration::from_millis(50);
 const ARRIVES_WITHIN: Duration = Duration::from_millis(500);
 
@@ -31,6 +34,8 @@ const ARRIVES_WITHIN: Duration = Duration::from_millis(500);
 pub struct Backlog {
     arrived_by: Time,
     worked_off_by: Time,
+    /// How many waiters have been served since the last tick though their version had no idle sandbox.
+    starts_this_tick: u32,
     /// The same for each tenant that a slow owner has delayed. In a flood that is the flooder alone.
     delayed_tenants: Table<TenantId, Time>,
     /// No more wait than their pool has room for, so they are bounded, and no 429 is delayed.
@@ -119,8 +124,11 @@ impl Owner {
         let Some(mut queues) = self.backlog.queues.remove(&pool) else { return };
         if let Some(queue) = queues.get_mut(&version) {
             while let Some(waiter) = queue.pop_front_if(|waiter| {
-                turn.now >= waiter.until || !self.is_worth_waiting(waiter, pool, version, turn)
+                let may_start = self.backlog.starts_this_tick < MAX_STARTS_PER_TICK;
+                (turn.now >= waiter.until || !self.is_worth_waiting(waiter, pool, version, turn))
+                    && (may_start || self.seats.stock(version).idle > 0)
             }) {
+                self.backlog.starts_this_tick += u32::from(self.seats.stock(version).idle == 0);
                 self.serve(waiter, turn);
             }
             if queue.is_empty() {
@@ -133,6 +141,7 @@ impl Owner {
     }
 
     pub(super) fn work_off_all(&mut self, turn: &mut Turn) {
+        self.backlog.starts_this_tick = 0;
         self.backlog.delayed_tenants.retain(|_, end| turn.now < *end);
         let pools = self.backlog.queues.iter();
         let all = pools.flat_map(|(&pool, queues)| queues.keys().map(move |&version| (pool, version)));
