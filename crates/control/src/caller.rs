@@ -27,7 +27,9 @@ pub struct Caller {
     pub id: TenantId,
     pub desk: Arc<Desk>,
     /// The key that signed the call, if that was the tenant's.
-    signed_with: Option<String>,
+    pub signed_with: Option<String>,
+    /// The scheme and host that the client called.
+    pub origin: Option<String>,
     enforcement: Enforcement,
     upload_turn: tokio::sync::Mutex<Option<OwnedMutexGuard<()>>>,
 }
@@ -180,6 +182,7 @@ impl Caller {
             id,
             desk: desks.entry(id).or_default().clone(),
             signed_with: None,
+            origin: None,
             enforcement: Enforcement::Exempt,
             upload_turn: None.into(),
         }
@@ -193,7 +196,9 @@ impl FromRequestParts<Arc<Control>> for Caller {
         match principal(parts)? {
             Principal::Tenant(id) => {
                 let signed_with = signing_key(&parts.headers).map(str::to_owned);
-                Ok(Self { signed_with, ..Self::admit(control, id, &parts.method)? })
+                let origin =
+                    parts.headers.get(model::ORIGIN_HEADER).and_then(|it| Some(it.to_str().ok()?.to_owned()));
+                Ok(Self { signed_with, origin, ..Self::admit(control, id, &parts.method)? })
             }
             Principal::Operator => Err(Error::forbidden(
                 "An operator's key has no functions. Make a tenant with `lanternfish tenant create`.",

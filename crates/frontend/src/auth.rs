@@ -143,6 +143,18 @@ impl Keys {
     }
 }
 
+/// Returns whose link it is.
+pub async fn check_link(directory: &Directory, link: sigv4::CodeLink<'_>) -> Result<Principal, ApiError> {
+    let mut catalog = directory.catalog();
+    if !catalog.keys.contains_key(link.access_key_id) {
+        catalog = directory.caught_up().await.unwrap_or(catalog);
+    }
+    let key =
+        catalog.keys.get(link.access_key_id).filter(|key| link.is_valid(&key.secret, wire::unix_ms() / 1000));
+    key.map(|key| key.holder)
+        .ok_or_else(|| ApiError::forbidden("This link is wrong or has expired. Ask for a new one."))
+}
+
 fn look_up<'a>(catalog: &'a Catalog, access_key_id: &str) -> Option<(Caller, &'a Secret)> {
     let key = catalog.keys.get(access_key_id)?;
     Some((Caller::of(key.holder, catalog)?, &key.secret))

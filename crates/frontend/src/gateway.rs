@@ -18,7 +18,7 @@ use crate::admission::connections::Connection;
 use crate::admission::memory::{Budget, Charge, Standing};
 use crate::admission::requests::over_budget;
 use crate::admission::{Holder, count_shed};
-use crate::auth::{Caller, Keys};
+use crate::auth::{self, Caller, Keys};
 use crate::body::{Download, OVERHEAD_BYTES, Upload};
 use crate::directory::Directory;
 use crate::invoke::{self, Invokes, Order, Sender};
@@ -169,6 +169,20 @@ impl Gateway {
         if let Route::Console { file } = route {
             return crate::console::serve(file, &self.keys.region).map(Received::Answered);
         }
+        let uses_tls = upload.connection.uses_tls.get();
+        if let Route::Download(link) = route {
+            let principal = Box::pin(auth::check_link(&self.directory, link)).await?;
+            let _running = upload.admit(Holder::Known(principal))?;
+            let forward = self.proxy.forward(
+                principal,
+                link.access_key_id,
+                request,
+                request_id,
+                uses_tls,
+                Bytes::new(),
+            );
+            return Box::pin(forward).await.map(Received::Answered);
+        }
         let (caller, key, body) = self.keys.authenticate(&self.directory, request, route, upload).await?;
         let _running = upload.admit(Holder::Known(caller.principal()))?;
         match (route, caller) {
@@ -181,7 +195,8 @@ impl Gateway {
                 Err(ApiError::forbidden("The operator has no functions. Sign with a tenant's key."))
             }
             (_, caller) => {
-                let forward = self.proxy.forward(caller.principal(), &key.id, request, request_id, body);
+                let forward =
+                    self.proxy.forward(caller.principal(), &key.id, request, request_id, uses_tls, body);
                 Box::pin(forward).await.map(Received::Answered)
             }
         }

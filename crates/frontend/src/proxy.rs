@@ -14,7 +14,9 @@ use http::{Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
-use model::{ApiError, KEY_HEADER, NodeConfig, PRINCIPAL_HEADER, Principal, RequestId, Role, limits};
+use model::{
+    ApiError, KEY_HEADER, NodeConfig, ORIGIN_HEADER, PRINCIPAL_HEADER, Principal, RequestId, Role, limits,
+};
 use rustc_hash::FxHashMap;
 use sigv4::NormalizedRequest;
 use tokio::sync::{Semaphore, oneshot};
@@ -86,12 +88,18 @@ impl Proxy {
         key: &str,
         request: &NormalizedRequest,
         request_id: RequestId,
+        uses_tls: bool,
         body: Bytes,
     ) -> Result<Response<Bytes>, ApiError> {
         let mut outgoing = forwarded(request)?.map(|()| Full::new(body));
         let headers = outgoing.headers_mut();
         headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
         headers.insert(KEY_HEADER, key.try_into().expect("it came in a header"));
+        // A load balancer may have ended the client's TLS. A client that lies about this spoils only its own links.
+        let uses_tls =
+            uses_tls || request.headers().get("x-forwarded-proto").is_some_and(|scheme| scheme == "https");
+        let origin = format!("{}://{}", if uses_tls { "https" } else { "http" }, request.host());
+        headers.extend(origin.try_into().ok().map(|origin| (HeaderName::from_static(ORIGIN_HEADER), origin)));
         headers.insert(REQUEST_ID, header_of(request_id));
 
         let turns = self.turns_of(principal, request.method() == Method::DELETE);

@@ -3,7 +3,7 @@
 use http::Method;
 use model::{ApiError, FunctionName, Qualifier, Target, TenantId, limits};
 use percent_encoding::percent_decode_str;
-use sigv4::NormalizedRequest;
+use sigv4::{CodeLink, NormalizedRequest};
 
 use crate::url::Address;
 
@@ -24,6 +24,8 @@ pub enum Route<'a> {
     StreamedInvoke { function: &'a str },
     /// Control's business.
     Manage { carries_code: bool },
+    /// A zip's `Location`, which carries its own signature.
+    Download(CodeLink<'a>),
     /// One of the web console's files, or else the way there.
     Console { file: Option<&'a str> },
 }
@@ -45,6 +47,7 @@ impl<'a> Route<'a> {
             (&Method::POST, _) => Self::Manage {
                 carries_code: path == "/2015-03-31/functions" || path.starts_with("/2018-10-31/layers/"),
             },
+            (&Method::GET, _) if let Some(link) = CodeLink::parse(path) => Self::Download(link),
             (&Method::GET, _) if matches!(path, "" | "/console") || path.starts_with("/console/") => {
                 Self::Console { file: request.path().strip_prefix("/console/") }
             }
@@ -68,7 +71,9 @@ impl<'a> Route<'a> {
         match self {
             Self::Url(_) | Self::Invoke { .. } | Self::StreamedInvoke { .. } => limits::SYNC_REQUEST_BYTES,
             Self::Manage { carries_code: true } => CODE_UPLOAD_BYTES,
-            Self::Manage { carries_code: false } | Self::Console { .. } => MANAGEMENT_BYTES,
+            Self::Manage { carries_code: false } | Self::Download(_) | Self::Console { .. } => {
+                MANAGEMENT_BYTES
+            }
         }
     }
 }

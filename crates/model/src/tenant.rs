@@ -51,6 +51,8 @@ impl fmt::Debug for Secret {
 pub const PRINCIPAL_HEADER: &str = "x-lanternfish-principal";
 /// And with which key, since the front-end may not have heard of its revocation.
 pub const KEY_HEADER: &str = "x-lanternfish-key";
+/// The scheme and host that the client called, for links back to them.
+pub const ORIGIN_HEADER: &str = "x-lanternfish-origin";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Principal {

@@ -5,11 +5,13 @@
 
 mod canonical;
 mod claim;
+mod code_link;
 mod normalized;
 mod signer;
 
 pub use canonical::{BodyHash, SigningKey};
 pub use claim::{Claim, Rejection, must_be_signed};
+pub use code_link::{CODE_LINK_PREFIX, CodeLink};
 pub use normalized::NormalizedRequest;
 pub use signer::Signer;
 

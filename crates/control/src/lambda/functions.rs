@@ -15,7 +15,7 @@ use wire::unix_ms;
 use super::configuration::{Settings, Unsupported, describe};
 use super::named::Named;
 use super::upload::{self, Source};
-use super::{Created, Reply, check_revision_id, created, new_revision_id, state, tags, versions};
+use super::{Created, Reply, check_revision_id, created, download, new_revision_id, state, tags, versions};
 use crate::Routes;
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
@@ -84,8 +84,9 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
 
 async fn read(named: Named) -> Reply {
     let function = read_with_state(&named).await?;
-    let configuration = describe(named.version_in(&function)?, named.arn());
-    let mut answer = json!({ "Configuration": configuration, "Code": { "RepositoryType": "Lanternfish" } });
+    let version = named.version_in(&function)?;
+    let code = json!({ "RepositoryType": "S3", "Location": download::location(&named.caller, version.code) });
+    let mut answer = json!({ "Configuration": describe(version, named.arn()), "Code": code });
     if !function.tags.is_empty() {
         answer["Tags"] = json!(function.tags);
     }

@@ -232,6 +232,10 @@ fn summary(caller: &Caller, name: &str, number: u32, version: &LayerVersion) -> 
 fn describe(caller: &Caller, name: &str, number: u32, version: &LayerVersion) -> Value {
     let mut described = summary(caller, name, number, version);
     described["LayerArn"] = arn(caller, name).into();
-    described["Content"] = json!({ "CodeSha256": sha256(version.code), "CodeSize": version.code.zip_bytes });
+    described["Content"] = json!({
+        "CodeSha256": sha256(version.code),
+        "CodeSize": version.code.zip_bytes,
+        "Location": super::download::location(caller, version.code),
+    });
     described
 }

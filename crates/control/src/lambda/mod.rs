@@ -4,6 +4,7 @@ mod account;
 mod alias_prewarm;
 mod aliases;
 mod configuration;
+mod download;
 mod event_policies;
 mod functions;
 mod layers;
@@ -29,6 +30,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .merge(account::routes())
         .merge(aliases::routes())
+        .merge(download::routes())
         .merge(event_policies::routes())
         .merge(functions::routes())
         .merge(layers::routes())

@@ -54,12 +54,12 @@ pub async fn receive<T: DeserializeOwned + Send + 'static>(
 }
 
 /// The right to hold a zip in memory and to use a thread.
-struct Turn {
+pub struct Turn {
     _of_this_node: OwnedSemaphorePermit,
 }
 
 impl Turn {
-    async fn wait(caller: &Caller) -> Self {
+    pub async fn wait(caller: &Caller) -> Self {
         caller.begin_upload().await;
         Self {
             _of_this_node: caller.control.uploads.clone().acquire_owned().await.expect("it is never closed"),

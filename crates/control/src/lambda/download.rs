@@ -1,0 +1,38 @@
+//! The `Location` of a function's or a layer's zip, and downloads from it. A front-end has checked the link's signature.
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use model::Code;
+use sigv4::{CODE_LINK_PREFIX, CodeLink};
+
+use super::upload::Turn;
+use crate::Routes;
+use crate::caller::Caller;
+use crate::error::{Error, Result, unavailable};
+use crate::request::Path;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route(&format!("{CODE_LINK_PREFIX}/{{hash}}/{{key}}/{{expiry}}/{{signature}}"), get(download))
+}
+
+/// `None` if the caller's key has just been revoked.
+pub fn location(caller: &Caller, zip: Code) -> Option<String> {
+    let (catalog, key) = (caller.control.mirror.catalog(), caller.signed_with.as_deref()?);
+    let path = CodeLink::make_path(zip.hash, key, &catalog.keys.get(key)?.secret, wire::unix_ms() / 1000);
+    Some(format!("{}{path}", caller.origin.as_deref()?))
+}
+
+async fn download(
+    caller: Caller,
+    Path((hash, ..)): Path<(String, String, String, String)>,
+) -> Result<impl IntoResponse> {
+    let _turn = Turn::wait(&caller).await;
+    let code = caller.account().await?.zips().into_iter().find(|code| code.hash.to_string() == hash);
+    let code =
+        code.ok_or_else(|| Error::not_found("No function or layer of this account has that code any more"))?;
+    let zip = caller.control.code.get(code).await;
+    let zip = zip.map_err(|cause| unavailable("The code could not be read; retry later", &cause))?;
+    Ok(([(CONTENT_TYPE, "application/zip")], zip))
+}
