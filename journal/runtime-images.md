@@ -56,10 +56,14 @@ The library runs with the function's own privileges, so it changes nothing about
 |---|---|---|
 | A cold start at p50, native, Python and Node | 11.9, 25.5 and 51.2 ms | 12.0, 25.5 and 51.6 ms |
 | The same with `SnapStart`, the Python and Node checkouts | 33.3 and 40.2 ms | 34.9 and 40.0 ms |
-| CPU of a clone until it is ready, Python and Node | 20.6 and 26.8 ms | 22.3 and 29.1 ms |
 | CPU of an ordinary start of the Python checkout | 559 ms | 516 ms |
+| CPU of a Node clone until it is ready | 26.8 ms | 29.1 ms |
+| The same for a Python clone, three runs | 20.6, 20.0 and 20.2 ms | 22.3, 22.0 and 24.1 ms |
+| A Python clone by the `start_costs` example, four runs | 16.5, 14.8, 15.6 and 16.8 ms | 16.0, 16.6, 15.9 and 16.8 ms |
 
-Each is one run.
+The other rows are single runs. The lab's figure for a clone was 10% worse, but its two programs were a few commits apart, and it counts all of a cluster's CPU,
+including the templates' builds. So we compared the commit that brought images (bf28042) with its parent, with the sandbox crate alone: 300 clones of a handler that
+imports boto3, pydantic and requests, eight at a time. That showed no difference beyond the noise. We have not explained the lab's.
 
 ## Extensions
 
