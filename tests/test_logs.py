@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import eventually, refused, zip_of
 from harness.events import json_lines
+from harness.links import Nats
 
 GROUP = {"logGroupName": "/aws/lambda/sample"}
 
@@ -260,6 +261,24 @@ def test_a_tenant_over_its_quota_loses_its_own_oldest_lines_and_is_told(own_clus
     eventually(flood_pushes_it_out)
     eventually(lambda: any("oldest lines were deleted" in line for line in printed(loud)))
     assert "the first line" in printed(quiet)
+
+
+def test_routine_reports_have_a_quota_apart_from_printed_lines(own_cluster):
+    """They are written as a worker would write them, since a real one takes minutes to fill the quota."""
+    cluster = own_cluster("--workers", 1, "--set", "log_quota_mb=1")
+    worker, control = (Nats(cluster, cluster.credentials(role)) for role in ("worker", "control"))
+    log = "log.7.sample"
+
+    def oldest(subjects):
+        request = json.dumps({"next_by_subj": subjects, "seq": 1}).encode()
+        return control.request("$JS.API.DIRECT.GET.LOGS", request)
+
+    assert b'"seq"' in worker.request(f"{log}.16", b"printed")
+    for age in b"older", b"newer":
+        assert b'"seq"' in worker.request(f"{log}.4000000000.reports", age + bytes(1 << 20))
+
+    eventually(lambda: b"newer" in oldest(f"{log}.*.reports"))
+    assert b"printed" in oldest(f"{log}.*")
 
 
 def test_lines_outlive_a_stores_disk_and_wait_out_an_outage(own_cluster):

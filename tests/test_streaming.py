@@ -145,6 +145,25 @@ def test_a_run_that_fails_in_mid_stream_never_looks_complete(tenant, runtime, fa
     assert curl("--http1.0") == ("502", 0), "it could not tell a broken stream from a whole one"
 
 
+def test_a_runtime_cannot_send_without_end_what_no_client_reads(tenant):
+    source = "exports.handler = awslambda.streamifyResponse((_, it) => { for (;;) it.setContentType('x'.repeat(256)) })"
+    tenant.deploy(runtime=NODE, code=zip_of({"index.js": source}), Timeout=120)
+
+    assert Stream(tenant).rest()[1]["ErrorCode"] == "Function.ResponseSizeTooLarge"
+
+
+def test_a_stream_that_a_handler_kept_reaches_no_later_client(tenant):
+    source = """let earlier;
+exports.handler = awslambda.streamifyResponse(async (event, stream) => {
+    earlier?.write("leaked");
+    (earlier = stream).end(event.text);
+})"""
+    tenant.deploy_with_snap_start(runtime="nodejs24.x", code=zip_of({"index.js": source}))
+
+    for text in "", "second":
+        assert Stream(tenant, {"text": text}, Qualifier="1").rest() == (text.encode(), {})
+
+
 def test_a_run_that_fails_before_it_writes_is_an_ordinary_error(tenant):
     url = deploy(tenant)
 

@@ -26,7 +26,7 @@ impl Sandbox {
         token: Token,
         sink: &impl ResponseSink,
     ) -> Result<(Kind, Bytes), Failure> {
-        let mut stream = Stream { sink, content_type: Bytes::new(), sent_bytes: 0 };
+        let mut stream = Stream { sink, content_type: Bytes::new(), sent_bytes: 0, framing_bytes: 0 };
         let mut unread = Vec::with_capacity(READ_BYTES);
         while !stream.send_chunks(&mut unread, token).await? {
             self.read_more(&mut unread).await?;
@@ -48,6 +48,8 @@ struct Stream<'a, S> {
     sink: &'a S,
     content_type: Bytes,
     sent_bytes: usize,
+    /// Read, and not passed on. No client's pace limits these, so they have a limit of their own.
+    framing_bytes: usize,
 }
 
 impl<S: ResponseSink> Stream<'_, S> {
@@ -71,7 +73,10 @@ impl<S: ResponseSink> Stream<'_, S> {
             }
             rest = &rest[length..];
         };
-        unread.drain(..unread.len() - rest.len());
+        let consumed = unread.len() - rest.len();
+        unread.drain(..consumed);
+        self.framing_bytes += consumed - chunks.len();
+        check_size(self.framing_bytes)?;
         self.send(chunks.into()).await?;
         // A sandbox that always has more to read must not keep the worker's loop to itself.
         tokio::task::yield_now().await;
@@ -86,10 +91,13 @@ impl<S: ResponseSink> Stream<'_, S> {
             self.sink.start(self.content_type.clone());
         }
         self.sent_bytes += bytes.len();
-        if self.sent_bytes > limits::STREAMED_RESPONSE_BYTES {
-            return Err(Failure::Garbled(Garbled::TooLarge(limits::STREAMED_RESPONSE_BYTES)));
-        }
+        check_size(self.sent_bytes)?;
         self.sink.write(bytes).await;
         Ok(())
     }
+}
+
+fn check_size(bytes: usize) -> Result<(), Failure> {
+    let limit = limits::STREAMED_RESPONSE_BYTES;
+    if bytes > limit { Err(Failure::Garbled(Garbled::TooLarge(limit))) } else { Ok(()) }
 }

@@ -22,8 +22,10 @@ const LARGE_STREAMS_AT_ONCE: usize = 4;
 const SECONDS: f64 = 5.0;
 
 pub async fn run(options: &Options) -> Result<Lab> {
+    let scale = options.scale.unwrap_or(1.0);
     let lab = Lab::open(options, Shape { workers: 1, ..Shape::default() }, 1).await?;
-    let function = lab.deploy(Spec { handler: Handler::Streaming, ..Spec::new(Runtime::Node) }).await?;
+    let function =
+        lab.deploy(Spec { handler: Handler::Streaming, timeout_s: 120, ..Spec::new(Runtime::Node) }).await?;
     let path = format!("/2021-10-31/functions/{}/url", function.name);
     let settings = json!({ "AuthType": "NONE", "InvokeMode": "RESPONSE_STREAM" });
     let opened = lab.cluster.api.call(&function.keys, "POST", &path, settings).await?;
@@ -32,7 +34,7 @@ pub async fn run(options: &Options) -> Result<Lab> {
 
     read(&lab, host, 0).await?;
     let mut waits = Vec::new();
-    for _ in 0..scaled(SMALL_STREAMS, options.scale.unwrap_or(1.0), 2) {
+    for _ in 0..scaled(SMALL_STREAMS, scale.min(1.0), 2) {
         waits.push(read(&lab, host, 0).await?.as_secs_f64() * 1e3);
     }
     report_waits(&lab, "first_chunk", &Sample::of(waits.into_iter()));
@@ -47,7 +49,7 @@ pub async fn run(options: &Options) -> Result<Lab> {
         anyhow::Ok(stats::added_ms(lab.drive(title, load).await?.all()))
     };
     report_waits(&lab, "neighbour_alone", &small_invokes("alone").await?);
-    let flood = try_join_all((0..LARGE_STREAMS_AT_ONCE).map(|_| read_forever(&lab, host)));
+    let flood = try_join_all((0..scaled(LARGE_STREAMS_AT_ONCE, scale, 1)).map(|_| read_forever(&lab, host)));
     tokio::select! {
         waits = small_invokes("beside streams") => report_waits(&lab, "neighbour", &waits?),
         failure = flood => drop(failure?),
