@@ -2,7 +2,7 @@
 
 **The decision.** A run leaves one small record of numbers, and its three lines are made from that when somebody reads the
 log. The records of warm runs that succeed and print nothing wait in a queue of their own, which is written every five
-seconds and keeps 500 for each function. `Max Memory Used` is read from the cgroup only when it may have changed.
+seconds, or less often on a busy host, and keeps 500 for each function. `Max Memory Used` is read from the cgroup only when it may have changed.
 
 ## The problem
 
@@ -26,6 +26,20 @@ error line that it cared about would be gone before anyone looked.
 START is written just before a run's first output, if there is any. Deriving it from the report in every case would be
 simpler, but `aws logs tail --follow` asks only for lines newer than the last that it saw, and would miss the START of
 every long run.
+
+## What it costs
+
+**A busy function: about 0.6% of an invoke's CPU.** In a `perf` profile of the workers during `lanternfish-lab run warm --brief`, on
+16 cores of a 32-core AMD EPYC virtual machine, writing reports took 1.2% of the samples, and the thread that talks to the
+stores, with all its other work, 1.5%. Workers were a fifth of the invoke's CPU. Three alternating runs before and after could
+not resolve that, because the machine's other cores were busy: `cpu_us` was 162, 127 and 197 before, and 185, 189 and 192 after.
+
+**A function that is seldom called: one batch, which is 0.4 to 1.1 ms of CPU,** nearly all of it in the three stores. We invoked
+200 silent functions once every seven seconds each, and compared that with standing idle, twice. The rest of such an invoke
+costs the platform 1.0 to 1.7 ms. We had guessed that five seconds would make this negligible, and it does not: a full host could
+have written 80 batches a second. So a flush now puts off the next by 100 ms for each batch, which holds a host to ten batches
+a second, or about 1% of a core. That is still 30,000 writes a second for each store in a region of 3,000 hosts, which we have not
+run: the lab's simulated sandboxes write no logs.
 
 ## Options that we did not build
 

@@ -1,7 +1,7 @@
 # Streamed responses
 
-**The decision.** Chunks travel as small messages on the link that the run came by, with a window of 64 KiB for each run. The
-lease protocol's `Call` ends at the first chunk, and a relay task takes over. A stream's end is sent only when the run has
+**The decision.** Chunks travel as small messages on the link that the run came by, with a window of 64 KiB for each run and
+64 MiB/s for each tenant on a front-end's thread. The lease protocol's `Call` ends at the first chunk, and a relay task takes over. A stream's end is sent only when the run has
 ended, and says how.
 
 ## The problem
@@ -37,14 +37,20 @@ wrote a byte at a time could queue 65,000 messages, and cost the platform far mo
 
 ## Measurements
 
-`lanternfish-lab run streams`, three runs on 16 cores of a 32-core AMD EPYC virtual machine whose other cores were busy. The
-handler is Node's, behind a function URL, and one worker serves both tenants.
+`lanternfish-lab run streams`, on 16 cores of a 32-core AMD EPYC virtual machine whose other cores were busy. The handler is
+Node's, behind a function URL, and one worker serves both tenants. `--scale 16` makes the 64 streams. Each cell is the range of
+two to five runs.
 
-| | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| From the request to the first chunk, p50 / p99 in ms. The target is 5 | 1.5 / 3.8 | 1.6 / 3.2 | 1.4 / 2.9 |
-| One stream, in MB/s | 155 | 182 | 180 |
-| A neighbour's small invoke, alone, p50 / p99 in ms | 0.9 / 2.4 | 0.9 / 2.2 | 0.9 / 2.3 |
-| The same beside four streams at full speed | 1.2 / 2.6 | 1.2 / 3.0 | 1.5 / 4.2 |
+| | With no limit on bandwidth | As built |
+|---|---|---|
+| From the request to the first chunk, p50 / p99 in ms. The target is 5 | 1.4-1.8 / 2.9-4.0 | 1.7-1.8 / 3.4-3.7 |
+| One stream, in MB/s | 130-182 | 67 |
+| A neighbour's small invoke alone, p99 in ms | 2.2-3.6 | 2.0-3.0 |
+| The same beside 4 streams at full speed | 2.6-4.2 | 2.6-2.8 |
+| The same beside 64 | 23-34 | 2.5-2.9 |
 
-A tenant's streams have no limit on bandwidth, only on memory. We have not measured hundreds of fast streams on one worker.
+We first built no limit on bandwidth, and guessed that small windows would share a thread well enough. They share it among
+streams and not among tenants, so the tenant with 64 streams took 64 turns to its neighbour's one. Returning credit at a
+tenant's rate fixed that, and slows the handlers and the worker too. The limit is for each front-end thread, so a tenant whose
+streams come through many threads can still take more of one worker. Output that nobody reads is not paced at all, and is
+bounded only by the 200 MiB of a stream.

@@ -3,6 +3,7 @@
 //! A [`Call`](lease::Call) ends when the response starts, as if that were the run's outcome. So nothing can retry or
 //! hedge a run once any of its response may have reached the client. A relay task sees to the rest of the run.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -10,15 +11,19 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lease::message::{Errand, Ticket};
 use lease::window;
-use model::{Answer, Ending, Outcome, Tally, Target};
+use model::{Answer, Ending, Outcome, Tally, Target, TenantId, TokenBucket};
+use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 use wire::Sender;
 
 use crate::owners::Owners;
 
 /// A larger error is replaced, because nothing has reserved memory for it.
 const MAX_ERROR_BYTES: usize = 16 << 10;
+/// For all of one tenant's streams on one thread. Beyond it their credit is returned late.
+const TENANT_BYTES_PER_SECOND: u64 = 64 << 20;
+const TENANT_BURST: Duration = Duration::from_millis(100);
 
 /// The two ends may be on different threads. Their queues need no bound but the window.
 pub fn response_stream(target: &Target, arrived: Instant) -> (StreamSender, ResponseStream) {
@@ -105,6 +110,11 @@ impl Relay {
         let _ = parts.send(Part::End(outcome));
     }
 
+    fn return_credit(&self, bytes: usize) -> usize {
+        self.link.send(&Errand::Credit(self.ticket, bytes));
+        bytes
+    }
+
     /// Returns how the run ended, or `None` if the reader left first.
     async fn relay_chunks(
         &mut self,
@@ -114,7 +124,20 @@ impl Relay {
         let mut deadline = std::pin::pin!(sleep_until(self.deadline.0.into()));
         let mut in_flight = 0;
         let mut owed = 0;
+        // Credit that waits for `pace`, because the tenant is over its rate.
+        let mut delayed = 0;
+        let mut pace = std::pin::pin!(sleep(Duration::ZERO));
         loop {
+            if owed >= window::MIN_CREDIT_BYTES && delayed == 0 {
+                let bytes = std::mem::take(&mut owed);
+                let delay = reserve_bandwidth(self.sender.target.tenant, bytes, Instant::now());
+                if delay.is_zero() {
+                    in_flight -= self.return_credit(bytes);
+                } else {
+                    delayed = bytes;
+                    pace.set(sleep(delay));
+                }
+            }
             tokio::select! {
                 biased;
                 arrival = self.arrivals.recv() => match arrival {
@@ -130,18 +153,28 @@ impl Relay {
                     Some(Arrival::Done(outcome)) => return Some(with_small_payload(outcome)),
                     None => return Some(worker_lost()),
                 },
-                Some(bytes) = returned.recv() => {
-                    owed += bytes;
-                    if owed >= window::MIN_CREDIT_BYTES {
-                        in_flight -= owed;
-                        self.link.send(&Errand::Credit(self.ticket, std::mem::take(&mut owed)));
-                    }
-                }
+                Some(bytes) = returned.recv() => owed += bytes,
+                () = &mut pace, if delayed > 0 => in_flight -= self.return_credit(std::mem::take(&mut delayed)),
                 () = self.sender.parts.closed() => return None,
                 () = &mut deadline => return Some(Outcome { ending: Ending::PlatformError, ..self.deadline.1.clone() }),
             }
         }
     }
+}
+
+/// Returns how long to wait before the bytes may be sent.
+fn reserve_bandwidth(tenant: TenantId, bytes: usize, now: Instant) -> Duration {
+    thread_local!(static RATES: RefCell<FxHashMap<TenantId, TokenBucket>> = RefCell::default());
+    RATES.with_borrow_mut(|rates| {
+        // Idle tenants are swept only when the map would otherwise grow.
+        if rates.len() == rates.capacity() {
+            rates.retain(|_, rate| !rate.is_full(now));
+        }
+        let rate = rates
+            .entry(tenant)
+            .or_insert_with(|| TokenBucket::new(TENANT_BYTES_PER_SECOND, TENANT_BURST, now));
+        rate.reserve(bytes as u64, Duration::MAX, now).unwrap_or_default()
+    })
 }
 
 impl Drop for Relay {
@@ -164,4 +197,18 @@ fn with_small_payload(outcome: Outcome) -> Outcome {
         }
     };
     Outcome { payload, ..outcome }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tenant_over_its_bandwidth_waits_and_its_neighbour_does_not() {
+        let now = Instant::now();
+        reserve_bandwidth(TenantId(1), TENANT_BYTES_PER_SECOND as usize, now);
+
+        assert_eq!(reserve_bandwidth(TenantId(1), 1, now), Duration::from_secs(1) - TENANT_BURST);
+        assert_eq!(reserve_bandwidth(TenantId(2), 1, now), Duration::ZERO);
+    }
 }

@@ -20,12 +20,14 @@ use crate::nats::servers::{Servers, spawn, within};
 
 const LINES: Policy = Policy {
     flush_interval: Duration::from_millis(100),
+    time_per_batch: Duration::ZERO,
     max_batches_in_flight: 128,
     max_entries_per_function: usize::MAX,
     when_dropped: "lines were dropped: they were printed faster than they could be stored",
 };
 const ROUTINE_REPORTS: Policy = Policy {
     flush_interval: Duration::from_secs(5),
+    time_per_batch: Duration::from_millis(100),
     max_batches_in_flight: 8,
     max_entries_per_function: 500,
     when_dropped: "more runs succeeded without printing anything. Their reports were not kept",
@@ -49,7 +51,9 @@ impl LogSink {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         let servers = Servers::connect(config)?;
-        let queue = |policy| {
+        let hosts = config.node.hosts.len().max(1) as u32;
+        let queue = |policy: Policy| {
+            let policy = Policy { time_per_batch: policy.time_per_batch / hosts, ..policy };
             let waiting =
                 Arc::new(Mutex::new(Waiting::new(policy, config.settings.log_write_mb_per_s << 20)));
             spawn(flush_forever(servers.clone(), policy, Arc::downgrade(&waiting)));
@@ -80,6 +84,8 @@ impl LogSink {
 #[derive(Clone, Copy)]
 struct Policy {
     flush_interval: Duration,
+    /// For each of the worker's hosts. A flush of many batches puts off the next, which bounds the rate of writes.
+    time_per_batch: Duration,
     max_batches_in_flight: usize,
     /// Between two flushes.
     max_entries_per_function: usize,
@@ -203,6 +209,7 @@ async fn flush_forever(servers: Servers, policy: Policy, waiting: Weak<Mutex<Wai
     };
     while let Some((batches, flushes, flush_now)) = waiting.upgrade().map(take) {
         let batches: Vec<_> = batches.collect();
+        let pause = policy.flush_interval.max(policy.time_per_batch * batches.len() as u32);
         let store_in_order = |(subject, batches): (String, Vec<_>)| async move {
             for entries in batches {
                 let id = ids.fetch_add(1, Ordering::Relaxed);
@@ -211,7 +218,7 @@ async fn flush_forever(servers: Servers, policy: Policy, waiting: Weak<Mutex<Wai
         };
         stream::iter(batches).for_each_concurrent(policy.max_batches_in_flight, store_in_order).await;
         drop(flushes);
-        let _ = tokio::time::timeout(policy.flush_interval, flush_now.notified()).await;
+        let _ = tokio::time::timeout(pause, flush_now.notified()).await;
     }
 }
 
