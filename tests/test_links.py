@@ -45,7 +45,7 @@ def test_a_node_admits_only_the_roles_that_have_business_with_it(cluster, caller
 
 
 def test_a_node_that_speaks_another_version_is_turned_away(cluster):
-    for protocol in ["lanternfish/0", "lanternfish/1", None]:
+    for protocol in ["lanternfish/0", "lanternfish/1", "lanternfish/2", None]:
         assert not is_answered(dial(cluster, "control"), cluster.credentials("frontend"), protocol)
 
 

@@ -36,6 +36,11 @@ impl Budget {
     pub fn open(self: &Rc<Self>, holder: Holder) -> Charge {
         Charge { budget: self.clone(), holder, bytes: 0 }
     }
+
+    #[cfg(test)]
+    pub fn used_bytes(&self) -> usize {
+        self.used.get()
+    }
 }
 
 /// The memory of one request and its answer. Dropping it frees it.

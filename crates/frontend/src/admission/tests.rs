@@ -5,10 +5,11 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::BufMut;
 use http::{StatusCode, Version};
 use model::{Principal, TenantId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, unconstrained};
 use tokio::time::{Instant, advance, timeout};
 
 use super::Holder;
@@ -63,30 +64,40 @@ async fn a_backlog_larger_than_the_queue_comes_whole_and_in_order() {
 
     socket.read_exact(&mut read[..1 << 19]).await.unwrap();
     advance(READ_AHEAD_INTERVAL).await;
-    socket.read_exact(&mut read[1 << 19..]).await.unwrap();
-    socket.read_to_end(&mut read).await.unwrap();
+    // Tokio would otherwise interrupt the read-ahead long before the queue is full.
+    unconstrained(socket.read_exact(&mut read[1 << 19..])).await.unwrap();
+    let queue_memory = &connection.reads.limits.queue_memory;
+    let mut max_queued = 0;
+    while socket.read_buf(&mut (&mut read).limit(3000)).await.unwrap() > 0 {
+        max_queued = max_queued.max(queue_memory.used_bytes());
+    }
 
     assert!(read == sent);
+    let bound = READ_QUEUE_BYTES / 2;
+    assert!((bound / 2..=bound + READ_CHUNK_BYTES).contains(&max_queued), "{max_queued}");
+    assert_eq!(queue_memory.used_bytes(), 0);
     assert!(timeout(TIMEOUT, connection.asked_to_close()).await.is_err());
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_tenant_gets_no_more_for_having_more_connections_and_an_iteration_begins_a_bounded_number() {
-    let mut connections = Connections::new(100);
-    let (sent, request_bytes) = (requests(5000), request(1).len());
-    let (of_one, of_many) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
-    count_reads(http2(&mut connections, 1, &sent).await.1, &of_one);
-    for _ in 0..32 {
-        count_reads(http2(&mut connections, 2, &sent).await.1, &of_many);
-    }
+    for many in [0, 3, 32] {
+        let mut connections = Connections::new(100);
+        let (sent, request_bytes) = (requests(5000), request(1).len());
+        let (of_one, of_many) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+        count_reads(http2(&mut connections, 1, &sent).await.1, &of_one);
+        for _ in 0..many {
+            count_reads(http2(&mut connections, 2, &sent).await.1, &of_many);
+        }
 
-    while of_one.get() < sent.len() {
-        let before = of_one.get() + of_many.get();
-        spawn_local(async {}).await.unwrap();
-        assert!(of_one.get() + of_many.get() - before < 1024 * request_bytes);
-    }
+        while of_one.get() < sent.len() {
+            let before = of_one.get() + of_many.get();
+            spawn_local(async {}).await.unwrap();
+            assert!(of_one.get() + of_many.get() - before < 1024 * request_bytes);
+        }
 
-    assert!(of_many.get() < 3 * of_one.get(), "{of_many:?} against {of_one:?}");
+        assert!(of_many.get() < 3 * of_one.get(), "{of_many:?} against {of_one:?}");
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -109,6 +120,7 @@ async fn requests_that_have_waited_too_long_are_dropped_on_that_connection_alone
     assert_eq!(trickle.read_to_end(&mut Vec::new()).await.unwrap(), request(1).len());
     assert_eq!(neighbour.reads.delay.get(), Duration::ZERO);
     assert!(timeout(TIMEOUT, neighbour.asked_to_close()).await.is_err());
+    assert_eq!(flooder.reads.limits.queue_memory.used_bytes(), 0);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
