@@ -216,7 +216,7 @@ impl Shared {
             self.close(io::Error::new(io::ErrorKind::QuotaExceeded, "the peer is not keeping up"));
         }
         if self.held_until.is_none() || self.buffered_bytes() >= FULL_BATCH_BYTES {
-            wake(&mut self.writer);
+            crate::cork::wake_writer(&mut self.writer);
         }
     }
 

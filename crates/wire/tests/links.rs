@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::io::duplex;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{advance, timeout};
-use wire::{Limits, Receiver, Sender, link};
+use wire::{Cork, Limits, Receiver, Sender, link};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 16 << 20, silence: Duration::from_secs(1) };
 
@@ -36,6 +36,23 @@ fn messages_of_any_size_arrive_in_order() {
         for length in lengths {
             assert_eq!(receiver.recv().await.unwrap(), message(length));
         }
+    });
+}
+
+#[test]
+fn a_cork_holds_messages_back_until_it_is_dropped() {
+    run(async {
+        let ((sender, _open), (_, mut receiver)) = pair(LIMITS, LIMITS);
+        let moment = Duration::from_millis(1);
+        // The link writes its first ping.
+        assert!(timeout(moment, receiver.recv()).await.is_err());
+
+        let cork = Cork::links();
+        sender.send(&message(1));
+        assert!(timeout(moment, receiver.recv()).await.is_err());
+
+        drop(cork);
+        assert_eq!(timeout(moment, receiver.recv()).await.unwrap().unwrap(), message(1));
     });
 }
 

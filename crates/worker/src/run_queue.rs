@@ -4,6 +4,9 @@
 //! has left the processor's cache and that its JIT compiler has hardly seen. If they wait here, they take turns in
 //! the few sandboxes that ran last. An invoke waits before its lease is checked, so to the scheduler the wait is
 //! no different from a delay on the network. See `journal/warm-path.md`.
+//!
+//! Runs that take turns end one by one, so each reply would be a packet of its own. While invokes are waiting, the
+//! worker therefore corks its links for a moment at a time.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -14,6 +17,7 @@ use model::VersionId;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
+use wire::Cork;
 
 use crate::now;
 
@@ -23,6 +27,8 @@ const BRIEF_RUN: Duration = Duration::from_millis(1);
 const BRIEF_RUNS_PER_CORE: usize = 2;
 /// The longest that an invoke waits here. A version has no limit when its last brief run ended longer ago than this.
 const MAX_WAIT: Duration = Duration::from_millis(10);
+/// The links stay corked until a brief run ends after this long, or until the next tick of the timer.
+const CORK_TIME: Duration = Duration::from_micros(500);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Resolves to the time at which the invoke left the queue.
@@ -33,6 +39,8 @@ pub struct RunQueues {
     /// Only versions that have had a brief run lately.
     queues: RefCell<FxHashMap<VersionId, RunQueue>>,
     has_waiters: Notify,
+    /// And since when. It is set only while invokes wait, so the timer is running and will remove it.
+    cork: RefCell<Option<(Cork, Time)>>,
 }
 
 #[derive(Default)]
@@ -50,6 +58,7 @@ impl RunQueues {
             limit: BRIEF_RUNS_PER_CORE * cores.max(1),
             queues: RefCell::default(),
             has_waiters: Notify::new(),
+            cork: RefCell::default(),
         }
     }
 
@@ -80,6 +89,13 @@ impl RunQueues {
             queue.running.remove(index);
         }
         queue.release(self.limit, now);
+
+        let mut cork = self.cork.borrow_mut();
+        match &*cork {
+            None if !queue.waiting.is_empty() => *cork = Some((Cork::links(), now)),
+            Some((_, since)) if queue.waiting.is_empty() || now - *since >= CORK_TIME => *cork = None,
+            _ => {}
+        }
     }
 
     /// Keeps the queues moving when no run arrives or ends. It never returns.
@@ -95,6 +111,7 @@ impl RunQueues {
 
     /// Returns whether any invoke is still waiting.
     fn release_all(&self, now: Time) -> bool {
+        self.cork.take();
         let mut queues = self.queues.borrow_mut();
         queues.retain(|_, queue| {
             queue.release(self.limit, now);
@@ -154,6 +171,25 @@ mod tests {
 
         queues.leave(VERSION, START, START + MOMENT);
         assert_eq!(released(&turns), 1);
+    }
+
+    #[test]
+    fn the_links_are_corked_only_while_invokes_wait_and_only_for_a_moment() {
+        let (queues, _turns) = after_burst(5);
+        let is_corked_after_an_end_at = |now| {
+            queues.leave(VERSION, START, now);
+            queues.cork.borrow().is_some()
+        };
+        assert!(is_corked_after_an_end_at(START + MOMENT));
+        assert!(!is_corked_after_an_end_at(START + MOMENT + CORK_TIME));
+        assert!(is_corked_after_an_end_at(START + MOMENT + CORK_TIME));
+
+        queues.release_all(START + BRIEF_RUN);
+        assert!(queues.cork.borrow().is_none());
+        assert!(queues.enter(VERSION, START + BRIEF_RUN).is_some());
+
+        queues.leave(VERSION, START + MAX_WAIT * 2, START + MAX_WAIT * 2);
+        assert!(queues.cork.borrow().is_none());
     }
 
     #[test]
