@@ -16,7 +16,7 @@ gone from the tree; where it was built, its file names the commit.
 **Speed**
 
 - [baseline](baseline.md): the commit that gains are measured against.
-- [warm-path](warm-path.md): where a warm invoke's CPU goes, and the targets that we missed.
+- [warm-path](warm-path.md): where a warm invoke's CPU goes, run queues for brief runs, small invokes beside large ones, and the targets that we missed.
 - [links](links.md): what carries messages between nodes, and why it is not gRPC.
 - [link-count](link-count.md): two ways to bound the number of links.
 - [batching](batching.md): spacing a link's writes by its queueing delay, in place of a setting.

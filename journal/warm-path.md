@@ -1,8 +1,13 @@
 # The warm path
 
-**The problem.** The target is CPU within 1.5 times that of an nginx proxy hop, and serial latency within twice. The
-baseline stood at 5 and 2.6 times. We got to 3.6 and 2.6, and then took a further sixth off the CPU
-([figures](../docs/performance.md#the-warm-path)).
+**The decision.** An invoke is one message each way on a socket, and no process is pinned to a core. When a version's runs of under a
+millisecond fill a worker's cores, they [take turns in a few sandboxes](#run-queues-and-a-cork), and the worker corks its links meanwhile.
+Every event loop moves a large body [one piece at a time](#small-invokes-beside-large-ones). The targets are still missed
+([figures](../docs/performance.md#the-warm-path)). The sections are in the order of the work.
+
+**The problem.** The first target was CPU within 1.5 times that of an nginx proxy hop, and serial latency within twice. The
+baseline stood at 5 and 2.6 times. We got to 3.6 and 2.6, and then took a further sixth off the CPU.
+At 95a3f4f one quiet run gave 108 µs and a serial median of 498 µs, against nginx's 42 and 179. The targets then became twice nginx's for both.
 
 *Quiet* below means a 32-core AMD EPYC virtual machine running `lanternfish-lab run warm --brief --stretch 0.5` on 8 of
 its cores. Even there one build gave 218 to 258 µs from run to run, so a single run shows only large effects. For small
@@ -61,7 +66,7 @@ So the code is cheap, and its cache misses are not. That also explains why trimm
 180, no flushing of output saved 1%, no context object 0%, `os.read` for the buffered reader 2%, and no `poll` 6%. We kept
 none of those. The owner already leases the seat that was freed last, but with 256 invokes in flight, 256 seats take turns.
 
-**What we built** is in `worker/src/backend/crew.rs`. A run swaps its seat's sandbox for the one of its version that ran
+**What we built** was in `worker/src/backend/crew.rs`. A run swaps its seat's sandbox for the one of its version that ran
 last. And while brief runs fill the worker's cores, the next waits up to a millisecond for one to end, as threads do at a
 Windows completion port. A version with no brief run in the last 20 ms never waits.
 
@@ -128,6 +133,82 @@ The baseline has started nearly all its sandboxes when the warming ends. Now the
 in a peak of 1.5 s, where they add over 200 µs to each invoke. That is more than the gap in three turns of four. Even the full
 length has some, so the figure is never quite a warm one. We left the scenario as it is, so that its figures can be compared.
 
+## Run queues and a cork
+
+**A regression.** The worker's new scheduler kept "the sandbox that ran last", but not the wait. At 39ceaa9 a Python sandbox took 81 µs
+at the peak, against 48 at 95a3f4f, and a Node one 258. Stricter signatures and clones did not show in the profile, where no function
+of ours had 0.5%. Python made three system calls and slept once for each invoke. Node slept twice, and a native sandbox's two processes nearly five times.
+
+**How we measured.** Two runs in a row differed by 30% on our shared 32-core AMD EPYC. So we switched variants every 0.4 s within one long
+peak, with temporary switches that were never committed, and took the median of five turns. Compare rows only within one table.
+
+`worker/src/run_queue.rs` makes an invoke wait *before* its lease is checked. The scheduler can't tell that from a slow network, so the
+simulation needs to know nothing of it. A worker has two cores here.
+
+| Brief runs at once, for a worker | Front-end | Worker | Sandbox | With placement, µs |
+|---|---|---|---|---|
+| No limit | 51 | 35 | 57 | 151 |
+| **4** | 49 | 36 | 32 | **128** |
+| 8 | 48 | 32 | 36 | 124 |
+| 16 | 51 | 33 | 49 | 140 |
+
+For Node, 4 gave 252 µs and 8 gave 267. Counting a run as brief for only 0.5 ms gave 299. Waiting up to 30 ms in place of 10 gave 226,
+and we declined it, because the wait is pure loss for a handler that sleeps. One that sleeps 0.5 ms already loses 6% of its peak rate (15,700 a second against 16,700).
+
+**A wrong guess.** Holding replies back gained 5% in that test, so we left it out. Then the sandboxes' cgroup got a lower CPU weight, and a quiet
+comparison put us *behind* 95a3f4f: 3.5 times nginx's CPU, against 3.1. Runs that take turns end one by one, so the worker made 1.2 writes to its
+links for each invoke, where it had made 0.4. Hence `wire::Cork`. On a much busier machine:
+
+| Brief runs at once | Cork | `cpu.shares` of a worker's sandboxes: 64 | 1,024 |
+|---|---|---|---|
+| No limit | | 258 | 218 |
+| 4 | None | 265 | 175 |
+| **4** | **0.5 ms** | **216** | 163 |
+| 4 | 2 ms | 208 | |
+| 8 | 0.5 ms | 231 | 188 |
+
+So the low weight, which keeps event loops from waiting behind busy sandboxes, costs this peak about 30%. WEIGHTS
+
+**Node's cost follows the amount of code that an invoke passes through,** since it starts with cold caches, and most of that code is not yet optimized.
+Three processes of each kind took turns, driven straight through their sockets (µs of CPU):
+
+| | First 200 invokes | Next 800 | Next 2,000 | After 7,000 |
+|---|---|---|---|---|
+| Python | 35 | 31 | 30 | 29 |
+| Node, with `fs` and new buffers | 124 | 84 | 71 | 36 |
+| One buffer and a `DataView` | 87 | 69 | 55 | 32 |
+| **And `read` and `write` in our addon** | **77** | **61** | **48** | **30** |
+| The whole protocol in C | 76 | 53 | 41 | 28 |
+
+The last would need a second implementation for functions that forbid addons. A lower `--interrupt-budget` warmed up sooner, but any changed flag makes V8 reject
+the compiled code of Node's own modules.
+
+**A native sandbox** pays for the Runtime API: four TCP messages, and the switches between its init and its runtime. A stock client waits for the 202 before it asks for
+the next event, so none can be merged. The worker could serve the API itself, but it would then parse a tenant's HTTP, at no cost to the tenant. We changed nothing.
+
+## Small invokes beside large ones
+
+We expected a queue on the links, and found none. We traced the time between one `epoll_wait` and the next, and each thread's waits for a core.
+
+**Event loops did not poll their sockets for up to 8 ms.** A front-end wrote all 96 pieces of an answer in one go. It also read 61 pieces of an upload in a row,
+although it yielded after each: hyper polls a body again at once, which ends a plain yield. The pause is now a task of its own. And one `writev` to a sandbox
+lasted 3 ms, because the kernel goes on copying while the reader keeps up. The worker now writes 128 KiB at a time.
+
+**The rest is the kernel's scheduler.** Sixteen clients keep all eight cores busy. A small invoke wakes a thread about a dozen times, and each that fails to preempt waits for a
+tick of 4 ms. All nodes of a local cluster also shared one autogroup, which weighed no more than one worker's sandboxes, so a loop waited up to 32 ms. One or two runs each, on the busy machine:
+
+| With the loops fixed | Small invokes' p99, ms |
+|---|---|
+| Default weights | 37 to 73, in three runs |
+| **`cpu.shares` 64 for each worker's sandboxes** | **30** |
+| `cpu.idle` for them | 21 |
+| and a time slice of 5 ms for the large function's processes | 12, at a quieter moment |
+| A session, and so an autogroup, for each node | 59 |
+| `sched_yield` after each piece | 37 to 68, with various weights |
+
+On a quiet machine `cpu.idle` gave 16 ms three times, against 14, 17 and 22 for the low weight. It would let any other process starve every sandbox, and the kernel
+then wakes sandboxes on one another's cores, so we left it. At 95a3f4f the same machine gave 48, 15 and 116 ms.
+
 ## Not built
 
 **One heartbeat for a machine's hosts.** A worker's heartbeats already leave in one write. With 25 hosts to a worker an
@@ -138,4 +219,5 @@ idle host costs 0.05% of a core, placement included, so there is little to save.
 
 **Several events to a sandbox at once.** Eight at a time halved the cost among 100 processes, from 34 to 18 µs, and would
 save the worker wake-ups too. But an event must be taken back if the one before it turns out to be slow, and what a handler
-prints could no longer be assigned to its invoke by when it arrives. It is the next thing to try for CPU.
+prints could no longer be assigned to its invoke by when it arrives. We looked again, and declined it. Taking an event back needs the
+runtime's cooperation, so "never twice" and "never two at once" would rest on code in the tenant's process. It would also help only handlers that take less than a wake-up.
