@@ -11,7 +11,7 @@ use lease::time::GUARD_GRACE;
 use lease::{MemoryReading, StartError, Time};
 use model::*;
 use tokio::sync::Semaphore;
-use tokio::task::{LocalSet, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -193,7 +193,7 @@ async fn with_admitted_worker(test: impl AsyncFnOnce(Rig)) {
         worker.start_upkeep();
         test(Rig { worker, heard, incarnation, serial: Cell::new(0) }).await
     };
-    timeout(AMPLE, LocalSet::new().run_until(story)).await.expect("the test is stuck");
+    timeout(AMPLE, story).await.expect("the test is stuck");
 }
 
 impl Rig {
@@ -244,7 +244,7 @@ fn timed_out_after_ms(reply: &Reply) -> Option<u32> {
     if let Reply::Done(_, outcome) = reply { outcome.timed_out_after_ms } else { None }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "local")]
 async fn a_sandbox_is_reused_for_its_own_version_only() {
     with_admitted_worker(async |rig| {
         let first = rig.invoke(0, 1).await;
@@ -255,7 +255,7 @@ async fn a_sandbox_is_reused_for_its_own_version_only() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "local")]
 async fn a_run_is_killed_at_its_deadline_and_its_sandbox_replaced() {
     with_admitted_worker(async |rig| {
         let first = rig.invoke(0, 1).await;
@@ -268,7 +268,7 @@ async fn a_run_is_killed_at_its_deadline_and_its_sandbox_replaced() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "local")]
 async fn the_guard_is_set_while_a_run_lives_and_only_then() {
     with_admitted_worker(async |rig| {
         let run = rig.lease(0, 1, BRIEF * 5, AMPLE);
@@ -284,7 +284,7 @@ async fn the_guard_is_set_while_a_run_lives_and_only_then() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "local")]
 async fn an_init_that_outlasts_its_invoke_serves_the_next() {
     with_admitted_worker(async |rig| {
         let slow_init = rig.worker.backend.init_ends.acquire().await;
@@ -299,7 +299,7 @@ async fn an_init_that_outlasts_its_invoke_serves_the_next() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "local")]
 async fn an_init_that_uses_no_cpu_lets_the_next_start_begin() {
     with_admitted_worker(async |rig| {
         let _blocked = rig.worker.backend.init_ends.acquire().await;
@@ -311,7 +311,7 @@ async fn an_init_that_uses_no_cpu_lets_the_next_start_begin() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "local")]
 async fn code_that_does_not_arrive_is_not_blamed_on_the_function() {
     with_admitted_worker(async |rig| {
         let _store_is_down = rig.worker.backend.code_arrives.acquire().await;
@@ -321,7 +321,7 @@ async fn code_that_does_not_arrive_is_not_blamed_on_the_function() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "local")]
 async fn an_invoke_whose_sandbox_died_while_idle_gets_a_new_one() {
     with_admitted_worker(async |rig| {
         let first = rig.invoke(0, 1).await;
@@ -335,7 +335,7 @@ async fn an_invoke_whose_sandbox_died_while_idle_gets_a_new_one() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "local")]
 async fn short_of_memory_the_longest_idle_goes_first() {
     with_admitted_worker(async |rig| {
         for (seat, version) in [(0, 1), (1, 2), (0, 1)] {
