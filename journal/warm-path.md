@@ -167,7 +167,8 @@ links for each invoke, where it had made 0.4. Hence `wire::Cork`. On a much busi
 | 4 | 2 ms | 208 | |
 | 8 | 0.5 ms | 231 | 188 |
 
-So the low weight, which keeps event loops from waiting behind busy sandboxes, costs this peak about 30%. WEIGHTS
+So the low weight, which keeps event loops from waiting behind busy sandboxes, costs this peak 20 to 30%: in another run, shares of
+64, 128, 256, 512 and 1,024 gave 206, 198, 176, 164 and 170 µs. Probably the worker now preempts a sandbox at each reply, and so never finds several waiting.
 
 **Node's cost follows the amount of code that an invoke passes through,** since it starts with cold caches, and most of that code is not yet optimized.
 Three processes of each kind took turns, driven straight through their sockets (µs of CPU):
@@ -195,11 +196,11 @@ although it yielded after each: hyper polls a body again at once, which ends a p
 lasted 3 ms, because the kernel goes on copying while the reader keeps up. The worker now writes 128 KiB at a time.
 
 **The rest is the kernel's scheduler.** Sixteen clients keep all eight cores busy. A small invoke wakes a thread about a dozen times, and each that fails to preempt waits for a
-tick of 4 ms. All nodes of a local cluster also shared one autogroup, which weighed no more than one worker's sandboxes, so a loop waited up to 32 ms. One or two runs each, on the busy machine:
+tick of 4 ms. All nodes of a local cluster also shared one autogroup, which weighed no more than one worker's sandboxes, so a loop waited up to 32 ms. Single runs, on the busy machine:
 
 | With the loops fixed | Small invokes' p99, ms |
 |---|---|
-| Default weights | 37 to 73, in three runs |
+| Default weights | 55, 37 and 73 |
 | **`cpu.shares` 64 for each worker's sandboxes** | **30** |
 | `cpu.idle` for them | 21 |
 | and a time slice of 5 ms for the large function's processes | 12, at a quieter moment |
