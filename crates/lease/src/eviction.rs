@@ -74,7 +74,8 @@ pub fn victims<K: Copy>(mut residents: Vec<Resident<K>>, requester: Requester, n
             let Some(group) = resident.idle.map(|idleness| Group::of(idleness, now)) else { continue };
             let held = &mut held_by_group[group as usize];
             *held += resident.size;
-            victims.extend(resident.as_victim(group, *held, || spares_recent, now));
+            victims
+                .extend(resident.as_victim(group, *held).filter(|it| !(spares_recent && it.is_recent(now))));
         }
     }
     victims
@@ -88,25 +89,30 @@ pub fn first_victim<K: Copy>(
     now: Time,
 ) -> Option<Victim<K>> {
     // Of one tenant's sandboxes in one group, the least recently used has the lowest rank.
-    let mut tenants = FxHashMap::<TenantId, u64>::default();
-    let mut groups = FxHashMap::<(TenantId, Group), (u64, Resident<K>)>::default();
+    let mut groups = FxHashMap::<(TenantId, Option<Group>), (u64, Resident<K>)>::default();
     groups.reserve(residents.size_hint().1.unwrap_or(0));
-    tenants.reserve(groups.capacity());
     for resident in residents {
-        *tenants.entry(resident.tenant).or_default() += resident.size;
-        let Some(idleness) = resident.idle else { continue };
-        let (held, oldest) =
-            groups.entry((resident.tenant, Group::of(idleness, now))).or_insert((0, resident));
+        let group = resident.idle.map(|idleness| Group::of(idleness, now));
+        let (held, oldest) = groups.entry((resident.tenant, group)).or_insert((0, resident));
         *held += resident.size;
-        if oldest.idle.is_some_and(|oldest| idleness.since < oldest.since) {
+        if resident.idle.map(|idle| idle.since) < oldest.idle.map(|idle| idle.since) {
             *oldest = resident;
         }
     }
-    let holds = |tenant| tenants.get(&tenant).copied().unwrap_or(0);
-    let candidates = groups.into_iter().filter_map(|((_, group), (held, oldest))| {
-        oldest.as_victim(group, held, || requester.spares_recent(oldest.tenant, holds), now)
-    });
-    candidates.min_by_key(|victim| victim.rank)
+    let holds = |tenant| {
+        let all = [None, Some(Group::LongIdle), Some(Group::UsedLately), Some(Group::JustPrewarmed)];
+        all.into_iter().filter_map(|group| groups.get(&(tenant, group))).map(|(held, _)| held).sum()
+    };
+    let mut first: Option<Victim<K>> = None;
+    for (&(tenant, group), (held, oldest)) in &groups {
+        if let Some(victim) = group.and_then(|group| oldest.as_victim(group, *held))
+            && first.as_ref().is_none_or(|first| victim.rank < first.rank)
+            && !(victim.is_recent(now) && requester.spares_recent(tenant, holds))
+        {
+            first = Some(victim);
+        }
+    }
+    first
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -130,20 +136,17 @@ impl Group {
 
 impl<K: Copy> Resident<K> {
     /// `held` is the size of this and of its tenant's newer sandboxes in its `group`.
-    fn as_victim(
-        &self,
-        group: Group,
-        held: u64,
-        spares_recent: impl Fn() -> bool,
-        now: Time,
-    ) -> Option<Victim<K>> {
+    fn as_victim(&self, group: Group, held: u64) -> Option<Victim<K>> {
         let since = self.idle?.since;
-        if now - since < RECENTLY_USED && spares_recent() {
-            return None;
-        }
         let tenant_holds = Reverse(if group == Group::JustPrewarmed { 0 } else { held });
         let rank = Rank { was_used_lately: group != Group::LongIdle, tenant_holds, since };
         Some(Victim { key: self.key, size: self.size, rank })
+    }
+}
+
+impl<K> Victim<K> {
+    fn is_recent(&self, now: Time) -> bool {
+        now - self.rank.since < RECENTLY_USED
     }
 }
 

@@ -98,7 +98,8 @@ impl Owner {
                 Requester::Tenant { .. } => None,
             };
             // Ranking a host's sandboxes is the dearest step of a cold lease, so it is done only if it can matter.
-            if min_idle_time.is_some_and(|time| !self.has_idle_since(index, now.earlier_by(time))) {
+            if min_idle_time.is_some_and(|time| !self.seats.may_have_idle_since(index, now.earlier_by(time)))
+            {
                 continue;
             }
             match self.victim_on(index, version.id, requester, now) {
@@ -162,11 +163,6 @@ impl Owner {
         // A start needs the CPU many times over, and meets the worker's delay each time.
         let delay = if self.members[index].is_slow { 10 * capacity.delay } else { Duration::ZERO };
         capacity.start_wait + delay + Duration::from_millis(load.into())
-    }
-
-    fn has_idle_since(&self, index: MemberIndex, time: Time) -> bool {
-        let is_old = |state| matches!(state, State::Idle { idleness, .. } if idleness.since <= time);
-        self.seats.of(index).iter().any(|seat| is_old(seat.state))
     }
 
     fn victim_on(

@@ -137,9 +137,14 @@ impl Owner {
         let member = &self.members[index];
         // More sandboxes than a host's allowance could never all be leased.
         let could_be_leased = || {
-            let held = self.seats.of(index).iter().filter(|seat| seat.state.version() == Some(version));
-            self.seats.load(index).resident.min(self.seats.stock(version).total()) < spread.allowance
-                || held.count() < spread.allowance as usize
+            let seats = self.seats.of(index);
+            let mut others = seats.iter().filter(|seat| seat.state.version() != Some(version));
+            // Counting the other seats ends early, where counting the version's own would visit them all.
+            self.seats.stock(version).total() < spread.allowance
+                || seats
+                    .len()
+                    .checked_sub(spread.allowance as usize)
+                    .is_none_or(|rest| others.nth(rest).is_some())
         };
         member.takes_new_work() && member.capacity.start_wait < PREWARM_LEAD && could_be_leased()
     }

@@ -28,6 +28,8 @@ pub struct Seats {
 struct HostSeats {
     seats: Vec<Seat>,
     load: Load,
+    /// No sandbox here has been idle since before this.
+    oldest_idle: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -202,6 +204,19 @@ impl Seats {
         self.load(member).resident as usize == self.of(member).len()
     }
 
+    /// It may be wrongly true until the next [`refresh_oldest_idle`](Self::refresh_oldest_idle), but is never wrongly false.
+    pub fn may_have_idle_since(&self, member: MemberIndex, time: Time) -> bool {
+        self.hosts[member].oldest_idle.is_some_and(|oldest| oldest <= time)
+    }
+
+    pub fn refresh_oldest_idle(&mut self, member: MemberIndex) {
+        let since = |seat: &Seat| match seat.state {
+            State::Idle { idleness, .. } => Some(idleness.since),
+            _ => None,
+        };
+        self.hosts[member].oldest_idle = self.of(member).iter().filter_map(since).min();
+    }
+
     /// Newest first, so that surplus sandboxes age out.
     pub fn idle(&self, version: VersionId) -> impl Iterator<Item = SeatId> {
         self.list(self.stock(version).first[IDLE])
@@ -275,7 +290,9 @@ impl Seats {
                 self.hosts[id.member()].load.resident -= 1;
                 self.empty += 1;
             }
-            State::Idle { version, .. } => {
+            State::Idle { version, idleness, .. } => {
+                let oldest = self.hosts[id.member()].oldest_idle.get_or_insert(idleness.since);
+                *oldest = idleness.since.min(*oldest);
                 let stock = self.append(id, version, IDLE);
                 stock.first[IDLE] = Some(id);
                 stock.idle += 1;

@@ -28,6 +28,7 @@ impl Owner {
         }
         for index in (self.sweep_progress..self.members.len()).step_by(TICKS_PER_ROUND) {
             self.sweep_host(index, turn);
+            self.seats.refresh_oldest_idle(index);
             self.pin_provisioned(index, turn);
         }
     }
