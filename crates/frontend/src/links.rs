@@ -4,8 +4,13 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use invoker::{Invoker, LinkThread, SharedInvoker, StreamSender};
-use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Target};
+use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Target};
 use wire::Identity;
+
+/// With fewer workers and placement nodes, crossing threads costs more than the packets that it saves.
+const MIN_PEERS_TO_SHARE: usize = 24;
+/// A link thread does about a quarter of an invoke's work.
+const THREADS_PER_LINK_THREAD: usize = 3;
 
 pub enum Links {
     Own(Invoker),
@@ -16,7 +21,15 @@ pub enum Links {
 pub fn spawn_link_threads(config: &NodeConfig) -> anyhow::Result<Vec<LinkThread>> {
     let identity = Identity::load(config)?;
     let spawn = |index| Ok(LinkThread::spawn(format!("link-{index}"), config, &identity)?);
-    (0..config.settings.frontend_link_threads).map(spawn).collect()
+    (0..link_thread_count(config)).map(spawn).collect()
+}
+
+fn link_thread_count(NodeConfig { topology, settings, .. }: &NodeConfig) -> usize {
+    let peers = topology.with_role(Role::Worker).count() + topology.with_role(Role::Placement).count();
+    let is_worthwhile = peers >= MIN_PEERS_TO_SHARE && settings.frontend_threads >= THREADS_PER_LINK_THREAD;
+    let by_default =
+        if is_worthwhile { settings.frontend_threads.div_ceil(THREADS_PER_LINK_THREAD) } else { 0 };
+    settings.frontend_link_threads.unwrap_or(by_default)
 }
 
 impl Links {

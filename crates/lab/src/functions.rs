@@ -305,13 +305,7 @@ impl Lab {
             may_run_twice: spec.retry_on_host_loss,
         };
         self.enrol(
-            Target {
-                keys: keys.clone(),
-                path_and_query,
-                url_host,
-                timeout_s: spec.timeout_s,
-                partition: spec.partition.filter(|_| self.options.route_by_partition),
-            },
+            Target { keys: keys.clone(), path_and_query, url_host, timeout_s: spec.timeout_s },
             history,
         )
     }

@@ -52,9 +52,6 @@ pub struct Options {
     /// The generator's threads wake at most once in this long. The delay counts against the platform.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     pub batch_window_us: u16,
-    /// Sends each tenant's invokes to its partition's front-ends, as a host name for each tenant would.
-    #[arg(long)]
-    pub route_by_partition: bool,
     /// Share the load with this many `lanternfish-lab generate` on other machines.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub generators: usize,

@@ -146,7 +146,8 @@ pub struct Settings {
     pub batch_window_us: u16,
     pub frontend_threads: usize,
     /// Threads that hold the links to owners and workers for all of those. With none, each has links of its own.
-    pub frontend_link_threads: usize,
+    /// By default a large front-end in a large cluster has one for every three.
+    pub frontend_link_threads: Option<usize>,
     /// The requests and answers that one such thread holds at once. A tenant may have half.
     pub frontend_thread_memory_mb: usize,
     /// Fewer if the limit on open files demands it.
@@ -219,7 +220,7 @@ impl Default for Settings {
             code_cache_mb: 10_240,
             batch_window_us: 0,
             frontend_threads: 2,
-            frontend_link_threads: 0,
+            frontend_link_threads: None,
             frontend_thread_memory_mb: 1024,
             frontend_thread_connections: 20_000,
             frontend_requires_tls: false,

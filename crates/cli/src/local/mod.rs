@@ -167,14 +167,7 @@ pub fn default_file() -> ClusterFile {
         nodes: Role::ALL.into_iter().flat_map(|role| names(role, count(role))).collect(),
     };
     let (region, settings) = ("local-1".into(), toml::Table::new());
-    ClusterFile {
-        region,
-        partitions: 2,
-        hosts_per_worker: None,
-        workers_in_cells: false,
-        settings,
-        machines: vec![machine],
-    }
+    ClusterFile { region, partitions: 2, hosts_per_worker: None, settings, machines: vec![machine] }
 }
 
 fn read_local_file(path: &Path) -> Result<ClusterFile> {

@@ -16,9 +16,6 @@ pub struct ClusterFile {
     pub partitions: u16,
     /// By default, one in each partition.
     pub hosts_per_worker: Option<u16>,
-    /// Gives all of a worker's hosts to one partition, so that it has only one busy link to an owner.
-    #[serde(default)]
-    pub workers_in_cells: bool,
     /// The fields of [`model::Settings`] that differ from its defaults.
     #[serde(default)]
     pub settings: toml::Table,

@@ -60,10 +60,7 @@ fn hosts_of(worker: u16, machine: &MachineEntry, file: &ClusterFile) -> Result<V
     let (worker, count) = (u32::from(worker), u32::from(count));
     let host = |index| HostSpec {
         id: HostId(worker * u32::from(HOST_IDS_PER_WORKER) + index),
-        partition: PartitionId(
-            (if file.workers_in_cells { worker } else { worker * count + index } % u32::from(file.partitions))
-                as u16,
-        ),
+        partition: PartitionId(((worker * count + index) % u32::from(file.partitions)) as u16),
     };
     Ok((0..count).map(host).collect())
 }

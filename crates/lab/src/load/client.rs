@@ -18,8 +18,6 @@ use crate::stages::ServerTiming;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a front-end that took no request is passed over.
 const SHUNNED_US: u64 = 200_000;
-/// With `--route-by-partition` the front-ends are dealt among at most this many cells.
-const CELLS: usize = 10;
 
 pub struct Client {
     endpoints: Vec<Endpoint>,
@@ -93,15 +91,8 @@ impl Client {
         futures::future::join_all(connections).await;
     }
 
-    pub fn choose(&self, partition: Option<u16>) -> usize {
+    pub fn choose(&self) -> usize {
         let now_us = now_us();
-        if let Some(partition) = partition {
-            let (count, cells) = (self.endpoints.len(), self.endpoints.len().min(CELLS));
-            let chosen = usize::from(partition) % cells + cells * rand::random_range(..count / cells);
-            if self.endpoints[chosen].shunned_until_us.get() <= now_us {
-                return chosen;
-            }
-        }
         for _ in &self.endpoints {
             self.turn.update(|turn| (turn + 1) % self.endpoints.len());
             if self.endpoints[self.turn.get()].shunned_until_us.get() <= now_us {

@@ -51,7 +51,6 @@ struct Route {
     url_host: Option<Authority>,
     signer: Signer,
     patience: Duration,
-    partition: Option<u16>,
 }
 
 pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> Result<Harvest> {
@@ -65,7 +64,6 @@ pub fn run(plan: Arc<Plan>, share: usize, start_us: u64, tally: Arc<Tally>) -> R
             url_host: target.url_host.as_deref().map(str::parse).transpose()?,
             signer: Signer::new(&target.keys, &plan.region),
             patience: Duration::from_secs(target.timeout_s.into()) + GRACE,
-            partition: target.partition,
         })
     };
     // Growing it later, or touching its pages for the first time, would stall the lane for milliseconds, and
@@ -181,7 +179,7 @@ impl Lane {
         }
         let mut tries_left = self.plan.endpoints.len();
         loop {
-            let endpoint = self.client.choose(self.routes[call.function as usize].partition);
+            let endpoint = self.client.choose();
             entry.endpoint = endpoint as u16;
             tries_left -= 1;
             match self.client.send(endpoint, self.sign(call, endpoint, request)).await {

@@ -104,8 +104,6 @@ pub struct Target {
     /// If set, each request goes to this function URL on a new TLS connection.
     pub url_host: Option<String>,
     pub timeout_s: u32,
-    /// If set, requests go first to this partition's front-ends.
-    pub partition: Option<u16>,
 }
 
 impl Load {

@@ -56,13 +56,7 @@ fn burst(endpoints: Vec<String>, http1: bool, machines: usize) -> Arc<Plan> {
     let keys = KeyPair { access_key_id: "KEY".into(), secret_access_key: Secret("secret".into()) };
     Arc::new(Plan {
         load: Load { http1, ..stream.into() },
-        targets: vec![Target {
-            keys,
-            path_and_query: "/".into(),
-            url_host: None,
-            timeout_s: 60,
-            partition: None,
-        }],
+        targets: vec![Target { keys, path_and_query: "/".into(), url_host: None, timeout_s: 60 }],
         region: "local-1".into(),
         endpoints,
         trust: None,
