@@ -2,6 +2,7 @@
 
 import base64
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually, zip_of
@@ -97,3 +98,19 @@ def test_a_dry_run_runs_nothing(tenant):
 def test_handlers_may_take_any_of_lambdas_forms(tenant, runtime, handler, files):
     tenant.deploy(runtime=runtime, code=zip_of(files), Handler=handler)
     assert tenant.invoke(event={"n": 1}).result == 2
+
+
+def test_threads_that_share_their_links_each_get_their_own_answers(own_cluster):
+    cluster = own_cluster("--frontends", 1, "--set=frontend_threads=3", "--set=frontend_link_threads=1")
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    echoes = [f"{number}" * (1 << number % 16) for number in range(64)]
+
+    with ThreadPoolExecutor(6) as pool:
+        assert (
+            list(pool.map(lambda echo: tenant.invoke(event={"echo": echo}).result["echo"], echoes)) == echoes
+        )
+
+    assert tenant.client.invoke(FunctionName="sample", InvocationType="DryRun")["StatusCode"] == 204
+    with pytest.raises(tenant.client.exceptions.ResourceNotFoundException):
+        tenant.invoke("missing")
