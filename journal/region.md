@@ -169,6 +169,29 @@ Options:
 worker. It had a window of 5 ms, but also 27 front-ends of three threads, fewer connections from each generator, and the gains
 above, so we can't say how much the window alone gave. The tunnels were still at 70 to 88%, and the added p99 was 600 ms.
 
+## The region on 73 machines, again
+
+One run, with simulated sandboxes: 27 front-ends of three threads, 24 workers, six machines with two placement
+nodes each, three stores and 13 generators, 388 cores in all. The cluster had `batch_window_us = 5000`.
+
+```sh
+lanternfish-lab run region --cluster my-cluster/cluster.json --generators 12 --threads 3 \
+    --rate 1020000 --batch-window-us 5000 --cases region,sale
+```
+
+| | Measured |
+|---|---|
+| Hosts, resident sandboxes, tenants | 3,000; 1,200,000; 40,000 |
+| **Invokes a second, held for a minute** | **1,019,600,** with 651 deploys. Front-ends shed 0.04% |
+| Added wait, p50 / p99 | 98 / 495 ms |
+| CPU for each invoke, µs | Front-end 39, worker 16, placement 5 |
+| A sale of 20,000 on top: buyers' p99 | **342 ms: a miss** |
+| The checker | No violation in 100,961,996 invokes |
+
+The waits are long, and the likely cause is the tunnels, which in an earlier run took 70 to 88% of a core on the front-ends that we sampled.
+The window adds about 15 ms. No fault was injected this time. In that run, at 0fc2a4d, none was shed; then a worker's machine lost power, and 5 s later one
+with two owners. That failed 16,253 invokes, each because its worker was lost, and 1,005,500 a second were served afterwards.
+
 ## The collapse is older than the latest shedding
 
 We feared that [the last collapse](#shedding-sooner) was new. So we offered one machine 520,000 a second
