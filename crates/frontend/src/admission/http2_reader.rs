@@ -22,6 +22,8 @@ pub struct Http2Reader {
     /// The bytes at the front of the queue that have had their turn.
     granted_bytes: usize,
     wait: Option<Wait>,
+    /// When the socket is next emptied into the queue, if the connection is waiting then.
+    read_ahead: Pin<Box<Sleep>>,
     /// Drawn at random, so that the connections of a flood are not all shed, and reopened, at the same moment.
     share_of_max_delay: f32,
 }
@@ -29,7 +31,6 @@ pub struct Http2Reader {
 struct Wait {
     turn: LocalBoxFuture<'static, ()>,
     bytes: usize,
-    read_ahead: Pin<Box<Sleep>>,
 }
 
 impl Http2Reader {
@@ -37,7 +38,13 @@ impl Http2Reader {
     pub fn new(connection: &Connection, read: &[u8]) -> Self {
         let mut queue = ReadQueue::new(connection.reads.limits.queue_memory.open(connection.holder()));
         queue.frames.advance(read, &mut 0, usize::MAX);
-        Self { queue, granted_bytes: 0, wait: None, share_of_max_delay: rand::random_range(0.5..1.0) }
+        Self {
+            queue,
+            granted_bytes: 0,
+            wait: None,
+            read_ahead: Box::pin(sleep(READ_AHEAD_INTERVAL)),
+            share_of_max_delay: rand::random_range(0.5..1.0),
+        }
     }
 
     pub fn poll_read(
@@ -90,10 +97,10 @@ impl Http2Reader {
         connection: &Rc<Connection>,
         cx: &mut Context,
     ) -> Poll<io::Result<usize>> {
-        let Self { queue, wait, share_of_max_delay, .. } = self;
+        let Self { queue, wait, read_ahead, share_of_max_delay, .. } = self;
         let reads = &connection.reads;
         let holder = reads.signer.get();
-        let Wait { turn, bytes, read_ahead } = match wait {
+        let Wait { turn, bytes } = match wait {
             Some(wait) => wait,
             None => {
                 let max_cost = max_turn_cost(connection);
@@ -101,8 +108,7 @@ impl Http2Reader {
                 let (bytes, cost) = queue.measure_turn(max_cost);
                 // What is left of a connection that was shed is little, and the GOAWAY waits for it.
                 let key = (!queue.drops_new_streams()).then_some(holder);
-                let read_ahead = Box::pin(sleep(jittered(READ_AHEAD_INTERVAL)));
-                wait.insert(Wait { turn: next_turn(connection, key, cost), bytes, read_ahead })
+                wait.insert(Wait { turn: next_turn(connection, key, cost), bytes })
             }
         };
         let granted = turn.poll_unpin(cx).map(|()| *bytes);
@@ -115,11 +121,7 @@ impl Http2Reader {
                 *wait = None;
                 return Poll::Ready(Ok(0));
             }
-            // Turns may come too often for the timer ever to fire, and still too rarely to keep up.
-            if granted.is_ready() && queue.delay() > READ_AHEAD_INTERVAL / 10 {
-                queue.read_ahead(socket, holder, usize::MAX, cx)?;
-            }
-            while granted.is_pending() && read_ahead.poll_unpin(cx).is_ready() {
+            while read_ahead.poll_unpin(cx).is_ready() {
                 read_ahead.as_mut().reset(Instant::now() + jittered(READ_AHEAD_INTERVAL));
                 queue.read_ahead(socket, holder, usize::MAX, cx)?;
             }

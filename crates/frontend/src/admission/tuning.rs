@@ -36,7 +36,7 @@ pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1800);
 pub const READ_QUEUE_BYTES: usize = 128 << 20;
 pub const READ_CHUNK_BYTES: usize = 16 << 10;
 /// How often the socket of a waiting connection is emptied into its queue, which dates the bytes.
-pub const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(200);
+pub const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(150);
 /// One request, which is enough to learn whose connection it is.
 pub const MAX_UNIDENTIFIED_TURN_COST: usize = 2 * REQUEST_COST;
 /// Bounds the pipelined HTTP/1.1 requests that one turn can bring.
