@@ -27,6 +27,8 @@ const SHARE_OF_TIMEOUT: u32 = 10;
 /// Choosing a seat for a start takes long. Without this bound, a backlog could keep an owner from its hosts'
 /// heartbeats for so long that they replaced it.
 const MAX_STARTS_PER_TICK: u32 = 128;
+/// Except after a takeover, a version has at most this many waiters for each of its runs.
+const MAX_WAITERS_PER_RUN: usize = 1;
 const MERE_HICCUP: Duration = Duration::from_millis(50);
 const ARRIVES_WITHIN: Duration = Duration::from_millis(500);
 
@@ -110,7 +112,9 @@ impl Owner {
         } else if let Some(patience) = patience {
             let until = turn.now + patience.min(timeout / SHARE_OF_TIMEOUT);
             let waiter = Waiter { caller, acquire, limit: wish.limit, until };
-            if !self.is_worth_waiting(&waiter, pool, version, turn) {
+            if !self.has_room_to_wait(pool, version, turn.now)
+                || !self.is_worth_waiting(&waiter, pool, version, turn)
+            {
                 return Some(waiter.acquire);
             }
             self.backlog.queues.entry(pool).or_default().entry(version).or_default().push_back(waiter);
@@ -155,6 +159,15 @@ impl Owner {
         if self.answer(caller, &acquire, Place::Newcomer, turn).is_err() {
             turn.out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow)));
         }
+    }
+
+    /// A takeover's backlog ends, but a slow owner's may not. Its waiters would then pile up outside callers' windows,
+    /// and all need new sandboxes in the same moment.
+    fn has_room_to_wait(&self, pool: Pool, version: VersionId, now: Time) -> bool {
+        let waiters =
+            self.backlog.queues.get(&pool).and_then(|queues| queues.get(&version)).map_or(0, VecDeque::len);
+        now < self.backlog.worked_off_by
+            || waiters < MAX_WAITERS_PER_RUN * self.seats.stock(version).running as usize
     }
 
     /// True if a grant now would not be of a warm sandbox, and one may come free.
