@@ -70,7 +70,10 @@ impl Http2Reader {
                 self.granted_bytes = ready!(self.poll_turn(socket, connection, cx))?;
             }
         }
-        reads.delay.set(self.queue.delay());
+        // The last requests before a connection was shed may not have looked at their delay yet.
+        if !self.queue.drops_new_streams() {
+            reads.delay.set(self.queue.delay());
+        }
         self.granted_bytes -= self.queue.pop(buffer, self.granted_bytes);
         Poll::Ready(Ok(()))
     }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BufMut;
+use futures::FutureExt;
 use http::{StatusCode, Version};
 use model::{Principal, TenantId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
@@ -112,11 +113,19 @@ async fn requests_that_have_waited_too_long_are_dropped_on_that_connection_alone
     let (neighbour, mut trickle) = http2(&mut connections, 2, &request(1)).await;
 
     advance(MAX_QUEUE_DELAY).await;
+    while flooder.asked_to_close().now_or_never().is_none() {
+        flooder.reads.delay.set(TIMEOUT);
+        assert!(flood.read_buf(&mut read).await.unwrap() > 0, "it was never shed");
+    }
+    assert_eq!(
+        flooder.reads.delay.get(),
+        TIMEOUT,
+        "the last requests' wait still counts against their timeouts"
+    );
     flood.read_to_end(&mut read).await.unwrap();
 
     let served = read.len() / request(1).len();
     assert!(served < 2000 && read == [requests(served as u32), ping()].concat());
-    assert!(timeout(TIMEOUT, flooder.asked_to_close()).await.is_ok());
     assert_eq!(trickle.read_to_end(&mut Vec::new()).await.unwrap(), request(1).len());
     assert_eq!(neighbour.reads.delay.get(), Duration::ZERO);
     assert!(timeout(TIMEOUT, neighbour.asked_to_close()).await.is_err());
