@@ -125,8 +125,12 @@ impl Http2Reader {
                 return Poll::Ready(Ok(0));
             }
             while read_ahead.poll_unpin(cx).is_ready() {
-                read_ahead.as_mut().reset(Instant::now() + jittered(READ_AHEAD_INTERVAL));
+                let before = queue.bytes();
                 queue.read_ahead(socket, holder, usize::MAX, cx)?;
+                // A socket that held this much may have been full, with more waiting at the client.
+                let was_full = queue.bytes() - before >= FULL_SOCKET_BYTES;
+                let interval = if was_full { READ_AHEAD_INTERVAL / 10 } else { READ_AHEAD_INTERVAL };
+                read_ahead.as_mut().reset(Instant::now() + jittered(interval));
             }
         }
         wait.take_if(|_| granted.is_ready());

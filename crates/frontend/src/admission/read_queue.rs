@@ -38,6 +38,10 @@ impl ReadQueue {
         self.chunks.is_empty()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn push(&mut self, bytes: &[u8]) {
         let chunk: Bytes = self.filter.as_mut().map_or_else(|| bytes.to_vec(), |it| it.apply(bytes)).into();
         if !chunk.is_empty() {

@@ -37,6 +37,8 @@ pub const READ_QUEUE_BYTES: usize = 128 << 20;
 pub const READ_CHUNK_BYTES: usize = 16 << 10;
 /// How often the socket of a waiting connection is emptied into its queue, which dates the bytes.
 pub const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(150);
+/// When that brings this much, it is done again ten times as soon.
+pub const FULL_SOCKET_BYTES: usize = 48 << 10;
 /// One request, which is enough to learn whose connection it is.
 pub const MAX_UNIDENTIFIED_TURN_COST: usize = 2 * REQUEST_COST;
 /// Bounds the pipelined HTTP/1.1 requests that one turn can bring.
