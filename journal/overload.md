@@ -52,7 +52,7 @@ We built two designs. Both read every link promptly, and serve acquires from a q
 
 | With 0.1 cores | Goodput | Other tenants' p99 |
 |---|---|---|
-| The owner sheds what has waited 200 ms, and callers then throttle that tenant to what is served, as in Google's SRE book (commit "Share front-ends, owners and workers among tenants by fair queueing") | 20%, 36%, 46% | 670 ms; in two runs thousands failed |
+| The owner sheds what has waited 200 ms, and callers then throttle that tenant to what is served, as in Google's SRE book (18d35c9) | 20%, 36%, 46% | 670 ms; in two runs thousands failed |
 | Each caller has a window of 2,048 acquires, and queues and refuses the rest itself | 81% | 264 ms |
 | **The same, with the corrections below** | See [performance.md](../docs/performance.md#overload) | |
 
@@ -71,6 +71,9 @@ tenant, which then got a false 429.
 And the [wait for a warm sandbox after a backlog](failover.md) now applies only to tenants whose acquires were delayed: a flood had switched
 it on for everybody, which added up to 300 ms.
 
+That wait then made the owner collapse under an even flood. Waiting acquires are outside the window, so thousands piled up, and they all ran out
+of time in one step, which spent 1.5 s on evictions. Except after a takeover, a version now has no more waiters than runs.
+
 ### The worker
 
 A worker's input is already bounded, by its seats. It needed only the front-end's scheduler, so that one tenant's 1,500 invokes do not make an
@@ -80,11 +83,19 @@ While its invokes wait, a flood leases every seat that its limit allows, and on 
 So a pool may now lease only fifteen seats for each that is left. That costs a sale a sixteenth of a partition that is too small for it,
 and nothing if it is the only tenant.
 
+### What remains
+
+- **New connections take their turns as one party.** Beside 50 busy tenants they get a fifty-first of the thread, and the oldest can wait for seconds.
+- **A flood on real sandboxes starts hundreds of them,** since nothing tells it from a sale. On a small worker those starts took the seats and the CPU
+  that other tenants' starts needed. A version whose runs are brief gains nothing from more sandboxes than cores, and the owner does not know that yet.
+- **A request's wait is known only from when its bytes left the kernel.** When a front-end and its owner were both overloaded, some answers came late.
+  One cause was that shedding a connection erased the wait of its last requests. Another may be sockets that fill between two reads, so those are now read sooner.
+
 ### Measuring it
 
 The same front-end peaked at 15,000 or at 30,000 a second, depending on how busy the machine's other cores were; we take them to be
 hardware threads of the same physical cores. A flood makes them busy and a closed loop does not, so goodput seemed to be as low as 40 to 50% of
-the peak, while a profile showed under a tenth of the thread's time going to the excess. Final figures are therefore taken with idle-priority spinners on every core.
+the peak, while on a machine that was busy throughout it was 92%. Idle-priority spinners on every core did not remove the difference, so the final figures are taken without them.
 
 ## The first design: refusing what had queued
 
