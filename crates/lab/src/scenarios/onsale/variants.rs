@@ -138,13 +138,13 @@ async fn workers_busiest_last(lab: &Lab) -> Result<Vec<String>> {
 
 /// Each tenant has a burst of long runs, which leaves its sandboxes behind.
 async fn fill_hosts(lab: &Lab, tenants: usize, seconds: f64) -> Result<()> {
-    let (seats, _) = lab.cluster.occupancy().await?;
+    let (seats, resident) = lab.cluster.occupancy().await?;
     let timeout_s = seconds as u32 + 2;
     let spec =
         Spec { partition: Some(0), limit: Limit::Tenant(seats), timeout_s, ..Spec::new(Runtime::Native) };
     let functions = lab.deploy_all(vec![spec; tenants]).await?;
     let calls = functions.iter().map(|function| Call::to(function).lasting(Spread::fixed(seconds)));
-    let rate = f64::from(seats) * 1.05 / seconds;
+    let rate = (f64::from(seats - resident) * 1.05 / seconds).max(1.0);
     lab.drive("filling the hosts", Stream::steady(rate, seconds, calls)).await?;
     let (seats, resident) = lab.cluster.occupancy().await?;
     lab.report("full_seats_share", f64::from(resident) / f64::from(seats));
