@@ -96,8 +96,8 @@ impl Starts {
         self.held.values().sum::<u32>() as usize
     }
 
-    fn has_permit_for(&self, tenant: TenantId, is_awaited: bool) -> bool {
-        let may_exceed = is_awaited && self.held.count(&tenant) == 0;
+    fn has_permit_for(&self, tenant: TenantId, is_urgent: bool) -> bool {
+        let may_exceed = is_urgent && self.held.count(&tenant) == 0;
         self.in_use() < if may_exceed { 2 * self.permits } else { self.permits }
     }
 
@@ -270,9 +270,9 @@ impl Scheduler {
         let jobs = self.backlogged_pools().filter_map(|pool| Some((pool, next_job_of(pool)?)));
         let (pool, job) = jobs.min_by_key(|(pool, _)| {
             let oldest = pool.queued.front().map(|start| start.since);
-            (!pool.is_awaited(), held.count(&pool.version.tenant), pool.starting.len(), oldest)
+            (!is_urgent(pool), held.count(&pool.version.tenant), pool.starting.len(), oldest)
         })?;
-        self.starts.has_permit_for(pool.version.tenant, pool.is_awaited()).then_some((pool.version.id, job))
+        self.starts.has_permit_for(pool.version.tenant, is_urgent(pool)).then_some((pool.version.id, job))
     }
 
     /// If fewer starts than waiting invokes are left, the invoke that has waited longest gets the error.
@@ -291,6 +291,11 @@ impl Scheduler {
             self.hosts.tell_owner(seat.host, News::StartFailed(version), out);
         }
     }
+}
+
+/// Until a `SnapStart` template is built here, its version's invokes queue on the few workers that have one.
+fn is_urgent(pool: &SandboxPool) -> bool {
+    pool.is_awaited() || pool.version.snap_start && matches!(pool.template, Template::Queued { .. })
 }
 
 fn next_job_of(pool: &SandboxPool) -> Option<Job> {
