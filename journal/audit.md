@@ -181,6 +181,27 @@ reached their [350 s of idleness](../docs/security.md#floods-and-slow-clients) d
 inferred from the times. It was later reproduced: when a stopped process resumes, its overdue timers fire before it has polled
 its sockets. Now each such timer gives the thread 100 ms to read first (`frontend/src/admission/timers.rs`, `tests/test_floods.py`).
 
+## Checking the newer features
+
+The audit's earlier load, faults, limits and seeds are unchanged. The newer features have streams of load of their own, in the same
+tenants, so that every earlier check judges them too. The hostile tenants are not among those that the faults move, since that would change
+what a seed deals. One check had to allow more: a function with `retry-on-host-loss` may run an invoke twice.
+
+Three checks could have passed by seeing nothing, so each has a control. The search for other tenants' data must find its own tenant's mark in
+memory. The SnapStart functions must really share an import among sandboxes. And every hostile act must have been carried out.
+
+We left out a check that a handler's own error is never retried. From outside, that looks the same as a worker that was silent for 100 ms
+just as the run ended, which is allowed, and which a busy machine brings about with no fault at all.
+
+### Tests that had changed
+
+Every test, judge, model and sabotage clause that changed between `39ceaa9` and `c216af1` was read by someone who had not changed it. No limit,
+timing or seed of a fault test had been loosened. Rewritten tests had lost these checks, which `f48aa67` restores:
+
+- The front-end's read queue was no longer checked for its bound, or for giving its memory back. The test of "a backlog larger than the queue" filled only 6 of its 64 MiB.
+- The bound on requests in one iteration was tried with 33 connections only, and no longer with one and four.
+- Once a missing URL became a 403, its test could not tell a front-end that had forgotten the URL from an owner that refused it.
+
 ## Every earlier run
 
 The numbers in the last column are those of [the findings](../docs/promises.md#what-was-found). The first hour shared its machine
@@ -212,6 +233,8 @@ with builds and up to two other audits, at load averages from 8 to 268.
 | `8bef1fb`, 20 real machines | 1 | 8 min | 189,685 | 110 | None |
 | `8bef1fb` | 3 | 60 min | 1,444,557 | 1,633 | Four checks, all where the machine was frozen; see 13 |
 | `7407950` | 3 | 5 min | 119,970 | 148 | None |
+| `fe4d581`, with the newer checks | 101 | 70 s | 30,381 | 31 | 2 invokes timed out; see 14 |
+| `22f1323` | 102 | 70 s | 29,744 | 27 | 3 late answers; see 14 |
 
 Three rehearsals are not in that table, all on a busy machine. Twenty namespaces on a timetable (`a432081`, 170 s)
 found only the revoked key. Seed 3 for 300 s, soon after that was fixed, found only the lingering sandboxes. Three
