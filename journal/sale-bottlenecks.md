@@ -2,7 +2,8 @@
 
 **The decisions.** A prewarmed clone prefetches the pages of its first invoke. Vacated cgroups are removed only in the gaps between starts. The platform's event loops
 outweigh all sandboxes, and a tenant that uses more CPU than it has bought runs at idle priority. An alias with traffic moves only after its next version has been prewarmed.
-What limits the sale now is the CPU that copying a clone's pages takes. [Performance](../docs/performance.md#the-sale) has the current figures.
+On one machine, the sale is now limited by the CPU that copying a clone's pages takes. On many, it is limited by its first second, in which only two workers have a template.
+**A hostile neighbour is not solved.** [Performance](../docs/performance.md#the-sale) has the current figures.
 
 Unless it says otherwise, a figure is from one run of `lanternfish-lab run onsale --checkout python --snapstart` on a 32-core AMD EPYC virtual machine.
 
@@ -63,6 +64,11 @@ runs, nearly all of it between the worker and the handler. That kernel holds the
 *Excess* is what Lambda would not have given: over one core for each 1,769 MB of the tenant's active sandboxes. In those runs a tenant was demoted for two seconds after any excess. That would have given one that is
 only just over its share far less than it had bought, so it became a token bucket. A tenant that declares enough memory is never in excess, and still gets an equal share.
 
+**That did not carry over to 32 cores.** On one such machine no buyer failed, but the p99 was 1.2 s, all in the first five seconds while templates were being built. On another, 92 to 96% of
+buyers were still refused, as before the change. So CPU priority is not what limits the sale there. We should have repeated the large case before trusting the small one. HOSTILE
+
+Sandboxes first got a quarter of the platform's weight. That [cost a warm invoke a fifth more CPU](warm-path.md) at peak, and made no difference to the plain sale, so they now get an equal weight.
+
 ## Full hosts
 
 On three 8-core workers with 4,000 sandboxes each, beside 10,000 invokes a second (`--variant busy-partition --scale 0.1`), the sale collapsed: 17% failed, and a clone took 220 ms
@@ -82,3 +88,19 @@ owner keeps no state for this, so a failover needs no care.
 
 The new version has never run, so nothing can be prefetched, and 2,000 first invokes fall within the second after the move. Shifting traffic gradually would spread them. We did not build that, because an
 alias would no longer change at one moment. A canary has the same effect and is the tenant's choice: its invokes record the working set that the promotion then prefetches.
+
+The worst five seconds of the move now have a p99 of 268 to 1,740 ms, where 8% of buyers had failed. Prewarming used its full three seconds in every run. Templates for the new version
+were built behind the old version's prewarms, so they now go first; we have not measured that change.
+
+## A whole partition
+
+With 50 workers, the buyers' p99 was 447 to 526 ms in the three sales whose load generators and owner had their CPU. The slowest buyers waited in the queue of starts, in the first five seconds.
+A thousand buyers arrive in the first second, which is 1% of the ramp. Two workers have a template, each template forks one clone at a time, and another worker needs 0.6 to 0.8 s to build its own.
+The owner orders one more template for every four concurrent runs, so the last of 48 is ordered 0.44 s into the ramp.
+
+These are the next things to try:
+
+- Order templates by how fast concurrency rises, and not by its level. Ordering one for every run would make a burst of twenty cost more than twenty ordinary starts.
+- Let a template fork itself, so that one worker can make several clones at once.
+- Hand a partition over when its owner's leases are slow. An owner that had lost half its CPU kept its partition, and refused 43% of a sale.
+- Compare victims across hosts. Eviction is fair within a host, so on a host whose other sandboxes are all running, a small tenant loses its only one.
