@@ -27,7 +27,7 @@ All that an attacker could spoil is its own bytecode, which it could have upload
 
 ## Validation
 
-Python checks bytecode against its source's time or its hash. Checking hashes reads every source at every import, and bytecode that is never checked
-goes stale if a layer replaces the source. Since 83d55ac every source is unpacked with one fixed time, so the usual check by time and size works.
+Python checks bytecode against its source's time or its hash. We first used hashes, which makes Python read every source at
+every import. Since 83d55ac every source is unpacked with one fixed time, so the usual check by time and size works.
 
 Node's compiled code can't be made at upload. [node-clones.md](node-clones.md#without-snapstart) has its cache.

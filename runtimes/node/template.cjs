@@ -6,6 +6,7 @@ const { randomInt, randomUUID, randomFillSync } = require("node:crypto");
 const { access, readdirSync } = require("node:fs");
 const Module = require("node:module");
 const { setTimeout: sleep } = require("node:timers/promises");
+const { uptime } = process;
 const { setV8Flags } = require("./addon.node");
 const native = require("./cloning.node");
 
@@ -16,7 +17,7 @@ const DEFAULT_POOL_THREADS = 4;
 // How long sockets, child processes and worker threads that are already closing are given to finish.
 const CLOSE_TIMEOUT_MS = 200;
 // How long background work, such as V8's compiler or a hash on libuv's pool, is given to finish.
-const BUSY_TIMEOUT_MS = 3000;
+const BUSY_TIMEOUT_S = 3;
 // How many values Node makes from each batch of random bytes that it fetches.
 const [UUIDS_PER_BATCH, INTEGERS_PER_BATCH] = [128, 1024];
 // Bytecode takes about twice the memory of its source, so this keeps it to a small part of the function's memory.
@@ -84,11 +85,13 @@ exports.serve = async function (isBeforeImport) {
   native.reseed();
   if (!isBeforeImport) prepareImportedHeap();
 
+  // This goes by the clock, because on a slow machine the rounds would outlast the timeout of init.
+  const busyDeadline = uptime() + BUSY_TIMEOUT_S;
   for (let waitedMs = 0; ; waitedMs += 10) {
     await sleep(waitedMs && 10);
     let reason = (await hasForeignThreads()) && "it started a thread that is still running, such as a Worker";
     if (!reason && !native.park()) {
-      if (waitedMs < BUSY_TIMEOUT_MS) continue;
+      if (uptime() < busyDeadline) continue;
       return { reason: "it left work running on another thread" };
     }
     reason ||= native.inspect();

@@ -139,6 +139,8 @@ impl Bench {
             handler,
             memory_mb: self.memory_mb.get(),
             tmp_mb: 16,
+            // Init may take this long too. The usual 10 s is not always enough for Node in an emulated machine.
+            timeout_s: PATIENCE.as_secs() as u32,
             ..Version::default()
         };
         (version, code)
