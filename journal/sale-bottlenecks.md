@@ -65,7 +65,7 @@ runs, nearly all of it between the worker and the handler. That kernel holds the
 only just over its share far less than it had bought, so it became a token bucket. A tenant that declares enough memory is never in excess, and still gets an equal share.
 
 **That did not carry over to 32 cores.** On one such machine no buyer failed, but the p99 was 1.2 s, all in the first five seconds while templates were being built. On another, 92 to 96% of
-buyers were still refused, as before the change. So CPU priority is not what limits the sale there. We should have repeated the large case before trusting the small one. HOSTILE
+buyers were still refused, as before the change. So CPU priority is not what limits the sale there. We should have repeated the large case before trusting the small one.
 
 Sandboxes first got a quarter of the platform's weight. That [cost a warm invoke a fifth more CPU](warm-path.md) at peak, and made no difference to the plain sale, so they now get an equal weight.
 
