@@ -65,7 +65,11 @@ runs, nearly all of it between the worker and the handler. That kernel holds the
 only just over its share far less than it had bought, so it became a token bucket. A tenant that declares enough memory is never in excess, and still gets an equal share.
 
 **That did not carry over to 32 cores.** On one such machine no buyer failed, but the p99 was 1.2 s, all in the first five seconds while templates were being built. On another, 92 to 96% of
-buyers were still refused, as before the change. So CPU priority is not what limits the sale there. We should have repeated the large case before trusting the small one.
+buyers were still refused, as before the change. We should have repeated the large case before trusting the small one.
+
+The second machine ran Linux 6.18. There 48 of our threads were waiting for the cgroup mutex, and 9 Python processes for the lock that forks and exits share. On that kernel, moving a clone into its cgroup takes the
+second lock for writing while it holds the first. So it probably waits for a hostile process that is in the middle of a fork or an exit, and has no CPU. A fix must keep clones from being moved
+at all, or keep that move from waiting for another tenant. Mounting cgroups with `favordynmods` may help, and was not tried.
 
 Sandboxes first got a quarter of the platform's weight. That [cost a warm invoke a fifth more CPU](warm-path.md) at peak, and made no difference to the plain sale, so they now get an equal weight.
 
