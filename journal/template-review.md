@@ -69,6 +69,7 @@ and warns, and `lend_cgroup_files=false` turns it off. We don't know which kerne
 
 - Since runtimes became images, `make test-vm` has passed only in parts. The sandbox crate's tests passed as both users, and so did the systemd units.
   `tests/hostile` passed whole as root before that change and before these fixes. Afterwards its clusters lost their etcd leader, on a host that was too busy.
+  That happened again with six emulated machines on one host, in the test of `test_templates.py` that starts a second cluster. It has not been run alone on a quiet host.
 - The loan, where it is used.
 - A compile cache is held in the worker's own memory, and is not counted as its tenant's. It is at most 6 MB for each version.
 - A template's init is never frozen or capped. It is one thread, plus one for each of the template's own calls, and counts towards its tenant's share of the CPU.
