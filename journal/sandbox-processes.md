@@ -94,3 +94,19 @@ The run now names each test as it starts and lets the kernel report its stalls, 
 Two things were left alone. etcd's members are also dialled afresh each second while none answers, which may feed on itself
 in the same way. And the guest distrusts its TSC, so each reading of the clock goes to an emulated HPET; `tsc=reliable` might
 make it faster, but a slow machine is what found this.
+
+## Whose failure a death is
+
+The worker used to reason that init reports every exit of the runtime, so a sandbox that ended without a report had been killed
+by the platform. Such a run raises the operator's alert, and does not use up one of an event's attempts. The reasoning was wrong three
+times over. A template can kill its clones' inits. Any runtime can send the report itself, with no status in it. And any runtime can
+send the start of a long reply and exit, so that init's report is read as part of that reply.
+
+Closing each of these would have left the next one open, so the default was turned round. A death is the function's error unless the worker
+has its own evidence: it killed that sandbox to save the machine, or the keeper has died. The keeper holds one end of a pipe, and the kernel closes a
+process's descriptors before it kills the rest of its pid namespace, so the worker always sees the hang-up first. The price is that an init which an operator kills
+by hand now counts as the function's crash, as a runtime that is killed by hand always did.
+
+A function could also renice its init, or pin it to a busy core, because the two share a user ID. A filter can't refuse that, since it can't tell init's threads from the
+function's own by their numbers. But the kernel refuses when the target has a capability that the caller lacks, so init now keeps one that it can't use.
+A clone's init already did, by accident.

@@ -14,6 +14,8 @@ pytestmark = pytest.mark.xdist_group("hostile")
         ("ready again", "Runtime.InvalidResponse"),
         ("huge", "Function.ResponseSizeTooLarge"),
         ("half", "Runtime.InvalidResponse"),
+        ("a start", "Runtime.ExitError"),
+        ("an exit without a status", "Runtime.ExitError"),
     ],
 )
 def test_a_false_reply_fails_its_own_invoke_and_no_other(lie, error, fresh):

@@ -113,3 +113,11 @@ def test_a_template_that_cheats_serves_no_invoke(cheat, reason, cluster):
     assert tenant.invoke(Qualifier="1").result == {"type": "on-demand"}
     if reason:
         eventually(lambda: f"a clone failed a check: {reason}" in tenant.cli("logs", "sample").stdout)
+
+
+def test_a_template_that_kills_its_clones_init_causes_a_function_error(cluster):
+    tenant = deploy_cheat(cluster, "kills a running clone's init")
+
+    answer = tenant.invoke(event={"tell_template": True, "nap": 20}, Qualifier="1")
+
+    assert answer.error["errorType"] == "Runtime.ExitError"

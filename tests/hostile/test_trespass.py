@@ -109,6 +109,13 @@ def test_signalling_init_does_nothing(number, intruder):
     assert intruder.attack("signal_init", number).result["error"] == "ECONNREFUSED"
 
 
+@pytest.mark.parametrize("what", ["priority", "cores"])
+def test_a_function_can_reschedule_its_child_but_not_its_init(what, fresh):
+    function = fresh()
+    assert function.attack("reschedule", what, 1).result.get("error") == "EPERM"
+    function.got("reschedule", what, None)
+
+
 def test_running_proc_self_exe_gives_no_hold_on_our_program(fresh, cluster):
     """The trick of CVE-2019-5736. Without root, a sandbox's user owns the program and could change its mode."""
     function = fresh()

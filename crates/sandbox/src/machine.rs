@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::compile_cache::{CompileCache, CompileCaches};
-use crate::helper::{self, EgressPolicy, Order, Setup, Spawners};
+use crate::helper::{self, EgressPolicy, Keeper, Order, Setup, Spawners};
 use crate::launch::{Folders, Launch, find_extensions};
 use crate::output::Log;
 use crate::runtime::InstalledRuntime;
@@ -166,6 +166,11 @@ impl Machine {
         Ok(())
     }
 
+    /// No sandbox of the runtime can be started until another image is installed.
+    pub fn uninstall(&self, runtime: Runtime) {
+        self.0.runtimes.lock().expect("nothing here panics").remove(&runtime);
+    }
+
     pub fn runtime(&self, runtime: Runtime) -> Option<Arc<InstalledRuntime>> {
         self.0.runtimes.lock().expect("nothing here panics").get(&runtime).cloned()
     }
@@ -237,7 +242,7 @@ impl Machine {
         let channel = UnixStream::from_std(channel)?;
         let pidfd = receipt(&channel).await?.context("the sandbox did not name its init")?;
         inlet::refuse_descriptors(&channel);
-        let init = Arc::new(Init::new(pidfd)?);
+        let init = Arc::new(Init::new(pidfd, self.0.spawners.keeper())?);
         Ok(Blank { machine: self.clone(), tenant, is_template, init, channel, output, cgroup })
     }
 
@@ -419,27 +424,30 @@ impl Blank {
 }
 
 /// A sandbox's pid 1. The kernel ends it only after all the others.
-pub(crate) struct Init(AsyncFd<OwnedFd>);
+pub(crate) struct Init {
+    pidfd: AsyncFd<OwnedFd>,
+    pub keeper: Keeper,
+}
 
 impl Init {
-    pub fn new(pidfd: OwnedFd) -> io::Result<Self> {
-        sys::watch(pidfd).map(Self)
+    pub fn new(pidfd: OwnedFd, keeper: Keeper) -> io::Result<Self> {
+        Ok(Self { pidfd: sys::watch(pidfd)?, keeper })
     }
 
     pub fn kill(&self) {
         // This fails only if it is dead already.
-        let _ = rustix::process::pidfd_send_signal(&self.0, rustix::process::Signal::KILL);
+        let _ = rustix::process::pidfd_send_signal(&self.pidfd, rustix::process::Signal::KILL);
     }
 
     pub async fn ended(&self) {
         // This fails only while the runtime shuts down.
-        let _ = self.0.readable().await;
+        let _ = self.pidfd.readable().await;
     }
 }
 
 impl AsFd for Init {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.pidfd.as_fd()
     }
 }
 

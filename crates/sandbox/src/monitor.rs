@@ -1,6 +1,7 @@
 //! Observing or killing a sandbox from outside, while a start or an invoke has the sandbox itself.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crate::cgroup::OwnedCgroup;
@@ -37,8 +38,9 @@ impl Monitor {
         self.cgroup.cpu_time().unwrap_or_default()
     }
 
-    /// Kills all of its processes. It waits for the kernel's cgroup lock.
+    /// Kills all of its processes, and a run in it ends as the platform's failure. It waits for the kernel's cgroup lock.
     pub fn kill(&self) {
+        self.cgroup.killed_by_platform.store(true, Ordering::SeqCst);
         self.cgroup.set_reusable(false);
         if let Err(error) = self.cgroup.kill() {
             tracing::warn!("can't kill a sandbox: {error:#}");

@@ -5,6 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -309,12 +310,18 @@ impl Sandbox {
                 "Runtime.OutOfMemory",
                 format!("{} (the limit is {} MB)", exit_message(status), self.memory_mb),
             ),
-            // Init reports every exit of the runtime, so init was killed.
-            (Failure::Exited(None), _) => return Outcome::unknown("The sandbox was killed"),
+            (Failure::Exited(_), _) if self.was_killed_by_platform() => {
+                return Outcome::unknown("The sandbox was killed");
+            }
             (Failure::Exited(status), _) => ("Runtime.ExitError", exit_message(status)),
         };
         let prefix = request.map(|id| format!("RequestId: {id} Error: ")).unwrap_or_default();
         Outcome::function_error(error_type, &(prefix + &message))
+    }
+
+    /// A tenant can make its sandbox's end look like anything, so only the platform's own records count as evidence.
+    fn was_killed_by_platform(&self) -> bool {
+        self.init.keeper.has_died() || self.ward.cgroup().killed_by_platform.load(Ordering::SeqCst)
     }
 
     /// Logs the end of a run, and returns its tail if it asked for one.

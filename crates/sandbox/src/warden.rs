@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use crate::Monitor;
-use crate::cgroup::{Cgroup, OwnedCgroup};
+use crate::cgroup::OwnedCgroup;
 use crate::cpu_priority::CpuPriorities;
 
 /// A sandbox is frozen on the second round that finds it idle.
@@ -98,7 +98,7 @@ impl Ward {
         Monitor::new(self.shared.cgroup.clone())
     }
 
-    pub fn cgroup(&self) -> &Cgroup {
+    pub fn cgroup(&self) -> &Arc<OwnedCgroup> {
         &self.shared.cgroup
     }
 

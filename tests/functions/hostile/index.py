@@ -103,6 +103,16 @@ def signal_init(number):
     connect_tcp(1)
 
 
+def reschedule(how, pid):
+    """Changes a process's priority or its cores. A pid of None is a child's, which is allowed."""
+    pid = pid or os.fork() or os._exit(nap(1) or 0)
+    changes = {
+        "priority": lambda: os.setpriority(os.PRIO_PROCESS, pid, 19),
+        "cores": lambda: os.sched_setaffinity(pid, [max(os.sched_getaffinity(0))]),
+    }
+    changes[how]()
+
+
 def connect_tcp(port):
     socket.create_connection(("127.0.0.1", port)).close()
 
@@ -327,9 +337,11 @@ def lie(how):
         "ready again": reply("", token(), kind=0),
         "doubled": reply("first", token()) + reply("second", token()),
         "half": reply("x" * 100, token())[:-12],
+        "a start": reply("x" * 1000, token())[:20],
+        "an exit without a status": reply("", bytes(8), kind=4),
     }
     os.write(3, lies[how])
-    if how == "half":
+    if how in ("half", "a start"):
         os._exit(0)
     time.sleep(600)
 

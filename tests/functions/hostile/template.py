@@ -25,6 +25,8 @@ findings = {}
 
 
 def handler(event, context):
+    if "tell_template" in event:
+        postbox.send(b"!")
     if "nap" in event:
         time.sleep(event["nap"])
     if "leave_mb" in event:
@@ -59,6 +61,12 @@ def serve():
             _, files, *_ = socket.recv_fds(mailbox, 1, 8)
             join(files[-1:], then_close=files)
             mailbox.send(b"!")
+        if cheat == "kills a running clone's init":
+            mailbox.recv(1)
+            # Only our own processes are hidden from /proc. The first three pids are not the clone's.
+            for pid in range(4, 1000):
+                if not Path(f"/proc/{pid}").exists():
+                    libc.kill(pid, signal.SIGKILL)
 
 
 def enter_sandbox(init, cheat):

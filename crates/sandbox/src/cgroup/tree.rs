@@ -32,6 +32,8 @@ const DELEGATION_ADVICE: &str = "a worker needs root, or a cgroup of its own wit
 pub struct OwnedCgroup {
     cgroup: Cgroup,
     is_reusable: AtomicBool,
+    /// The worker has killed its processes for a reason that is not the tenant's fault.
+    pub killed_by_platform: AtomicBool,
     janitor: Arc<Janitor>,
     parent: Option<Arc<OwnedCgroup>>,
 }
@@ -128,7 +130,13 @@ impl OwnedCgroup {
 
     fn new(cgroup: Cgroup, janitor: Arc<Janitor>, parent: Option<Arc<Self>>) -> Arc<Self> {
         janitor.note_use();
-        Arc::new(Self { cgroup, is_reusable: false.into(), janitor, parent })
+        Arc::new(Self {
+            cgroup,
+            is_reusable: false.into(),
+            killed_by_platform: false.into(),
+            janitor,
+            parent,
+        })
     }
 }
 

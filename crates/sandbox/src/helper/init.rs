@@ -35,6 +35,10 @@ use crate::{message, sys};
 /// them, and it is far above those of accounts and containers.
 const FIRST_USER: u32 = 0x7000_0000;
 
+/// The kernel lets a process change the priority or the cores of another only if it has all of that one's
+/// capabilities. So init keeps one that the tenant lacks, and that init's own filter makes useless.
+const SHIELDING_CAPABILITY: CapabilitySet = CapabilitySet::LEASE;
+
 pub(super) struct Running {
     pub runtime: Pid,
     pub children: File,
@@ -64,8 +68,7 @@ pub(super) fn serve_and_report(built: &anyhow::Result<Running>, mut channel: &Un
     if let Ok(running @ Running { calls: Calls::Routed(_), .. }) = built {
         while running.serve().is_ok() {}
     }
-    // The function may have shut the channel down. Init outlives the worker's wait, so that the worker does
-    // not mistake that for a sandbox that was killed from outside, which would be the platform's failure.
+    // The function may have shut the channel down. Init outlives the worker's wait, so that the error says so.
     if reported.is_err() {
         std::thread::sleep(2 * crate::sandbox::CLOSED_CHANNEL_TIMEOUT);
     }
@@ -126,7 +129,7 @@ fn build(
             Calls::Routed(router)
         }
     };
-    jail::keep_capabilities(CapabilitySet::empty())?;
+    jail::keep_capabilities(SHIELDING_CAPABILITY)?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
     let extensions = Arc::new(Extensions::new(&launch));
     let relay = launch.extensions.as_ref().map(|_| Relay::new(channel.try_clone()?, extensions.clone()));

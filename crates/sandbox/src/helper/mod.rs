@@ -42,7 +42,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{self, PidfdFlags, Signal, WaitOptions};
 use rustix::thread::UnshareFlags;
 use serde::{Deserialize, Serialize};
-pub(crate) use spawners::{Order, Spawners};
+pub(crate) use spawners::{Keeper, Order, Spawners};
 
 use crate::cgroup::Cgroup;
 use crate::{message, sys};
@@ -111,7 +111,7 @@ pub(crate) fn start(setup: &Setup, deadline: BorrowedFd) -> anyhow::Result<Spawn
             std::process::exit(1);
         }
     })?;
-    Ok(Spawners::new(socket, orders))
+    Spawners::new(socket, orders).context("starting the keeper")
 }
 
 /// A tenant can name `/proc/self/exe` as its interpreter, and so open the file that the helper runs. Without
@@ -141,9 +141,14 @@ fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
     // Each round is one keeper's life. A missed deadline ends it, and only the worker's going ends them all.
     loop {
         let guard = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
-        let keep: Vec<_> = orders.iter().chain([&mould.root, &guard]).map(AsRawFd::as_raw_fd).collect();
+        let (hang_up, alive) = rustix::pipe::pipe()?;
+        // If the worker has gone, that is noticed below.
+        let _ = message::send_bytes(worker, &[0], &[hang_up.as_fd()]);
+        let keep: Vec<_> =
+            orders.iter().chain([&mould.root, &guard, &alive]).map(AsRawFd::as_raw_fd).collect();
         let keeper =
             sys::fork(UnshareFlags::NEWPID, None, &keep, || spawners::keep(&mould, &orders, &guard))?;
+        drop((hang_up, alive));
         let keeper_ended = process::pidfd_open(keeper, PidfdFlags::empty())?;
         let mut causes = [
             PollFd::new(&worker, PollFlags::RDHUP),

@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
@@ -31,15 +32,41 @@ pub struct Order {
 
 /// The worker's ends of their sockets.
 pub struct Spawners {
-    /// The guard kills everything when this closes.
-    _lifeline: UnixStream,
+    /// The guard kills everything when this closes. It also sends each new keeper's pipe on it.
+    lifeline: UnixStream,
+    keeper: Mutex<Keeper>,
     orders: Vec<UnixStream>,
     next: AtomicUsize,
 }
 
+/// A pipe whose other end only one keeper holds. It hangs up before the keeper's death kills any sandbox.
+#[derive(Clone)]
+pub struct Keeper(Arc<OwnedFd>);
+
+impl Keeper {
+    pub fn has_died(&self) -> bool {
+        poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Default::default())) == Ok(1)
+    }
+
+    fn receive(lifeline: &UnixStream) -> Option<Self> {
+        Some(Self(message::receive_bytes(lifeline, &mut [0]).ok()?.1.pop()?.into()))
+    }
+}
+
 impl Spawners {
-    pub(super) fn new(lifeline: UnixStream, orders: Vec<UnixStream>) -> Self {
-        Self { _lifeline: lifeline, orders, next: AtomicUsize::new(0) }
+    pub(super) fn new(lifeline: UnixStream, orders: Vec<UnixStream>) -> io::Result<Self> {
+        let keeper = Keeper::receive(&lifeline).ok_or(io::ErrorKind::UnexpectedEof)?.into();
+        lifeline.set_nonblocking(true)?;
+        Ok(Self { lifeline, keeper, orders, next: AtomicUsize::new(0) })
+    }
+
+    /// The keeper of every sandbox that is alive now.
+    pub fn keeper(&self) -> Keeper {
+        let mut keeper = self.keeper.lock().expect("nothing panics while holding it");
+        while let Some(successor) = Keeper::receive(&self.lifeline) {
+            *keeper = successor;
+        }
+        keeper.clone()
     }
 
     /// Asks for an init, which will answer on `channel`. It may block.

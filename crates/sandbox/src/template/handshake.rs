@@ -68,8 +68,8 @@ pub(super) async fn make_clone(
         .context("the template has ended")?;
     drop((far_channel, far_output));
 
-    let init = receipt(&channel).await?;
-    let init = Arc::new(Init::new(init.context("the clone's init did not name itself")?)?);
+    let init = receipt(&channel).await?.context("the clone's init did not name itself")?;
+    let init = Arc::new(Init::new(init, family.init.keeper.clone())?);
     let membership = Membership::new(family.clone(), init.clone());
     family.make_room().await?;
 

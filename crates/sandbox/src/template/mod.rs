@@ -157,8 +157,8 @@ impl Template {
         let clone = handshake.await.context("the worker is stopping")??;
 
         let version = &self.0.version;
-        message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch), &[])
-            .context("the clone has ended")?;
+        // If the write fails the clone is dead, and the read will tell how it died.
+        let _ = message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch), &[]);
         let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward)?;
         sandbox.set_membership(clone.membership);

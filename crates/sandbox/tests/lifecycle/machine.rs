@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use model::Ending;
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use serde_json::json;
 
@@ -20,6 +21,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         an_idle_sandbox_is_frozen_measured_and_woken,
         a_sandbox_that_dies_while_idle_is_noticed,
         the_switch_kills_all_and_then_lets_more_start,
+        only_a_run_that_the_platform_kills_is_the_platforms_failure,
         the_switch_works_while_the_worker_is_stopped,
         the_switch_works_while_its_guard_is_stopped_too,
         a_killed_worker_takes_its_sandboxes_and_cgroups_with_it,
@@ -128,6 +130,28 @@ async fn the_switch_kills_all_and_then_lets_more_start(bench: &Bench) {
     bench.machine.kill_all_at(Some(sandbox::now()));
     eventually("it is dead", || !sandbox.is_usable() && process_named(&name).is_none()).await;
     with_a_child(bench, &name).await;
+}
+
+async fn only_a_run_that_the_platform_kills_is_the_platforms_failure(bench: &Bench) {
+    let source = format!("{LEAVES_A_CHILD}.wait()");
+    for (killer, ending) in [
+        ("guard", Ending::PlatformError),
+        ("worker", Ending::PlatformError),
+        ("other", Ending::FunctionError),
+    ] {
+        let (mut sandbox, name) = (bench.start("app.py", &source).await, unique_name());
+        let monitor = sandbox.monitor();
+        let kill = async {
+            let cgroup = cgroup_of(&name).await;
+            match killer {
+                "guard" => bench.machine.kill_all_at(Some(sandbox::now())),
+                "worker" => monitor.kill(),
+                _ => fs::write(cgroup.join("cgroup.kill"), "1").unwrap(),
+            }
+        };
+        let (outcome, ()) = tokio::join!(invoke(&mut sandbox, json!(name)), kill);
+        assert_eq!(outcome.ending, ending, "killed by the {killer}");
+    }
 }
 
 async fn the_switch_works_while_the_worker_is_stopped(bench: &Bench) {
