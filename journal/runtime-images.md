@@ -93,3 +93,11 @@ Only the last was built. A version names only its runtime, and a worker switches
 - **That a clone keeps the event loop that was made at import.** From Python 3.12 on, asyncio forgets it at a fork, and 3.14 no longer makes a new one when asked. So FastAPI under
   Mangum failed with `SnapStart`, in 3.14 alone. The clone now gets its template's loop back.
 - **That one invoke shows a runtime to work.** Java's client needs a fourth library, which it first loads after it has sent its first answer.
+
+## Two ways in which a replaced image went on serving
+
+- **A clone was labelled with the code and the runtime that had just been fetched,** though it had its template's mounts. So a busy function's sandboxes were
+  replaced by clones of the old template, which looked current, and the cache could delete a folder that clones were still using. A clone now holds what its template holds,
+  and a template whose code or runtime has been recalled makes no more clones.
+- **A restarted worker served the built-in image until it had read the list of added ones.** Polling faster had only made that shorter. It now starts nothing until it has
+  a list: the newest that a majority of the stores has, or after a second the one that it saved. Waiting for the stores alone would have stopped a restarted worker for as long as they were down.

@@ -12,7 +12,8 @@ import tarfile
 
 import pytest
 import urllib3
-from harness import BINARY, INVOKE, Load, eventually, require, zip_of
+from harness import BINARY, INVOKE, Load, at_once, eventually, require, zip_of
+from harness.code import SAMPLES
 
 pytestmark = pytest.mark.xdist_group("added runtimes")
 
@@ -113,6 +114,36 @@ def test_a_runtime_is_updated_under_load_and_no_invoke_fails(cluster, tenant, ba
         load.goes_on()
 
     assert "/python:new@sha256:" in cluster.cli("runtime", "list").stdout
+
+
+def test_an_update_reaches_clones_and_outlasts_a_restart_without_the_store(own_cluster, base, tmp_path):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    sample = (SAMPLES / "python/index.py").read_text()
+    reports_mark = f"""{sample}
+import os
+sample_handler = handler
+def handler(event, context):
+    return os.path.exists("/etc/mark") if "mark" in event else sample_handler(event, context)"""
+    tenant.deploy_with_snap_start(code=zip_of({"index.py": reports_mark}))
+
+    def has_mark(_=None):
+        return tenant.invoke(event={"mark": True}, Qualifier="1").result
+
+    # The load has new clones made the moment that the old ones are replaced.
+    with Load(tenant, "sample:1") as load:
+        load.goes_on()
+        image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": ""}))
+        cluster.cli("runtime", "add", "python3.11", image)
+        load.goes_on()
+    assert all(at_once(6, has_mark))
+
+    cluster.kill_all("nats", "worker")
+    cluster.cli("node", "start", "worker-0")
+    answer = eventually(
+        lambda: (sent := tenant.http("POST", f"{INVOKE}?Qualifier=1", {"mark": 1})).status == 200 and sent
+    )
+    assert answer.data == b"true"
 
 
 def test_a_new_runtime_reaches_a_worker_that_was_down_and_a_restored_cluster(

@@ -1,11 +1,12 @@
 """One tenant takes all of a worker's seats or memory, and its neighbour keeps its warm sandbox."""
 
+import os
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from botocore.exceptions import ClientError
-from harness import SAMPLE, Hold, eventually, returning, zip_of
+from harness import INVOKE, SAMPLE, Hold, eventually, returning, zip_of
 from harness.code import SAMPLES
 
 ONE_HOST = ["--workers", 1, "--partitions", 1]
@@ -91,3 +92,25 @@ def test_provisioning_more_than_fits_in_memory_does_not_start_sandboxes_without_
         assert neighbour.is_warm()
     assert cluster.metric("worker", "lanternfish_sandboxes_started_ahead_total") <= provisioned
     assert neighbour.can_start_another_function()
+
+
+def test_a_clone_keeps_its_files_when_other_tenants_fill_the_code_cache(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--set", "code_cache_mb=50")
+    shop, latecomer, *others = (cluster.new_tenant() for _ in range(11))
+
+    def code(megabytes, source):
+        """The cache counts it twice: zipped and unpacked."""
+        return zip_of({"index.py": source, "assets": os.urandom(megabytes << 20)})
+
+    shop.deploy_with_snap_start(code=code(5, "handler = lambda *_: len(open('assets', 'rb').read(1))"))
+    shops_folder = next(cluster.dir.glob("data/worker-0/code/*/assets"))
+    for other in others:
+        other.deploy(code=code(2, "handler = lambda *_: 1"))
+        assert other.invoke().result
+    # Its code displaces the shop's. Its init fails, which makes room for the shop's again.
+    latecomer.deploy(code=code(3, ""))
+    assert latecomer.invoke().error
+
+    eventually(lambda: shop.http("POST", f"{INVOKE}?Qualifier=1", {}).status == 200)
+    eventually(lambda: not shops_folder.exists())
+    assert shop.invoke(Qualifier="1").result == 1

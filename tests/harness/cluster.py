@@ -3,6 +3,7 @@ import os
 import re
 import shutil
 import uuid
+from pathlib import Path
 from signal import SIGKILL
 
 import urllib3
@@ -10,7 +11,7 @@ import urllib3
 from .support import ROOT, eventually, run
 from .tenant import Caller, Tenant
 
-BINARY = os.environ.get("LANTERNFISH", ROOT / "target/release/lanternfish")
+BINARY = Path(os.environ.get("LANTERNFISH", ROOT / "target/release/lanternfish"))
 
 
 def is_ready(node):

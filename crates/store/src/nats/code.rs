@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 
 use super::room::CodeRoom;
 use super::runtime_list::RuntimeList;
-use super::servers::{Servers, spawn, within};
+use super::servers::{Server, Servers, spawn, within};
 use super::session::Session;
 use crate::parcel::{self, Opener, Parcel};
 
@@ -58,6 +58,17 @@ impl CodeStore {
         let connected: Vec<_> = self.servers.iter().filter_map(|server| server.current()).collect();
         let session = connected.choose(&mut rand::rng()).cloned().context("no store is connected")?;
         spawn(async move { RuntimeList::read(&session).await }).await?
+    }
+
+    /// The newest copy that a majority of the servers has. It waits for as long as most of them are down.
+    pub async fn newest_runtime_list(&self) -> Result<RuntimeList> {
+        let read = async |server: &Server| {
+            let session = server.session().await;
+            spawn(async move { RuntimeList::read(&session).await }).await?
+        };
+        let reads: FuturesUnordered<_> = self.servers.iter().map(read).collect();
+        let lists: Vec<_> = reads.take(self.servers.majority()).try_collect().await?;
+        lists.into_iter().max_by_key(|list| list.revision).context("there is no store")
     }
 
     /// Still sealed.

@@ -35,6 +35,7 @@ pub struct Real {
 }
 
 /// A version's unpacked zips, which the cache keeps for as long as this is held.
+#[derive(Clone)]
 pub struct Code {
     function: Rc<Unpacked>,
     layers: Option<Rc<Unpacked>>,
@@ -119,14 +120,18 @@ impl Backend for Real {
         cause: Option<RequestId>,
         on_init: impl FnOnce(Self::Monitor),
     ) -> Result<Process, StartError> {
-        if let Some(TemplateProcess { template, .. }) = template {
+        // A clone has its template's mounts, whatever has been fetched since.
+        if let Some(TemplateProcess { template, code }) = template {
+            if code.is_recalled() {
+                return Err(StartError::TemplateLost);
+            }
             let log = self.log_for(version, cause);
             let started = match cause {
                 Some(_) => template.start_clone(log, on_init).await,
                 None => template.prewarm_clone(log, on_init).await,
             };
             return match started {
-                Ok(sandbox) => Ok(Process { sandbox, code }),
+                Ok(sandbox) => Ok(Process { sandbox, code: code.clone() }),
                 Err(sandbox::StartError::Platform(error)) if !template.is_usable() => {
                     tracing::info!("a template can make no more clones: {error:#}");
                     let reason = template.not_cloneable_reason();
