@@ -14,5 +14,8 @@ left alone. A new user's first hour turned up five cases where it did. Each has 
 The file list comes from two walks of the folder, one with git's rules and one without, and a file must be in both. One walk
 would let a `!.env` in `.gitignore` override the rule that hidden files are left out.
 
+`deploy` used to pass `--no-bin-links` to npm, because a zip holds npm's links as copies, which don't work. That hid the programs that
+install scripts run, so `bcrypt` and `argon2` could not be packed. Now npm makes the links, and `deploy` removes them afterwards.
+
 Markers are evaluated for the runtime's first patch release, because the CLI does not know which one the workers have. A
 requirement that applies only from a later patch release on is therefore missed.

@@ -220,6 +220,30 @@ def test_deploy_packs_node_dependencies(cli, folder, tmp_path):
     assert cli("deploy")["version"] == "1"
 
 
+def test_deploy_runs_install_scripts_that_need_another_packages_program(cli, folder, tmp_path):
+    cli("init", "node")
+    program = "#!/usr/bin/env node\nrequire('fs').writeFileSync('index.js', 'exports.SEAT = 90')"
+    for manifest in (
+        {"name": "builder", "bin": "build.js"},
+        {"name": "prices", "scripts": {"install": "builder"}},
+    ):
+        (package := tmp_path / manifest["name"]).mkdir()
+        (package / "package.json").write_text(json.dumps(manifest | {"version": "1.0.0"}))
+        (package / "build.js").write_text(program)
+        with tarfile.open(folder / f"{package.name}.tgz", "w:gz") as archive:
+            archive.add(package, "package")
+    dependencies = {name: f"file:{name}.tgz" for name in ("builder", "prices")}
+    (folder / "package.json").write_text(json.dumps({"dependencies": dependencies}))
+    (folder / "index.mjs").write_text(
+        "import { SEAT } from 'prices'; import fs from 'fs';"
+        "export const handler = async () => [SEAT, fs.existsSync('node_modules/.bin')]"
+    )
+
+    cli("deploy")
+
+    assert cli("invoke")["result"] == [90, False]
+
+
 def test_deploy_applies_the_settings_and_opens_a_url(cli, folder):
     cli("init")
     answer_with(folder, "[context.memory_limit_in_mb, __import__('os').environ.get('GREETING')]")

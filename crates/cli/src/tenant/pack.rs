@@ -104,11 +104,23 @@ fn install_node(stage: &Path, progress: &ProgressBar) -> Result<()> {
     if stage.join("package.json").exists() {
         progress.set_message("Installing package.json");
         let verb = if stage.join("package-lock.json").exists() { "ci" } else { "install" };
-        let flags =
-            ["--omit=dev", "--install-links", "--no-bin-links", "--no-audit", "--no-fund", "--no-save"];
+        let flags = ["--omit=dev", "--install-links", "--no-audit", "--no-fund", "--no-save"];
         run(Command::new("npm").arg(verb).args(flags).current_dir(stage))?;
         // It names the stage, which differs every time.
         _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
+        remove_bin_links(stage)?;
+    }
+    Ok(())
+}
+
+/// Install scripts need npm's links to the packages' programs. The zip would hold them as copies, which don't work
+/// outside their packages.
+fn remove_bin_links(stage: &Path) -> Result<()> {
+    let entries = WalkBuilder::new(stage).standard_filters(false).build().collect::<Result<Vec<_>, _>>()?;
+    for entry in entries.iter().filter(|entry| entry.path_is_symlink()) {
+        if entry.path().parent().is_some_and(|parent| parent.ends_with("node_modules/.bin")) {
+            fs::remove_file(entry.path())?;
+        }
     }
     Ok(())
 }
