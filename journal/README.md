@@ -51,6 +51,7 @@ gone from the tree; where it was built, its file names the commit.
 - [outbound-network](outbound-network.md): three ways to let a function connect out.
 - [calls-from-functions](calls-from-functions.md): letting a handler invoke other functions without giving it a key.
 - [node-clones](node-clones.md): forking Node with its threads, and sharing its compiled code.
+- [repeated-ids](repeated-ids.md): libraries that keep random state, which every clone would inherit.
 - [sealed-code](sealed-code.md): keeping a worker that is broken into from other tenants' code and logs.
 - [revocation](revocation.md): refusing a revoked key at a front-end that can't hear of it.
 - [signed-requests](signed-requests.md): why a captured request could be altered, and the one form that stops it.

@@ -50,7 +50,8 @@ Templates run with `--no-memory-reducer`. In the prototype, the reducer cost eac
 | OpenSSL: `randomBytes`, `getRandomValues`, ECDH and TLS | `RAND_poll` in each clone, before its threads start |
 | `randomUUID` and `randomInt`, which fetch a batch ahead | Each clone discards one batch of each |
 | `Math.random` | Replaced before the import by sfc32, which each clone seeds |
-| `Math.random` in new `vm` contexts | Each clone reseeds V8's internal generator. Node 24 does not export it, so there each new context is seeded through `--random-seed` |
+| `Math.random` in `vm` contexts | Replaced in each context by the same generator, on the same state. At first we reseeded V8's internal generator, which missed contexts that were made at import |
+| What libraries have drawn and kept | See [repeated-ids.md](repeated-ids.md) |
 
 V8's own `MathRandom::ResetContext` would have kept the native `Math.random`, but Node 24 hides it too. Setting `--random-seed` in
 a clone would give all of its contexts one sequence. We also tried to empty the two batches in the template, by watching for the async ID

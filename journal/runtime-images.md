@@ -89,7 +89,7 @@ Only the last was built. A version names only its runtime, and a worker switches
 - **That Python's fork protocol is the same in every version.** From 3.13 on, `PyOS_BeforeFork` takes a lock that is not recursive. Our template
   never calls `os.fork` afterwards, but the hostile tests' template did, and hung.
 - **That Node 24 could not be cloned before the import.** It hides the generator that seeds `Math.random` in new `vm` contexts. V8's `--random-seed` flag
-  overrides that generator, so each new context now makes its first draw while the flag holds a fresh seed.
+  overrides that generator, so each new context made its first draw while the flag held a fresh seed. We now [replace its `Math.random`](node-clones.md#randomness).
 - **That a clone keeps the event loop that was made at import.** From Python 3.12 on, asyncio forgets it at a fork, and 3.14 no longer makes a new one when asked. So FastAPI under
   Mangum failed with `SnapStart`, in 3.14 alone. The clone now gets its template's loop back.
 - **That one invoke shows a runtime to work.** Java's client needs a fourth library, which it first loads after it has sent its first answer.

@@ -81,9 +81,14 @@ async function initialize() {
   const template = templateMode && loadTemplateSupport(isBeforeImport);
 
   if (templateMode === "after-import") {
+    const snapshot = template.emulateStartupSnapshot();
+    template.recordRandomDraws();
     const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
     await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");
+    // Libraries reset their state after the function's hooks have used them, and restore it before those use them again.
+    await runHooks(snapshot.serialize, "BeforeSnapshotError");
     await becomeClone(template, isBeforeImport);
+    await runHooks(snapshot.afterRestore(), "AfterRestoreError");
     await runHooks(hooks.afterRestore, "AfterRestoreError");
     return { handler };
   }

@@ -34,6 +34,7 @@ def main():
     name = os.environ["_HANDLER"]
     try:
         if template_mode == "after-import":
+            template.randomness.record()
             handler = load_handler(name)
             run_hooks("BeforeSnapshotError", template.before_snapshot_hooks())
             become_clone(template)

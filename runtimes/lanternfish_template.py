@@ -7,6 +7,7 @@ import sys
 from _frozen_importlib_external import SourceFileLoader
 
 import _lanternfish_template as native
+import lanternfish_randomness as randomness
 
 # Common modules whose import does nothing that a function could want to differ between sandboxes, or to come after
 # its own code. `ssl` is left out because gevent must patch it before it is imported.
@@ -65,6 +66,7 @@ def serve():
     `random` reseeds itself after a fork. OpenSSL and `tempfile` do so when they see that the pid has changed.
     """
     event_loop = current_event_loop()
+    native.set_suspects(randomness.finish())
     log_stream = native.serve()
     # asyncio forgets its loop at a fork, because it would share descriptors with the parent's. A clone has new ones.
     if event_loop:

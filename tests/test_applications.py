@@ -1,28 +1,12 @@
 """Real applications with pinned packages, unmodified, in every version of their language."""
 
 import json
-import shutil
 import sys
 
 import pytest
-from harness import SAMPLE, browse, eventually, exclusively, require, run, zip_of
-from harness.code import JAVAS, NODES, PYTHONS, SAMPLES
+from harness import SAMPLE, browse, eventually, require, zip_of
+from harness.code import JAVAS, NODES, PYTHONS, build
 from harness.events import json_lines
-
-
-def build(language, variant, *commands):
-    """The files of the application's folder, once these commands have run in it."""
-    with exclusively(f"application-{variant}") as folder:
-        if not folder.exists():
-            shutil.copytree(SAMPLES / "applications" / language, folder)
-            for command in commands:
-                run(*command, cwd=folder)
-        files = [
-            path
-            for path in folder.rglob("*")
-            if path.is_file() and "tests" not in path.relative_to(folder).parts
-        ]
-        return {str(path.relative_to(folder)): path.read_bytes() for path in files}
 
 
 def python_application(runtime):

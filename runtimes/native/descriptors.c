@@ -82,6 +82,15 @@ static const char *record_socket(struct file *file) {
   return ioctl(file->fd, FIONREAD, &unread) || unread ? "it has a socket open, with unread data" : NULL;
 }
 
+// Duplicates share their status flags, so a change to one shows in the other. The sandbox does not allow `kcmp`.
+static bool is_duplicate(const struct file *file, const struct file *earlier) {
+  if (!is_same_inode(&file->status, &earlier->status) || file->flags != earlier->flags) return false;
+  fcntl(file->fd, F_SETFL, file->flags ^ O_NONBLOCK);
+  bool has_changed = fcntl(earlier->fd, F_GETFL) != earlier->flags;
+  fcntl(file->fd, F_SETFL, file->flags);
+  return has_changed;
+}
+
 static const char *record(int fd) {
   char link[32], name[PATH_MAX] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
@@ -97,6 +106,13 @@ static const char *record(int fd) {
     file->kind = OUTPUT;
     return NULL;
   }
+  for (struct file *earlier = files; earlier < file; earlier++) {
+    if (is_duplicate(file, earlier)) {
+      file->kind = DUPLICATE;
+      file->other = earlier;
+      return NULL;
+    }
+  }
   if (!strcmp(name, "anon_inode:[eventpoll]") || !strcmp(name, "anon_inode:[eventfd]")) {
     file->kind = strstr(name, "poll") ? EPOLL : EVENTFD;
     return record_fdinfo(file);
@@ -109,13 +125,6 @@ static const char *record(int fd) {
     return NULL;
   }
   if (strncmp(name, "pipe:", 5) && !S_ISSOCK(status.st_mode)) return refusal("it has %s open", name);
-  for (struct file *earlier = files; earlier < file; earlier++) {
-    if (is_same_inode(&earlier->status, &status) && (earlier->flags & O_ACCMODE) == (file->flags & O_ACCMODE)) {
-      file->kind = DUPLICATE;
-      file->other = earlier;
-      return NULL;
-    }
-  }
   file->kind = S_ISSOCK(status.st_mode) ? SOCKET : PIPE;
   return file->kind == SOCKET ? record_socket(file) : NULL;
 }

@@ -24,8 +24,10 @@ typedef struct {
   void *slots, *traverse, *clear, *free;
 } PyModuleDef;
 #define METH_NOARGS 4
+#define METH_O 8
 #define PYTHON_ABI_VERSION 3
 PyObject *PyModule_Create2(PyModuleDef *, int), *Py_BuildValue(const char *, ...);
+char *PyBytes_AsString(PyObject *);
 void PyOS_BeforeFork(void), PyOS_AfterFork_Child(void);
 
 static bool has_other_threads(void) {
@@ -59,9 +61,17 @@ static PyObject *before_fork(PyObject *self, PyObject *unused) {
   return Py_BuildValue("");
 }
 
+static char suspects[MAX_SUSPECTS_BYTES];
+
+// Takes, as bytes, what `serve` will report of the code that drew random values.
+static PyObject *set_suspects(PyObject *self, PyObject *text) {
+  snprintf(suspects, sizeof suspects, "%s", PyBytes_AsString(text));
+  return Py_BuildValue("");
+}
+
 // Returns only in clones, with the name of the log stream.
 static PyObject *serve(PyObject *self, PyObject *unused) {
-  const char *log_stream = template_serve(fork);
+  const char *log_stream = template_serve(fork, suspects);
   PyOS_AfterFork_Child();
   return Py_BuildValue("s", log_stream);
 }
@@ -69,6 +79,7 @@ static PyObject *serve(PyObject *self, PyObject *unused) {
 static PyMethodDef methods[] = {
     {"inspect", inspect, METH_NOARGS, NULL},
     {"before_fork", before_fork, METH_NOARGS, NULL},
+    {"set_suspects", set_suspects, METH_O, NULL},
     {"serve", serve, METH_NOARGS, NULL},
     {0},
 };

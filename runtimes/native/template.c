@@ -7,6 +7,7 @@
 #include <sched.h>
 #include <signal.h>
 #include <stdarg.h>
+#include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -19,6 +20,7 @@
 #include "internal.h"
 
 #define MAX_DESCRIPTORS 8
+#define TOKEN_BYTES 8
 #ifndef MADV_POPULATE_WRITE
 #define MADV_POPULATE_WRITE 23
 #endif
@@ -160,7 +162,17 @@ static const char *enter_sandbox(int init) {
   return message.text;
 }
 
-const char *template_serve(pid_t (*fork_process)(void)) {
+static void send_ready(const char *body) {
+  struct {
+    uint32_t kind, length;
+    char body_and_token[MAX_SUSPECTS_BYTES + TOKEN_BYTES];
+  } reply = {.length = strnlen(body, MAX_SUSPECTS_BYTES)};
+  memcpy(reply.body_and_token, body, reply.length);
+  ssize_t size = sizeof reply - MAX_SUSPECTS_BYTES + reply.length;
+  MUST(write(CHANNEL_FD, &reply, size) == size);
+}
+
+const char *template_serve(pid_t (*fork_process)(void), const char *suspects) {
   sigset_t all_signals, signal_mask;
   sigfillset(&all_signals);
   sigprocmask(SIG_SETMASK, &all_signals, &signal_mask);
@@ -168,8 +180,7 @@ const char *template_serve(pid_t (*fork_process)(void)) {
   struct sigaction ignore = {.sa_handler = SIG_IGN}, child_action;
   sigaction(SIGCHLD, &ignore, &child_action);
 
-  static const char ready[16];
-  MUST(write(CHANNEL_FD, ready, sizeof ready) == sizeof ready);
+  send_ready(suspects);
   for (;;) {
     struct message request;
     receive(REQUESTS_FD, &request);

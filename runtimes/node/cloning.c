@@ -2,7 +2,6 @@
 #include <dlfcn.h>
 #include <limits.h>
 #include <sys/mman.h>
-#include <sys/random.h>
 
 #include "../native/template.h"
 #include "napi.h"
@@ -12,23 +11,16 @@
 static int (*reseed_openssl)(void);
 static void *(*current_isolate)(void);
 static void (*collect_all_garbage)(void *isolate);
-// V8's internal generator, which seeds `Math.random` in each new context. Node 24 does not export these two.
-static void *(*generator_of)(void *isolate);
-static void (*set_seed)(void *generator, int64_t seed);
 
 // init() returns undefined, or else why this platform is not supported.
 static napi_value init(napi_env env, napi_call call) {
   reseed_openssl = dlsym(RTLD_DEFAULT, "RAND_poll");
   current_isolate = dlsym(RTLD_DEFAULT, "_ZN2v87Isolate10GetCurrentEv");
   collect_all_garbage = dlsym(RTLD_DEFAULT, "_ZN2v87Isolate21LowMemoryNotificationEv");
-  generator_of = dlsym(RTLD_DEFAULT, "_ZN2v88internal7Isolate23random_number_generatorEv");
-  set_seed = dlsym(RTLD_DEFAULT, "_ZN2v84base21RandomNumberGenerator7SetSeedEl");
   if (!reseed_openssl || !current_isolate || !collect_all_garbage)
     return string_value(env, "this build of Node does not export the functions that cloning needs");
   return string_value(env, threads_init());
 }
-
-static napi_value can_reseed_v8(napi_env env, napi_call call) { return number_value(env, generator_of && set_seed); }
 
 static napi_value collect_garbage(napi_env env, napi_call call) {
   collect_all_garbage(current_isolate());
@@ -38,9 +30,6 @@ static napi_value collect_garbage(napi_env env, napi_call call) {
 static napi_value reseed(napi_env env, napi_call call) {
   // By itself, OpenSSL notices a fork only if the pid has changed.
   MUST(reseed_openssl() == 1);
-  int64_t seed;
-  MUST(getrandom(&seed, sizeof seed, 0) == sizeof seed);
-  if (generator_of && set_seed) set_seed(generator_of(current_isolate()), seed);
   return NULL;
 }
 
@@ -65,10 +54,12 @@ static void include_all_memory_in_forks(void) {
   fclose(maps);
 }
 
-// serve() returns only in clones, with the name of the log stream.
+// serve(suspects) returns only in clones, with the name of the log stream.
 static napi_value serve(napi_env env, napi_call call) {
+  char suspects[MAX_SUSPECTS_BYTES] = "";
+  napi_get_value_string_utf8(env, first_argument(env, call), suspects, sizeof suspects, NULL);
   include_all_memory_in_forks();
-  const char *log_stream = template_serve(threads_fork);
+  const char *log_stream = template_serve(threads_fork, suspects);
   // This comes before the threads, one of which might otherwise draw from the template's generator.
   reseed(env, call);
   threads_restore();
@@ -79,7 +70,6 @@ static napi_value get_pid(napi_env env, napi_call call) { return number_value(en
 
 ADDON_INIT(napi_env env, napi_value exports) {
   export_function(env, exports, "init", init);
-  export_function(env, exports, "canReseedV8", can_reseed_v8);
   export_function(env, exports, "collectGarbage", collect_garbage);
   export_function(env, exports, "reseed", reseed);
   export_function(env, exports, "park", park);

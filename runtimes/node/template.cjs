@@ -2,13 +2,13 @@
 "use strict";
 
 // These are taken before the function's code can replace them, as fake timers and tracing libraries do.
-const { randomInt, randomUUID, randomFillSync } = require("node:crypto");
 const { access, readdirSync } = require("node:fs");
 const Module = require("node:module");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { uptime } = process;
 const { setV8Flags } = require("./addon.node");
 const native = require("./cloning.node");
+const randomness = require("./randomness.cjs");
 
 const TESTED_NODE_VERSIONS = [20, 22, 24];
 // The main thread, V8's timer and its one helper, and the thread that waits to start the debugger.
@@ -18,8 +18,6 @@ const DEFAULT_POOL_THREADS = 4;
 const CLOSE_TIMEOUT_MS = 200;
 // How long background work, such as V8's compiler or a hash on libuv's pool, is given to finish.
 const BUSY_TIMEOUT_S = 3;
-// How many values Node makes from each batch of random bytes that it fetches.
-const [UUIDS_PER_BATCH, INTEGERS_PER_BATCH] = [128, 1024];
 // Bytecode takes about twice the memory of its source, so this keeps it to a small part of the function's memory.
 const EAGER_SOURCE_BYTES_PER_MB = 32 << 10;
 const MAX_EAGER_SOURCE_BYTES = 16 << 20;
@@ -32,11 +30,33 @@ exports.checkPlatform = function (isBeforeImport) {
     return `cloning has not been tested with Node ${process.versions.node}`;
   }
   const reason = native.init();
-  if (!native.canReseedV8()) seedEachNewContext();
   if (reason || !isBeforeImport) return reason;
   // Without SnapStart, a function must not be able to tell a clone from an ordinary start.
   const preloads = /(^|[\s"])(-r|--require|--import|--(experimental[-_])?loader)\b/;
   if (process.env.LD_PRELOAD || preloads.test(process.env.NODE_OPTIONS)) return "it loads code before its handler";
+};
+
+exports.recordRandomDraws = randomness.record;
+
+/**
+ * Presents the template as a startup snapshot that is being built, which is how Node tells libraries to reset their
+ * state. Returns the hooks that run their callbacks.
+ */
+exports.emulateStartupSnapshot = function () {
+  const v8 = require("node:v8");
+  const original = v8.startupSnapshot;
+  const [serialize, deserialize, main] = [[], [], []];
+  let isBuilding = true;
+  const register = (name, list) => (callback, data) =>
+    isBuilding ? void list.push(() => callback(data)) : original[name](callback, data);
+  // Node's own modules share the original object, and would drop state that clones need if it were changed.
+  v8.startupSnapshot = {
+    isBuildingSnapshot: () => isBuilding,
+    addSerializeCallback: register("addSerializeCallback", serialize),
+    addDeserializeCallback: register("addDeserializeCallback", deserialize),
+    setDeserializeMainFunction: register("setDeserializeMainFunction", main),
+  };
+  return { serialize, afterRestore: () => [() => (isBuilding = false), ...deserialize, ...main] };
 };
 
 exports.preloadCommonModules = function () {
@@ -83,13 +103,17 @@ exports.withEagerCompilation = async function (load) {
 exports.serve = async function (isBeforeImport) {
   // The first call does OpenSSL's one-time setup, which clones then share.
   native.reseed();
-  if (!isBeforeImport) prepareImportedHeap();
+  if (!isBeforeImport) await prepareImportedHeap();
 
   // This goes by the clock, because on a slow machine the rounds would outlast the timeout of init.
   const busyDeadline = uptime() + BUSY_TIMEOUT_S;
+  let review;
   for (let waitedMs = 0; ; waitedMs += 10) {
     await sleep(waitedMs && 10);
     let reason = (await hasForeignThreads()) && "it started a thread that is still running, such as a Worker";
+    // The function's timers may draw random values while this waits, so nothing is awaited between here and `serve`.
+    review = randomness.review();
+    if (review.reason) return review;
     if (!reason && !native.park()) {
       if (uptime() < busyDeadline) continue;
       return { reason: "it left work running on another thread" };
@@ -99,21 +123,22 @@ exports.serve = async function (isBeforeImport) {
     if (waitedMs >= CLOSE_TIMEOUT_MS) return { reason };
   }
 
-  const logStream = native.serve();
+  const logStream = native.serve(review.suspects);
   Object.defineProperty(process, "pid", { value: native.getPid() });
-  randomFillSync(randomState);
-  if (!isBeforeImport) discardBatchedRandomness();
+  randomness.renew();
   return { logStream };
 };
 
 /** Does once what every clone of an imported handler would otherwise do for itself. */
-function prepareImportedHeap() {
+async function prepareImportedHeap() {
   // The first TLS context parses every certificate authority.
   if (process.moduleLoadList.includes("NativeModule tls")) require("node:tls").createSecureContext();
+  // Until the loop has had a turn, V8 keeps alive all that the record of random draws refers to weakly.
+  await sleep(0);
   // This also ends any collection that is under way, and shrinks the young generation.
   native.collectGarbage();
   // These rounds make V8 optimize the function. A collection would discard that code, so they come last.
-  for (let round = 0; round < 20; round++) discardBatchedRandomness();
+  for (let round = 0; round < 20; round++) randomness.discardBatches();
 }
 
 /** Another thread's generators could not be reseeded, and a native library's thread may depend on its own ID. */
@@ -123,51 +148,4 @@ async function hasForeignThreads() {
   // libuv starts its whole pool at the first request. Once it certainly has, its threads can be subtracted.
   await new Promise((resolve) => access("/", resolve));
   return extraThreads() > Math.max(1, parseInt(process.env.UV_THREADPOOL_SIZE ?? DEFAULT_POOL_THREADS) || 0);
-}
-
-/** Uses up the random bytes that Node has fetched ahead, so that the next value comes from a new batch. */
-function discardBatchedRandomness() {
-  for (let count = 0; count < UUIDS_PER_BATCH; count++) randomUUID();
-  for (let count = 0; count < INTEGERS_PER_BATCH; count++) randomInt(2);
-}
-
-/**
- * V8 seeds a context's `Math.random` at its first call, from a generator that all clones inherit and that Node 24 hides.
- * A flag overrides that, so each new context makes its first call while the flag holds a fresh seed.
- */
-function seedEachNewContext() {
-  const vm = require("node:vm");
-  const { createContext } = vm;
-  const { runInContext } = vm.Script.prototype;
-  const firstCall = new vm.Script("globalThis.Math?.random?.()");
-  const seeded = new WeakSet();
-  function seed(context) {
-    if (seeded.has(context) || !vm.isContext(context)) return context;
-    seeded.add(context);
-    setV8Flags(`--random-seed=${randomInt(1, 2 ** 31)}`);
-    try {
-      runInContext.call(firstCall, context);
-    } finally {
-      setV8Flags("--random-seed=0");
-    }
-    return context;
-  }
-  vm.createContext = (...options) => seed(createContext(...options));
-  // `runInNewContext` makes its context without the exported function.
-  vm.Script.prototype.runInContext = function (context, options) {
-    return runInContext.call(this, seed(context), options);
-  };
-}
-
-// V8 has no public way to reseed `Math.random`, so it is replaced before any code can keep a reference to it.
-const randomState = randomFillSync(new Int32Array(4));
-Math.random = { random: () => ((nextRandomWord() >>> 5) * 2 ** 26 + (nextRandomWord() >>> 6)) / 2 ** 53 }.random;
-
-/** The sfc32 generator, from Chris Doty-Humphrey's PractRand. */
-function nextRandomWord() {
-  const word = (randomState[0] + randomState[1] + randomState[3]++) | 0;
-  randomState[0] = randomState[1] ^ (randomState[1] >>> 9);
-  randomState[1] = randomState[2] + (randomState[2] << 3);
-  randomState[2] = ((randomState[2] << 21) | (randomState[2] >>> 11)) + word;
-  return word;
 }

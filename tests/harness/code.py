@@ -1,5 +1,6 @@
 import functools
 import io
+import shutil
 import zipfile
 
 from .support import ROOT, exclusively, run
@@ -44,3 +45,18 @@ def go_program(package):
             build = ["go", "build", "-buildvcs=false", "-tags=lambda.norpc", "-ldflags=-s", "-o", program]
             run(*build, f"./{package}", cwd=SAMPLES / "go", env={"CGO_ENABLED": "0"})
         return program.read_bytes()
+
+
+def build(language, variant, *commands):
+    """The files of the application's folder, once these commands have run in it."""
+    with exclusively(f"application-{variant}") as folder:
+        if not folder.exists():
+            shutil.copytree(SAMPLES / "applications" / language, folder)
+            for command in commands:
+                run(*command, cwd=folder)
+        files = [
+            path
+            for path in folder.rglob("*")
+            if path.is_file() and "tests" not in path.relative_to(folder).parts
+        ]
+        return {str(path.relative_to(folder)): path.read_bytes() for path in files}

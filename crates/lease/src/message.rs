@@ -241,7 +241,10 @@ pub enum TemplateState {
     /// There is none, because it was never asked for, or has been evicted or lost. The next start builds one.
     Absent,
     Building,
-    Ready,
+    /// The warning says what its clones may repeat. It may be the tenant's own text.
+    Ready {
+        warning: Option<String>,
+    },
     Failed(TemplateFailure),
 }
 

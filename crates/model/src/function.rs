@@ -157,6 +157,8 @@ pub enum VersionState {
     InitFailed(String),
     /// Its runtime is being downloaded. This is the only state in which it can't be invoked.
     AwaitingRuntime,
+    /// Its sandboxes are clones, and this says what they may repeat.
+    ActiveWithWarning(String),
 }
 
 /// The result of compiling an uploaded zip's sources for a runtime.

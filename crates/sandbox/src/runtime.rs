@@ -28,6 +28,7 @@ macro_rules! library {
 
 const PYTHON_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.py"),
+    source!("lanternfish_randomness.py"),
     source!("lanternfish_template.py"),
     source!("snapshot_restore_py.py"),
     ("_lanternfish_template.so", library!("python.so")),
@@ -35,6 +36,7 @@ const PYTHON_FILES: &[(&str, &[u8])] = &[
 const NODE_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.cjs"),
     source!("node/compile-cache.cjs"),
+    source!("node/randomness.cjs"),
     source!("node/streaming.cjs"),
     source!("node/template.cjs"),
     ("node/addon.node", library!("addon.node")),

@@ -26,7 +26,7 @@ use crate::warden::Ward;
 use crate::{LogWriter, Monitor, ResponseSink};
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
-/// A template's reason why it can't be cloned is cut to this length.
+/// A template's reason why it can't be cloned, or its list of what drew random values, is cut to this length.
 const MAX_REASON_BYTES: usize = 300;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
 /// It must be well under the 45 ms that a caller waits for the answer of a run that timed out.
@@ -208,15 +208,30 @@ impl Sandbox {
         self.end_init(reply, began).await
     }
 
-    pub(crate) async fn await_template_init(&mut self) -> Result<(), TemplateError> {
+    /// Returns the template's warning, if it has one.
+    pub(crate) async fn await_template_init(&mut self) -> Result<Option<String>, TemplateError> {
+        let phrase = |text: &[u8]| {
+            String::from_utf8_lossy(&text[..text.len().min(MAX_REASON_BYTES)]).replace(char::is_control, " ")
+        };
         let began = crate::now();
         match self.read_first_reply(None).await {
             Ok((Kind::NotCloneable, reason)) => {
                 self.log.catch_up();
-                let reason = String::from_utf8_lossy(&reason[..reason.len().min(MAX_REASON_BYTES)]);
-                Err(TemplateError::NotCloneable(reason.replace(char::is_control, " ")))
+                Err(TemplateError::NotCloneable(phrase(&reason)))
             }
-            reply => Ok(self.end_init(reply, began).await.map_err(StartError::Init)?),
+            reply => {
+                let sources = reply.as_ref().map(|(_, body)| phrase(body)).unwrap_or_default();
+                self.end_init(reply, began).await.map_err(StartError::Init)?;
+                if sources.is_empty() {
+                    return Ok(None);
+                }
+                let warning = format!(
+                    "Clones may repeat IDs, because these drew random values during init: {sources}. \
+                     Make IDs and generators in the handler or in an after-restore hook, or turn SnapStart off."
+                );
+                self.log.writer().write(LogContent::notice(&warning));
+                Ok(Some(warning))
+            }
         }
     }
 

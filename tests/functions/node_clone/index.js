@@ -19,6 +19,7 @@ const zlib = require("node:zlib");
 
 const importId = crypto.randomUUID();
 const savedRandom = Math.random;
+const contextRandom = vm.runInNewContext("Math.random");
 // A WebAssembly module that exports `add(a, b)`.
 const ADDER = Buffer.from("0061736d0100000001070160027f7f017f030201000707010361646400000a09010700200020016a0b", "hex");
 
@@ -77,6 +78,7 @@ function draw() {
   return {
     mathRandom: Math.random(),
     savedMathRandom: savedRandom(),
+    contextMadeAtImport: contextRandom(),
     uuid: crypto.randomUUID(),
     webUuid: crypto.webcrypto.randomUUID(),
     integer: crypto.randomInt(2 ** 47),

@@ -81,6 +81,7 @@ pub fn describe(version: &Version, described: &mut Value) {
             )
         }
         VersionState::Pending { .. } | VersionState::Active => ("Active", None, None),
+        VersionState::ActiveWithWarning(warning) => ("Active", None, Some(warning.clone())),
         VersionState::FellBack(reason) => {
             ("Active", None, Some(format!("SnapStart fell back to ordinary starts: {reason}")))
         }
@@ -101,10 +102,18 @@ pub fn describe(version: &Version, described: &mut Value) {
 /// `template` is the owner's answer, if it gave one. Returns `None` if the state stays. A new reason alone is no
 /// change, because it is the tenant's text and may differ at every try.
 fn next_state(state: &VersionState, template: Option<&TemplateState>) -> Option<VersionState> {
-    let has_been_active = matches!(state, VersionState::Active | VersionState::FellBack(_));
+    let has_been_active = matches!(
+        state,
+        VersionState::Active | VersionState::ActiveWithWarning(_) | VersionState::FellBack(_)
+    );
     let next = match (template, state) {
         (_, VersionState::AwaitingRuntime) => return None,
-        (Some(TemplateState::Ready), _) => VersionState::Active,
+        (Some(TemplateState::Ready { warning: Some(warning) }), _) => VersionState::ActiveWithWarning(
+            warning[..warning.floor_char_boundary(MAX_REASON_BYTES)].to_owned(),
+        ),
+        // An init may draw random values only sometimes, so a warning stays.
+        (Some(TemplateState::Ready { .. }), VersionState::ActiveWithWarning(_)) => return None,
+        (Some(TemplateState::Ready { .. }), _) => VersionState::Active,
         (Some(TemplateState::Failed(failure)), _) => {
             let reason = &failure.reason[..failure.reason.floor_char_boundary(MAX_REASON_BYTES)];
             match (failure.is_init_error, has_been_active) {
@@ -149,6 +158,9 @@ mod tests {
 
         assert!(matches!(next, VersionState::FellBack(_)));
         assert_eq!(next_state(&next, Some(&failed)), None);
-        assert_eq!(next_state(&next, Some(&TemplateState::Ready)), Some(VersionState::Active));
+        assert_eq!(
+            next_state(&next, Some(&TemplateState::Ready { warning: None })),
+            Some(VersionState::Active)
+        );
     }
 }

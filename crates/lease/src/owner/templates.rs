@@ -39,6 +39,8 @@ struct Copies {
     lost_at: Option<Time>,
     /// Why the last build failed. No more are ordered, until a worker that tries by itself succeeds.
     failure: Option<TemplateFailure>,
+    /// From the copy that was last reported ready.
+    warning: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -70,13 +72,16 @@ impl Owner {
         let call = self.members[member].call;
         let entry = self.templates.entry(version, now);
         let known = entry.copies.iter().position(|copy| copy.member == member);
-        let copy = TemplateCopy { member, call, is_ready: state == TemplateState::Ready };
-        if copy.is_ready {
+        let copy = TemplateCopy { member, call, is_ready: matches!(state, TemplateState::Ready { .. }) };
+        if let TemplateState::Ready { warning } = &state {
             entry.failure = None;
+            entry.warning.clone_from(warning);
         }
         match (state, known) {
-            (TemplateState::Building | TemplateState::Ready, Some(index)) => entry.copies[index] = copy,
-            (TemplateState::Building | TemplateState::Ready, None) => entry.copies.push(copy),
+            (TemplateState::Building | TemplateState::Ready { .. }, Some(index)) => {
+                entry.copies[index] = copy
+            }
+            (TemplateState::Building | TemplateState::Ready { .. }, None) => entry.copies.push(copy),
             (gone, _) => {
                 entry.copies.retain(|copy| copy.member != member);
                 entry.lost_at = Some(now);
@@ -134,7 +139,7 @@ impl Owner {
     pub fn template_state(&self, version: VersionId) -> TemplateState {
         let failure = self.templates.versions.get(&version).and_then(|entry| entry.failure.clone());
         if !self.workers_with_template(version).is_empty() {
-            TemplateState::Ready
+            TemplateState::Ready { warning: self.templates.versions[&version].warning.clone() }
         } else if let Some(failure) = failure {
             TemplateState::Failed(failure)
         } else if self.template_is_expected(version) || self.accounts.newly_templated.contains(&version) {

@@ -23,6 +23,7 @@ pub struct SandboxPool {
     /// When the version's code arrived. Nothing is started until it has.
     pub fetched_at: Option<Time>,
     pub template: Template,
+    pub template_warning: Option<String>,
     /// The most recently used is last, and is used next, so that surplus sandboxes age out.
     pub idle: Vec<(SandboxId, Idleness)>,
     /// How many sandboxes invokes are using.
@@ -50,6 +51,7 @@ impl SandboxPool {
             version,
             fetched_at: None,
             template: Template::Absent,
+            template_warning: None,
             idle: Vec::new(),
             busy: 0,
             queued: VecDeque::new(),

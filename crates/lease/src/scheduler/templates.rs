@@ -52,10 +52,10 @@ impl Template {
         self.ready()
     }
 
-    fn state(self) -> TemplateState {
+    fn state(self, warning: Option<String>) -> TemplateState {
         match self {
             Self::Queued { .. } | Self::Building { .. } => TemplateState::Building,
-            Self::Ready { .. } => TemplateState::Ready,
+            Self::Ready { .. } => TemplateState::Ready { warning },
             Self::Absent | Self::Failed { .. } => TemplateState::Absent,
         }
     }
@@ -101,6 +101,11 @@ impl Scheduler {
         };
         self.set_template(version.id, template, out);
         self.settle(version.id, now, out);
+    }
+
+    /// Called before [`started`](Self::started), with what the new template's clones may repeat.
+    pub fn set_template_warning(&mut self, version: VersionId, warning: Option<String>) {
+        self.pools.entry(version).and_modify(|pool| pool.template_warning = warning);
     }
 
     pub(super) fn template_built(
@@ -161,7 +166,8 @@ impl Scheduler {
     /// An owner that has asked for a host's report knows nothing of its templates.
     pub(super) fn report_templates(&mut self, host: HostId, out: &mut Vec<WorkerEffect>) {
         for (version, template) in self.templates_of(host) {
-            self.hosts.tell_owner(host, News::Template(version, template.state()), out);
+            let state = template.state(self.pool(version).template_warning.clone());
+            self.hosts.tell_owner(host, News::Template(version, state), out);
         }
     }
 
@@ -190,7 +196,8 @@ impl Scheduler {
             self.hosts.tell_owner(host, News::Template(version, TemplateState::Absent), out);
         }
         if let Some(host) = template.host() {
-            self.hosts.tell_owner(host, News::Template(version, template.state()), out);
+            let state = template.state(self.pool(version).template_warning.clone());
+            self.hosts.tell_owner(host, News::Template(version, state), out);
         }
     }
 }

@@ -18,7 +18,7 @@ fn with_a_template_from_the_owner_the_first_start_is_a_clone() {
     let (mut rig, checkout) = (Rig::new(), python(1, 1, true));
     rig.order(Order::BuildTemplate(checkout.clone()));
     rig.end_start(0, Ok(MB));
-    assert_eq!(reported(&rig, 1), Some(TemplateState::Ready));
+    assert_eq!(reported(&rig, 1), Some(TemplateState::Ready { warning: None }));
 
     rig.invoke(0, &checkout);
 
@@ -93,7 +93,7 @@ fn a_new_owner_is_told_of_every_template() {
 
     rig.order(Order::Fence { call: 2, stamp: Default::default() });
 
-    assert_eq!(reported(&rig, 1), Some(TemplateState::Ready));
+    assert_eq!(reported(&rig, 1), Some(TemplateState::Ready { warning: None }));
 }
 
 #[test]
@@ -107,6 +107,10 @@ fn over_their_budget_the_tenant_with_the_most_templates_loses_its_oldest() {
 
     rig.read_memory(500, 0);
 
-    let expected = [TemplateState::Ready, TemplateState::Absent, TemplateState::Ready];
+    let expected = [
+        TemplateState::Ready { warning: None },
+        TemplateState::Absent,
+        TemplateState::Ready { warning: None },
+    ];
     assert_eq!([1, 2, 3].map(|id| reported(&rig, id)), expected.map(Some));
 }

@@ -45,6 +45,7 @@ struct Inner {
     version: Version,
     process: RefCell<Sandbox>,
     family: Arc<Family>,
+    warning: Option<String>,
     /// For clones that import the handler themselves.
     compile_cache: Option<CompileCache>,
     working_set: Arc<WorkingSet>,
@@ -90,12 +91,13 @@ impl Machine {
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
         on_init(process.monitor().in_family(Some(family.as_template())));
-        process.await_template_init().await?;
+        let warning = process.await_template_init().await?;
         Ok(Template(Rc::new(Inner {
             machine: self.clone(),
             version: version.clone(),
             process: process.into(),
             family,
+            warning,
             compile_cache: self.compile_cache(version).filter(|_| !version.snap_start),
             working_set: WorkingSet::new(version.memory_mb),
             spawner,
@@ -173,6 +175,11 @@ impl Template {
     /// False once it has died, or has failed to make a clone.
     pub fn is_usable(&self) -> bool {
         !self.0.has_failed.get() && self.0.process.borrow_mut().is_usable()
+    }
+
+    /// Names the code that drew random values during init, which every clone inherits. It is in the function's log too.
+    pub fn warning(&self) -> Option<String> {
+        self.0.warning.clone()
     }
 
     /// Why it can't be cloned safely, if one of its clones has failed a check. A new template would do no better.

@@ -14,6 +14,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![in_every_version:
         a_node_clone_can_do_all_that_node_can,
         node_clones_do_not_repeat_one_anothers_random_values,
+        pools_of_random_bytes_are_refilled_but_keys_and_data_are_kept,
+        startup_snapshot_callbacks_run_between_the_functions_own_hooks,
         hundreds_of_node_clones_in_a_row_all_work,
         a_node_clone_has_three_threads_until_it_needs_the_pool,
         a_node_template_that_cannot_be_cloned_says_why,
@@ -44,6 +46,40 @@ async fn node_clones_do_not_repeat_one_anothers_random_values(bench: &Bench) {
             }
         }
         assert_eq!(imports.len(), expected_imports);
+    }
+}
+
+async fn pools_of_random_bytes_are_refilled_but_keys_and_data_are_kept(bench: &Bench) {
+    let source = "const { randomBytes, randomFillSync } = require('crypto');
+        const pool = randomFillSync(Buffer.alloc(512));
+        const key = crypto.getRandomValues(Buffer.alloc(64));
+        const data = randomBytes(2048);
+        const table = Array.from({ length: 20 }, () => randomFillSync(Buffer.alloc(512)));
+        const text = randomFillSync(Buffer.alloc(512)).toString('hex');
+        exports.handler = async () => [pool, key, data, table[0]].map((bytes) => bytes.toString('hex'))";
+    let template = bench.snap_start("app.js", source).await.unwrap();
+
+    let first = result(&invoke(&mut bench.clone_of(&template).await, json!({})).await);
+    let second = result(&invoke(&mut bench.clone_of(&template).await, json!({})).await);
+
+    assert_eq!([0, 1, 2, 3].map(|index| first[index] == second[index]), [false, true, true, true]);
+    let warning = template.warning().unwrap();
+    assert!(warning.contains("during init: app.js:3, app.js:4, app.js:5, app.js:6. "), "{warning}");
+}
+
+async fn startup_snapshot_callbacks_run_between_the_functions_own_hooks(bench: &Bench) {
+    let source = "const snapshot = require('v8').startupSnapshot, ran = [], note = (name) => ran.push(name);
+        if (snapshot.isBuildingSnapshot()) {
+            lanternfish.registerAfterRestore(() => note('after'));
+            snapshot.setDeserializeMainFunction(note, 'main');
+            snapshot.addDeserializeCallback(note, 'deserialize');
+            snapshot.addSerializeCallback(note, 'serialize');
+            lanternfish.registerBeforeSnapshot(() => note('before'));
+        }
+        exports.handler = async () => [ran.join(), Boolean(snapshot.isBuildingSnapshot())]";
+    for (snap_start, ran) in [(true, "before,serialize,deserialize,main,after"), (false, "")] {
+        let mut clone = bench.clone_of(&bench.template("app.js", source, snap_start).await.unwrap()).await;
+        assert_eq!(result(&invoke(&mut clone, json!({})).await), json!([ran, false]));
     }
 }
 

@@ -18,6 +18,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         the_first_invoke_of_a_clone_reports_its_restore_duration,
         clones_do_not_repeat_one_anothers_random_values,
         each_clone_has_its_own_copy_of_files_and_descriptors,
+        descriptors_that_were_duplicated_are_still_duplicates_in_a_clone,
+        a_template_names_the_code_that_drew_random_values,
         each_clone_has_its_own_processes_and_loopback,
         a_prewarmed_clone_has_copied_the_pages_that_an_earlier_one_wrote,
         a_template_that_cannot_be_cloned_says_why,
@@ -48,7 +50,9 @@ async fn only_with_snap_start_do_clones_share_one_import(bench: &Bench) {
             assert_eq!(eval(&mut clone, "SEEN.append(1) or SEEN").await, json!([1]));
             assert_eq!(eval(&mut clone, "os.environ['AWS_LAMBDA_INITIALIZATION_TYPE']").await, kind);
         }
-        assert_eq!((ids.len(), bench.printed.take().len()), (imports, imports));
+        let mut printed = bench.printed.take();
+        printed.retain(|(_, line)| !line.contains("drew random values during init: app.py:2."));
+        assert_eq!((ids.len(), printed.len()), (imports, imports));
     }
 }
 
@@ -164,6 +168,39 @@ output, loop = os.dup(1), asyncio.new_event_loop()";
         eval(clone, "os.write(output, b'printed')").await;
         assert!(matches!(&bench.printed.take()[..], [(Some(_), line)] if line == "printed"));
     }
+}
+
+async fn descriptors_that_were_duplicated_are_still_duplicates_in_a_clone(bench: &Bench) {
+    let setup = "import os, select
+epoll, counter, code = select.epoll(), os.eventfd(0, os.EFD_NONBLOCK), os.open(__file__, os.O_RDONLY)
+other_epoll, other_code = select.epoll(), os.open(__file__, os.O_RDONLY)
+epoll_copy, counter_copy, code_copy = select.epoll.fromfd(os.dup(epoll.fileno())), os.dup(counter), os.dup(code)";
+    let mut clone = bench.clone_of(&bench.snap_start("app.py", &evaluating(setup)).await.unwrap()).await;
+
+    eval(&mut clone, "[epoll.register(counter, select.EPOLLIN), os.eventfd_write(counter, 1)]").await;
+    assert_eq!(eval(&mut clone, "[len(epoll_copy.poll(0)), len(other_epoll.poll(0))]").await, json!([1, 0]));
+    assert_eq!(eval(&mut clone, "os.eventfd_read(counter_copy)").await, 1);
+    let read = "[os.read(fd, 7).decode() for fd in (code, code_copy, other_code)]";
+    assert_eq!(eval(&mut clone, read).await, json!(["import ", "os, sel", "import "]));
+}
+
+async fn a_template_names_the_code_that_drew_random_values(bench: &Bench) {
+    bench.other_files.borrow_mut().push(("tickets.py", "import uuid\nPREFIX = uuid.uuid4()"));
+    let in_hook =
+        "import os, snapshot_restore_py as hooks\nhooks.register_before_snapshot(lambda: os.urandom(8))";
+    let cases = [
+        ("import random\ngenerator = random.Random()", "app.py:2"),
+        ("from random import randint\nfirst = randint(0, 9)", "app.py:2"),
+        ("import tickets", "tickets.py:2"),
+        (in_hook, "app.py:2"),
+    ];
+    for (setup, suspect) in cases {
+        let warning = bench.snap_start("app.py", &evaluating(setup)).await.unwrap().warning().expect(setup);
+        assert!(warning.contains(&format!("during init: {suspect}. ")), "{warning}");
+    }
+
+    let safe = "import multiprocessing, random, tempfile; tempfile.mkdtemp(); random.Random(7).random()";
+    assert_eq!(bench.snap_start("app.py", &evaluating(safe)).await.unwrap().warning(), None);
 }
 
 async fn each_clone_has_its_own_processes_and_loopback(bench: &Bench) {

@@ -75,6 +75,11 @@ pub trait Template: 'static {
 
     fn is_usable(&self) -> bool;
 
+    /// What its clones may repeat, for the tenant to read.
+    fn warning(&self) -> Option<String> {
+        None
+    }
+
     fn monitor(&self) -> Self::Monitor;
 }
 

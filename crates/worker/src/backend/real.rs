@@ -307,6 +307,10 @@ impl Template for TemplateProcess {
         self.template.is_usable() && !self.code.is_recalled()
     }
 
+    fn warning(&self) -> Option<String> {
+        self.template.warning()
+    }
+
     fn monitor(&self) -> Self::Monitor {
         self.template.monitor()
     }

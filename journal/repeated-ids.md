@@ -1,0 +1,54 @@
+# Repeated IDs: record what init draws, and refill the pools
+
+**The decision.** A template records every draw of random values during init. In Node, each clone refills the buffers that are pools,
+and a few libraries whose state can't be refilled cause a fallback to ordinary starts. In Node and Python, any other code that drew is named
+in a warning, unless it is known to be safe. The code is `runtimes/node/randomness.cjs` and `runtimes/lanternfish_randomness.py`.
+
+## The problem
+
+Twenty concurrent orders got one Mongoose `ObjectId` and one Datadog trace ID between them. Clones did reseed Node's generators, but
+libraries fetch random bytes ahead and keep them. Our guide warned of that, but a tenant can't know which of its packages do it.
+
+| Library | What it keeps | Now |
+|---|---|---|
+| `bson` 6 and 7, so Mongoose and `mongodb` | 5 bytes that stand for the process | Refilled. 7.4 also resets itself through `v8.startupSnapshot` |
+| `dd-trace`, `nanoid` 3 and 5, `uuid` 8 | A buffer of 128 bytes to 128 KiB, filled in place | Refilled |
+| `uid/secure` | `randomBytes(4096)` | Refilled |
+| `uuidv7` | A `Uint32Array` of 8 | Refilled |
+| `hyperid` | A prefix, in a string | Falls back |
+| `nanoid` 6 | From its second ID on, a batch of IDs in a string | Falls back |
+| `uuid`'s `v1` and `v6` | A node ID and a clock sequence | Falls back, if the call is seen to draw and is not in a bundle |
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Patch each package as it loads | A bundle has no packages, and each new release could break a patch |
+| Only run `v8.startupSnapshot`'s callbacks | We run them, but of these libraries only `bson` 7 registers any |
+| Fall back whenever init draws | `bson` draws at import, as do `dd-trace`, NestJS and Python's `redis`. Warming a handler would usually prevent cloning |
+| Refill every buffer that was drawn | A key would change after something had been signed or encrypted with it |
+| **Refill the buffers that have the shape of a pool** | Chosen. It needs no names, so it also works in a minified bundle and for libraries that we have never seen |
+
+A buffer is a pool only if it survives a garbage collection unchanged. One that was dropped or changed has become something else, such as a
+string, so its code is named in the warning. The sizes are a judgement, and `docs/functions.md` lists them. A key of 128 bytes or more that was
+filled in place would be refilled too. That matters only if init also derived something from it.
+
+The libraries that cause a fallback are recognized by the source around the call, using property names and messages that a minifier keeps.
+Packages that are known to be safe are recognized only by their path, so in a bundle they cause a warning that names the bundle's line.
+
+Python only warns. Its libraries expect to be forked, and those that we tried draw again when the pid changes. What remains is a
+generator that the function made itself.
+
+## What it does not catch
+
+- Draws by native code, by a Cython module as it is imported, or by `Math.random` in a `vm` context.
+- A value that a safe package returned and the function's own code kept, such as `const ID = uuid.v4()`. We can't tell that from a warm-up.
+- After 2,000 calls of one function only a sample is traced, because each stack trace takes microseconds. Pools are always traced.
+- `dd-trace`'s `runtime-id` tag is the same in all clones of a template. Its trace and span IDs differ.
+
+## Wrong guesses
+
+- **That `nanoid` 6 was safe.** It is if init makes one ID, which is what we had tried. Its second call fetches sixteen.
+- **That `bson` calls `randomBytes`.** Version 7 fills its 5 bytes with `getRandomValues`.
+- **That only pipes and sockets get duplicated.** A duplicated epoll descriptor became two separate sets in a clone, and a duplicated file got two
+  offsets. All kinds are now tested in one way: a status flag is changed through one descriptor, and read through the other.

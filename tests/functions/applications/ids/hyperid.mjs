@@ -1,0 +1,5 @@
+import hyperid from "hyperid";
+
+const generate = hyperid();
+
+export const draw = () => ({ hyperid: generate() });
