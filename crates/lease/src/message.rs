@@ -238,7 +238,7 @@ pub enum Holding {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TemplateState {
-    /// There is none, because it was never asked for, or has been evicted or lost. The next start builds one.
+    /// There is none, because it was never asked for, or has been evicted or lost.
     Absent,
     Building,
     /// The warning says what its clones may repeat. It may be the tenant's own text.

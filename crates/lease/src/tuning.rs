@@ -71,6 +71,9 @@ pub const RUNS_PER_TEMPLATE: u32 = 4;
 /// Further templates are dropped after this long without a start, or after the keep-alive if that is shorter. A
 /// worker that could not build one also waits this long before it tries again.
 pub const TEMPLATE_IDLE_TIMEOUT: Duration = ms(60_000);
+/// The wait before another template is ordered doubles with each that fails or is lost, up to this. A version with
+/// traffic waits no longer than `TEMPLATE_IDLE_TIMEOUT` after a failure, and `START_BACKOFF` after a loss.
+pub const MAX_TEMPLATE_BACKOFF: Duration = ms(900_000);
 /// Templates may take this share of a worker's memory.
 pub const TEMPLATE_MEMORY_PERCENT: u64 = 25;
 

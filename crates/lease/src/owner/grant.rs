@@ -69,7 +69,7 @@ impl Owner {
     ) -> Result<(), Pool> {
         let response = match self.grant(caller, acquire, place, turn) {
             Ok(grant) => {
-                self.follow_demand(acquire, grant.lease.version, grant.start.is_some(), turn);
+                self.follow_demand(acquire, &grant, turn);
                 Response::Granted(self.partition, acquire.ticket, grant)
             }
             Err(Setback::Denied(denial)) => Response::Denied(acquire.ticket, denial),

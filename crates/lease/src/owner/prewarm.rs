@@ -11,7 +11,7 @@ use super::member::MemberIndex;
 use super::seats::State;
 use crate::Time;
 use crate::eviction::Requester;
-use crate::message::{Acquire, Order, Serial};
+use crate::message::{Acquire, Grant, Order, Serial};
 use crate::placement::Turn;
 use crate::spread::Spread;
 use crate::table::Table;
@@ -74,15 +74,10 @@ impl Prewarmer {
 
 impl Owner {
     /// Called for every lease. Only real runs raise a peak, so starts that fail can't cause more starts.
-    pub(super) fn follow_demand(
-        &mut self,
-        acquire: &Acquire,
-        version: VersionId,
-        cold: bool,
-        turn: &mut Turn,
-    ) {
-        if cold {
-            self.templates.note_start(version, turn.now);
+    pub(super) fn follow_demand(&mut self, acquire: &Acquire, grant: &Grant, turn: &mut Turn) {
+        let (version, cold) = (grant.lease.version, grant.start.is_some());
+        if let Some(version) = &grant.start {
+            self.note_start(version, self.member_index[&grant.lease.host], turn);
         }
         if self.has_backlog(turn.now) || !cold && !self.prewarmer.ramps.contains_key(&version) {
             return;
@@ -121,7 +116,7 @@ impl Owner {
             };
             let serial = Serial(self.seats[id].serial.0 + 1);
             self.seats.set(id, serial, State::Starting { version: version.id, tenant: version.tenant });
-            self.templates.note_start(version.id, turn.now);
+            self.note_start(version, id.member(), turn);
             let is_provisioned = purpose == Purpose::Provisioning;
             self.members[id.member()].has_pins |= is_provisioned;
             let order = Order::Prewarm { seat: id.number, serial, version: version.clone(), is_provisioned };

@@ -6,8 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
-use model::VersionId;
+use model::{Version, VersionId};
 
 use super::Owner;
 use super::accounts::Startable;
@@ -35,12 +37,21 @@ struct Copies {
     /// Oldest first, and at most one for each host.
     copies: Vec<TemplateCopy>,
     last_start: Time,
-    /// When a copy was last lost or refused. Missing ones are not ordered again at once.
-    lost_at: Option<Time>,
-    /// Why the last build failed. No more are ordered, until a worker that tries by itself succeeds.
+    /// When a copy was last lost, refused or not built, and how long to wait from then (exponential backoff).
+    backoff: Option<(Time, Duration)>,
+    /// Why the last build failed, unless one has succeeded since.
     failure: Option<TemplateFailure>,
     /// From the copy that was last reported ready.
     warning: Option<String>,
+}
+
+/// Why a template is wanted.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    /// The version may be invoked at any moment.
+    Standby,
+    /// Sandboxes of the version are being started now.
+    Traffic,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -51,9 +62,34 @@ struct TemplateCopy {
     is_ready: bool,
 }
 
+impl Copies {
+    fn back_off(&mut self, now: Time) {
+        let delay = match self.backoff {
+            // An init that can't be cloned is unlikely to change, and each try runs the tenant's code.
+            _ if self.failure.as_ref().is_some_and(|failure| !failure.is_init_error) => MAX_TEMPLATE_BACKOFF,
+            // Copies that were ordered together fail together, and count as one try.
+            Some((at, delay)) if now - at < delay => delay,
+            Some((at, delay)) if now - at < delay + MAX_TEMPLATE_BACKOFF => {
+                MAX_TEMPLATE_BACKOFF.min(2 * delay)
+            }
+            _ => START_BACKOFF,
+        };
+        self.backoff = Some((now, delay));
+    }
+
+    fn is_backing_off(&self, need: Need, now: Time) -> bool {
+        let max_delay = match need {
+            Need::Standby => MAX_TEMPLATE_BACKOFF,
+            Need::Traffic if self.failure.is_some() => TEMPLATE_IDLE_TIMEOUT,
+            Need::Traffic => START_BACKOFF,
+        };
+        self.backoff.is_some_and(|(at, delay)| now - at < delay.min(max_delay))
+    }
+}
+
 impl Templates {
-    pub fn note_start(&mut self, version: VersionId, now: Time) {
-        self.versions.entry(version).and_modify(|copies| copies.last_start = now);
+    fn may_order(&self, version: VersionId, need: Need, now: Time) -> bool {
+        !self.versions.get(&version).is_some_and(|copies| copies.is_backing_off(need, now))
     }
 
     fn entry(&mut self, version: VersionId, now: Time) -> &mut Copies {
@@ -84,10 +120,10 @@ impl Owner {
             (TemplateState::Building | TemplateState::Ready { .. }, None) => entry.copies.push(copy),
             (gone, _) => {
                 entry.copies.retain(|copy| copy.member != member);
-                entry.lost_at = Some(now);
                 if let TemplateState::Failed(failure) = gone {
                     entry.failure = Some(TemplateFailure::new(failure.is_init_error, &failure.reason));
                 }
+                entry.back_off(now);
             }
         }
     }
@@ -113,9 +149,24 @@ impl Owner {
         }
     }
 
+    /// A sandbox is about to be started on this host. Its worker gets a template, if it should have one.
+    pub(super) fn note_start(&mut self, version: &Arc<Version>, index: MemberIndex, turn: &mut Turn) {
+        self.templates.versions.entry(version.id).and_modify(|copies| copies.last_start = turn.now);
+        let is_on_that_worker =
+            |copy: TemplateCopy| self.members[copy.member].worker == self.members[index].worker;
+        if version.snap_start
+            && self.templates.may_order(version.id, Need::Traffic, turn.now)
+            && !self.template_copies(version.id).any(is_on_that_worker)
+        {
+            self.order_template(version, index, turn);
+        }
+    }
+
     /// Orders some of the templates that a version needs for this many concurrent runs.
     pub(super) fn scale_out_templates(&mut self, startable: &Startable, runs: u32, turn: &mut Turn) {
-        if startable.version.snap_start {
+        if startable.version.snap_start
+            && self.templates.may_order(startable.version.id, Need::Traffic, turn.now)
+        {
             let wanted = TEMPLATE_COPIES + (runs / RUNS_PER_TEMPLATE) as usize;
             let next_step = self.template_copies(startable.version.id).count() + MAX_ORDERED_AT_ONCE;
             self.order_templates(startable, wanted.min(next_step), |_| true, turn);
@@ -159,7 +210,9 @@ impl Owner {
     }
 
     fn replenish_templates(&mut self, version: VersionId, fit: impl Fn(&Member) -> bool, turn: &mut Turn) {
-        if let Some(startable) = self.accounts.templated.get(&version).filter(|it| it.limit > 0).cloned() {
+        if self.templates.may_order(version, Need::Standby, turn.now)
+            && let Some(startable) = self.accounts.templated.get(&version).filter(|it| it.limit > 0).cloned()
+        {
             self.order_templates(&startable, TEMPLATE_COPIES, fit, turn);
         }
     }
@@ -172,12 +225,6 @@ impl Owner {
         turn: &mut Turn,
     ) {
         let version = &startable.version;
-        let is_backing_off = |entry: &Copies| {
-            entry.failure.is_some() || entry.lost_at.is_some_and(|at| turn.now - at < START_BACKOFF)
-        };
-        if self.templates.versions.get(&version.id).is_some_and(is_backing_off) {
-            return;
-        }
         let mut holders: Vec<_> =
             self.template_copies(version.id).filter_map(|copy| self.members[copy.member].worker).collect();
         while holders.len() < wanted {
@@ -192,11 +239,15 @@ impl Owner {
             });
             let Some((_, index, worker)) = candidates.min_by_key(|&(rank, ..)| rank) else { return };
             holders.push(worker);
-            self.hear_of_template(index, version.id, TemplateState::Building, turn.now);
-            self.order(index, Order::BuildTemplate(version.clone()), turn);
-            // Until its next heartbeat, the host must not look idle to the search for lost copies.
-            self.members[index].capacity.start_wait += RUNTIME_START_TIME;
+            self.order_template(version, index, turn);
         }
+    }
+
+    fn order_template(&mut self, version: &Arc<Version>, index: MemberIndex, turn: &mut Turn) {
+        self.hear_of_template(index, version.id, TemplateState::Building, turn.now);
+        self.order(index, Order::BuildTemplate(version.clone()), turn);
+        // Until its next heartbeat, the host must not look idle to the search for lost copies.
+        self.members[index].capacity.start_wait += RUNTIME_START_TIME;
     }
 
     fn trim_templates(&mut self, version: VersionId, turn: &mut Turn) {

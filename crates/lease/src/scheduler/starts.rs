@@ -306,8 +306,8 @@ fn next_job_of(pool: &SandboxPool) -> Option<Job> {
             Some(Job::Sandbox)
         }
         Template::Queued { .. } => Some(Job::Template),
-        // A clone of this template will be ready sooner than an ordinary start that began now.
-        Template::Building { .. } if pool.version.snap_start => None,
+        // Prewarms wait to be cloned. Invokes do not wait, because the build may be slow or may fail.
+        Template::Building { .. } if pool.version.snap_start && !pool.is_awaited() => None,
         _ => (!pool.queued.is_empty()).then_some(Job::Sandbox),
     }
 }

@@ -1,8 +1,8 @@
 //! When a worker builds a version's template, and what it tells the owner about it.
 //!
-//! A `SnapStart` version gets one on the owner's order, or with its first start here. Any other version gets one
-//! with its second sandbox here, because most functions never need a second. The owner drops them when they are no
-//! longer used, and `memory` when they exceed their budget.
+//! A `SnapStart` version gets one only on the owner's order, because only the owner knows whether builds have been
+//! failing elsewhere. Any other version gets one with its second sandbox here, because most functions never need a
+//! second. The owner drops them when they are no longer used, and `memory` when it is short.
 
 use std::sync::Arc;
 
@@ -72,8 +72,9 @@ impl Scheduler {
     ) {
         let pool = &self.pools[&version];
         let has_several = pool.idle.len() + pool.busy + pool.starts() > 1;
-        let is_worthwhile = pool.version.snap_start
-            || has_several && self.cloned_languages.contains(&pool.version.runtime.language());
+        let is_worthwhile = !pool.version.snap_start
+            && has_several
+            && self.cloned_languages.contains(&pool.version.runtime.language());
         let may_try = match pool.template {
             Template::Absent => true,
             Template::Failed { retry_at } => now >= retry_at,

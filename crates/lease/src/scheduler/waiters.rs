@@ -71,8 +71,7 @@ impl Waiter {
 
     /// `position` is its place in the pool's queue, which says whether a start under way is meant for it.
     fn failure(&self, position: usize, pool: &SandboxPool, starts: &Starts, now: Time) -> Option<Failure> {
-        let template = pool.template.building().filter(|_| pool.version.snap_start);
-        let start = pool.starting.get(position).copied().or(template);
+        let start = pool.starting.get(position).copied();
         let budget = self.deadline - self.arrived;
         // Waiters are looked at only once in each heartbeat.
         let left = (self.deadline - now).saturating_sub(HEARTBEAT);

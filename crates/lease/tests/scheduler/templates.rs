@@ -26,14 +26,28 @@ fn with_a_template_from_the_owner_the_first_start_is_a_clone() {
 }
 
 #[test]
-fn without_one_the_first_invoke_gets_an_ordinary_start_and_the_others_wait_for_clones() {
+fn invokes_get_ordinary_starts_while_a_template_is_built_and_clones_afterwards() {
     let (mut rig, checkout) = (Rig::new(), python(1, 1, true));
+    rig.order(Order::BuildTemplate(checkout.clone()));
     (0..10).for_each(|seat| rig.invoke(seat, &checkout));
-    assert_eq!(rig.kinds_of_starts(), [Kind::Ordinary, Kind::Template]);
+    for _ in 0..3 {
+        assert_eq!(rig.kinds_of_starts(), [Kind::Template, Kind::Ordinary]);
+        rig.end_start(1, Ok(MB));
+    }
 
     rig.end_starts_after(ms(400));
 
     assert_eq!(rig.kinds_of_starts(), [Kind::Clone; PERMITS]);
+}
+
+#[test]
+fn a_prewarm_waits_for_the_template() {
+    let (mut rig, checkout) = (Rig::new(), python(1, 1, true));
+    rig.order(Order::BuildTemplate(checkout.clone()));
+
+    rig.prewarm(0, &checkout, true);
+
+    assert_eq!(rig.kinds_of_starts(), [Kind::Template]);
 }
 
 #[test]
@@ -56,10 +70,10 @@ fn a_template_that_cannot_be_cloned_fails_no_invoke_and_the_owner_hears_why() {
     for fails_at_first_clone in [false, true] {
         let (mut rig, checkout) = (Rig::new(), python(1, 1, true));
         rig.order(Order::BuildTemplate(checkout.clone()));
-        rig.invoke(0, &checkout);
         if fails_at_first_clone {
             rig.end_start(0, Ok(MB));
         }
+        rig.invoke(0, &checkout);
 
         rig.end_start(0, unsafe_to_clone());
         rig.invoke(1, &checkout);
