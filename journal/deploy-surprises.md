@@ -19,3 +19,8 @@ install scripts run, so `bcrypt` and `argon2` could not be packed. Now npm makes
 
 Markers are evaluated for the runtime's first patch release, because the CLI does not know which one the workers have. A
 requirement that applies only from a later patch release on is therefore missed.
+
+`deploy` used to move the alias after 15 s without a template, and a version became `Active` and `On` after 60 s whatever had happened. Both
+timeouts assumed that a late template was the platform's fault, but an import that waits 20 s for a database and then throws looks the
+same. Now a version stays `Pending` for as long as a build is under way, and `deploy` moves the alias only on a known outcome. The price is
+that deploying a function whose concurrency is 0 takes a minute and then asks for `lanternfish alias`.

@@ -2,6 +2,7 @@
 
 import json
 import re
+from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGSTOP
 
 import pytest
@@ -38,6 +39,7 @@ def test_snap_start_applies_to_the_versions_that_are_published_with_it(tenant, c
     tenant.deploy(runtime=runtime, Publish=True)
     client.update_function_configuration(**SAMPLE, SnapStart=ON)
     assert client.publish_version(**SAMPLE)["Version"] == "2"
+    eventually(lambda: snap_start_of(client, "2") == ("PublishedVersions", "On"))
     client.update_function_configuration(**SAMPLE, Timeout=20)
     assert snap_start_of(client, "$LATEST") == ("PublishedVersions", "Off")
     client.update_function_configuration(**SAMPLE, SnapStart={"ApplyOn": "None"})
@@ -77,6 +79,7 @@ def test_a_version_is_pending_until_its_template_is_ready_and_serves_meanwhile(o
 
     for described in published, tenant.client.get_function_configuration(**FIRST):
         assert (described["State"], described["StateReasonCode"]) == ("Pending", "Creating")
+        assert described["SnapStart"]["OptimizationStatus"] == "Off"
     assert tenant.client.get_function_configuration(**SAMPLE)["State"] == "Active"
     cluster.signal(worker, SIGCONT)
     cluster.until_serving()
@@ -164,3 +167,34 @@ def test_deploy_explains_a_fallback_and_keeps_the_alias_from_a_version_that_cant
     assert tenant.invoke("sample:live").result == "served"
     listed = tenant.cli("list", "sample")
     assert re.search(r"\n1 .* fallback .*\n2 .* failed ", listed.stdout) and "thread" in listed.stderr
+
+
+def test_deploy_outwaits_a_slow_init_that_then_fails(tenant, tmp_path):
+    tenant.cli("init", "--name", "sample", cwd=tmp_path)
+    settings = tmp_path / "lanternfish.toml"
+    settings.write_text(re.sub(r"timeout_s = \d+", "timeout_s = 60", settings.read_text()))
+    (tmp_path / "handler.py").write_text(HANDLER)
+    tenant.cli("deploy", cwd=tmp_path)
+    (tmp_path / "handler.py").write_text(f"import time\ntime.sleep(17)\n{FAILS}")
+
+    failed = tenant.cli("deploy", cwd=tmp_path, check=False)
+
+    assert failed.returncode != 0 and "no price list" in failed.stderr
+    assert tenant.invoke("sample:live").result == "served"
+
+
+def test_a_deploy_that_waited_does_not_undo_a_later_change_to_its_alias(tenant, client, tmp_path):
+    tenant.cli("init", "--name", "sample", cwd=tmp_path)
+    tenant.cli("deploy", cwd=tmp_path)
+    (tmp_path / "handler.py").write_text(HANDLER)
+    # No template is built for a function that may not run, so the deploy waits.
+    client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=0)
+
+    with ThreadPoolExecutor() as pool:
+        deploy = pool.submit(tenant.cli, "deploy", cwd=tmp_path, check=False)
+        eventually(lambda: len(client.list_versions_by_function(**SAMPLE)["Versions"]) == 3)
+        client.update_alias(**SAMPLE, Name="live", FunctionVersion="1")
+        client.delete_function_concurrency(**SAMPLE)
+
+    assert deploy.result().returncode != 0 and "was changed during this deploy" in deploy.result().stderr
+    assert client.get_alias(**SAMPLE, Name="live")["FunctionVersion"] == "1"

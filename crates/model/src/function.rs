@@ -149,8 +149,10 @@ impl Version {
 pub enum VersionState {
     #[default]
     Active,
-    /// No template is known to have been built yet.
+    /// No template is known to have been built yet. After this time it stays so only while one is being built.
     Pending { until_unix_ms: u64 },
+    /// No worker built a template in time, so its init is untried and its sandboxes start the ordinary way.
+    Unbuilt,
     /// Its sandboxes start the ordinary way, for this reason.
     FellBack(String),
     /// Its init has never been seen to succeed, and failed with this error.

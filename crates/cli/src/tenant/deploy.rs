@@ -17,8 +17,8 @@ use super::project::{Access, PROJECT_FILE, Project};
 use crate::api::{Api, plain_name};
 use crate::output::{Output, note, say};
 
-/// After this the alias moves anyway, and the version's first invokes wait for the template.
-const TEMPLATE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Longer than any init may take. After this the deploy fails, and the alias stays.
+const TEMPLATE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 const TEMPLATE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
@@ -55,6 +55,7 @@ impl Deploy {
         let zip = pack::pack(&self.folder, &project, &progress)?;
         let size = HumanBytes(zip.len() as u64);
         progress.set_message(format!("Uploading {size}"));
+        let alias_at_start = Alias::find(&api, name, alias).await?;
         let latest = upload(&api, &project, &self.unset, &zip).await?;
         let variables = latest.environment.variables.keys().map(String::as_str);
         let kept: Vec<_> = variables.filter(|name| !project.environment.contains_key(*name)).collect();
@@ -79,6 +80,15 @@ impl Deploy {
             "{name}:{alias} was not moved. `lanternfish invoke {name}:{} --logs` runs the init again, and shows its output",
             published.version
         );
+        let how_to_move = format!("`lanternfish alias {name}:{alias} {}` moves it", published.version);
+        ensure!(
+            !published.is_untried(),
+            "{name}:{alias} was not moved, as the new version is not known to start. {how_to_move}"
+        );
+        ensure!(
+            Alias::find(&api, name, alias).await? == alias_at_start,
+            "{name}:{alias} was changed during this deploy, and was left as it is. {how_to_move}"
+        );
         // Before the alias moves, so that code which is meant to have no URL is never served by one.
         let closed_url = if project.url.is_none() { close_url(&api, name, alias).await? } else { None };
         if let Some(url) = &closed_url {
@@ -89,7 +99,7 @@ impl Deploy {
         if !project.retry_on_host_loss && set_retry(&api, name, false).await? {
             note!("Turned `retry_on_host_loss` off, as {PROJECT_FILE} does not set it.");
         }
-        let moved = Alias::point(&api, name, alias, &published.version, self.canary).await?;
+        let moved = Alias::point(&api, name, alias, alias_at_start, &published.version, self.canary).await?;
         if project.retry_on_host_loss {
             set_retry(&api, name, true).await?;
         }

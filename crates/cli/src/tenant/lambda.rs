@@ -79,6 +79,8 @@ pub struct Configuration {
     pub environment: Environment,
     pub state: String,
     pub state_reason: Option<String>,
+    #[serde(skip_serializing)]
+    state_reason_code: Option<String>,
     pub snap_start: SnapStart,
 }
 
@@ -90,6 +92,11 @@ pub struct SnapStart {
 }
 
 impl Configuration {
+    /// Whether we have yet to learn if the version can start.
+    pub fn is_untried(&self) -> bool {
+        self.state == "Pending" || self.state_reason_code.as_deref() == Some("Idle")
+    }
+
     /// One word for how SnapStart stands. For `$LATEST` that is the setting, which applies to new versions.
     pub fn snap_start_summary(&self) -> &'static str {
         match self.state.as_str() {
@@ -116,7 +123,7 @@ pub struct Environment {
     pub variables: BTreeMap<String, String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(rename_all(deserialize = "PascalCase"))]
 pub struct Alias {
     pub name: String,
@@ -127,18 +134,23 @@ pub struct Alias {
 }
 
 impl Alias {
-    /// Creates or moves an alias. With a `share`, the version that it has keeps the rest. Says on standard
-    /// error if that ends a canary, or if there can be none.
+    pub async fn find(api: &Api, function: &str, name: &str) -> Result<Option<Self>> {
+        if_found(api.get(&format!("{FUNCTIONS}/{function}/aliases/{name}")).await)
+    }
+
+    /// Creates or moves an alias, unless it is no longer as it was in `old`. With a `share`, the version that it has keeps
+    /// the rest. Says on standard error if that ends a canary, or if there can be none.
     pub async fn point(
         api: &Api,
         function: &str,
         name: &str,
+        old: Option<Self>,
         version: &str,
         share: Option<f64>,
     ) -> Result<Self> {
         let aliases = format!("{FUNCTIONS}/{function}/aliases");
         let path = format!("{aliases}/{name}");
-        let Some(old) = if_found::<Self>(api.get(&path).await)? else {
+        let Some(old) = old else {
             if share.is_some() {
                 note!("There is no canary: {name} is new, so version {version} gets all of its invokes.");
             }

@@ -89,8 +89,9 @@ impl SetAlias {
     pub async fn run(self) -> Result<()> {
         let Self { target, version, canary, output } = self;
         let api = Api::from_environment()?;
-        let alias =
-            Alias::point(&api, &target.function, target.alias()?, &version.to_string(), canary).await?;
+        let (function, name) = (&target.function, target.alias()?);
+        let old = Alias::find(&api, function, name).await?;
+        let alias = Alias::point(&api, function, name, old, &version.to_string(), canary).await?;
         output.print(&alias, || say!("{target} runs {}.", alias.route()))
     }
 }

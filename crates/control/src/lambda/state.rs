@@ -17,7 +17,7 @@ use wire::unix_ms;
 use crate::caller::Caller;
 use crate::error::Result;
 
-/// A version works without a template, so it becomes `Active` after this even if no worker has built one.
+/// A version works without a template, so it becomes `Active` after this if no worker is building one.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(60);
 /// A read that can't save its news in this time reports the older state.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,8 +38,9 @@ pub fn initial(version: &Version) -> VersionState {
 pub async fn refresh(
     caller: &Caller,
     account: &Arc<Account>,
-    versions: Vec<&Arc<Version>>,
+    mut versions: Vec<&Arc<Version>>,
 ) -> Result<Arc<Account>> {
+    versions.sort_by_key(|it| !matches!(it.state, VersionState::Pending { .. }));
     let asked: Vec<_> =
         versions.into_iter().filter(|it| it.snap_start).take(MAX_REFRESHED).cloned().collect();
     let answers =
@@ -69,9 +70,11 @@ pub async fn refresh(
 /// Adds the fields of Lambda's FunctionConfiguration that tell the state.
 pub fn describe(version: &Version, described: &mut Value) {
     let (state, code, reason) = match &version.state {
-        VersionState::Pending { until_unix_ms } if unix_ms() < *until_unix_ms => {
-            ("Pending", Some("Creating"), Some("The SnapStart template is being built.".to_owned()))
-        }
+        VersionState::Pending { .. } => (
+            "Pending",
+            Some("Creating"),
+            Some("Waiting for a worker to build the SnapStart template.".to_owned()),
+        ),
         VersionState::AwaitingRuntime => {
             let step = image::progress(version.runtime).unwrap_or_else(|| "starting".into());
             (
@@ -80,8 +83,13 @@ pub fn describe(version: &Version, described: &mut Value) {
                 Some(format!("The runtime {} is being prepared: {step}", version.runtime)),
             )
         }
-        VersionState::Pending { .. } | VersionState::Active => ("Active", None, None),
         VersionState::ActiveWithWarning(warning) => ("Active", None, Some(warning.clone())),
+        VersionState::Active => ("Active", None, None),
+        VersionState::Unbuilt => {
+            let reason = "No worker has built a SnapStart template, so the init is untried. The version may be unused, the \
+                function may have no concurrency, or the cluster may have no room.";
+            ("Active", Some("Idle"), Some(reason.to_owned()))
+        }
         VersionState::FellBack(reason) => {
             ("Active", None, Some(format!("SnapStart fell back to ordinary starts: {reason}")))
         }
@@ -89,13 +97,13 @@ pub fn describe(version: &Version, described: &mut Value) {
             ("Failed", Some("FunctionError"), Some(format!("The function's init failed: {error}")))
         }
     };
-    let has_failed = matches!(version.state, VersionState::FellBack(_) | VersionState::InitFailed(_));
+    let has_had_template = matches!(version.state, VersionState::Active | VersionState::ActiveWithWarning(_));
     described["State"] = json!(state);
     code.into_iter().for_each(|code| described["StateReasonCode"] = json!(code));
     reason.into_iter().for_each(|reason| described["StateReason"] = json!(reason));
     described["SnapStart"] = json!({
         "ApplyOn": if version.snap_start_on_publish { "PublishedVersions" } else { "None" },
-        "OptimizationStatus": if version.snap_start && !has_failed { "On" } else { "Off" },
+        "OptimizationStatus": if version.snap_start && has_had_template { "On" } else { "Off" },
     });
 }
 
@@ -122,7 +130,11 @@ fn next_state(state: &VersionState, template: Option<&TemplateState>) -> Option<
                 (false, _) => VersionState::FellBack(reason.to_owned()),
             }
         }
-        (_, VersionState::Pending { until_unix_ms }) if unix_ms() >= *until_unix_ms => VersionState::Active,
+        (Some(TemplateState::Absent), VersionState::Pending { until_unix_ms })
+            if unix_ms() >= *until_unix_ms =>
+        {
+            VersionState::Unbuilt
+        }
         _ => return None,
     };
     (std::mem::discriminant(&next) != std::mem::discriminant(state)).then_some(next)
@@ -141,13 +153,38 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_version_with_no_template_in_sight_is_pending_only_for_a_time() {
-        for template in [None, Some(&TemplateState::Absent), Some(&TemplateState::Building)] {
-            assert_eq!(next_state(&VersionState::Pending { until_unix_ms: u64::MAX }, template), None);
-            let overdue = VersionState::Pending { until_unix_ms: 0 };
-            assert_eq!(next_state(&overdue, template), Some(VersionState::Active));
+    /// What a read reports of an old pending version, when its owner has given these answers in turn.
+    fn reported_after(answers: &[Option<TemplateState>]) -> (String, String) {
+        let state = VersionState::Pending { until_unix_ms: 0 };
+        let mut version = Version { snap_start: true, state, ..Version::default() };
+        for answer in answers {
+            version.state = next_state(&version.state, answer.as_ref()).unwrap_or(version.state);
         }
+        let mut described = json!({});
+        describe(&version, &mut described);
+        let text = |value: &Value| value.as_str().unwrap().to_owned();
+        (text(&described["State"]), text(&described["SnapStart"]["OptimizationStatus"]))
+    }
+
+    #[test]
+    fn snap_start_is_reported_on_only_once_a_template_has_been_built() {
+        let failed = TemplateState::Failed(TemplateFailure::new(true, "the database is down"));
+        for (answers, state, optimization) in [
+            (vec![None], "Pending", "Off"),
+            (vec![Some(TemplateState::Building)], "Pending", "Off"),
+            (vec![Some(TemplateState::Building), Some(failed.clone())], "Failed", "Off"),
+            (vec![Some(TemplateState::Absent)], "Active", "Off"),
+            (vec![Some(TemplateState::Absent), Some(failed)], "Failed", "Off"),
+            (vec![Some(TemplateState::Absent), Some(TemplateState::Ready { warning: None })], "Active", "On"),
+        ] {
+            assert_eq!(reported_after(&answers), (state.into(), optimization.into()), "{answers:?}");
+        }
+    }
+
+    #[test]
+    fn a_new_version_is_pending_before_any_build_has_begun() {
+        let new = VersionState::Pending { until_unix_ms: u64::MAX };
+        assert_eq!(next_state(&new, Some(&TemplateState::Absent)), None);
     }
 
     #[test]
