@@ -19,6 +19,32 @@ never confirmed would be acknowledged at once, before any owner had it.
 The mirror watches every key, not just ours. A write elsewhere also advances the revision, and a mirror that waits to
 reach a revision would wait for an event that it had filtered out.
 
+## A call that has ended must not land later
+
+**The problem.** An `UpdateAlias` waited for the new version's sandboxes. Its client hung up, or its control node was paused and the
+front-end answered 500. The tenant rolled back and was acknowledged, and then the first call was saved. The compare-and-swap did not
+help, because a change is planned on the newest snapshot, however old its call is. The wait for sandboxes only made this easy to
+see: an upload waits for its turn and its compiler, and any call can wait in a paused node's socket.
+
+| Option | Why not |
+|---|---|
+| Cancel the call when its connection closes | A node that wakes from a pause, or is cut off, may commit before it learns of that |
+| Give each call a deadline | It needs clocks that agree, and a client can hang up long before any deadline |
+| Stamp the call with a revision, and refuse it if its resource has changed since | Concurrent calls on one function would fail. A later change that writes the same value leaves no difference to find, so each handler would have to name what it touches |
+| **Ask the front-end before each commit whether the client still waits** | Chosen. It costs a change one more round trip on a connection that is already open |
+
+The question comes after the snapshot is read. A yes shows that the call had not ended by then, so the snapshot holds nothing that was
+sent after its end, and the compare-and-swap fails if the account has changed since. One place in `Control::transact` covers every
+change to functions, keys, tenants and hosts. Only the bookkeeping for zips that were already stored is saved regardless.
+
+A front-end knows only what reaches it: behind a load balancer that keeps a request open after its client has left, the call counts as
+waiting. Redriving and purging dead letters, and handing over a partition, ask too, but have no compare-and-swap, so a node that is paused
+just after the answer can still act late.
+
+Two calls that are both still waiting may be saved in either order, and the last to be acknowledged stands. An alias is the exception,
+since the later change is often a rollback. A move that waited for sandboxes gets 409 if the alias changed meanwhile, and `deploy`
+names the revision that the alias had when it began.
+
 ## Ask the next member, don't wait for a timeout
 
 A paused etcd member keeps its connections open. gRPC's keep-alive can't find that out in time, as etcd by default

@@ -1,9 +1,18 @@
 """What a change means while parts of the cluster are out: acknowledged is in force, and refused says so."""
 
+import base64
+import http.client
+import json
 import signal
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
-from harness import SAMPLE, at_once, refused, returning
+import pytest
+import urllib3
+from harness import SAMPLE, Hold, at_once, eventually, refused, returning, zip_of
+
+LIVE = SAMPLE | {"Name": "live"}
 
 
 @contextmanager
@@ -50,3 +59,74 @@ def test_a_change_that_no_owner_has_applied_is_not_acknowledged(own_cluster):
     tenant.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=0)
     with refused(429, "TooManyRequestsException"):
         tenant.invoke()
+
+
+def start_call(tenant, method, path, body):
+    """Sends a call, and gives its connection without waiting for the answer."""
+    body = json.dumps(body).encode()
+    connection = http.client.HTTPConnection(tenant.cluster.endpoints[0].removeprefix("http://"), timeout=120)
+    connection.request(method, path, body, dict(tenant.sign(method, path, body).headers))
+    return connection
+
+
+def has_child(node):
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            if int(stat.read_text().rsplit(")", 1)[1].split()[1]) == node["pid"]:
+                return True
+    return False
+
+
+def calls_ended(cluster, route):
+    page = urllib3.request("GET", cluster.nodes("control")[0]["metrics"]).data.decode()
+    return sum(int(line.split()[-1]) for line in page.splitlines() if f'route="{route}"' in line)
+
+
+@pytest.mark.parametrize("client_hangs_up", [False, True])
+def test_an_alias_move_that_waits_for_sandboxes_does_not_undo_a_later_one(own_cluster, client_hangs_up):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    cluster.cli("node", "stop", "control-1")
+    tenant = cluster.new_tenant()
+    tenant.deploy(Publish=True)
+    slow = zip_of({"index.py": "import time\ntime.sleep(25)"})
+    tenant.client.update_function_code(**SAMPLE, ZipFile=slow, Publish=True)
+    tenant.client.create_alias(**LIVE, FunctionVersion="1")
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        pool.submit(tenant.invoke, "sample:live", hold.event)
+        eventually(lambda: hold.runs == 1)
+        move = start_call(
+            tenant, "PUT", "/2015-03-31/functions/sample/aliases/live", {"FunctionVersion": "2"}
+        )
+        eventually(lambda: sum(host["resident"] for host in cluster.status()["hosts"]) > 1)
+        if client_hangs_up:
+            move.close()
+        tenant.client.update_alias(**LIVE, FunctionVersion="1")
+        eventually(lambda: calls_ended(cluster, "/2015-03-31/functions/{function}/aliases/{alias}") == 2)
+
+    assert tenant.client.get_alias(**LIVE)["FunctionVersion"] == "1"
+    move.close()
+
+
+def test_an_upload_that_a_paused_control_node_held_does_not_undo_a_later_one(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    cluster.cli("node", "stop", "control-1")
+    tenant, control = cluster.new_tenant(), cluster.node("control-0")
+    tenant.deploy(code=returning("first"))
+    slow_to_compile = "".join(f"def f{n}(x): return x + {n}\n" for n in range(5000))
+    files = {f"m{n}.py": slow_to_compile for n in range(20)} | {
+        "index.py": "handler = lambda *_: 'abandoned'"
+    }
+    code = {"ZipFile": base64.b64encode(zip_of(files)).decode()}
+
+    upload = start_call(tenant, "PUT", "/2015-03-31/functions/sample/code", code)
+    eventually(lambda: has_child(control))
+    cluster.signal(control, signal.SIGSTOP)
+    upload.close()
+    cluster.cli("node", "start", "control-1")
+    cluster.until_ready("control-1")
+    tenant.client.update_function_code(**SAMPLE, ZipFile=returning("later"))
+    cluster.signal(control, signal.SIGCONT)
+
+    eventually(lambda: calls_ended(cluster, "/2015-03-31/functions/{function}/code") == 1)
+    assert tenant.invoke().result == "later"

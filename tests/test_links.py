@@ -112,7 +112,10 @@ def test_a_front_end_that_has_not_heard_of_a_revocation_lets_no_new_key_be_made(
         control.sock = link
         vouched = {"x-lanternfish-principal": principal, "x-lanternfish-key": key.access_key_id}
         control.request("POST", KEYS, headers=vouched)
-        return control.getresponse().status
+        while (response := control.getresponse()).headers["x-lanternfish-still-waiting"]:
+            response.read()
+            control.request("POST", "/", headers={"x-lanternfish-still-waiting": "yes"})
+        return response.status
 
     for principal, key, whose in [
         (account, tenant, f"?tenant={tenant.name}"),

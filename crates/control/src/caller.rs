@@ -1,7 +1,9 @@
 //! Who is calling, and the one way in which a tenant's account changes.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::FromRequestParts;
@@ -9,6 +11,7 @@ use axum::http::Method;
 use axum::http::request::Parts;
 use model::{Account, Catalog, Code, PartitionId, Principal, Revision, Tenant, TenantId};
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::{sleep, timeout};
 
 use crate::Control;
 use crate::error::{Error, Result, unavailable};
@@ -20,6 +23,8 @@ const MAX_CALLS: usize = 64;
 /// How often the wait for an owner's confirmation may start again. In all it must stay
 /// within the 45 s that a front-end waits.
 const MOST_EXTENSIONS: u32 = 3;
+/// A change that takes longer, as when its front-end is paused, lets the tenant's next one begin. They may then race.
+const MAX_WRITING_TURN: Duration = Duration::from_secs(1);
 
 /// A tenant, for the length of one call.
 pub struct Caller {
@@ -72,10 +77,18 @@ impl Caller {
             let settled_in = account.moved.is_none().then_some(account.tenant.partition);
             Ok((metered.change, (metered.delay, settled_in, answer)))
         };
-        let _turn = self.desk.writing.lock().await;
-        let (revision, (delay, settled_in, answer)) = self.control.transact(plan).await?;
+        let turn = self.desk.writing.lock().await;
+        let mut transaction = pin!(self.control.transact(plan));
+        let (revision, (delay, settled_in, answer)) = match timeout(MAX_WRITING_TURN, &mut transaction).await
+        {
+            Ok(committed) => committed?,
+            Err(_) => {
+                drop(turn);
+                transaction.await?
+            }
+        };
         if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
         }
         Ok(Saved { revision, settled_in, answer })
     }

@@ -16,7 +16,6 @@ use model::{Principal, TenantId, TokenBucket};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::caller::principal;
-use crate::error::{Result, unavailable};
 
 /// A tenant may use its share of this much time at once.
 const BURST: Duration = Duration::from_secs(4);
@@ -43,26 +42,23 @@ impl CpuShares {
     }
 }
 
-/// Once a call has started, it goes on even if its client hangs up. Otherwise a tenant could have zips stored, or threads
-/// kept busy, by calls that end before any quota counts them.
-pub async fn run_call(
-    State(shares): State<Arc<CpuShares>>,
-    request: Request,
-    next: Next,
-) -> Result<Response> {
+/// Comes before the call has a task of its own, so that a client that hangs up leaves nothing waiting here.
+pub async fn delay_call(State(shares): State<Arc<CpuShares>>, request: Request, next: Next) -> Response {
     let (parts, body) = request.into_parts();
-    let principal = principal(&parts).ok();
-    let delay = shares.charge(principal, Duration::ZERO);
+    let delay = shares.charge(principal(&parts).ok(), Duration::ZERO);
     if !delay.is_zero() {
         metrics::counter!("lanternfish_control_calls_delayed_total").increment(1);
         tokio::time::sleep(delay.min(MAX_DELAY)).await;
     }
-    let call = tokio::spawn(async move {
-        let (response, cpu) = with_cpu_time(next.run(Request::from_parts(parts, body))).await;
-        shares.charge(principal, cpu);
-        response
-    });
-    call.await.map_err(|cause| unavailable("The call failed, and may have taken effect", &cause.into()))
+    next.run(Request::from_parts(parts, body)).await
+}
+
+pub async fn meter_call(State(shares): State<Arc<CpuShares>>, request: Request, next: Next) -> Response {
+    let (parts, body) = request.into_parts();
+    let principal = principal(&parts).ok();
+    let (response, cpu) = with_cpu_time(next.run(Request::from_parts(parts, body))).await;
+    shares.charge(principal, cpu);
+    response
 }
 
 async fn with_cpu_time<T>(work: impl Future<Output = T>) -> (T, Duration) {

@@ -8,6 +8,7 @@ use store::nats::events::Inquiry;
 use crate::Routes;
 use crate::caller::Caller;
 use crate::error::{Error, Result, unavailable};
+use crate::liveness::check_client_is_waiting;
 use crate::request::{Body, Path, Query};
 
 pub fn routes() -> Routes {
@@ -34,12 +35,13 @@ async fn ask(
     action: DeadLetterAction,
     filter: DeadLetterFilter,
 ) -> Result<Json<DeadLetterPage>> {
+    // A shard answers only a few calls at once, so one tenant's calls take turns.
+    let _turn = caller.desk.asking_dispatcher.lock().await;
     if matches!(action, DeadLetterAction::Redrive | DeadLetterAction::Purge) {
         // Only etcd is sure to know whether the key has been revoked.
         caller.account().await?;
+        check_client_is_waiting().await?;
     }
-    // A shard answers only a few calls at once, so one tenant's calls take turns.
-    let _turn = caller.desk.asking_dispatcher.lock().await;
     let page = caller.control.dispatchers.inquire(&Inquiry { tenant: caller.id, action, filter }).await;
     page.map(Json).map_err(|cause| unavailable("The event queue could not confirm this call", &cause))
 }

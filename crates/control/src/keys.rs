@@ -20,6 +20,7 @@ use wire::unix_ms;
 
 use crate::caller::{Caller, principal};
 use crate::error::{Error, Result, unavailable, within_quota};
+use crate::liveness::regardless_of_client;
 use crate::request::{Path, Query};
 use crate::{Control, Routes, operator, timestamp};
 
@@ -88,7 +89,8 @@ async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
         && revoked.as_ref().err().is_none_or(|error| error.status == StatusCode::NOT_FOUND)
     {
         if !holder.is_caller {
-            holder.control.transact(|catalog| Ok((touch(tenant, catalog)?, ()))).await?;
+            regardless_of_client(holder.control.transact(|catalog| Ok((touch(tenant, catalog)?, ()))))
+                .await?;
         }
         let confirmed = tenant.confirm_all().await;
         confirmed

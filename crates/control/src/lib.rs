@@ -12,6 +12,7 @@ mod dead_letters;
 mod error;
 mod keys;
 mod lambda;
+mod liveness;
 mod logs;
 mod operator;
 mod owners;
@@ -86,8 +87,11 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         .method_not_allowed_fallback(error::unsupported)
         .layer(middleware::from_fn_with_state(control.clone(), keys::refuse_revoked))
         .layer(middleware::from_fn(observe))
-        .layer(middleware::from_fn_with_state(cpu_shares, cpu_share::run_call))
-        .with_state(control);
+        .layer(middleware::from_fn_with_state(cpu_shares.clone(), cpu_share::meter_call))
+        .layer(middleware::from_fn(liveness::run_call))
+        .layer(middleware::from_fn_with_state(cpu_shares, cpu_share::delay_call))
+        .with_state(control)
+        .into_make_service_with_connect_info::<liveness::Connection>();
     let listener = FrontEnds(wire::Listener::bind(&identity, config.node.address)?, config.node.address);
     metrics::gauge!(model::READY_GAUGE).set(1);
     let mut terminate = signal(SignalKind::terminate())?;
@@ -127,10 +131,12 @@ impl Control {
         })
     }
 
-    /// Commits what `plan` makes of the newest catalog, and plans again whenever it loses a race.
+    /// Commits what `plan` makes of the newest catalog, and plans again whenever it loses a race. A client's change is
+    /// given up once that client has gone.
     async fn transact<T>(&self, plan: impl Fn(&Catalog) -> Result<(Change, T)>) -> Result<(Revision, T)> {
         for races in 0..MOST_RACES {
             let (change, answer) = plan(&*self.catalog().await?)?;
+            liveness::check_client_is_waiting().await?;
             match self.commit(change).await? {
                 Some(revision) => return Ok((revision, answer)),
                 None => tokio::time::sleep(Duration::from_millis(rand::random_range(0..=races.into()))).await,

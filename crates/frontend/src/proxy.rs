@@ -15,7 +15,8 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use model::{
-    ApiError, KEY_HEADER, NodeConfig, ORIGIN_HEADER, PRINCIPAL_HEADER, Principal, RequestId, Role, limits,
+    ApiError, KEY_HEADER, NodeConfig, ORIGIN_HEADER, PRINCIPAL_HEADER, Principal, RequestId, Role,
+    STILL_WAITING_HEADER, limits,
 };
 use rustc_hash::FxHashMap;
 use sigv4::NormalizedRequest;
@@ -240,7 +241,15 @@ pub fn forwarded(request: &NormalizedRequest) -> Result<Request<()>, ApiError> {
 async fn exchange(channel: &mut Channel, request: Request<Full<Bytes>>) -> anyhow::Result<Response<Bytes>> {
     let answer = async {
         channel.ready().await?;
-        let (mut head, body) = channel.send_request(request).await?.into_parts();
+        let mut response = channel.send_request(request).await?;
+        // This future is dropped when its client hangs up or its time is over. Control then gets no answer, and saves nothing.
+        while response.headers().contains_key(STILL_WAITING_HEADER) {
+            response.into_body().collect().await?;
+            let yes = Request::post("/").header(header::HOST, "control").header(STILL_WAITING_HEADER, "yes");
+            channel.ready().await?;
+            response = channel.send_request(yes.body(Full::default())?).await?;
+        }
+        let (mut head, body) = response.into_parts();
         let body =
             Limited::new(body, LARGEST_ANSWER_BYTES).collect().await.map_err(|error| anyhow!(error))?;
         NOT_FORWARDED.iter().for_each(|name| _ = head.headers.remove(name));

@@ -1,5 +1,6 @@
 //! Has the partition's owner start a version's sandboxes before an alias sends it more traffic.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -13,8 +14,14 @@ use crate::owners::Owners;
 const MAX_WAIT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Returns at once if the alias has no traffic, or if the change is a rollback, which must never wait.
-pub async fn prewarm(owners: &Owners, account: &Account, function: &Function, old: &Alias, new: &Alias) {
+/// Returns whether it waited. It does not if the alias has no traffic, or if the change is a rollback.
+pub async fn prewarm(
+    owners: &Owners,
+    account: &Account,
+    function: &Function,
+    old: &Alias,
+    new: &Alias,
+) -> bool {
     let id_of = |number| function.version(number).map(|version| version.id);
     let is_rollback = |number| number == old.version || old.history.contains(&number);
     let gaining = versions_of(new).filter(|&it| !is_rollback(it) && share(new, it) > share(old, it));
@@ -27,12 +34,15 @@ pub async fn prewarm(owners: &Owners, account: &Account, function: &Function, ol
             parts_per_million: share(new, number),
         })
     });
+    let has_waited = AtomicBool::new(false);
     let until_ready = async |alias_move| {
         while owners.prewarm(account.home(), alias_move).await {
+            has_waited.store(true, Relaxed);
             sleep(POLL_INTERVAL).await;
         }
     };
     _ = timeout(MAX_WAIT, join_all(moves.map(until_ready))).await;
+    has_waited.into_inner()
 }
 
 fn versions_of(alias: &Alias) -> impl Iterator<Item = VersionNumber> {

@@ -91,10 +91,17 @@ async fn update(
     let account = named.caller.account().await?;
     let function = named.found_in(&account)?;
     let old = find(&named, &function, &name)?;
-    prewarm(&named.caller.control.owners, &account, &function, old, &updated(&function)?).await;
+    let has_waited =
+        prewarm(&named.caller.control.owners, &account, &function, old, &updated(&function)?).await;
 
     let edit = |function: &mut Function| {
         let alias = updated(function)?;
+        // The other change may have been a rollback, which this one must not undo.
+        if has_waited && find(&named, function, &name)?.revision_id != old.revision_id {
+            return Err(Error::conflict(format!(
+                "The alias {name} was changed while this call waited for sandboxes to start, so this call changed nothing"
+            )));
+        }
         function.aliases.insert(name.clone(), alias);
         Ok(Json(describe(&named, &name, &function.aliases[&name])))
     };

@@ -16,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::caller::Caller;
 use crate::compile::{attach, compile_latest};
 use crate::error::{Error, Result, unavailable};
+use crate::liveness::regardless_of_client;
 use crate::quotas::Quotas;
 use crate::request;
 
@@ -146,7 +147,8 @@ pub async fn store_and_edit<T>(
     if saved.is_err() && !uploads.is_empty() {
         // The zips may be on disk all the same, so they count as the tenant's unused code. If that fails too, the cause has
         // been logged, and the caller is told of the first failure.
-        _ = Caller::for_operator(&caller.control, caller.id).save(&uploads, |_| Ok(())).await;
+        let platform = Caller::for_operator(&caller.control, caller.id);
+        _ = regardless_of_client(platform.save(&uploads, |_| Ok(()))).await;
     }
     caller.end_upload().await;
     caller.confirm(saved?).await

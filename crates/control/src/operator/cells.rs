@@ -11,6 +11,7 @@ use store::Change;
 use super::{Destination, existing};
 use crate::caller::Operator;
 use crate::error::{Error, Result};
+use crate::liveness::check_client_is_waiting;
 use crate::request::{Body, Path};
 use crate::{Control, Routes};
 
@@ -77,6 +78,7 @@ async fn hand_over(
         if cell.owner == heir {
             return Ok(StatusCode::NO_CONTENT);
         }
+        check_client_is_waiting().await?;
         control.owners.ask_to_take_over(partition, heir);
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
