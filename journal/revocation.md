@@ -57,3 +57,12 @@ of events is a tenth lower by the medians, which is within the old range but pro
   the owner too.
 - We looked only at invokes. [A second reader](security-review.md#the-second-reading-of-revocation-and-sealed-code) found
   three ways in which a thief's management calls outlived the revocation or held it off.
+
+## Suspending a tenant
+
+Revoking every key did not stop a function that sends itself events, since calls from functions need no key, and neither do public URLs.
+A limit of 0 stops the runs, but it is refused while the tenant has reservations, lets events expire, and leaves the tenant free to make
+changes and to fill its queue. So suspension is a flag in the tenant's record. The owner tests it where it resolves a name, which every
+invoke and every new event passes through, and a front-end does not test it first: one that is cut off from etcd would refuse a
+tenant that has been resumed. The owner also treats the tenant's versions as it does deleted ones, so the existing sweeps destroy
+their sandboxes and templates.

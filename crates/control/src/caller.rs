@@ -9,7 +9,7 @@ use anyhow::Context;
 use axum::extract::FromRequestParts;
 use axum::http::Method;
 use axum::http::request::Parts;
-use model::{Account, Catalog, Code, PartitionId, Principal, Revision, Tenant, TenantId};
+use model::{Account, Catalog, Code, InvokeError, PartitionId, Principal, Revision, Tenant, TenantId};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
 
@@ -101,6 +101,7 @@ impl Caller {
         edit: impl Fn(&mut Account) -> Result<T>,
     ) -> Result<Plan<T>> {
         let old = self.account_in(catalog)?;
+        self.check_may_change(old)?;
         if self.enforcement == Enforcement::Refuse {
             Quotas::check_rates(&old.tenant.usage, !uploads.is_empty())?;
         }
@@ -167,6 +168,14 @@ impl Caller {
     pub fn account_in<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Account>> {
         self.signed_with.iter().try_for_each(|key| check_unrevoked(catalog, key))?;
         catalog.accounts.get(&self.id).ok_or_else(|| Error::forbidden("The account does not exist"))
+    }
+
+    /// A suspended tenant can still read its account. An operator can still change it.
+    pub fn check_may_change(&self, account: &Account) -> Result<()> {
+        if account.tenant.is_suspended && self.enforcement != Enforcement::Exempt {
+            return Err(Error::forbidden(InvokeError::TenantSuspended));
+        }
+        Ok(())
     }
 
     pub fn region(&self) -> &str {

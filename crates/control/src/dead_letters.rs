@@ -38,8 +38,8 @@ async fn ask(
     // A shard answers only a few calls at once, so one tenant's calls take turns.
     let _turn = caller.desk.asking_dispatcher.lock().await;
     if matches!(action, DeadLetterAction::Redrive | DeadLetterAction::Purge) {
-        // Only etcd is sure to know whether the key has been revoked.
-        caller.account().await?;
+        // Only etcd is sure to know whether the key has been revoked, or the tenant suspended.
+        caller.check_may_change(&*caller.account().await?)?;
         check_client_is_waiting().await?;
     }
     let page = caller.control.dispatchers.inquire(&Inquiry { tenant: caller.id, action, filter }).await;

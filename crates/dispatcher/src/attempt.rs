@@ -65,8 +65,7 @@ impl Attempt<'_> {
         let Some(terms) = terms else {
             return self.keep_as_dead_letter(self.progress.clone(), Cause::FunctionGone, None);
         };
-        if let Some(cause) = policy::reason_not_to_run(&self.event, &self.progress, &terms.policy, unix_ms())
-        {
+        if let Some(cause) = policy::reason_not_to_run(&self.event, &self.progress, &terms, unix_ms()) {
             return self.give_up(self.progress.clone(), cause, &terms, None).await;
         }
         let has_destination = terms.policy.on_success.is_some() || terms.policy.on_failure.is_some();
@@ -75,7 +74,7 @@ impl Attempt<'_> {
         }
         match self.invoke(&terms, &pass).await {
             Ok(answer) => self.settle(&answer, &terms).await,
-            Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit) => {
+            Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit | InvokeError::TenantSuspended) => {
                 count("throttled", End::Throttled)
             }
             // "Not found" too: the owner may be behind the catalog, which will tell us if it is so.

@@ -27,6 +27,8 @@ pub struct Terms {
     pub partition: PartitionId,
     pub timeout: Duration,
     pub policy: EventPolicy,
+    /// When the tenant's last suspension ended, or `u64::MAX` during one. No event grows older before this.
+    pub ages_from_unix_ms: u64,
 }
 
 /// `None` if its function, version or alias does not exist, even if another function has taken its name.
@@ -41,6 +43,11 @@ pub fn terms(catalog: &Catalog, event: &Event, pass: &Pass) -> Option<Terms> {
         partition: account.home(),
         timeout: version.timeout(),
         policy: policy.cloned().unwrap_or_default(),
+        ages_from_unix_ms: if account.tenant.is_suspended {
+            u64::MAX
+        } else {
+            account.tenant.resumed_unix_ms
+        },
     })
 }
 
@@ -52,6 +59,9 @@ pub fn room(catalog: &Catalog, tenant: TenantId, function: &str) -> Room {
     // Events of a function that is gone run nothing, so they need no room.
     let gone = Room::Reserved(u32::MAX);
     let Some(account) = catalog.accounts.get(&tenant) else { return gone };
+    if account.tenant.is_suspended {
+        return Room::Suspended;
+    }
     let shared = || {
         // A tenth is left over, so that a backlog doesn't turn the tenant's synchronous invokes away.
         let all = account.unreserved_concurrency();
@@ -61,16 +71,12 @@ pub fn room(catalog: &Catalog, tenant: TenantId, function: &str) -> Room {
     function.map_or(gone, |function| function.reserved_concurrency.map_or_else(shared, Room::Reserved))
 }
 
-pub fn reason_not_to_run(
-    event: &Event,
-    progress: &Progress,
-    policy: &EventPolicy,
-    now_ms: u64,
-) -> Option<Cause> {
+pub fn reason_not_to_run(event: &Event, progress: &Progress, terms: &Terms, now_ms: u64) -> Option<Cause> {
     // Only the tenant can let an event expire that has never run.
     let has_run = progress.attempts > 0 || progress.interruptions >= INTERRUPTIONS_BEFORE_AGE_LIMIT;
-    let max_age_s = policy.max_age_s.or(has_run.then_some(DEFAULT_MAX_AGE_S));
-    let age_ms = now_ms.saturating_sub(event.accepted_unix_ms.max(progress.redriven_unix_ms));
+    let max_age_s = terms.policy.max_age_s.or(has_run.then_some(DEFAULT_MAX_AGE_S));
+    let age_ms = now_ms
+        .saturating_sub(event.accepted_unix_ms.max(progress.redriven_unix_ms).max(terms.ages_from_unix_ms));
     if max_age_s.is_some_and(|max_age_s| age_ms > u64::from(max_age_s) * 1000) {
         return Some(Cause::EventAgeExceeded);
     }
@@ -157,7 +163,16 @@ pub mod tests {
             [1, 3].map(|interruptions| Progress { interruptions, ..Progress::default() });
         let (unset, a_minute) =
             (EventPolicy::default(), EventPolicy { max_age_s: Some(60), ..Default::default() });
-        let after_a_year = |progress, policy| reason_not_to_run(&event(), progress, policy, A_YEAR_MS);
+        let terms = |policy: &EventPolicy, ages_from_unix_ms| Terms {
+            partition: PartitionId(0),
+            timeout: Duration::ZERO,
+            policy: policy.clone(),
+            ages_from_unix_ms,
+        };
+        let after_a_year =
+            |progress, policy| reason_not_to_run(&event(), progress, &terms(policy, 0), A_YEAR_MS);
+        let resumed_ago =
+            |ms| reason_not_to_run(&event(), &ran, &terms(&a_minute, A_YEAR_MS - ms), A_YEAR_MS);
 
         assert_eq!(after_a_year(&never_ran, &unset), None);
         assert_eq!(after_a_year(&never_ran, &a_minute), Some(Cause::EventAgeExceeded));
@@ -165,6 +180,7 @@ pub mod tests {
         assert_eq!(after_a_year(&redriven, &a_minute), None);
         assert_eq!(after_a_year(&interrupted_once, &unset), None);
         assert_eq!(after_a_year(&interrupted_often, &unset), Some(Cause::EventAgeExceeded));
+        assert_eq!((resumed_ago(59_000), resumed_ago(61_000)), (None, Some(Cause::EventAgeExceeded)));
     }
 
     /// The waits in seconds between tries that all fail in one way, and why they end.

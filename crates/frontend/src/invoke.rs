@@ -270,7 +270,11 @@ impl Invokes {
         let by_etcd = async {
             sleep(OWNERS_HEAD_START).await;
             let catalog = directory.caught_up().await?;
-            let account = catalog.accounts.get(&target.tenant).filter(|it| version(it, target, id).is_some());
+            let account = catalog.accounts.get(&target.tenant);
+            if account.is_some_and(|account| account.tenant.is_suspended) {
+                return Some(Err(InvokeError::TenantSuspended));
+            }
+            let account = account.filter(|it| version(it, target, id).is_some());
             let function_id = account.map(|account| account.functions[&target.function].id);
             Some(pass.check(target, &catalog).and(function_id.ok_or(InvokeError::NotFound)))
         };

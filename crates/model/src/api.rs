@@ -33,4 +33,6 @@ pub struct TenantSummary {
     pub moving_from: Option<PartitionId>,
     pub concurrency: u32,
     pub functions: usize,
+    #[serde(default)]
+    pub suspended: bool,
 }

@@ -92,7 +92,7 @@ impl ApiError {
         match error {
             InvokeError::NotFound => Self::not_found(format!("Function not found: {}", arn())),
             InvokeError::KeyRevoked => Self::unknown_key(),
-            InvokeError::UrlClosed => Self::forbidden(error),
+            InvokeError::UrlClosed | InvokeError::TenantSuspended => Self::forbidden(error),
             InvokeError::FunctionAtLimit => at_limit("ReservedFunctionConcurrentInvocationLimitExceeded"),
             InvokeError::TenantAtLimit => at_limit("ConcurrentInvocationLimitExceeded"),
             InvokeError::OutOfCapacity => Self { kind: "OutOfCapacityException", ..Self::unavailable(error) },

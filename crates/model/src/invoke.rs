@@ -176,6 +176,9 @@ pub enum InvokeError {
     /// 403.
     #[error("the function URL has been deleted, or is no longer public")]
     UrlClosed,
+    /// 403.
+    #[error("the account has been suspended by the operator")]
+    TenantSuspended,
     /// 429.
     #[error("all of the function's reserved concurrency is in use; retry later or reserve more")]
     FunctionAtLimit,

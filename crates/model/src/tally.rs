@@ -37,7 +37,12 @@ impl Tally {
                 let cold_starts = outcome.cold_start_us.is_some().into();
                 Self { invokes: 1, errors, cold_starts, wait_us, longest_wait_us: wait_us, ..none }
             }
-            Err(InvokeError::NotFound | InvokeError::KeyRevoked | InvokeError::UrlClosed) => return None,
+            Err(
+                InvokeError::NotFound
+                | InvokeError::KeyRevoked
+                | InvokeError::UrlClosed
+                | InvokeError::TenantSuspended,
+            ) => return None,
             Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit) => Self { throttles: 1, ..none },
             Err(_) => Self { unserved: 1, ..none },
         })

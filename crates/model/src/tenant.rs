@@ -21,6 +21,12 @@ pub struct Tenant {
     pub log: LogId,
     #[serde(default)]
     pub usage: QuotaUsage,
+    /// While it is, nothing of the tenant's starts to run, and only an operator can change its account.
+    #[serde(default)]
+    pub is_suspended: bool,
+    /// When its last suspension ended. The age of a queued event is counted from no earlier than this.
+    #[serde(default)]
+    pub resumed_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! `lanternfish tenant`
 
 use anyhow::Result;
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use http::Method;
 use model::PartitionId;
 use model::api::{CreatedTenant, NewTenant, TenantSummary};
@@ -50,11 +50,41 @@ pub enum TenantCommand {
         #[command(flatten)]
         output: Output,
     },
+    /// Stop a tenant's invokes, events and changes, and keep all its data. Runs that have begun finish
+    #[command(after_help = "Example:\n  lanternfish tenant suspend tollgate")]
+    Suspend(Suspension),
+    /// Undo a suspension. The events that waited then run
+    #[command(after_help = "Example:\n  lanternfish tenant resume tollgate")]
+    Resume(Suspension),
+}
+
+#[derive(Args)]
+pub struct Suspension {
+    #[arg(value_parser = plain_name)]
+    name: String,
+    #[command(flatten)]
+    folder: Folder,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Suspension {
+    async fn set(self, api: &Api, suspended: bool) -> Result<()> {
+        let path = format!("{TENANTS}/{}/suspension", self.name);
+        let tenant: TenantSummary = api.call(Method::PUT, &path, &json!({ "suspended": suspended })).await?;
+        self.output.print(&tenant, || {
+            say!("{} {}.", tenant.name, if suspended { "is suspended" } else { "may run again" })
+        })
+    }
 }
 
 impl TenantCommand {
     pub async fn run(self) -> Result<()> {
-        let (Self::Create { folder, .. } | Self::List { folder, .. } | Self::Limit { folder, .. }) = &self;
+        let (Self::Create { folder, .. }
+        | Self::List { folder, .. }
+        | Self::Limit { folder, .. }
+        | Self::Suspend(Suspension { folder, .. })
+        | Self::Resume(Suspension { folder, .. })) = &self;
         let api = Api::operator(&folder.dir)?;
         match self {
             Self::Create { name, concurrency, partition, folder, output } => {
@@ -76,14 +106,18 @@ impl TenantCommand {
                     api.call(Method::PUT, &format!("{TENANTS}/{name}"), &limit).await?;
                 output.print(&tenant, || say!("{name} may have {concurrency} runs at once."))
             }
+            Self::Suspend(tenant) => tenant.set(&api, true).await,
+            Self::Resume(tenant) => tenant.set(&api, false).await,
         }
     }
 }
 
 fn print_table(tenants: &[TenantSummary]) {
-    let row = |TenantSummary { name, id, partition, concurrency, functions, .. }: &TenantSummary| {
-        [name.clone(), id.clone(), partition.to_string(), concurrency.to_string(), functions.to_string()]
-    };
+    let row =
+        |TenantSummary { name, id, partition, concurrency, functions, suspended, .. }: &TenantSummary| {
+            let name = if *suspended { format!("{name} (suspended)") } else { name.clone() };
+            [name, id.clone(), partition.to_string(), concurrency.to_string(), functions.to_string()]
+        };
     table(["TENANT", "ACCOUNT", "PARTITION", "CONCURRENCY", "FUNCTIONS"], tenants.iter().map(row));
 }
 

@@ -89,6 +89,7 @@ async fn update(
         Ok(alias)
     };
     let account = named.caller.account().await?;
+    named.caller.check_may_change(&account)?;
     let function = named.found_in(&account)?;
     let old = find(&named, &function, &name)?;
     let has_waited =

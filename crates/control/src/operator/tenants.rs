@@ -1,4 +1,4 @@
-//! Making tenants, and setting their limits and partitions.
+//! Making tenants, setting their limits and partitions, and suspending them.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,7 +7,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::{get, put};
 use model::api::{CreatedTenant, NewTenant, TenantSummary};
-use model::{Account, Catalog, CodeKey, LogId, PartitionId, Principal, QuotaUsage, Tenant, TenantId};
+use model::{Account, Catalog, CodeKey, LogId, PartitionId, Principal, Tenant, TenantId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use store::Change;
@@ -26,6 +26,7 @@ pub fn routes() -> Routes {
         .route("/lanternfish/v1/tenants", get(list).post(create))
         .route("/lanternfish/v1/tenants/{name}", put(set_limit))
         .route("/lanternfish/v1/tenants/{name}/partition", put(move_to))
+        .route("/lanternfish/v1/tenants/{name}/suspension", put(set_suspension))
 }
 
 /// Nothing can be invoked until the tenant has a function, so there is no owner to wait for.
@@ -48,7 +49,7 @@ async fn create(
         concurrency: in_range("concurrency", new.concurrency, 0..=MOST_CONCURRENCY)?,
         code_secret: CodeKey(rand::random()),
         log: LogId(rand::random()),
-        usage: QuotaUsage::default(),
+        ..Tenant::default()
     };
     while tenant.id == TenantId::default() || control.mirror.catalog().accounts.contains_key(&tenant.id) {
         tenant.id = TenantId(rand::random_range(100_000_000_000..1_000_000_000_000));
@@ -95,6 +96,27 @@ async fn set_limit(
     tenant.edit(edit).await
 }
 
+#[derive(Deserialize)]
+struct Suspension {
+    suspended: bool,
+}
+
+/// Answers once the tenant's owner has the change, so no run of a suspended tenant is granted after that.
+async fn set_suspension(
+    Operator(control): Operator,
+    Path(name): Path<String>,
+    Body(Suspension { suspended }): Body<Suspension>,
+) -> Result<Json<TenantSummary>> {
+    let edit = |account: &mut Account| {
+        if account.tenant.is_suspended && !suspended {
+            account.tenant.resumed_unix_ms = wire::unix_ms();
+        }
+        account.tenant.is_suspended = suspended;
+        Ok(Json(summary(account)))
+    };
+    act_as(&control, &name).await?.edit(edit).await
+}
+
 /// The owners carry it out. Until they have, the tenant's summary has a `moving_from`.
 async fn move_to(
     Operator(control): Operator,
@@ -132,5 +154,6 @@ pub fn summary(account: &Account) -> TenantSummary {
         moving_from,
         concurrency,
         functions: account.functions.len(),
+        suspended: account.tenant.is_suspended,
     }
 }

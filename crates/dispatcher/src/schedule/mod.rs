@@ -36,6 +36,8 @@ pub enum Room {
     Reserved(u32),
     /// Together with the tenant's other functions that have none of their own.
     Shared(u32),
+    /// The tenant is suspended, so its events neither run nor expire.
+    Suspended,
 }
 
 /// One event's turn. It must come back to [`Schedule::ended`].
@@ -201,6 +203,7 @@ impl Tenant {
             let (shared, full) = match room(id, &function) {
                 Room::Reserved(limit) => (false, lane.running >= limit.max(1)),
                 Room::Shared(limit) => (true, self.running_shared >= limit.max(1)),
+                Room::Suspended => (false, true),
             };
             if let Some(time) = if full { Some(now + RECHECK) } else { lane.held_back_until(now) } {
                 alarm = Some(time.min(alarm.unwrap_or(time)));

@@ -140,7 +140,7 @@ impl Accounts {
         self.unrecorded.values().min().copied()
     }
 
-    /// True if no invoke can ever ask for this version again.
+    /// True if no invoke can run this version, because it is gone or its tenant is suspended.
     pub fn is_obsolete(&self, version: VersionId) -> bool {
         !self.versions.contains_key(&version)
             && !self.pending_versions.values().any(|ids| ids.contains(&version))
@@ -216,8 +216,9 @@ impl Accounts {
             self.provisions.remove(&version);
         }
         if let Some(terms) = terms {
-            self.versions.extend(version_ids(&terms.account).map(|version| (version, tenant)));
-            for function in terms.account.functions.values() {
+            // A suspended tenant's versions count as obsolete, so their sandboxes and templates are destroyed.
+            for function in terms.account.functions.values().filter(|_| !terms.account.tenant.is_suspended) {
+                self.versions.extend(function.versions().map(|version| (version.id, tenant)));
                 self.note_provisions(&terms, function);
                 for version in templated_versions(function) {
                     if !were_templated.contains(&version.id) {

@@ -154,6 +154,9 @@ impl Owner {
             });
         };
         pass.check(target, &self.catalog).map_err(Denial::Because)?;
+        if terms.account.tenant.is_suspended {
+            return Err(Denial::Because(InvokeError::TenantSuspended));
+        }
         let function =
             terms.account.functions.get(&target.function).filter(|it| pass.admits(it)).ok_or(NOT_FOUND)?;
         let version = function
