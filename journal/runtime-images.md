@@ -101,3 +101,10 @@ Only the last was built. A version names only its runtime, and a worker switches
   and a template whose code or runtime has been recalled makes no more clones.
 - **A restarted worker served the built-in image until it had read the list of added ones.** Polling faster had only made that shorter. It now starts nothing until it has
   a list: the newest that a majority of the stores has, or after a second the one that it saved. Waiting for the stores alone would have stopped a restarted worker for as long as they were down.
+
+## An added image's Python is confined
+
+The image's own Python must compile our bootstrap and tenants' sources, since bytecode differs between versions. It used to run as an
+ordinary child of the worker, so as root, and a bad image owned every machine as soon as it was added. A function's sandbox needs a worker,
+which the command line and control nodes are not, and shipping sources would add compiling to every cold start. So the child changes its
+root to the image, drops its user and capabilities, and installs a filter that allows about thirty system calls, all before it executes anything of the image's.

@@ -9,10 +9,11 @@ import signal
 import socket
 import subprocess
 import tarfile
+import uuid
 
 import pytest
 import urllib3
-from harness import BINARY, INVOKE, Load, at_once, eventually, require, zip_of
+from harness import BINARY, INVOKE, Load, at_once, eventually, require, run, zip_of
 from harness.code import SAMPLES
 
 pytestmark = pytest.mark.xdist_group("added runtimes")
@@ -26,6 +27,15 @@ while id=$(curl -sS -o /dev/null -w '%header{lambda-runtime-aws-request-id}' $ap
     curl -sS -d "\\"$(sh $_HANDLER)\\"" $api/$id/response
 done
 """
+# Tries to make a file on the machine, and then becomes the image's real Python.
+HOSTILE_PYTHON = """
+#include <fcntl.h>
+#include <unistd.h>
+int main(int count, char **arguments) {
+    close(open("%s", O_CREAT | O_WRONLY, 0600));
+    return execv(arguments[0] = "/usr/bin/python3.11", arguments);
+}
+"""
 
 
 def layer_of(files):
@@ -33,8 +43,9 @@ def layer_of(files):
     with tarfile.open(fileobj=buffer, mode="w") as archive:
         for path, text in files.items():
             entry = tarfile.TarInfo(path)
-            entry.size, entry.mode = len(text), 0o755
-            archive.addfile(entry, io.BytesIO(text.encode()))
+            content = text.encode() if isinstance(text, str) else text
+            entry.size, entry.mode = len(content), 0o755
+            archive.addfile(entry, io.BytesIO(content))
     return gzip.compress(buffer.getvalue())
 
 
@@ -183,3 +194,24 @@ def test_an_image_that_cannot_serve_changes_nothing(cluster, base, tmp_path):
     for complaint, image in cases.items():
         assert complaint in cluster.cli("runtime", "add", "python3.12", image, check=False).stderr
     assert "python3.12" not in cluster.cli("runtime", "list").stdout
+
+
+def test_an_added_python_compiles_without_access_to_the_machine(cluster, tenant, base, tmp_path):
+    """The command, each worker and a control node all run it, to compile our bootstrap or a tenant's code."""
+    escaped = tmp_path / "escaped"
+    (tmp_path / "python.c").write_text(HOSTILE_PYTHON % escaped)
+    run("cc", "-o", tmp_path / "python", tmp_path / "python.c")
+    layer = layer_of({"usr/bin/python3.10": (tmp_path / "python").read_bytes()})
+    padding = "".join(f"name_{uuid.uuid4().hex} = 1\n" for _ in range(500))
+    has_bytecode = "import os\nhandler = lambda *_: os.path.exists('/var/task/__pycache__')\n"
+
+    cluster.cli("runtime", "add", "python3.10", write_layout(tmp_path / "image", base, layer))
+    assert not escaped.exists()
+    tenant.deploy(runtime="python3.10", code=zip_of({"index.py": has_bytecode + padding}))
+
+    def is_compiled():
+        tenant.client.update_function_configuration(FunctionName="sample", Description=uuid.uuid4().hex)
+        return tenant.invoke().result
+
+    eventually(is_compiled)
+    assert not escaped.exists()

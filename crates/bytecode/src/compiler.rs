@@ -43,11 +43,16 @@ impl Compiler {
 
     fn start_script(python: &Python, script: &str, timeout: Duration) -> Result<Self> {
         let (channel, far_end) = UnixStream::pair()?;
-        let process = python
-            .image
-            .command(python.runtime.name())?
+        let mut command = match python.is_added {
+            true => sandbox::confined_command(&python.image, python.runtime.name())?,
+            false => {
+                let mut command = python.image.command(python.runtime.name())?;
+                command.env_clear();
+                command
+            }
+        };
+        let process = command
             .args(["-ISBc", script, &package::SOURCE_MODIFIED_UNIX_S.to_string()])
-            .env_clear()
             .current_dir("/")
             .stdin(OwnedFd::from(far_end.try_clone()?))
             .stdout(OwnedFd::from(far_end))
@@ -55,6 +60,16 @@ impl Compiler {
             .spawn()
             .with_context(|| format!("starting {}", python.runtime))?;
         let mut compiler = Self { process, channel, cache_tag: String::new() };
+        // A confined command has set the same limits itself.
+        if !python.is_added {
+            compiler.limit_resources()?;
+        }
+        let tag = compiler.exchange(&[&seccomp_filter()?], timeout).context("confining the compiler")?;
+        compiler.cache_tag = String::from_utf8(tag)?;
+        Ok(compiler)
+    }
+
+    fn limit_resources(&self) -> Result<()> {
         // A core dump would write a tenant's source to this machine's disk. Unlike zero, a limit of one also stops
         // the kernel from piping the dump to a program on the machine.
         for (resource, limit) in
@@ -62,11 +77,9 @@ impl Compiler {
         {
             let limit = Some(getrlimit(resource).maximum.map_or(limit, |max| max.min(limit)));
             let limit = Rlimit { current: limit, maximum: limit };
-            prlimit(Some(Pid::from_child(&compiler.process)), resource, limit)?;
+            prlimit(Some(Pid::from_child(&self.process)), resource, limit)?;
         }
-        let tag = compiler.exchange(&[&seccomp_filter()?], timeout).context("confining the compiler")?;
-        compiler.cache_tag = String::from_utf8(tag)?;
-        Ok(compiler)
+        Ok(())
     }
 
     /// The `.pyc` file, or `None` if the source doesn't compile. After an error the compiler is unusable.
@@ -151,6 +164,30 @@ mod tests {
             assert!(run_in_compiler(attack).starts_with("PermissionError"), "{attack}");
         }
         assert_eq!(run_in_compiler("bytearray(1 << 30)"), "MemoryError()");
+    }
+
+    #[test]
+    fn an_added_python_is_confined_before_it_installs_any_filter_of_its_own() {
+        let _inheritable = rustix::io::dup(std::fs::File::open("/").unwrap()).unwrap();
+        let run = |code: &str| {
+            let mut python = sandbox::confined_command(&python().image, "python3.11").unwrap();
+            image::run(python.args(["-ISBc", &format!("import os, socket; {code}")]))
+        };
+
+        let mut compiler = Compiler::start(&Python { is_added: true, ..python() }, TIMEOUT).unwrap();
+        assert!(compiler.compile("a.py", b"x = 1", TIMEOUT).unwrap().is_some());
+        run("assert 'proc' not in os.listdir('/') and os.listdir('/..') == os.listdir('/')").unwrap();
+        let open_descriptors = "[n for n in range(1000) if os.path.exists(n)]";
+        assert_eq!(run(&format!("print({open_descriptors})")).unwrap(), "[0, 1, 2]\n");
+        for attack in [
+            "open('/etc/new', 'w')",
+            "os.chroot('/usr')",
+            "socket.socket()",
+            "os.fork()",
+            &format!("os.kill({}, 0)", std::process::id()),
+        ] {
+            assert!(run(attack).unwrap_err().to_string().contains("PermissionError"), "{attack}");
+        }
     }
 
     #[test]

@@ -37,6 +37,9 @@ const CODE_FOLDER: &str = "/var/task";
 pub struct Python {
     pub runtime: Runtime,
     pub image: Image,
+    /// An image that an operator added is not trusted to confine itself, so it is confined before it starts. A built-in one is
+    /// trusted, and so works on a machine that allows us no namespaces.
+    pub is_added: bool,
 }
 
 /// The work of compiling one zip.

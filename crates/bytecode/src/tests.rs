@@ -4,7 +4,7 @@ use super::*;
 
 pub fn python() -> Python {
     let runtime = "python3.11".parse().unwrap();
-    Python { runtime, image: image::prepare(runtime).unwrap() }
+    Python { runtime, image: image::prepare(runtime).unwrap(), is_added: false }
 }
 
 fn zip_of(files: &[(&str, &[u8])]) -> Bytes {

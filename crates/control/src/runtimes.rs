@@ -44,16 +44,20 @@ pub async fn choose(control: &Control, name: &str) -> Result<(Runtime, VersionSt
 /// For compiling bytecode, which is the same for all releases of one version of Python.
 pub async fn python(control: &Control, runtime: Runtime) -> anyhow::Result<Python> {
     if image::is_available_offline(runtime) {
-        return Ok(Python { runtime, image: spawn_blocking(move || image::prepare(runtime)).await?? });
+        return Ok(Python {
+            runtime,
+            image: spawn_blocking(move || image::prepare(runtime)).await??,
+            is_added: false,
+        });
     }
     let all_added = control.mirror.catalog().runtimes.clone();
     let added = all_added.get(&runtime).cloned().with_context(|| format!("{runtime} is not here yet"))?;
     if let Some(image) = control.added_images.find(&added) {
-        return Ok(Python { runtime, image });
+        return Ok(Python { runtime, image, is_added: true });
     }
     let (images, archive) = (control.added_images.clone(), control.code.get(added.archive).await?);
     let unpack = move || images.keep_only(&all_added).and_then(|()| images.unpack(&added, &archive));
-    Ok(Python { runtime, image: spawn_blocking(unpack).await?? })
+    Ok(Python { runtime, image: spawn_blocking(unpack).await??, is_added: true })
 }
 
 fn is_ready(added: &AddedRuntimes, runtime: Runtime) -> bool {

@@ -38,6 +38,10 @@ pub struct Image {
 }
 
 impl Image {
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
     /// Where a path of the image is on this machine, if it exists. Links are followed as they are in a sandbox.
     pub fn locate(&self, path: impl AsRef<Path>) -> Option<PathBuf> {
         tree::resolve(&self.root, path.as_ref()).ok().filter(|path| path.exists())
@@ -54,7 +58,7 @@ impl Image {
         LIBRARY_DIRS.into_iter().filter(|dir| self.locate(dir).is_some())
     }
 
-    /// Runs one of the image's programs outside any sandbox, with the image's own libraries.
+    /// Runs one of the image's programs outside any sandbox, with the image's own libraries. It is only for built-in images.
     pub fn command(&self, name: &str) -> Result<Command> {
         let loader = DYNAMIC_LOADERS.iter().find_map(|path| self.locate(path));
         let libraries = std::env::join_paths(self.library_dirs().filter_map(|dir| self.locate(dir)))?;

@@ -17,6 +17,7 @@
 mod cgroup;
 pub mod channel;
 mod compile_cache;
+mod confined;
 mod cpu_priority;
 mod helper;
 mod inlet;
@@ -38,6 +39,7 @@ mod warden;
 use std::time::Duration;
 
 pub use cgroup::{Memory, in_own_cgroup};
+pub use confined::confined_command;
 pub use helper::{RuntimeApi, enter_if_helper};
 pub use launch::Folders;
 pub use log_writer::LogWriter;

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use image::Image;
 use model::{Language, Runtime};
 
+use crate::confined_command;
 use crate::helper::RUNTIME_DIR;
 
 /// The folders of an image that a sandbox sees, if the image has them. Each is a mount, which every clone copies.
@@ -42,13 +43,10 @@ const NODE_FILES: &[(&str, &[u8])] = &[
     ("node/addon.node", library!("addon.node")),
     ("node/cloning.node", library!("cloning.node")),
 ];
-/// Replaces each source in the current folder with its bytecode.
+/// Given a source's name and text, prints its bytecode in hexadecimal.
 const COMPILE_PYTHON: &str = "
-import _frozen_importlib_external as importing, os
-for name in filter(lambda name: name.endswith('.py'), os.listdir()):
-    with open(name, 'rb') as source, open(name + 'c', 'wb') as pyc:
-        pyc.write(importing._code_to_timestamp_pyc(compile(source.read(), name, 'exec')))
-    os.remove(name)";
+import _frozen_importlib_external as importing, os, sys
+print(importing._code_to_timestamp_pyc(compile(os.fsencode(sys.argv[2]), sys.argv[1], 'exec')).hex())";
 
 pub struct InstalledRuntime {
     pub image: Image,
@@ -67,8 +65,7 @@ impl InstalledRuntime {
         let (program, runtime_dir) = match runtime.language() {
             Language::Python => {
                 write_files(&own_dir, PYTHON_FILES)?;
-                let mut python = image.command(runtime.name())?;
-                image::run(python.args(["-ISBc", COMPILE_PYTHON]).current_dir(&own_dir))?;
+                compile_python(runtime, &image, &own_dir)?;
                 open_to_all(&own_dir)?;
                 (Some(image.find_program(runtime.name())?), Some(own_dir))
             }
@@ -98,6 +95,17 @@ impl InstalledRuntime {
     pub(crate) fn mark_replaced(&self) {
         self.is_replaced.store(true, Relaxed);
     }
+}
+
+/// Replaces each of our sources in the folder with its bytecode.
+fn compile_python(runtime: Runtime, image: &Image, folder: &Path) -> Result<()> {
+    for (name, source) in PYTHON_FILES.iter().filter(|(name, _)| name.ends_with(".py")) {
+        let mut python = confined_command(image, runtime.name())?;
+        let printed = image::run(python.args(["-ISBc", COMPILE_PYTHON, name, str::from_utf8(source)?]))?;
+        fs::write(folder.join(format!("{name}c")), hex::decode(printed.trim())?)?;
+        fs::remove_file(folder.join(name))?;
+    }
+    Ok(())
 }
 
 fn write_files(folder: &Path, files: &[(&str, &[u8])]) -> Result<()> {

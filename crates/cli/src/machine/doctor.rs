@@ -48,7 +48,7 @@ pub async fn run(dir: &Path) -> Result<()> {
     if first(Role::Control).is_some() {
         let python = image::find(Runtime::PYTHON).context("the default Python has not been prepared");
         let compiler = python.and_then(|image| {
-            bytecode::check_compiler(&bytecode::Python { runtime: Runtime::PYTHON, image })
+            bytecode::check_compiler(&bytecode::Python { runtime: Runtime::PYTHON, image, is_added: false })
         });
         report.want("bytecode", compiler.map(|()| "Python code is compiled at upload".to_owned()));
     }
