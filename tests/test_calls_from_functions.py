@@ -3,9 +3,10 @@
 import json
 import signal
 import struct
+import zlib
 
 import pytest
-from harness import INVOKE, Caller, dial, eventually, refused, returning, zip_of
+from harness import INVOKE, Caller, browse, dial, eventually, refused, returning, zip_of
 from harness.events import json_lines
 from harness.links import secured
 
@@ -107,6 +108,23 @@ def test_a_loop_is_stopped_after_sixteen_runs(tenant, kind):
     expected = {"RecursiveInvocationException", *(f"run {depth}" for depth in range(1, 17))}
     eventually(lambda: set(printed()) >= expected)
     assert sorted(printed()) == sorted(expected)
+
+
+def test_a_stranger_cannot_make_a_call_look_like_a_loop(tenant, client):
+    tenant.deploy("prices", code=returning(90))
+    shop = """
+def handler(event, context):
+    first = invoke("prices")
+    os.environ["_X_AMZN_TRACE_ID"] = event["headers"].get("x-amzn-trace-id", "")
+    return [first, invoke("prices")]
+"""
+    tenant.deploy(code=zip_of({"index.py": PYTHON + shop}), MemorySize=256)
+    url = client.create_function_url_config(FunctionName="sample", AuthType="NONE")["FunctionUrl"]
+    forged = f"Root=1-00000000-{'0' * 24};Lineage={zlib.crc32(b'prices'):08x}:16"
+
+    for header in "X-Amzn-Trace-Id", "traceparent":
+        assert browse("GET", url, headers={header: forged}).data.replace(b" ", b"") == b"[90,90]"
+        assert tenant.http("POST", INVOKE, {"headers": {}}, {header: forged}).json() == [90, 90]
 
 
 def test_a_function_can_be_allowed_to_recurse(tenant, client):

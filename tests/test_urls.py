@@ -154,8 +154,11 @@ done"""
 
 
 def test_a_caller_cannot_forge_its_address(url):
-    event = browse("GET", url, headers={"X-Forwarded-For": "1.2.3.4"}).json()
+    names = """X-Forwarded-For X.Forwarded.For X~Real~IP X-Forwarded Forwarded-For X-Original-Forwarded-For Client-IP
+        X-Client-IP True-Client-IP CF-Connecting-IP Fastly-Client-IP X-Cluster-Client-IP X-Appengine-User-IP""".split()
+    event = browse("GET", url, headers=dict.fromkeys([*names, "X-Ticket"], "1.2.3.4")).json()
     assert event["headers"]["x-forwarded-for"] == "127.0.0.1"
+    assert [name for name, value in event["headers"].items() if "1.2.3.4" in value] == ["x-ticket"]
 
 
 def test_forwarding_headers_come_only_from_the_front_end_or_a_trusted_proxy(own_cluster):
@@ -165,12 +168,13 @@ def test_forwarding_headers_come_only_from_the_front_end_or_a_trusted_proxy(own_
     host = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"].split("/")[2]
     port = host.split(":")[1]
     claimed = {"x-forwarded-for": "1.2.3.4", "x-forwarded-proto": "https", "x-forwarded-host": "evil"}
-    claimed |= {"x_forwarded_for": "1.2.3.4", "forwarded": "for=1.2.3.4"}
+    claimed |= {"forwarded": "for=1.2.3.4"}
+    sent = claimed | {"x_forwarded_for": "1.2.3.4", "Host": host}
 
     def seen(source, scheme="http"):
         authority = cluster.credentials("frontend") / "ca.pem"
         pool = urllib3.PoolManager(ca_certs=authority, source_address=(source, 0))
-        event = pool.request("GET", f"{scheme}://127.0.0.1:{port}", headers=claimed | {"Host": host}).json()
+        event = pool.request("GET", f"{scheme}://127.0.0.1:{port}", headers=sent).json()
         return {name: value for name, value in event["headers"].items() if "forwarded" in name}
 
     ours = {"x-forwarded-for": "127.0.0.5", "x-forwarded-proto": "http", "x-forwarded-port": port}

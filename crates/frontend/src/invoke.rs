@@ -23,7 +23,7 @@ use tokio::time::sleep;
 
 use crate::directory::Directory;
 use crate::gateway::Received;
-use crate::lineage::Hop;
+use crate::lineage::{Hop, without_lineage};
 use crate::links::Links;
 use crate::route;
 use crate::timing::{self, Moments, SERVER_TIMING};
@@ -396,9 +396,10 @@ fn client_context(header: &HeaderValue) -> Result<String, ApiError> {
     })
 }
 
+/// For a caller that is not a function.
 pub fn trace(headers: &HeaderMap) -> Option<String> {
     let header = headers.get(TRACEPARENT).or_else(|| headers.get(TRACE_ID))?;
-    header.to_str().ok().filter(|trace| trace.len() <= TRACE_BYTES).map(str::to_owned)
+    header.to_str().ok().filter(|trace| trace.len() <= TRACE_BYTES).map(without_lineage)
 }
 
 fn wants_log_tail(headers: &HeaderMap) -> Result<bool, ApiError> {

@@ -56,6 +56,13 @@ impl Hop<'_> {
     }
 }
 
+/// A trace header from outside the cluster, without any count of runs. A stranger could otherwise make a function's own
+/// invokes look like a loop.
+pub fn without_lineage(trace: &str) -> String {
+    let kept = trace.split(';').filter(|field| !field.to_ascii_lowercase().contains("lineage="));
+    kept.collect::<Vec<_>>().join(";")
+}
+
 fn parse(lineage: &str) -> Vec<(u32, u32)> {
     let entry = |entry: &str| {
         let (function, count) = entry.split_once(':')?;

@@ -16,6 +16,7 @@ use sigv4::NormalizedRequest;
 use super::Address;
 use super::forwarding::{self, Peer};
 use crate::invoke::JSON;
+use crate::lineage::without_lineage;
 
 /// These frame the response or control the connection, which is the front-end's job.
 const CONNECTION_HEADERS: [&str; 8] = [
@@ -52,6 +53,8 @@ pub fn describe(
         .filter(|(name, _)| *name != COOKIE && (signer.is_none() || *name != AUTHORIZATION));
     let mut headers = joined(shown.map(|(name, value)| (name.to_string(), text(value))));
     headers.entry("host".into()).or_insert_with(|| address.host.into());
+    // Tracing libraries and web adapters pass this one on.
+    headers.entry("x-amzn-trace-id".into()).and_modify(|trace| *trace = without_lineage(trace));
     forwarding::set_headers(&mut headers, peer, address.host);
     let (path, query) = (request.path(), request.raw_query());
     let now = jiff::Timestamp::now();

@@ -4,8 +4,14 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-/// Beside `x-forwarded-*`, these are what frameworks commonly take the client's address from.
-const OTHER_FORWARDING_HEADERS: [&str; 2] = ["forwarded", "x-real-ip"];
+/// Proxies and CDNs name the client's address or scheme in headers whose names contain one of these, such as `x-forwarded-for`,
+/// `true-client-ip` and `cf-connecting-ip`. Libraries try a list of them, and believe the first that they find.
+#[rustfmt::skip]
+const FORWARDING_NAMES: [&str; 18] = [
+    "forwarded", "client-ip", "clientip", "connecting-ip", "real-ip", "remote-ip", "remote-addr", "originating-ip",
+    "appengine-user-ip", "proxyuser-ip", "azure-socketip", "cf-pseudo-ipv4", "envoy-external-address", "cloudfront-viewer-address",
+    "cf-visitor", "front-end-https", "x-url-scheme", "x-arr-ssl",
+];
 
 /// The other end of a connection.
 #[derive(Clone, Copy)]
@@ -17,13 +23,12 @@ pub struct Peer {
 
 /// Replaces the forwarding headers, or adds to those of a trusted proxy.
 pub fn set_headers(headers: &mut BTreeMap<String, String>, peer: Peer, host: &str) {
-    if !peer.is_trusted_proxy {
-        headers.retain(|name, _| {
-            // WSGI and CGI give `x_forwarded_for` the same name as `x-forwarded-for`.
-            let name = name.replace('_', "-");
-            !name.starts_with("x-forwarded-") && !OTHER_FORWARDING_HEADERS.contains(&name.as_str())
-        });
-    }
+    headers.retain(|name, _| {
+        // WSGI, CGI and PHP give `x_forwarded_for` or `x.forwarded.for` the same name as `x-forwarded-for`. A proxy sets
+        // only the usual spelling, and may pass the others on from its client.
+        let usual = name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "-");
+        (peer.is_trusted_proxy && usual == *name) || !FORWARDING_NAMES.iter().any(|part| usual.contains(part))
+    });
     let address = peer.address.to_string();
     let chain = headers.entry("x-forwarded-for".into());
     chain.and_modify(|chain| chain.extend([", ", &address])).or_insert(address);
