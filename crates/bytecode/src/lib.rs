@@ -89,7 +89,7 @@ impl Job {
     }
 
     /// Runs this many compilers, at the lowest priority. A source that can't be compiled is left without bytecode.
-    /// An error means that a compiler could not be started, which says nothing about the zip.
+    /// An error means that a compiler could not be started, and the job will be tried again. So nothing in the zip may cause one.
     pub fn run(&self, compilers: usize, deadline: Instant) -> Result<Output> {
         let (sources, progress) = (self.sources(), Progress::default());
         let parts: Result<Vec<Bytes>> = thread::scope(|scope| {
@@ -128,14 +128,16 @@ impl Job {
             let mut compiler =
                 idle.take().map_or_else(|| Compiler::start(&self.python, START_TIMEOUT), Ok)?;
             let path = Path::new(CODE_FOLDER).join(source.path());
+            let Ok(text) = self.package.read(source) else { continue };
             // A source may crash or hang its compiler. The next one then gets a new compiler.
-            let Ok(pyc) = compiler.compile(&path.to_string_lossy(), &self.package.read(source)?, time_left)
-            else {
-                continue;
-            };
-            if let Some(pyc) = pyc {
-                let before = zipped(&part);
-                part.start_file(pyc_path(source.path(), &compiler.cache_tag), SimpleFileOptions::DEFAULT)?;
+            let Ok(pyc) = compiler.compile(&path.to_string_lossy(), &text, time_left) else { continue };
+            let before = zipped(&part);
+            // The zip's writer refuses a name that it has already, or one that is too long.
+            if let Some(pyc) = pyc
+                && part
+                    .start_file(pyc_path(source.path(), &compiler.cache_tag), SimpleFileOptions::DEFAULT)
+                    .is_ok()
+            {
                 part.write_all(&pyc)?;
                 part.flush()?;
                 let added = zipped(&part) - before;

@@ -75,6 +75,20 @@ fn a_zip_with_no_place_for_bytecode_goes_without() {
 }
 
 #[test]
+fn sources_whose_bytecode_has_one_name_do_not_fail_the_job() {
+    let added = compiled(&[("a/.py", b"x = 1"), ("a/.py.py", b"x = 2"), ("index.py", &module())]);
+
+    assert!(added.contains(&"__pycache__/index.cpython-311.pyc".into()));
+}
+
+#[test]
+fn a_name_with_no_room_for_a_suffix_does_not_fail_the_job() {
+    let name = format!("{}.py", "a".repeat(252));
+
+    assert!(compiled(&[(&name, &module())]).is_empty());
+}
+
+#[test]
 fn the_deadline_ends_the_work() {
     let output = compile(&[("index.py", &module())], Duration::ZERO);
 
