@@ -86,3 +86,13 @@ def test_a_folder_that_others_could_read_is_made_private(own_cluster):
         folder.chmod(0o755)
     cluster.cli("node", "restart", "control-0")
     assert [folder.stat().st_mode & 0o777 for folder in folders] == [0o700] * 3
+
+
+def test_everything_in_a_shared_folder_is_private(own_cluster):
+    cluster = own_cluster("--workers", 1)
+    cluster.down()
+    cluster.dir.chmod(0o1777)
+
+    cluster.up()
+
+    assert [path.name for path in cluster.dir.iterdir() if path.stat().st_mode & 0o077] == []

@@ -2,10 +2,11 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -62,9 +63,28 @@ pub fn make_private_unless_shared(path: &Path) -> Result<()> {
     if is_shared { Ok(()) } else { create_private_folder(path) }
 }
 
-/// Waits until no other command holds `path`, and holds it until the file is dropped.
+/// Opens a file for appending, and makes it private. In a shared folder another user may have put a link or a file of
+/// their own there first, and those are refused.
+pub fn open_private(path: &Path) -> Result<File> {
+    let open = || -> Result<File> {
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+        let file = File::options().append(true).create(true).mode(0o600).custom_flags(flags).open(path)?;
+        let owner = file.metadata()?.uid();
+        let folder_owner = fs::metadata(path.parent().context("it has no folder")?)?.uid();
+        ensure!(
+            [rustix::process::geteuid().as_raw(), folder_owner].contains(&owner),
+            "it belongs to another user"
+        );
+        file.set_permissions(Permissions::from_mode(0o600))?;
+        Ok(file)
+    };
+    open().with_context(|| format!("opening {}", path.display()))
+}
+
+/// Waits until no other command holds `path`, and holds it until the file is dropped. Whoever can open the file can
+/// hold it for ever, so it is private.
 pub fn lock(path: &Path) -> Result<File> {
-    let opened = File::options().read(true).write(true).create(true).truncate(false).open(path);
-    let locked = opened.and_then(|file| file.lock().map(|()| file));
-    locked.with_context(|| format!("locking {}", path.display()))
+    let file = open_private(path)?;
+    file.lock().with_context(|| format!("locking {}", path.display()))?;
+    Ok(file)
 }
