@@ -11,13 +11,23 @@ use crate::recipe::Package;
 use crate::run;
 
 const MIRROR_VARIABLE: &str = "DEBIAN_MIRROR";
+const SECURITY_MIRROR_VARIABLE: &str = "DEBIAN_SECURITY_MIRROR";
+/// Debian's security archive keeps its packages here, and its main archive keeps none.
+const SECURITY_POOL: &str = "pool/updates/";
 const APT_HELPER: &str = "/usr/lib/apt/apt-helper";
 const DEBIAN_CONNECTIONS: usize = 4;
 const MAVEN_COPY: &str = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy";
 
 /// Returns the files, in the order of the packages.
 pub fn debian(packages: &[Package], folder: &Path) -> Result<Vec<PathBuf>> {
-    let mirror = debian_mirror()?;
+    let sources = run(Command::new("apt-get").args(["update", "--print-uris"])).unwrap_or_default();
+    let main = find_mirror(MIRROR_VARIABLE, &sources, "").with_context(|| {
+        format!(
+            "runtimes are made of Debian's packages; set {MIRROR_VARIABLE} to the URL of any Debian mirror"
+        )
+    })?;
+    let security = find_mirror(SECURITY_MIRROR_VARIABLE, &sources, "-security");
+    let security = security.unwrap_or_else(|| format!("{main}-security"));
     let path_of = |package: &Package| folder.join(package.sha256);
     let fetch = |packages: &[Package]| {
         let has_apt = Path::new(APT_HELPER).exists();
@@ -28,6 +38,7 @@ pub fn debian(packages: &[Package], folder: &Path) -> Result<Vec<PathBuf>> {
             command.args(["--fail", "--fail-early", "--location", "--retry", "3", "--no-progress-meter"]);
         }
         for package in packages {
+            let mirror = if package.name.starts_with(SECURITY_POOL) { &security } else { &main };
             command.arg(format!("{mirror}/{}", package.name));
             if has_apt {
                 command.arg(path_of(package)).arg(format!("SHA256:{}", package.sha256));
@@ -58,22 +69,18 @@ pub fn maven(package: &Package, folder: &Path) -> Result<PathBuf> {
     verified(package, folder.join(format!("{}.jar", artifact_and_version.replace(':', "-"))))
 }
 
-/// The one that the environment names, or else the first in apt's sources that has Debian's main archive.
-fn debian_mirror() -> Result<String> {
-    if let Ok(mirror) = std::env::var(MIRROR_VARIABLE) {
-        return Ok(mirror.trim_end_matches('/').to_owned());
+/// The one that the environment names, or else the first of apt's sources that has a Debian suite with this suffix.
+fn find_mirror(variable: &str, apt_sources: &str, suffix: &str) -> Option<String> {
+    if let Ok(mirror) = std::env::var(variable) {
+        return Some(mirror.trim_end_matches('/').to_owned());
     }
-    let indexes = run(Command::new("apt-get").args(["update", "--print-uris"])).unwrap_or_default();
     let mut sources =
-        indexes.split('\'').filter_map(|uri| uri.strip_suffix("/InRelease")?.split_once("/dists/"));
+        apt_sources.split('\'').filter_map(|uri| uri.strip_suffix("/InRelease")?.split_once("/dists/"));
     let suites = ["bookworm", "trixie", "forky", "oldstable", "stable", "testing", "unstable", "sid"];
-    let is_debian = |(mirror, suite): &(&str, &str)| mirror.contains("debian") && suites.contains(suite);
-    let (mirror, _) = sources.find(is_debian).with_context(|| {
-        format!(
-            "runtimes are made of Debian's packages; set {MIRROR_VARIABLE} to the URL of any Debian mirror"
-        )
-    })?;
-    Ok(mirror.to_owned())
+    let is_debian = |(mirror, suite): &(&str, &str)| {
+        mirror.contains("debian") && suite.strip_suffix(suffix).is_some_and(|suite| suites.contains(&suite))
+    };
+    sources.find(is_debian).map(|(mirror, _)| mirror.to_owned())
 }
 
 fn verified(package: &Package, path: PathBuf) -> Result<PathBuf> {
