@@ -1,8 +1,9 @@
 BIN := target/release
 VENV := target/venv
+CARGO_DENY := target/tools/bin/cargo-deny
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help dist build programs up test lint test-rust test-cluster audit fuzz test-vm
+.PHONY: help dist build programs up test lint test-rust test-cluster audit deny fuzz test-vm
 .DELETE_ON_ERROR:
 
 help: ## List the targets
@@ -47,6 +48,11 @@ audit: build $(VENV)/installed ## Check the promises from outside, as root; ARGS
 	@scripts/need --install ip nft
 	$(VENV)/bin/python -m audit local $(ARGS)
 
+# The advisories come from RustSec's Git repository. `make test` needs only package registries, so it leaves this out.
+deny: $(CARGO_DENY) ## Check the Rust dependencies' licences, sources and security advisories
+	$(CARGO_DENY) --locked check licenses sources
+	$(CARGO_DENY) --locked check advisories
+
 fuzz: ## Fuzz every parser of outside bytes for ten minutes
 	fuzz/run
 
@@ -60,6 +66,10 @@ $(ENGINES): engines/go.mod engines/go.sum
 	@scripts/need go
 	CGO_ENABLED=0 go build -C engines -trimpath -buildvcs=false -ldflags=-s -o $(CURDIR)/$@ $(PACKAGE)
 	@touch $@
+
+$(CARGO_DENY):
+	@scripts/need cargo cc git
+	cargo install --quiet --locked --root target/tools cargo-deny@0.22.3
 
 $(VENV)/installed: tests/requirements.txt
 	@scripts/need --install python3 venv
