@@ -11,7 +11,7 @@ const { fileURLToPath } = require("node:url");
 const vm = require("node:vm");
 
 // These are taken before they are wrapped, here or by the function's code.
-const { randomInt, randomUUID, randomFillSync } = crypto;
+const { createHash, randomInt, randomUUID, randomFillSync } = crypto;
 
 // How many values Node makes from each batch of random bytes that it fetches.
 const [UUIDS_PER_BATCH, INTEGERS_PER_BATCH] = [128, 1024];
@@ -98,7 +98,7 @@ function noteDraw(frames, pool) {
 }
 
 function digestOf(buffer) {
-  return crypto.createHash("sha256").update(ArrayBuffer.isView(buffer) ? buffer : new Uint8Array(buffer)).digest("hex");
+  return createHash("sha256").update(ArrayBuffer.isView(buffer) ? buffer : new Uint8Array(buffer)).digest("hex");
 }
 
 /** The nearest frames of the function's code, up to the module that is being loaded. */
@@ -119,7 +119,7 @@ function callersOf(callee) {
     const name = call.getFileName() ?? "";
     if (name.startsWith("node:internal/modules/")) break;
     if (!name || name.startsWith("node:") || name === __filename) continue;
-    const [file, position] = [name.startsWith("file:") ? fileURLToPath(name) : name, call.getPosition()];
+    const [file, position] = [name.startsWith("file:///") ? fileURLToPath(name) : name, call.getPosition()];
     frames.push({ file, position, line: call.getLineNumber(), site: `${file}@${position}` });
   }
   return frames;
