@@ -39,8 +39,21 @@ Packages that are known to be safe are recognized only by their path, so in a bu
 Python only warns. Its libraries expect to be forked, and those that we tried draw again when the pid changes. What remains is a
 generator that the function made itself.
 
+## The cost
+
+This is the CPU that the Node process reports of itself, for the lab's checkout with a warm-up hook on Node 22. Each figure is the median of
+30 clones of one template. Old and new ran alternately on a 32-core machine at a load of 30 to 40.
+
+| | Before | Now |
+|---|---|---|
+| The template, until its hooks have run | 262, 321 and 295 ms | 285, 345 and 321 ms |
+| A clone, until its after-restore hooks | 2.8, 2.9 and 3.0 ms | 2.8, 2.7 and 2.8 ms |
+
+Our first version cost each clone 0.6 ms more. That went away when the template ran the new functions once, so that clones need not compile them.
+
 ## What it does not catch
 
+- An unknown package that keeps an ID from a pool that was already filled, because that is no new draw.
 - Draws by native code, by a Cython module as it is imported, or by `Math.random` in a `vm` context.
 - A value that a safe package returned and the function's own code kept, such as `const ID = uuid.v4()`. We can't tell that from a warm-up.
 - After 2,000 calls of one function only a sample is traced, because each stack trace takes microseconds. Pools are always traced.

@@ -87,8 +87,8 @@ async function initialize() {
     await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");
     // Libraries reset their state after the function's hooks have used them, and restore it before those use them again.
     await runHooks(snapshot.serialize, "BeforeSnapshotError");
+    hooks.afterRestore.unshift(...snapshot.finish());
     await becomeClone(template, isBeforeImport);
-    await runHooks(snapshot.afterRestore(), "AfterRestoreError");
     await runHooks(hooks.afterRestore, "AfterRestoreError");
     return { handler };
   }

@@ -184,21 +184,18 @@ function sourceReader() {
   };
 }
 
+exports.stopRecording = () => (isRecording = false);
+
 /** Called in each clone, once OpenSSL has been reseeded. */
-exports.renew = function () {
+exports.renew = function (isBeforeImport) {
   randomFillSync(mathRandomState);
-  if (isRecording) discardBatches();
-  isRecording = false;
+  if (isBeforeImport) return;
+  // This uses up the bytes that Node has fetched ahead, so that the next value comes from a new batch.
+  for (let count = 0; count < UUIDS_PER_BATCH; count++) randomUUID();
+  for (let count = 0; count < INTEGERS_PER_BATCH; count++) randomInt(2);
   // A pool whose memory has been transferred is empty.
   for (const pool of pools) if (pool.byteLength) randomFillSync(pool);
 };
-
-/** Uses up the random bytes that Node has fetched ahead, so that the next value comes from a new batch. */
-function discardBatches() {
-  for (let count = 0; count < UUIDS_PER_BATCH; count++) randomUUID();
-  for (let count = 0; count < INTEGERS_PER_BATCH; count++) randomInt(2);
-}
-exports.discardBatches = discardBatches;
 
 /**
  * V8 has no public way to reseed `Math.random`, so it is replaced before any code can keep a reference to it. The

@@ -40,7 +40,7 @@ exports.recordRandomDraws = randomness.record;
 
 /**
  * Presents the template as a startup snapshot that is being built, which is how Node tells libraries to reset their
- * state. Returns the hooks that run their callbacks.
+ * state. Returns their callbacks for the template, and `finish`, which returns those for each clone.
  */
 exports.emulateStartupSnapshot = function () {
   const v8 = require("node:v8");
@@ -56,7 +56,11 @@ exports.emulateStartupSnapshot = function () {
     addDeserializeCallback: register("addDeserializeCallback", deserialize),
     setDeserializeMainFunction: register("setDeserializeMainFunction", main),
   };
-  return { serialize, afterRestore: () => [() => (isBuilding = false), ...deserialize, ...main] };
+  function finish() {
+    isBuilding = false;
+    return [...deserialize, ...main];
+  }
+  return { serialize, finish };
 };
 
 exports.preloadCommonModules = function () {
@@ -123,9 +127,10 @@ exports.serve = async function (isBeforeImport) {
     if (waitedMs >= CLOSE_TIMEOUT_MS) return { reason };
   }
 
+  randomness.stopRecording();
   const logStream = native.serve(review.suspects);
   Object.defineProperty(process, "pid", { value: native.getPid() });
-  randomness.renew();
+  randomness.renew(isBeforeImport);
   return { logStream };
 };
 
@@ -138,7 +143,7 @@ async function prepareImportedHeap() {
   // This also ends any collection that is under way, and shrinks the young generation.
   native.collectGarbage();
   // These rounds make V8 optimize the function. A collection would discard that code, so they come last.
-  for (let round = 0; round < 20; round++) randomness.discardBatches();
+  for (let round = 0; round < 20; round++) randomness.renew(false);
 }
 
 /** Another thread's generators could not be reseeded, and a native library's thread may depend on its own ID. */
