@@ -1,6 +1,6 @@
 //! Files that are never seen half written, and errors that name them.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -63,12 +63,12 @@ pub fn make_private_unless_shared(path: &Path) -> Result<()> {
     if is_shared { Ok(()) } else { create_private_folder(path) }
 }
 
-/// Opens a file for appending, and makes it private. In a shared folder another user may have put a link or a file of
+/// Opens or creates a file, and makes it private. In a shared folder another user may have put a link or a file of
 /// their own there first, and those are refused.
-pub fn open_private(path: &Path) -> Result<File> {
-    let open = || -> Result<File> {
+pub fn open_private(path: &Path, options: &mut OpenOptions) -> Result<File> {
+    let mut open = || -> Result<File> {
         let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
-        let file = File::options().append(true).create(true).mode(0o600).custom_flags(flags).open(path)?;
+        let file = options.create(true).mode(0o600).custom_flags(flags).open(path)?;
         let owner = file.metadata()?.uid();
         let folder_owner = fs::metadata(path.parent().context("it has no folder")?)?.uid();
         ensure!(
@@ -84,7 +84,27 @@ pub fn open_private(path: &Path) -> Result<File> {
 /// Waits until no other command holds `path`, and holds it until the file is dropped. Whoever can open the file can
 /// hold it for ever, so it is private.
 pub fn lock(path: &Path) -> Result<File> {
-    let file = open_private(path)?;
+    let file = open_private(path, File::options().read(true).write(true))?;
     file.lock().with_context(|| format!("locking {}", path.display()))?;
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{FileExt, symlink};
+
+    use super::*;
+
+    #[test]
+    fn a_lock_file_can_hold_a_counter_and_is_never_a_link() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, link) = (folder.path().join("lock"), folder.path().join("link"));
+        for count in [b"1", b"2"] {
+            lock(&path).unwrap().write_all_at(count, 0).unwrap();
+        }
+        symlink(&path, &link).unwrap();
+
+        assert_eq!(std::io::read_to_string(lock(&path).unwrap()).unwrap(), "2");
+        assert!(lock(&link).is_err());
+    }
 }

@@ -1,5 +1,6 @@
 //! Starting and stopping nodes without systemd. Nothing stays behind to watch them.
 
+use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -120,7 +121,7 @@ impl Machine {
 
     fn spawn(&self, name: &str) -> Result<Child> {
         crate::files::create_private_folder(&self.dir.join("logs"))?;
-        let log = files::open_private(&self.log_file(name))?;
+        let log = files::open_private(&self.log_file(name), File::options().append(true))?;
         let program = std::env::current_exe()?;
         let mut command = match self.node(name)?.role {
             Role::Worker => sandbox::in_own_cgroup(&program),
