@@ -1,7 +1,11 @@
 """What a cluster keeps on disk."""
 
+import os
 import re
 import shutil
+import signal
+import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from harness import RUNTIMES, eventually
@@ -96,3 +100,28 @@ def test_everything_in_a_shared_folder_is_private(own_cluster):
     cluster.up()
 
     assert [path.name for path in cluster.dir.iterdir() if path.stat().st_mode & 0o077] == []
+
+
+def test_a_node_that_is_still_dying_is_started_again(own_cluster):
+    cluster = own_cluster("--workers", 1)
+    node, cpu = cluster.node("control-0"), max(os.sched_getaffinity(0))
+    # The node can't end while it is starved of its one CPU.
+    spin = [
+        "taskset",
+        "--cpu-list",
+        str(cpu),
+        "timeout",
+        "1",
+        "sh",
+        "-c",
+        "for _ in 1 2 3 4; do yes & done; wait",
+    ]
+    with subprocess.Popen(spin, stdout=subprocess.DEVNULL):
+        for thread in map(int, os.listdir(f"/proc/{node['pid']}/task")):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(thread, {cpu})
+                os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+        cluster.signal(node, signal.SIGKILL)
+        cluster.cli("node", "start", "control-0")
+
+    assert cluster.node("control-0")["pid"] != node["pid"]

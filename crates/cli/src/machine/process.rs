@@ -25,6 +25,15 @@ impl Process {
         Stat::read(self.pid).is_some_and(|stat| stat.started == self.started && !stat.is_dead)
     }
 
+    /// Whether it has been sent `SIGKILL`. It can take a while to end after that.
+    pub fn is_killed(self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default();
+        let pending = status
+            .lines()
+            .find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+        pending.is_some_and(|signals| signals & 1 << (Signal::KILL.as_raw() - 1) != 0)
+    }
+
     pub fn signal(self, signal: Signal) {
         if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| self.is_alive()) {
             // It can only fail because the process has just ended, or isn't ours; `all_end` tells.

@@ -28,6 +28,10 @@ impl Machine {
     pub fn start(&self, chosen: impl Fn(&Entry) -> bool) -> Result<Vec<Child>> {
         let _alone = files::lock(&self.dir.join(".lock"))?;
         let mut manifest = self.manifest()?;
+        // A node that has just been killed would otherwise count as running, and not be started.
+        let processes = manifest.nodes.iter().filter(|node| chosen(node)).filter_map(|node| node.process);
+        let killed: Vec<_> = processes.filter(|process| process.is_killed()).collect();
+        ensure!(Process::all_end(&killed, TIME_TO_DIE), "a node that was killed won't die");
         let mut children = Vec::new();
         let mut dead = manifest.nodes.iter_mut().filter(|node| chosen(node) && !node.is_running());
         let outcome = dead.try_for_each(|node| {
