@@ -9,6 +9,7 @@ from botocore.exceptions import ClientError
 from harness import INVOKE, SAMPLE, Hold, eventually, returning, zip_of
 from harness.code import SAMPLES
 
+EVICTED_FOR_MEMORY = "lanternfish_sandboxes_evicted_for_memory_total"
 ONE_HOST = ["--workers", 1, "--partitions", 1]
 
 
@@ -80,11 +81,7 @@ def test_provisioning_more_than_fits_in_memory_does_not_start_sandboxes_without_
     hog.client.put_provisioned_concurrency_config(
         **SAMPLE, Qualifier="1", ProvisionedConcurrentExecutions=provisioned
     )
-    eventually(
-        lambda: (
-            neighbour.is_warm() and cluster.metric("worker", "lanternfish_sandbox_memory_bytes") > 200 << 20
-        )
-    )
+    eventually(lambda: neighbour.is_warm() and cluster.metric("worker", EVICTED_FOR_MEMORY) > 0)
 
     # An owner replaces missing provisioned sandboxes ten times a second, so this is thirty chances to go wrong.
     for _ in range(30):

@@ -273,10 +273,8 @@ pub struct Capacity {
     /// How late the worker's event loop has lately been, which shows a machine that is short of CPU.
     pub delay: Duration,
     pub used_memory_percent: u8,
-    /// Memory is short and nothing is left to evict, so the largest tenants' starts are refused.
+    /// Memory is short and little is left to evict, so the largest tenants' starts are refused.
     pub is_out_of_memory: bool,
-    /// Another template would probably evict one.
-    pub templates_are_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

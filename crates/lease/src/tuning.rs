@@ -34,14 +34,22 @@ pub const REFUSAL_MARGIN: Duration = ms(200);
 /// A queued start that no invoke waits for is dropped after this long, unless it is for provisioned concurrency.
 pub const UNCLAIMED_START_TIMEOUT: Duration = ms(1000);
 
-// Eviction.
+// Sharing seats, memory and start permits among tenants.
 
-/// A sandbox that has been idle this long is evicted before any that has not.
-pub const LONG_IDLE: Duration = ms(60_000);
-/// A sandbox used this recently is not evicted for a prewarm, or for a tenant that holds over twice as much.
-pub const RECENTLY_USED: Duration = ms(10_000);
-/// When seats are compared for that rule, this many more are tolerated, so that it spares small bursts.
-pub const FAIR_SHARE_SLACK_SEATS: u64 = 16;
+/// What has been idle this long is evicted before anything that has not.
+pub const UNUSED_AFTER: Duration = ms(60_000);
+/// What has been idle for less than this is evicted only for a tenant that holds less, or is below its fair share.
+pub const IN_USE_FOR: Duration = ms(10_000);
+/// A tenant may evict sandboxes that others are using for this many runs beyond its fair share, rather than be refused.
+pub const SMALL_BURST: u32 = 16;
+/// A tenant may hold this much that can't be evicted for each unit that is left for others, so 15/16 at most.
+pub const MAX_HELD_PER_AVAILABLE: u64 = 15;
+/// A start that has held its permit this long no longer counts against other tenants' starts.
+pub const MAX_PERMIT_TIME: Duration = ms(1000);
+/// A worker builds no more of one tenant's templates at once, since a build needs no invoke and so has no other limit.
+pub const MAX_TEMPLATE_BUILDS_PER_TENANT: u32 = 4;
+/// The owner compares at least this many of a full host's seats before it evicts one (sampled LRU).
+pub const EVICTION_SAMPLE: usize = 32;
 
 // Prewarming and provisioned concurrency.
 
@@ -59,7 +67,7 @@ pub const MAX_STARTS_PER_HOST: u32 = 2;
 pub const START_BACKOFF: Duration = ms(2000);
 /// How often the owner orders missing provisioned sandboxes, and looks again for a seat after finding none.
 pub const PROVISION_INTERVAL: Duration = ms(100);
-/// Provisioned sandboxes may take this share of a partition's seats, and of a worker's memory.
+/// Provisioned sandboxes may take this share of a partition's seats.
 pub const MAX_PROVISIONED_PERCENT: u64 = 75;
 
 // Templates.
@@ -74,8 +82,8 @@ pub const TEMPLATE_IDLE_TIMEOUT: Duration = ms(60_000);
 /// The wait before another template is ordered doubles with each that fails or is lost, up to this. A version with
 /// traffic waits no longer than `TEMPLATE_IDLE_TIMEOUT` after a failure, and `START_BACKOFF` after a loss.
 pub const MAX_TEMPLATE_BACKOFF: Duration = ms(900_000);
-/// Templates may take this share of a worker's memory.
-pub const TEMPLATE_MEMORY_PERCENT: u64 = 25;
+/// A lost template that no traffic needs is replaced only on a worker that uses less of its memory than this.
+pub const MAX_MEMORY_PERCENT_FOR_STANDBY: u8 = 90;
 
 // An overloaded owner.
 
@@ -86,10 +94,6 @@ pub const ACQUIRE_WINDOW: usize = 2048;
 pub const MAX_ACQUIRE_DELAY: Duration = ms(1000);
 /// A caller refuses nothing until its queue has been moving for this long.
 pub const MIN_RATE_SAMPLE: Duration = ms(200);
-/// While other tenants are active, a pool may lease this many seats for each that is not leased, so 15/16 at most.
-pub const MAX_LEASED_PER_FREE_SEAT: usize = 15;
-/// That rule does not apply to a pool with fewer leases than this.
-pub const MIN_LEASES_FOR_HEADROOM: usize = 256;
 /// After this many searches have found no seat for a version, the owner does not search again until its next tick.
 pub const MAX_FAILED_SEARCHES: u32 = 2;
 
@@ -97,8 +101,7 @@ const _: () = {
     assert!(MIN_QUEUE_TIMEOUT.as_millis() <= MAX_QUEUE_TIMEOUT.as_millis());
     // A clone on a full host must be preferred to building a template on one that has room.
     assert!(EVICTION_COST.as_millis() < TEMPLATE_BUILD_TIME.as_millis());
-    assert!(RECENTLY_USED.as_millis() < LONG_IDLE.as_millis());
+    assert!(IN_USE_FOR.as_millis() < UNUSED_AFTER.as_millis());
     // A prewarm must be able to wait out the lead that it is meant to have.
     assert!(PREWARM_LEAD.as_millis() < UNCLAIMED_START_TIMEOUT.as_millis());
-    assert!(MAX_PROVISIONED_PERCENT + TEMPLATE_MEMORY_PERCENT <= 100);
 };

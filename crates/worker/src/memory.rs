@@ -42,9 +42,9 @@ impl<B: Backend> Worker<B> {
     pub async fn watch_memory(self: Rc<Self>) {
         while let Some(mut reading) = self.backend.memory() {
             let is_short = reading.free < 0;
-            if is_short {
+            if reading.is_tight() {
                 let dying = self.measure_sandboxes().await;
-                reading.free = reading.free.saturating_add_unsigned(dying).min(0);
+                reading.free = reading.free.saturating_add_unsigned(dying).min(reading.free.max(0));
                 reading.critical_shortfall = reading.critical_shortfall.saturating_sub(dying);
             }
             self.step(|state, out| {

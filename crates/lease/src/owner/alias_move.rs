@@ -40,7 +40,7 @@ impl Owner {
     /// Idle sandboxes are used newest first, so those that ran lately show the peak of that time.
     fn recent_concurrency(&self, version: VersionId, now: Time) -> u32 {
         let ran_lately = |&id: &_| match self.seats[id].state {
-            State::Idle { idleness, .. } => now - idleness.since < RECENT_TRAFFIC,
+            State::Idle { since, .. } => now - since < RECENT_TRAFFIC,
             _ => false,
         };
         self.seats.stock(version).running + self.seats.idle(version).take_while(ran_lately).count() as u32

@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
-use model::{InvokeError, Version, VersionId};
+use model::{InvokeError, TenantId, Version, VersionId};
 
 use super::Owner;
+use super::eviction::Cause;
 use super::grant::Wish;
 use super::member::MemberIndex;
 use super::seats::{SeatId, State};
-use crate::eviction::{self, Requester, Resident, Victim};
+use crate::budget;
 use crate::message::Denial;
 use crate::placement::Turn;
 use crate::spread::Spread;
@@ -27,16 +28,24 @@ impl Owner {
         dice: u32,
         turn: &Turn,
     ) -> Result<SeatId, Denial> {
-        let leased = self.seats.usage(wish.claim.pool()).map_or(0, |usage| usage.total);
-        if !self.headroom.allows(leased, self.seats.unleased(), turn.now) {
-            return Err(Denial::Because(InvokeError::OutOfCapacity));
-        }
         let is_allowed = self.allowed_hosts(wish.claim.pool(), spread, turn);
         let is_trusted = self.trusted_hosts(caller, turn);
         let hosts = self.hosts_in(spread, dice);
         let among = |fit: &dyn Fn(MemberIndex) -> bool| {
-            self.idle_seat(wish.version.id, fit)
-                .or_else(|| self.cold_seat(wish.version, hosts.clone(), fit, turn.now))
+            let has_headroom = |index| self.has_headroom(index, wish.claim.tenant);
+            // A pinned seat could not be evicted anyway, so leasing it takes nothing from others.
+            let is_pinned = |id| matches!(self.seats[id].state, State::Idle { is_pinned: true, .. });
+            self.idle_seat(wish.version.id, |id| {
+                fit(id.member()) && (is_pinned(id) || has_headroom(id.member()))
+            })
+            .or_else(|| {
+                self.cold_seat(
+                    wish.version,
+                    hosts.clone(),
+                    &|index| fit(index) && has_headroom(index),
+                    turn.now,
+                )
+            })
         };
         // A host that callers complain of is chosen last, but chosen (rule 7).
         let trusted = among(&|index| is_allowed(index) && is_trusted(index));
@@ -53,13 +62,13 @@ impl Owner {
         seats.take(MAX_SEATS_EXAMINED).find(|id| fit(id.member()))
     }
 
-    /// The seat for a new start, on one of the `hosts` that `fit`. It may hold an idle sandbox, which is evicted.
+    /// The seat for a new start, on one of the `hosts` that `fit`. Whatever it holds is evicted.
     pub(super) fn seat_to_start_in(
         &self,
         version: &Version,
         hosts: impl Iterator<Item = MemberIndex> + Clone,
         fit: impl Fn(MemberIndex) -> bool,
-        requester: Requester,
+        cause: Cause,
         now: Time,
     ) -> Option<SeatId> {
         let holders = self.workers_with_template(version.id);
@@ -74,40 +83,37 @@ impl Owner {
             hosts.clone().take_while(|_| !holders.is_empty()).filter(|&index| has_template(index));
         let mut choices: Vec<_> = with_template.filter(has_free_seat).take(HOST_CHOICES).collect();
         choices.extend(with_empty_seats.take(HOST_CHOICES));
-        choices.extend(hosts.filter(has_free_seat).take(HOST_CHOICES));
+        let mut others = hosts.filter(has_free_seat);
+        choices.extend(others.by_ref().take(HOST_CHOICES));
         let template_cost = if version.snap_start { TEMPLATE_BUILD_TIME } else { RUNTIME_START_TIME };
         let cost = |index| {
             let without_template = if has_template(index) { Duration::ZERO } else { template_cost };
             let eviction = if self.seats.is_full(index) { EVICTION_COST } else { Duration::ZERO };
-            self.expected_start_delay(index) + without_template + eviction
+            self.expected_start_delay(index, version.tenant) + without_template + eviction
         };
         choices.sort_by_cached_key(|&index| {
-            (self.members[index].capacity.is_out_of_memory, cost(index), self.seats.load(index).resident)
+            (self.members[index].capacity.is_out_of_memory, cost(index), self.seats.resident(index))
         });
         choices.dedup();
 
-        // The first host that has an empty seat or a long-idle sandbox, or else the first that has any victim.
-        let mut fallback = None;
-        for index in choices {
-            if let Some(empty) = self.seats.empty_seat(index) {
-                return Some(empty);
-            }
-            let min_idle_time = match requester {
-                _ if fallback.is_some() => Some(LONG_IDLE),
-                Requester::Prewarm => Some(RECENTLY_USED),
-                Requester::Tenant { .. } => None,
-            };
-            // Ranking a host's sandboxes is the dearest step of a cold lease, so it is done only if it can matter.
-            if min_idle_time.is_some_and(|time| !self.seats.may_have_idle_since(index, now.earlier_by(time)))
-            {
-                continue;
-            }
-            match self.victim_on(index, version.id, requester, now) {
-                Some(victim) if !victim.rank.was_used_lately => return Some(victim.key),
-                victim => fallback = fallback.or(victim.map(|victim| victim.key)),
-            }
-        }
-        fallback
+        // The further hosts are looked at only if each of the choices would cost somebody a sandbox that it needs.
+        self.cheapest_seat(version, choices.into_iter().chain(others.take(HOST_CHOICES)), cause, now)
+    }
+
+    /// How long one of the tenant's starts would wait for a permit. Permits are shared fairly, so a queue of other
+    /// tenants' starts hardly delays it.
+    pub(super) fn start_wait(&self, index: MemberIndex, tenant: TenantId) -> Duration {
+        let (own, all) = (self.seats.load_of_tenant(index, tenant).starts(), self.seats.load(index).starts());
+        self.members[index].capacity.start_wait * (own + 1) / (all + 1)
+    }
+
+    /// A leased seat can't be evicted, so no tenant may lease all that a host has left.
+    fn has_headroom(&self, index: MemberIndex, tenant: TenantId) -> bool {
+        let load = self.seats.load(index);
+        // A host that has only pinned seats left is not ruled out, because some of them may be borrowed.
+        let available = (self.seats.of(index).len() as u32 - load.leased - load.pinned).max(1).into();
+        budget::leaves_headroom(load.leased.into(), available)
+            || budget::leaves_headroom(self.seats.load_of_tenant(index, tenant).leased.into(), available)
     }
 
     /// The hosts on which a pool may run, starting from one that `dice` picks.
@@ -126,8 +132,8 @@ impl Owner {
     }
 
     /// The most recently used, but on a slow host only if there is no other.
-    fn idle_seat(&self, version: VersionId, fit: impl Fn(MemberIndex) -> bool) -> Option<SeatId> {
-        let mut seats = self.seats.idle(version).take(MAX_SEATS_EXAMINED).filter(|id| fit(id.member()));
+    fn idle_seat(&self, version: VersionId, fit: impl Fn(SeatId) -> bool) -> Option<SeatId> {
+        let mut seats = self.seats.idle(version).take(MAX_SEATS_EXAMINED).filter(|&id| fit(id));
         let is_slow = |id: &SeatId| self.members[id.member()].is_slow;
         let newest = seats.next()?;
         Some(if is_slow(&newest) { seats.find(|id| !is_slow(id)).unwrap_or(newest) } else { newest })
@@ -140,7 +146,7 @@ impl Owner {
         fit: &dyn Fn(MemberIndex) -> bool,
         now: Time,
     ) -> Option<SeatId> {
-        let start_wait = |id: SeatId| self.members[id.member()].capacity.start_wait;
+        let start_wait = |id: SeatId| self.start_wait(id.member(), version.tenant);
         let starting = self.seats.starting(version.id).take(MAX_SEATS_EXAMINED).filter(|id| fit(id.member()));
         let starting = starting.take(HOST_CHOICES).min_by_key(|&id| start_wait(id));
         if starting.is_some_and(|id| start_wait(id) < TEMPLATE_BUILD_TIME) {
@@ -150,38 +156,17 @@ impl Owner {
         if self.failed_searches.count(&version.id) >= MAX_FAILED_SEARCHES {
             return starting;
         }
-        let requester = Requester::Tenant { id: version.tenant, slack: FAIR_SHARE_SLACK_SEATS };
-        let new = self.seat_to_start_in(version, hosts, fit, requester, now);
+        let new = self.seat_to_start_in(version, hosts, fit, Cause::Invoke, now);
         starting.into_iter().chain(new).min_by_key(|&id| start_wait(id))
     }
 
     /// Heartbeats lag behind our own decisions, so each run and start on the host adds a millisecond, as does
     /// each tenth of its memory that is in use.
-    fn expected_start_delay(&self, index: MemberIndex) -> Duration {
+    fn expected_start_delay(&self, index: MemberIndex, tenant: TenantId) -> Duration {
         let (capacity, load) = (self.members[index].capacity, self.seats.load(index));
-        let load = load.leased + load.starts + u32::from(capacity.used_memory_percent / 10);
+        let load = load.leased + load.starts() + u32::from(capacity.used_memory_percent / 10);
         // A start needs the CPU many times over, and meets the worker's delay each time.
         let delay = if self.members[index].is_slow { 10 * capacity.delay } else { Duration::ZERO };
-        capacity.start_wait + delay + Duration::from_millis(load.into())
-    }
-
-    fn victim_on(
-        &self,
-        index: MemberIndex,
-        wanted: VersionId,
-        requester: Requester,
-        now: Time,
-    ) -> Option<Victim<SeatId>> {
-        let resident = |key| {
-            let state = self.seats[key].state;
-            let idle = match state {
-                State::Idle { version, idleness, .. } if version != wanted && !self.must_keep(version) => {
-                    Some(idleness)
-                }
-                _ => None,
-            };
-            Some(Resident { key, tenant: state.tenant()?, size: 1, idle })
-        };
-        eviction::first_victim(self.seats.ids(index).filter_map(resident), requester, now)
+        self.start_wait(index, tenant) + delay + Duration::from_millis(load.into())
     }
 }

@@ -50,7 +50,6 @@ enum Setback {
 
 impl Owner {
     pub fn acquire(&mut self, caller: CallerId, acquire: Acquire, turn: &mut Turn) {
-        self.headroom.note_acquire(acquire.target.tenant, turn.now);
         let held = Effect::Respond(caller, Response::Held(acquire.ticket));
         let Some(acquire) = self.hold_back(caller, acquire, turn) else { return turn.out.push(held) };
         if let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn) {

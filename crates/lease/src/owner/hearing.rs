@@ -10,7 +10,6 @@ use super::host_clock::HostClock;
 use super::member::MemberIndex;
 use super::seats::{Run, SeatId, State};
 use crate::Time;
-use crate::eviction::Idleness;
 use crate::message::*;
 use crate::placement::Turn;
 use crate::time::surely_over;
@@ -57,13 +56,14 @@ impl Owner {
         };
         let state = match holds {
             Holding::Nothing => State::Empty,
-            Holding::Starting(version) => State::Starting { version, tenant: tenant_of(version) },
+            Holding::Starting(version) => {
+                State::Starting { version, tenant: tenant_of(version), since: turn.now }
+            }
             Holding::Idle { version, for_us } => {
                 // A sandbox that was to be evicted, by a start that was refused, keeps its place in the LRU order.
                 let idle_for = Duration::from_micros(if is_same(version) { 0 } else { for_us });
-                let is_prewarmed = is_same(version) && matches!(seat.state, State::Starting { .. });
-                let idleness = Idleness { since: turn.now.earlier_by(idle_for), is_prewarmed };
-                State::Idle { version, tenant: tenant_of(version), idleness }
+                let (since, is_pinned) = (turn.now.earlier_by(idle_for), self.must_keep(version));
+                State::Idle { version, tenant: tenant_of(version), since, is_pinned }
             }
         };
         if let State::Leased(run) = self.seats.set(id, serial, state) {
@@ -137,10 +137,12 @@ fn translate(state: SeatState, accounts: &Accounts, host_now: Time, now: Time) -
     match state {
         SeatState::Empty => State::Empty,
         SeatState::Idle { version, since } => {
-            let idleness = Idleness { since: now.earlier_by(host_now - since), is_prewarmed: false };
-            State::Idle { version, tenant: accounts.tenant_of(version), idleness }
+            let since = now.earlier_by(host_now - since);
+            State::Idle { version, tenant: accounts.tenant_of(version), since, is_pinned: false }
         }
-        SeatState::Starting { version } => State::Starting { version, tenant: accounts.tenant_of(version) },
+        SeatState::Starting { version } => {
+            State::Starting { version, tenant: accounts.tenant_of(version), since: now }
+        }
         SeatState::Running { version, claim, end } => State::Leased(Run {
             version,
             claim,

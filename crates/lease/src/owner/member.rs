@@ -45,6 +45,8 @@ pub struct Member {
     pub is_slow: bool,
     /// It may have been told, by us or by a predecessor, that some of its sandboxes are provisioned.
     pub has_pins: bool,
+    /// Until this time, no lost template is replaced here unless traffic needs it.
+    pub next_standby_build: Time,
     pub stopping: bool,
     pub last_lease: Option<Time>,
     pub clock: HostClock,
@@ -74,6 +76,7 @@ impl Member {
             capacity: Capacity::default(),
             is_slow: false,
             has_pins: true,
+            next_standby_build: Time(0),
             stopping: false,
             last_lease: None,
             clock: HostClock::default(),
@@ -96,7 +99,7 @@ impl Member {
 
     /// Whether it is a good place for work that no invoke is waiting for.
     pub fn takes_new_work(&self) -> bool {
-        self.takes_leases() && !self.shunned && !self.capacity.is_out_of_memory
+        self.takes_leases() && !self.shunned
     }
 
     /// We may have missed news of its seats, so we grant nothing there until it has reported again.

@@ -2,7 +2,7 @@
 //!
 //! Each module adds one concern to [`Owner`]. Read them in this order:
 //!
-//! - an invoke: `grant`, by the limits in `accounts`, with a `choice` from `seats`; `recount` before a 429; `sweep` afterwards;
+//! - an invoke: `grant`, by the limits in `accounts`, with a `choice` from `seats` and perhaps an `eviction`; `recount` before a 429; `sweep` afterwards;
 //! - hosts: `member`, `hearing`, `host_clock`, `suspicion`;
 //! - a takeover: `authority`, `inheritance`, `recording`, `backlog`;
 //! - starts ahead of demand: `prewarm`, `alias_move`, `provisioning`, `templates`;
@@ -13,8 +13,8 @@ mod alias_move;
 mod authority;
 mod backlog;
 mod choice;
+mod eviction;
 mod grant;
-mod headroom;
 mod hearing;
 mod host_clock;
 mod inheritance;
@@ -74,7 +74,6 @@ pub struct Owner {
     seats: Seats,
     /// Since the last tick.
     failed_searches: Table<model::VersionId, u32>,
-    headroom: headroom::Headroom,
     prewarmer: Prewarmer,
     provisioning: Provisioning,
     templates: Templates,
@@ -111,7 +110,6 @@ impl Owner {
             ring: Vec::new(),
             seats: Seats::default(),
             failed_searches: Table::default(),
-            headroom: headroom::Headroom::default(),
             prewarmer: Prewarmer::default(),
             provisioning: Provisioning::default(),
             templates: Templates::default(),

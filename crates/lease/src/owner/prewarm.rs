@@ -3,14 +3,14 @@
 //! While a version's concurrency rises, it is kept as many spare sandboxes as it rose by lately. No run comes of a
 //! prewarm, so no limit is touched and nothing here matters to safety.
 
-use model::VersionId;
+use model::{TenantId, Version, VersionId};
 
 use super::Owner;
 use super::accounts::Startable;
+use super::eviction::Cause;
 use super::member::MemberIndex;
 use super::seats::State;
 use crate::Time;
-use crate::eviction::Requester;
 use crate::message::{Acquire, Grant, Order, Serial};
 use crate::placement::Turn;
 use crate::spread::Spread;
@@ -94,11 +94,11 @@ impl Owner {
 
     pub(super) fn prewarm(&mut self, startable: &Startable, count: u32, purpose: Purpose, turn: &mut Turn) {
         let version = &startable.version;
-        if self.prewarmer.paused_until.contains_key(&version.id) {
+        if count == 0 || self.prewarmer.paused_until.contains_key(&version.id) {
             return;
         }
         let spread = self.spread_of(startable);
-        for _ in 0..count {
+        for _ in 0..count.min(self.room_for_prewarms(version.tenant)) {
             let dice = self.prewarmer.next_host();
             // A ramp's spare is soon leased, and its invoke must not then wait for a template to be built.
             let holders = self.workers_with_template(version.id);
@@ -106,16 +106,20 @@ impl Owner {
                 purpose == Purpose::Ramp && version.snap_start && self.template_is_expected(version.id);
             let fit = |index: MemberIndex| {
                 let has_template = self.members[index].worker.is_some_and(|worker| holders.contains(&worker));
-                (has_template || !needs_template) && self.takes_prewarm(index, version.id, spread)
+                (has_template || !needs_template) && self.takes_prewarm(index, version, spread)
             };
             let hosts = self.hosts_in(spread, dice);
-            let Some(id) = self.seat_to_start_in(version, hosts, fit, Requester::Prewarm, turn.now) else {
+            let Some(id) = self.seat_to_start_in(version, hosts, fit, Cause::Prewarm, turn.now) else {
                 // A search costs the most when there is nothing to find.
                 self.prewarmer.paused_until.insert(version.id, turn.now + PROVISION_INTERVAL);
                 return;
             };
             let serial = Serial(self.seats[id].serial.0 + 1);
-            self.seats.set(id, serial, State::Starting { version: version.id, tenant: version.tenant });
+            self.seats.set(
+                id,
+                serial,
+                State::Starting { version: version.id, tenant: version.tenant, since: turn.now },
+            );
             self.note_start(version, id.member(), turn);
             let is_provisioned = purpose == Purpose::Provisioning;
             self.members[id.member()].has_pins |= is_provisioned;
@@ -124,23 +128,29 @@ impl Owner {
         }
     }
 
+    /// A tenant's runs and unclaimed starts together are held to its concurrency limit.
+    pub(super) fn room_for_prewarms(&self, tenant: TenantId) -> u32 {
+        let limit = self.accounts.terms(tenant).map_or(0, |terms| terms.account.tenant.concurrency);
+        limit.saturating_sub(self.seats.work_under_way(tenant))
+    }
+
     pub(super) fn spread_of(&self, startable: &Startable) -> Spread {
         Spread::new(startable.pool, startable.limit, self.ring.len())
     }
 
-    fn takes_prewarm(&self, index: MemberIndex, version: VersionId, spread: Spread) -> bool {
+    fn takes_prewarm(&self, index: MemberIndex, version: &Version, spread: Spread) -> bool {
         let member = &self.members[index];
         // More sandboxes than a host's allowance could never all be leased.
         let could_be_leased = || {
             let seats = self.seats.of(index);
-            let mut others = seats.iter().filter(|seat| seat.state.version() != Some(version));
+            let mut others = seats.iter().filter(|seat| seat.state.version() != Some(version.id));
             // Counting the other seats ends early, where counting the version's own would visit them all.
-            self.seats.stock(version).total() < spread.allowance
+            self.seats.stock(version.id).total() < spread.allowance
                 || seats
                     .len()
                     .checked_sub(spread.allowance as usize)
                     .is_none_or(|rest| others.nth(rest).is_some())
         };
-        member.takes_new_work() && member.capacity.start_wait < PREWARM_LEAD && could_be_leased()
+        member.takes_new_work() && self.start_wait(index, version.tenant) < PREWARM_LEAD && could_be_leased()
     }
 }

@@ -1,4 +1,4 @@
-//! Provisioned concurrency: sandboxes that are kept initialized, and are never evicted.
+//! Provisioned concurrency: sandboxes that are kept initialized, and are never evicted within their tenant's fair share.
 //!
 //! None of it is durable. A successor counts what the hosts report, and makes up the difference. A tenant's limit
 //! may be larger than its partition, so provisioning gets only a share of the seats, divided by max-min fairness.
@@ -54,7 +54,7 @@ impl Owner {
         }
     }
 
-    /// Tells a host how many of its sandboxes are provisioned, so that its worker does not evict them for memory.
+    /// Tells a host how many of its sandboxes are provisioned, so that its worker protects them when memory is short.
     pub(super) fn pin_provisioned(&mut self, index: MemberIndex, turn: &mut Turn) {
         let member = &self.members[index];
         if !member.in_step || !member.has_pins && self.accounts.provisions.is_empty() {

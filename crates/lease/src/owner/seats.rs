@@ -1,13 +1,12 @@
 //! Every seat in the cell, with the idle lists and counts that follow from them.
 //!
-//! [`Seats::set`] is the only way to change a seat, so lists and counts can't drift from the seats.
+//! [`Seats::set`] is the only way to change what a seat holds, so lists and counts can't drift from the seats.
 
 use std::collections::BTreeMap;
 
 use model::{FunctionId, Runs, TenantId, VersionId};
 
 use super::member::MemberIndex;
-use crate::eviction::Idleness;
 use crate::message::{Claim, Pool, SeatNumber, Serial};
 use crate::table::Table;
 use crate::{CallerId, Time};
@@ -17,7 +16,10 @@ pub struct Seats {
     hosts: Vec<HostSeats>,
     total: usize,
     empty: usize,
-    leased: usize,
+    /// How many seats each tenant holds.
+    tenants: Table<TenantId, u32>,
+    /// Of those, the leases and unclaimed starts.
+    under_way: Table<TenantId, u32>,
     versions: Table<VersionId, Stock>,
     pools: Table<Pool, Usage>,
     /// Runs of each function, in whichever pool they were granted.
@@ -27,17 +29,57 @@ pub struct Seats {
 #[derive(Clone, Debug, Default, Hash)]
 struct HostSeats {
     seats: Vec<Seat>,
+    resident: u32,
     load: Load,
-    /// No sandbox here has been idle since before this.
-    oldest_idle: Option<Time>,
+    /// The same for each tenant that has a lease or a start here.
+    by_tenant: Table<TenantId, Load>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Hash)]
+/// Counts of a host's seats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Load {
-    pub resident: u32,
     pub leased: u32,
-    /// Seats that are starting, and leases that did not begin with an idle sandbox.
-    pub starts: u32,
+    /// Of those, the leases that did not begin with an idle sandbox.
+    pub leased_cold: u32,
+    /// Starts that no invoke is waiting for.
+    pub unclaimed: u32,
+    /// Idle sandboxes that are provisioned.
+    pub pinned: u32,
+}
+
+impl Load {
+    pub fn starts(self) -> u32 {
+        self.leased_cold + self.unclaimed
+    }
+
+    /// Adds a seat to the counts if `change` is 1, and takes it out if it is -1.
+    fn adjust(&mut self, state: State, change: i32) {
+        let adjust = |count: &mut u32| *count = count.strict_add_signed(change);
+        match state {
+            State::Leased(run) => {
+                adjust(&mut self.leased);
+                if run.cold {
+                    adjust(&mut self.leased_cold);
+                }
+            }
+            State::Starting { .. } => adjust(&mut self.unclaimed),
+            State::Idle { is_pinned: true, .. } => adjust(&mut self.pinned),
+            State::Idle { .. } | State::Empty => {}
+        }
+    }
+}
+
+impl HostSeats {
+    fn adjust(&mut self, state: State, change: i32) {
+        self.load.adjust(state, change);
+        if let Some(tenant) = state.working_tenant() {
+            let load = self.by_tenant.entry(tenant).or_default();
+            load.adjust(state, change);
+            if *load == Load::default() {
+                self.by_tenant.remove(&tenant);
+            }
+        }
+    }
 }
 
 /// One version's sandboxes.
@@ -96,12 +138,15 @@ pub enum State {
     Idle {
         version: VersionId,
         tenant: TenantId,
-        idleness: Idleness,
+        since: Time,
+        /// It was needed for provisioned concurrency when it became idle, or at the last sweep.
+        is_pinned: bool,
     },
     /// No invoke is waiting for this start. It can be leased, and the invoke then waits for the rest of it.
     Starting {
         version: VersionId,
         tenant: TenantId,
+        since: Time,
     },
     Leased(Run),
 }
@@ -121,6 +166,11 @@ impl State {
             Self::Idle { tenant, .. } | Self::Starting { tenant, .. } => Some(tenant),
             Self::Leased(run) => Some(run.claim.tenant),
         }
+    }
+
+    /// The tenant of a lease or a start.
+    fn working_tenant(self) -> Option<TenantId> {
+        self.tenant().filter(|_| !matches!(self, Self::Idle { .. }))
     }
 }
 
@@ -157,6 +207,29 @@ impl Seats {
 
     pub fn load(&self, member: MemberIndex) -> Load {
         self.hosts[member].load
+    }
+
+    pub fn resident(&self, member: MemberIndex) -> u32 {
+        self.hosts[member].resident
+    }
+
+    /// Only its leases and starts.
+    pub fn load_of_tenant(&self, member: MemberIndex, tenant: TenantId) -> Load {
+        self.hosts[member].by_tenant.get(&tenant).copied().unwrap_or_default()
+    }
+
+    /// A tenant's leases and unclaimed starts, on all hosts.
+    pub fn work_under_way(&self, tenant: TenantId) -> u32 {
+        self.under_way.count(&tenant)
+    }
+
+    pub fn held_by(&self, tenant: TenantId) -> u64 {
+        self.tenants.count(&tenant).into()
+    }
+
+    /// An equal share of the seats for each tenant that holds any, and for `requester`.
+    pub fn fair_share(&self, requester: TenantId) -> u64 {
+        (self.total / (self.tenants.len() + usize::from(self.held_by(requester) == 0))) as u64
     }
 
     pub fn usage(&self, pool: Pool) -> Option<&Usage> {
@@ -196,25 +269,8 @@ impl Seats {
         self.empty * 10 < self.total
     }
 
-    pub fn unleased(&self) -> usize {
-        self.total - self.leased
-    }
-
     pub fn is_full(&self, member: MemberIndex) -> bool {
-        self.load(member).resident as usize == self.of(member).len()
-    }
-
-    /// It may be wrongly true until the next [`refresh_oldest_idle`](Self::refresh_oldest_idle), but is never wrongly false.
-    pub fn may_have_idle_since(&self, member: MemberIndex, time: Time) -> bool {
-        self.hosts[member].oldest_idle.is_some_and(|oldest| oldest <= time)
-    }
-
-    pub fn refresh_oldest_idle(&mut self, member: MemberIndex) {
-        let since = |seat: &Seat| match seat.state {
-            State::Idle { idleness, .. } => Some(idleness.since),
-            _ => None,
-        };
-        self.hosts[member].oldest_idle = self.of(member).iter().filter_map(since).min();
+        self.resident(member) as usize == self.of(member).len()
     }
 
     /// Newest first, so that surplus sandboxes age out.
@@ -267,44 +323,48 @@ impl Seats {
         self.hosts[member].seats = vec![Seat::default(); seats];
     }
 
+    /// Does nothing unless the seat is idle. Its place in the idle list stays the same.
+    pub fn set_pinned(&mut self, id: SeatId, is_pinned: bool) {
+        let host = &mut self.hosts[id.member()];
+        if let State::Idle { is_pinned: was_pinned, .. } = &mut host.seats[usize::from(id.number)].state {
+            host.load.pinned = host.load.pinned + u32::from(is_pinned) - u32::from(*was_pinned);
+            *was_pinned = is_pinned;
+        }
+    }
+
     /// Returns the state that the seat had.
     pub fn set(&mut self, id: SeatId, serial: Serial, state: State) -> State {
         let previous = self[id].state;
+        let host = &mut self.hosts[id.member()];
+        host.adjust(state, 1);
+        host.adjust(previous, -1);
+        if previous.tenant() != state.tenant() {
+            previous.tenant().inspect(|tenant| self.tenants.decrement(tenant));
+            state.tenant().inspect(|&tenant| self.tenants.increment(tenant));
+        }
+        state.working_tenant().inspect(|&tenant| self.under_way.increment(tenant));
+        previous.working_tenant().inspect(|tenant| self.under_way.decrement(tenant));
         match previous {
             State::Empty => {
-                self.hosts[id.member()].load.resident += 1;
+                host.resident += 1;
                 self.empty -= 1;
             }
             State::Idle { version, .. } => self.unlink(id, version, IDLE).idle -= 1,
-            State::Starting { version, .. } => {
-                self.unlink(id, version, STARTING).starting -= 1;
-                self.hosts[id.member()].load.starts -= 1;
-            }
-            State::Leased(run) => {
-                self.uncount(id.member(), &run);
-                self.leased -= 1;
-            }
+            State::Starting { version, .. } => self.unlink(id, version, STARTING).starting -= 1,
+            State::Leased(run) => self.uncount(id.member(), &run),
         }
         match state {
             State::Empty => {
-                self.hosts[id.member()].load.resident -= 1;
+                self.hosts[id.member()].resident -= 1;
                 self.empty += 1;
             }
-            State::Idle { version, idleness, .. } => {
-                let oldest = self.hosts[id.member()].oldest_idle.get_or_insert(idleness.since);
-                *oldest = idleness.since.min(*oldest);
+            State::Idle { version, .. } => {
                 let stock = self.append(id, version, IDLE);
                 stock.first[IDLE] = Some(id);
                 stock.idle += 1;
             }
-            State::Starting { version, .. } => {
-                self.append(id, version, STARTING).starting += 1;
-                self.hosts[id.member()].load.starts += 1;
-            }
-            State::Leased(run) => {
-                self.count(id.member(), &run);
-                self.leased += 1;
-            }
+            State::Starting { version, .. } => self.append(id, version, STARTING).starting += 1,
+            State::Leased(run) => self.count(id.member(), &run),
         }
         if let Some(version) = previous.version()
             && state.version() != Some(version)
@@ -341,9 +401,6 @@ impl Seats {
     }
 
     fn count(&mut self, member: MemberIndex, run: &Run) {
-        let load = &mut self.hosts[member].load;
-        load.leased += 1;
-        load.starts += u32::from(run.cold);
         let usage = self.pools.entry(run.claim.pool()).or_default();
         usage.total += 1;
         usage.by_host.increment(member);
@@ -352,9 +409,6 @@ impl Seats {
     }
 
     fn uncount(&mut self, member: MemberIndex, run: &Run) {
-        let load = &mut self.hosts[member].load;
-        load.leased -= 1;
-        load.starts -= u32::from(run.cold);
         let usage = self.pools.get_mut(&run.claim.pool()).expect("a run is counted in its pool");
         usage.total -= 1;
         usage.by_host.decrement(&member);

@@ -18,7 +18,7 @@ impl Owner {
             worker: member.worker,
             condition: condition(member),
             seats: self.seats.of(index).len() as u32,
-            resident: self.seats.load(index).resident,
+            resident: self.seats.resident(index),
             running: self.seats.load(index).leased,
             backlogged: !member.capacity.start_wait.is_zero(),
             since_last_lease: member.last_lease.map(|at| now - at),

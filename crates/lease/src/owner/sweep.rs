@@ -7,6 +7,7 @@ use super::member::MemberIndex;
 use super::seats::{Run, Seat, SeatId, State};
 use crate::message::{Lease, Order};
 use crate::placement::Turn;
+use crate::tuning::IN_USE_FOR;
 use crate::{CallerId, Time};
 
 /// Each host is visited once in this many ticks, so no tick takes long.
@@ -28,7 +29,6 @@ impl Owner {
         }
         for index in (self.sweep_progress..self.members.len()).step_by(TICKS_PER_ROUND) {
             self.sweep_host(index, turn);
-            self.seats.refresh_oldest_idle(index);
             self.pin_provisioned(index, turn);
         }
     }
@@ -84,12 +84,14 @@ impl Owner {
                     let is_obsolete = cleared < MOST_CLEARED_A_ROUND
                         && self.obsolete.contains(&version)
                         && self.accounts.is_obsolete(version);
-                    let has_expired = self.has_expired(id, turn.now) && !self.must_keep(version);
-                    if is_draining || is_obsolete || has_expired {
+                    let is_pinned = self.must_keep(version);
+                    self.seats.set_pinned(id, is_pinned);
+                    let is_unwanted =
+                        is_draining || is_obsolete || !is_pinned && self.is_stalled(id, turn.now);
+                    if is_unwanted || !is_pinned && self.has_expired(id, turn.now) {
                         cleared += 1;
                         self.seats.set(id, serial, State::Empty);
-                        let if_idle_for =
-                            if is_draining || is_obsolete { Duration::ZERO } else { self.keep_alive };
+                        let if_idle_for = if is_unwanted { Duration::ZERO } else { self.keep_alive };
                         self.order(index, Order::Clear { seat: id.number, serial, if_idle_for }, turn);
                     }
                 }
@@ -98,10 +100,16 @@ impl Owner {
         }
     }
 
+    /// Whether the seat has a start that nobody has claimed for a while, and that keeps its tenant from prewarming.
+    fn is_stalled(&self, id: SeatId, now: Time) -> bool {
+        matches!(self.seats[id].state, State::Starting { tenant, since, .. }
+            if now - since >= IN_USE_FOR && self.room_for_prewarms(tenant) == 0)
+    }
+
     fn has_expired(&self, id: SeatId, now: Time) -> bool {
         // An order to start may be long on its way, so a keep-alive begins only when the host says it is ready.
-        let State::Idle { idleness, .. } = self.seats[id].state else { return false };
-        let Some(overdue) = (now - idleness.since).checked_sub(self.keep_alive) else { return false };
+        let State::Idle { since, .. } = self.seats[id].state else { return false };
+        let Some(overdue) = (now - since).checked_sub(self.keep_alive) else { return false };
         // Reversed, consecutive numbers fall evenly over their whole range, however few they are.
         let spread = (self.keep_alive / 10).max(LEAST_SPREAD_OF_EXPIRY);
         overdue >= spread * id.number.reverse_bits().into() / u16::MAX.into()

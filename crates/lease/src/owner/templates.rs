@@ -17,6 +17,7 @@ use super::member::{Member, MemberIndex};
 use crate::Time;
 use crate::message::{Order, TemplateFailure, TemplateState};
 use crate::placement::Turn;
+use crate::time::HEARTBEAT;
 use crate::tuning::*;
 
 /// How many versions are checked in one tick, so that no tick takes long.
@@ -140,9 +141,12 @@ impl Owner {
             self.replenish_templates(version, |_| true, turn);
         }
         for version in next_keys(&self.accounts.templated, &mut self.templates.replenished_up_to) {
-            let has_spare_capacity =
-                |member: &Member| !member.capacity.templates_are_full && member.capacity.start_wait.is_zero();
-            self.replenish_templates(version, has_spare_capacity, turn);
+            let now = turn.now;
+            self.replenish_templates(
+                version,
+                |it| has_spare_memory(it) && now >= it.next_standby_build,
+                turn,
+            );
         }
         for version in next_keys(&self.templates.versions, &mut self.templates.trimmed_up_to) {
             self.trim_templates(version, turn);
@@ -234,7 +238,12 @@ impl Owner {
                 let member = &self.members[index];
                 let worker = member.worker.filter(|worker| !holders.contains(worker))?;
                 let shares_a_machine = holders.iter().any(|holder| holder.ip() == worker.ip());
-                let rank = (shares_a_machine, member.is_slow, member.capacity.templates_are_full);
+                let rank = (
+                    member.capacity.is_out_of_memory,
+                    shares_a_machine,
+                    member.is_slow,
+                    !has_spare_memory(member),
+                );
                 (member.takes_new_work() && fit(member)).then_some((rank, index, worker))
             });
             let Some((_, index, worker)) = candidates.min_by_key(|&(rank, ..)| rank) else { return };
@@ -246,8 +255,11 @@ impl Owner {
     fn order_template(&mut self, version: &Arc<Version>, index: MemberIndex, turn: &mut Turn) {
         self.hear_of_template(index, version.id, TemplateState::Building, turn.now);
         self.order(index, Order::BuildTemplate(version.clone()), turn);
-        // Until its next heartbeat, the host must not look idle to the search for lost copies.
-        self.members[index].capacity.start_wait += RUNTIME_START_TIME;
+        // After a worker is lost, thousands may need replacing. A busy worker gets them slowly, but does get them, so
+        // that one tenant's starts can't keep another's templates away.
+        let member = &mut self.members[index];
+        let pause = if member.capacity.start_wait.is_zero() { HEARTBEAT } else { START_BACKOFF };
+        member.next_standby_build = turn.now + pause;
     }
 
     fn trim_templates(&mut self, version: VersionId, turn: &mut Turn) {
@@ -274,6 +286,10 @@ impl Owner {
             self.order(copy.member, Order::DropTemplate(version), turn);
         }
     }
+}
+
+fn has_spare_memory(member: &Member) -> bool {
+    member.capacity.used_memory_percent < MAX_MEMORY_PERCENT_FOR_STANDBY
 }
 
 /// The next few keys after `cursor`, which starts again from the first when it has reached the last.

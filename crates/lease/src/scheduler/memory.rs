@@ -1,21 +1,21 @@
-//! Sharing a worker's memory among tenants. Memory is overcommitted, so this goes by what sandboxes really use.
+//! Sharing a worker's memory among tenants, by the one [`budget`] policy. Memory is overcommitted, so this goes by what
+//! processes really use, and acts on each new reading:
 //!
-//! When memory is short, idle sandboxes are evicted by the one [eviction](crate::eviction) policy. If that is not
-//! enough, the worker is *out of memory*: it starts nothing ahead of demand, and nothing for the tenants that hold
-//! the most. If the machine itself is about to run out, the largest tenant's sandboxes are killed, running or not,
-//! before the kernel picks somebody else's.
+//! 1. If memory is short, idle sandboxes, templates and unclaimed starts are evicted.
+//! 2. A tenant whose runs would leave others no headroom gets no new process until the next reading.
+//! 3. If the machine itself is about to run out, the largest tenant's processes are killed, running or not, before the
+//!    kernel picks somebody else's.
 
 use std::cmp::Reverse;
 
 use model::{HostId, TenantId, VersionId};
 
-use super::templates::Template;
+use super::pool::SandboxPool;
 use super::{SandboxId, Scheduler, StopReason, WorkerEffect};
 use crate::Time;
-use crate::eviction::{self, Requester, is_over_fair_share};
+use crate::budget::{self, Reclaimable};
 use crate::message::Capacity;
 use crate::table::Table;
-use crate::tuning::{MAX_PROVISIONED_PERCENT, TEMPLATE_MEMORY_PERCENT};
 
 /// In bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,34 +28,35 @@ pub struct MemoryReading {
     pub critical_shortfall: u64,
 }
 
+impl MemoryReading {
+    /// While this is false nothing is evicted or refused, so processes need not be measured.
+    pub fn is_tight(&self) -> bool {
+        !budget::leaves_headroom(self.budget, self.free.max(0).unsigned_abs())
+    }
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Memory {
-    /// Every sandbox and template, including those that are still starting.
-    pub residents: Table<SandboxId, Resident>,
     /// The memory fields of the next heartbeat.
     pub capacity: Capacity,
-    /// The tenants that get no new sandbox until the next reading.
-    over_share: Vec<TenantId>,
-    is_provisioning_full: bool,
+    /// The tenants that get no new process until the next reading.
+    refused: Vec<TenantId>,
+    /// What was free at the last reading, if there has been one, and a tenant's fair share then.
+    free_and_fair_share: Option<(u64, u64)>,
     /// How many of each version's sandboxes are provisioned, as each host's owner has said.
     pinned: Table<HostId, Vec<(VersionId, u32)>>,
 }
 
-#[derive(Clone, Copy, Debug, Hash)]
-pub struct Resident {
-    pub version: VersionId,
-    pub tenant: TenantId,
-    /// When it was last measured.
-    pub bytes: u64,
+/// A process that no invoke is using or waiting for.
+struct Candidate {
+    id: SandboxId,
+    tenant: TenantId,
+    item: Reclaimable,
 }
 
 impl Memory {
     pub fn admits(&self, tenant: TenantId) -> bool {
-        !self.over_share.contains(&tenant)
-    }
-
-    pub fn admits_prewarm(&self, is_provisioned: bool) -> bool {
-        !(self.capacity.is_out_of_memory || is_provisioned && self.is_provisioning_full)
+        !self.refused.contains(&tenant)
     }
 
     pub fn pin(&mut self, host: HostId, pinned: Vec<(VersionId, u32)>) {
@@ -74,104 +75,134 @@ impl Memory {
         }
         pinned
     }
-
-    fn bytes(&self, id: SandboxId) -> u64 {
-        self.residents[&id].bytes
-    }
 }
 
 impl Scheduler {
     pub fn measured(&mut self, id: SandboxId, bytes: u64) {
-        self.memory.residents.entry(id).and_modify(|resident| resident.bytes = bytes);
+        self.ledger.measure(id, bytes);
     }
 
-    /// Acts on a new reading. If memory is short, measure the sandboxes first.
+    /// Acts on a new reading. If it [is tight](MemoryReading::is_tight), measure the processes first.
     pub fn review_memory(&mut self, reading: MemoryReading, now: Time, out: &mut Vec<WorkerEffect>) {
-        let template_budget = reading.budget / 100 * TEMPLATE_MEMORY_PERCENT;
-        let template_bytes = self.trim_templates(template_budget, now, out);
+        let held = self.ledger.bytes_by_tenant();
+        let capacity = held.values().sum::<u64>().saturating_add_signed(reading.free);
+        let fair_share = capacity / held.len().max(1) as u64;
         let shortfall = reading.free.min(0).unsigned_abs();
-        let freed = if shortfall > 0 { self.evict(shortfall, now, out) } else { 0 };
-        let is_out_of_memory = freed < shortfall;
+        let freed = if shortfall > 0 { self.evict(shortfall, fair_share, now, out) } else { 0 };
+        let free = reading.free.saturating_add_unsigned(freed);
 
-        self.memory.over_share = if is_out_of_memory { self.largest_tenants() } else { Vec::new() };
+        self.memory.refused = if reading.is_tight() {
+            self.tenants_without_headroom(free, fair_share, now)
+        } else {
+            Vec::new()
+        };
         if freed < reading.critical_shortfall {
             self.kill_largest(reading.critical_shortfall - freed, out);
         }
-        self.memory.is_provisioning_full =
-            self.pinned_bytes() >= reading.budget / 100 * MAX_PROVISIONED_PERCENT;
-        let free = reading.free.max(0).unsigned_abs();
+        let free = free.max(0).unsigned_abs();
+        self.memory.free_and_fair_share = Some((free, fair_share));
         self.memory.capacity = Capacity {
             used_memory_percent: 100 - (free * 100 / reading.budget.max(1)).min(100) as u8,
-            is_out_of_memory,
-            // The margin keeps owners from rebuilding a template that has just been evicted.
-            templates_are_full: template_bytes + template_budget / 4
-                > template_budget.min(template_bytes + free),
+            is_out_of_memory: !self.memory.refused.is_empty(),
             ..Capacity::default()
         };
     }
 
-    /// Evicts the least recently used template of the tenant with the most, until they fit. Returns their size.
-    fn trim_templates(&mut self, budget: u64, now: Time, out: &mut Vec<WorkerEffect>) -> u64 {
-        loop {
-            let ready = self.pools.values().filter_map(|pool| match pool.template {
-                Template::Ready { id, last_used, .. } => Some((self.memory.residents[&id], last_used)),
-                _ => None,
-            });
-            let held = holdings(ready.clone().map(|(resident, _)| resident));
-            let total = held.values().sum();
-            let victim =
-                ready.min_by_key(|(resident, last_used)| (Reverse(held[&resident.tenant]), *last_used));
-            match victim {
-                Some((resident, _)) if total > budget => {
-                    self.drop_template(resident.version, StopReason::EvictedForMemory, now, out)
-                }
-                _ => return total,
-            }
-        }
+    /// A provisioned sandbox that is evicted is ordered again at once. So one that would be borrowed is started only if
+    /// it is likely to fit, judging by the largest that the version has.
+    pub(super) fn has_room_to_provision(&self, version: VersionId) -> bool {
+        let (Some(pool), Some((free, fair_share))) =
+            (self.pools.get(&version), self.memory.free_and_fair_share)
+        else {
+            return true;
+        };
+        let size = pool.idle.iter().map(|(id, _)| self.ledger.processes()[id].bytes).max().unwrap_or(0);
+        let held = self.ledger.bytes_by_tenant().get(&pool.version.tenant).copied().unwrap_or(0);
+        held < fair_share || size * (1 + pool.starts() as u64) <= free
     }
 
-    /// Returns how many bytes were freed. The room is taken to be for the tenant that holds the most.
-    fn evict(&mut self, shortfall: u64, now: Time, out: &mut Vec<WorkerEffect>) -> u64 {
-        let Some(&largest) = self.largest_tenants().first() else { return 0 };
-        let (pinned, mut evictable) = (self.memory.pinned_by_version(), Table::default());
-        for (version, pool) in self.pools.iter() {
-            let unpinned = (pool.idle.len() + pool.busy).saturating_sub(pinned.count(version) as usize);
-            evictable.extend(pool.idle.iter().take(unpinned).copied());
-        }
-        let residents = self.memory.residents.iter().map(|(&key, &Resident { tenant, bytes, .. })| {
-            eviction::Resident { key, tenant, size: bytes, idle: evictable.get(&key).copied() }
-        });
-        let mut victims =
-            eviction::victims(residents.collect(), Requester::Tenant { id: largest, slack: 0 }, now);
-        victims.sort_unstable_by_key(|victim| (victim.rank, victim.key));
+    /// Returns how many bytes were freed. Memory grows without anybody asking for it, so it is freed as if for a tenant
+    /// that holds exactly its fair share. That spares what a tenant within its share is using.
+    fn evict(&mut self, shortfall: u64, fair_share: u64, now: Time, out: &mut Vec<WorkerEffect>) -> u64 {
+        let ranked =
+            |it: Candidate| Some((budget::rank(it.item, fair_share, fair_share, now)?, it.id, it.item.size));
+        let mut victims: Vec<_> = self.eviction_candidates().into_iter().filter_map(ranked).collect();
+        victims.sort_unstable();
         let mut freed = 0;
-        for victim in victims {
+        for (_, id, size) in victims {
             if freed >= shortfall {
                 break;
             }
-            freed += victim.size;
-            self.stop(victim.key, StopReason::EvictedForMemory, now, out);
+            freed += size;
+            self.stop(id, StopReason::EvictedForMemory, now, out);
         }
         freed
     }
 
-    /// The tenant that holds the most memory, followed by all that hold at least half as much.
-    fn largest_tenants(&self) -> Vec<TenantId> {
-        let mut held: Vec<_> = holdings(self.memory.residents.values().copied()).drain().collect();
-        held.sort_unstable_by_key(|&(tenant, bytes)| (Reverse(bytes), tenant));
-        let most = held.first().map_or(0, |&(_, bytes)| bytes);
-        held.into_iter()
-            .filter(|&(_, bytes)| !is_over_fair_share(most, bytes, 0))
-            .map(|(tenant, _)| tenant)
-            .collect()
+    /// A tenant within its fair share is never refused, since room can be made for it at the cost of larger ones.
+    fn tenants_without_headroom(&self, free: i64, fair_share: u64, now: Time) -> Vec<TenantId> {
+        let (mut committed, mut available) = (self.ledger.bytes_by_tenant().clone(), free);
+        for Candidate { tenant, item, .. } in self.eviction_candidates() {
+            if !item.is_provisioned {
+                committed.entry(tenant).and_modify(|bytes| *bytes -= item.size);
+            }
+            if !item.is_in_use(now) {
+                available = available.saturating_add_unsigned(item.size);
+            }
+        }
+        let available = available.max(0).unsigned_abs();
+        committed.retain(|_, &mut bytes| bytes > fair_share && !budget::leaves_headroom(bytes, available));
+        committed.keys().copied().collect()
+    }
+
+    /// Each is ranked by what its tenant would hold once that tenant's earlier candidates were gone.
+    fn eviction_candidates(&self) -> Vec<Candidate> {
+        let pinned = self.memory.pinned_by_version();
+        let mut candidates = Vec::new();
+        for (version, pool) in self.pools.iter() {
+            self.add_candidates(pool, pinned.count(version) as usize, &mut candidates);
+        }
+        // The sort is stable, so a template stays behind its sandboxes.
+        candidates.sort_by_key(|it| (it.tenant, it.item.is_provisioned, it.item.idle_since));
+        for own in candidates.chunk_by_mut(|one, other| one.tenant == other.tenant) {
+            let mut held = self.ledger.bytes_by_tenant().get(&own[0].tenant).copied().unwrap_or(0);
+            for Candidate { item, .. } in own {
+                item.tenant_holds = held;
+                held -= item.size;
+            }
+        }
+        candidates
+    }
+
+    fn add_candidates(&self, pool: &SandboxPool, pinned: usize, candidates: &mut Vec<Candidate>) {
+        let candidate = |(id, idle_since), is_provisioned| {
+            let size = self.ledger.processes()[&id].bytes;
+            let item = Reclaimable { size, tenant_holds: size, idle_since, is_provisioned };
+            Candidate { id, tenant: pool.version.tenant, item }
+        };
+        let since_it_began = |&id: &SandboxId| Some((id, self.ledger.start(id)?.began));
+        let unclaimed = pool.starting.iter().skip(pool.waiters.len()).filter_map(since_it_began);
+        let sandboxes: Vec<_> = unclaimed.chain(pool.idle.iter().copied()).collect();
+        let unpinned = (sandboxes.len() + pool.busy).saturating_sub(pinned);
+        candidates.extend(sandboxes.iter().enumerate().map(|(index, &it)| candidate(it, index >= unpinned)));
+
+        candidates.extend(
+            pool.template.building().and_then(|id| since_it_began(&id)).map(|it| candidate(it, false)),
+        );
+        // Clones share their template's pages, so evicting it frees little while any of them is kept.
+        if let Some(id) = pool.template.ready().filter(|_| pool.busy + pool.waiters.len() + pinned == 0) {
+            let last_used = sandboxes.iter().map(|&(_, since)| since).fold(pool.last_used, Time::max);
+            candidates.push(candidate((id, last_used), false));
+        }
     }
 
     fn kill_largest(&mut self, mut shortfall: u64, out: &mut Vec<WorkerEffect>) {
-        let largest = self.memory.over_share.first().copied();
-        let residents = self.memory.residents.iter().filter(|(_, resident)| Some(resident.tenant) == largest);
-        let mut sandboxes: Vec<_> = residents.map(|(&id, resident)| (Reverse(resident.bytes), id)).collect();
-        sandboxes.sort_unstable();
-        for (Reverse(bytes), id) in sandboxes {
+        let largest = self.ledger.bytes_by_tenant().iter().max_by_key(|&(&tenant, &bytes)| (bytes, tenant));
+        let Some((&largest, _)) = largest else { return };
+        let own = self.ledger.processes().iter().filter(|(_, process)| process.tenant == largest);
+        let mut own: Vec<_> = own.map(|(&id, process)| (Reverse(process.bytes), id)).collect();
+        own.sort_unstable();
+        for (Reverse(bytes), id) in own {
             if shortfall == 0 {
                 break;
             }
@@ -179,19 +210,4 @@ impl Scheduler {
             out.push(WorkerEffect::Kill(id));
         }
     }
-
-    /// Estimated from one idle sandbox of each version.
-    fn pinned_bytes(&self) -> u64 {
-        let each = |version| self.pools.get(version)?.idle.last().map(|&(id, _)| self.memory.bytes(id));
-        let pinned = self.memory.pinned.values().flatten();
-        pinned.map(|(version, count)| each(version).unwrap_or(0) * u64::from(*count)).sum()
-    }
-}
-
-fn holdings(residents: impl Iterator<Item = Resident>) -> Table<TenantId, u64> {
-    let mut held = Table::<TenantId, u64>::default();
-    for Resident { tenant, bytes, .. } in residents {
-        *held.entry(tenant).or_default() += bytes;
-    }
-    held
 }

@@ -1,10 +1,12 @@
 //! A worker's scheduler: it checks leases, and matches invokes to sandboxes. `docs/cold-starts.md` describes it.
 //!
 //! A seat is only a permit to hold one sandbox of a version. The sandboxes themselves belong to that version's
-//! `pool`, which spans all of the worker's `hosts`. `starts` decides which sandbox is started next, `waiters` when
-//! an invoke has waited too long, `templates` which versions are cloned, and `memory` what is evicted.
+//! `pool`, which spans all of the worker's `hosts`. The `ledger` charges each of them to a tenant. `starts` decides
+//! which sandbox is started next, `waiters` when an invoke has waited too long, `templates` which versions are cloned,
+//! and `memory` what is evicted.
 
 mod hosts;
+mod ledger;
 mod memory;
 mod pool;
 mod starts;
@@ -17,8 +19,9 @@ use std::time::Duration;
 
 use hosts::Hosts;
 pub use hosts::Seat;
+use ledger::Ledger;
+use memory::Memory;
 pub use memory::MemoryReading;
-use memory::{Memory, Resident};
 use model::{HostId, Language, Outcome, PlacementId, Version, VersionId};
 use pool::SandboxPool;
 pub use starts::StartError;
@@ -27,7 +30,6 @@ pub use waiters::Wait;
 use waiters::Waiter;
 
 use crate::Time;
-use crate::eviction::Idleness;
 use crate::host::HostEffect;
 use crate::message::*;
 use crate::table::Table;
@@ -44,6 +46,7 @@ use crate::table::Table;
 pub struct Scheduler {
     hosts: Hosts,
     pools: Table<VersionId, SandboxPool>,
+    ledger: Ledger,
     starts: Starts,
     memory: Memory,
     /// The languages for which a template that has not imported the handler is worth building.
@@ -125,7 +128,8 @@ impl Scheduler {
         Self {
             hosts: Hosts::new(&config, now),
             pools: Table::default(),
-            starts: Starts::new(config.start_permits),
+            ledger: Ledger::new(config.start_permits),
+            starts: Starts::default(),
             memory: Memory::default(),
             cloned_languages: config.cloned_languages,
         }
@@ -194,9 +198,10 @@ impl Scheduler {
         let (seat, version) = (Seat::of(lease), lease.version);
         let pool = self.pool(version);
         pool.busy -= 1;
+        pool.last_used = now;
         let holds = match end {
             RunEnd::Reusable => {
-                pool.idle.push((sandbox, Idleness { since: now, is_prewarmed: false }));
+                pool.idle.push((sandbox, now));
                 if pool.waiters.is_empty() {
                     pool.ready_seats.push(seat);
                     return self.hosts.finish(seat, SeatState::Idle { version, since: now }, now, out);
@@ -227,7 +232,8 @@ impl Scheduler {
     pub fn handle(&mut self, from: PlacementId, mut message: ToHost, now: Time, out: &mut Vec<WorkerEffect>) {
         let host = message.host;
         if let Order::Prewarm { seat, serial, ref version, is_provisioned } = message.order
-            && !self.memory.admits_prewarm(is_provisioned)
+            && (!self.memory.admits(version.tenant)
+                || is_provisioned && !self.has_room_to_provision(version.id))
         {
             self.hosts.tell_owner(host, News::StartFailed(version.id), out);
             message.order = Order::Revoke { seat, serial };
@@ -239,6 +245,8 @@ impl Scheduler {
 
     /// `delay` is how late the worker's event loop has lately been.
     pub fn tick(&mut self, delay: Duration, now: Time, out: &mut Vec<WorkerEffect>) {
+        self.ledger.expire_permits(now);
+        self.begin_starts(now, out);
         self.expire_waiters(now, out);
         let capacity = Capacity { start_wait: self.start_wait(), delay, ..self.memory.capacity };
         self.hosts.tick(capacity, now, out);
@@ -335,22 +343,25 @@ impl Scheduler {
         self.settle(version, now, out);
     }
 
-    /// Stops an idle sandbox or a template.
+    /// Stops an idle sandbox, a template, or a start that no invoke needs.
     fn stop(&mut self, id: SandboxId, reason: StopReason, now: Time, out: &mut Vec<WorkerEffect>) {
-        let Some(&Resident { version, .. }) = self.memory.residents.get(&id) else { return };
+        let Some(version) = self.ledger.processes().get(&id).map(|process| process.version) else { return };
         let pool = self.pool(version);
-        if pool.template.ready() == Some(id) {
+        if pool.template.ready().or(pool.template.building()) == Some(id) {
             self.drop_template(version, reason, now, out);
         } else if let Some(seat) = pool.remove_idle(id) {
             self.hosts.relabel(seat, SeatState::Empty, now, out);
+            self.destroy(id, reason, out);
+            self.settle(version, now, out);
+        } else if pool.remove_unclaimed_start(id) {
+            self.report_failed_start(version, out);
             self.destroy(id, reason, out);
             self.settle(version, now, out);
         }
     }
 
     fn destroy(&mut self, id: SandboxId, reason: StopReason, out: &mut Vec<WorkerEffect>) {
-        self.starts.forget(id);
-        self.memory.residents.remove(&id);
+        self.ledger.close(id);
         out.push(WorkerEffect::Destroy(id, reason));
     }
 

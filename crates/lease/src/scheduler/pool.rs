@@ -14,7 +14,6 @@ use super::templates::Template;
 use super::waiters::{ServiceRate, Waiter};
 use super::{SandboxId, WorkerEffect};
 use crate::Time;
-use crate::eviction::Idleness;
 use crate::message::SeatState;
 
 #[derive(Clone, Debug, Hash)]
@@ -24,8 +23,10 @@ pub struct SandboxPool {
     pub fetched_at: Option<Time>,
     pub template: Template,
     pub template_warning: Option<String>,
-    /// The most recently used is last, and is used next, so that surplus sandboxes age out.
-    pub idle: Vec<(SandboxId, Idleness)>,
+    /// When a run last ended. The template counts as idle since then.
+    pub last_used: Time,
+    /// With when each became idle. The most recent is last, and is used next, so that surplus sandboxes age out.
+    pub idle: Vec<(SandboxId, Time)>,
     /// How many sandboxes invokes are using.
     pub busy: usize,
     /// Starts that are waiting for a permit, oldest first.
@@ -52,6 +53,7 @@ impl SandboxPool {
             fetched_at: None,
             template: Template::Absent,
             template_warning: None,
+            last_used: Time(0),
             idle: Vec::new(),
             busy: 0,
             queued: VecDeque::new(),
@@ -88,6 +90,13 @@ impl SandboxPool {
         let index = self.idle.iter().position(|&(id, _)| id == sandbox)?;
         self.idle.remove(index);
         Some(self.ready_seats.remove(index))
+    }
+
+    /// Gives up a start that is under way, unless an invoke needs it. Returns whether it did.
+    pub fn remove_unclaimed_start(&mut self, start: SandboxId) -> bool {
+        let index =
+            self.starting.iter().position(|&id| id == start).filter(|_| !self.starting_seats.is_empty());
+        index.map(|index| self.starting.remove(index)).is_some()
     }
 
     /// Gives idle sandboxes to the invokes that have waited longest. `began` is when the start of the newest idle

@@ -1,46 +1,27 @@
-//! Which start gets the CPU next: a concurrency limit, with fair queueing among tenants and versions.
-//!
-//! A start holds a permit for as long as it uses the CPU. So a stampede finishes its starts one after another
-//! instead of all at the end, and leaves cores for warm invokes. Starts that an invoke is waiting for go before
-//! prewarms. A tenant that holds no permit may exceed the limit by one, so a single tenant can't stall the others.
+//! Which start is begun next: fair queueing among tenants, and among a tenant's versions, for the `ledger`'s permits.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use model::{HostId, Outcome, TenantId, Version, VersionId};
 
-use super::memory::Resident;
+use super::ledger::Job;
 use super::pool::{QueuedStart, SandboxPool};
 use super::templates::Template;
 use super::{Failure, SandboxId, Scheduler, StopReason, WorkerEffect};
 use crate::Time;
-use crate::eviction::Idleness;
 use crate::message::{News, Refusal};
 use crate::table::Table;
 use crate::tuning::TEMPLATE_BUILD_TIME;
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct Starts {
-    permits: usize,
-    /// How many permits each tenant holds.
-    held: Table<TenantId, u32>,
-    under_way: Table<SandboxId, Start>,
     /// The versions whose pools have a backlog.
     pub backlog: BTreeSet<VersionId>,
     /// A moving average of how long a start holds its permit.
     mean_duration: Duration,
-    last_id: u64,
-}
-
-#[derive(Clone, Copy, Debug, Hash)]
-struct Start {
-    version: VersionId,
-    tenant: TenantId,
-    began: Time,
-    has_permit: bool,
-    /// The function's own code is running, so a delay from now on is the function's fault.
-    is_in_init: bool,
 }
 
 /// Why a sandbox or template could not be made.
@@ -56,68 +37,13 @@ pub enum StartError {
     TemplateLost,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Job {
-    Sandbox,
-    Template,
-}
-
 impl Starts {
-    pub fn new(permits: usize) -> Self {
-        Self {
-            permits,
-            held: Table::default(),
-            under_way: Table::default(),
-            backlog: BTreeSet::new(),
-            mean_duration: Duration::ZERO,
-            last_id: 0,
-        }
-    }
-
     pub fn note_backlog(&mut self, version: VersionId, has_backlog: bool) {
         if has_backlog {
             self.backlog.insert(version);
         } else {
             self.backlog.remove(&version);
         }
-    }
-
-    pub fn is_in_init(&self, id: SandboxId) -> bool {
-        self.under_way.get(&id).is_some_and(|start| start.is_in_init)
-    }
-
-    pub fn forget(&mut self, id: SandboxId) {
-        if let Some(Start { tenant, has_permit: true, .. }) = self.under_way.remove(&id) {
-            self.held.decrement(&tenant);
-        }
-    }
-
-    fn in_use(&self) -> usize {
-        self.held.values().sum::<u32>() as usize
-    }
-
-    fn has_permit_for(&self, tenant: TenantId, is_urgent: bool) -> bool {
-        let may_exceed = is_urgent && self.held.count(&tenant) == 0;
-        self.in_use() < if may_exceed { 2 * self.permits } else { self.permits }
-    }
-
-    fn begin(&mut self, version: &Version, now: Time) -> SandboxId {
-        self.last_id += 1;
-        let (id, tenant) = (SandboxId(self.last_id), version.tenant);
-        self.held.increment(tenant);
-        self.under_way.insert(
-            id,
-            Start { version: version.id, tenant, began: now, has_permit: true, is_in_init: false },
-        );
-        id
-    }
-
-    fn release_permit(&mut self, id: SandboxId, now: Time) {
-        let Some(start) = self.under_way.get_mut(&id).filter(|start| start.has_permit) else { return };
-        start.has_permit = false;
-        self.held.decrement(&start.tenant);
-        // The cap keeps one tenant's endless init from making every queue look long.
-        self.mean_duration = (self.mean_duration * 7 + (now - start.began).min(TEMPLATE_BUILD_TIME)) / 8;
     }
 }
 
@@ -141,12 +67,12 @@ impl Scheduler {
 
     /// A start has reached the function's own code.
     pub fn init_began(&mut self, id: SandboxId) {
-        self.starts.under_way.entry(id).and_modify(|start| start.is_in_init = true);
+        self.ledger.begin_init(id);
     }
 
     /// An init is waiting for something other than the CPU, such as the network, so it needs no permit.
     pub fn init_blocked(&mut self, id: SandboxId, now: Time, out: &mut Vec<WorkerEffect>) {
-        self.starts.release_permit(id, now);
+        self.release_permit(id, now);
         self.begin_starts(now, out);
     }
 
@@ -158,8 +84,9 @@ impl Scheduler {
         now: Time,
         out: &mut Vec<WorkerEffect>,
     ) {
-        self.starts.release_permit(id, now);
-        let Some(Start { version, began, .. }) = self.starts.under_way.remove(&id) else { return };
+        self.release_permit(id, now);
+        let Some(start) = self.ledger.end_start(id) else { return };
+        let version = self.ledger.processes()[&id].version;
         match result {
             Ok(bytes) => self.measured(id, bytes),
             Err(_) => self.destroy(id, StopReason::Broken, out),
@@ -172,8 +99,8 @@ impl Scheduler {
         pool.starting.retain(|&other| other != id);
         match result {
             Ok(_) => {
-                pool.idle.push((id, Idleness { since: now, is_prewarmed: true }));
-                pool.serve_waiters(Some(began), now, out);
+                pool.idle.push((id, now));
+                pool.serve_waiters(Some(start.began), now, out);
             }
             Err(StartError::Init(outcome)) => self.start_failed(version, Failure::Init(outcome), now, out),
             Err(StartError::Platform(refusal)) => {
@@ -204,17 +131,14 @@ impl Scheduler {
     pub(super) fn begin_starts(&mut self, now: Time, out: &mut Vec<WorkerEffect>) {
         while let Some((id, job)) = self.next_job() {
             let pool = self.pools.get_mut(&id).expect("a job comes from a pool");
-            let (id, version) = (self.starts.begin(&pool.version, now), pool.version.clone());
-            self.memory
-                .residents
-                .insert(id, Resident { version: version.id, tenant: version.tenant, bytes: 0 });
+            let (id, version) = (self.ledger.open(&pool.version, job, now), pool.version.clone());
             match job {
                 Job::Template => {
                     pool.template.begin_building(id);
                     out.push(WorkerEffect::BuildTemplate { id, version });
                 }
                 Job::Sandbox => {
-                    let (template, is_prewarm) = (pool.template.use_for_clone(now), !pool.is_awaited());
+                    let (template, is_prewarm) = (pool.template.ready(), !pool.is_awaited());
                     pool.queued.pop_front();
                     pool.starting.push(id);
                     out.push(WorkerEffect::Start { id, version, template, is_prewarm });
@@ -229,7 +153,7 @@ impl Scheduler {
         if let Some(pool) = self.pools.get(&version.id).filter(|pool| pool.is_awaited()) {
             return pool.service_rate.time_to_serve(pool.waiters.len() - pool.starting.len());
         }
-        if self.starts.has_permit_for(version.tenant, true) {
+        if self.ledger.has_permit_for(version.tenant) {
             return Duration::ZERO;
         }
         // Tenants take turns, and so do a tenant's versions.
@@ -248,31 +172,64 @@ impl Scheduler {
 
     /// How long a start at the very back of the queue would wait.
     pub(super) fn start_wait(&self) -> Duration {
-        if self.starts.in_use() < self.starts.permits {
+        if self.ledger.has_free_permit() {
             return Duration::ZERO;
         }
         self.time_for_starts(1 + self.backlogged_pools().map(|pool| pool.queued.len() as u32).sum::<u32>())
     }
 
+    fn release_permit(&mut self, id: SandboxId, now: Time) {
+        if let Some(began) = self.ledger.release_permit(id) {
+            // The cap keeps one tenant's endless init from making every queue look long.
+            self.starts.mean_duration =
+                (self.starts.mean_duration * 7 + (now - began).min(TEMPLATE_BUILD_TIME)) / 8;
+        }
+    }
+
     fn time_for_starts(&self, starts: u32) -> Duration {
-        self.starts.mean_duration * starts / self.starts.permits as u32
+        self.starts.mean_duration * starts / self.ledger.permits() as u32
     }
 
     fn backlogged_pools(&self) -> impl Iterator<Item = &SandboxPool> {
         self.starts.backlog.iter().map(|version| &self.pools[version])
     }
 
+    /// The tenant with the fewest permits goes first. Among its own starts, those that an invoke needs go before
+    /// prewarms, and then the version with the fewest under way.
     fn next_job(&self) -> Option<(VersionId, Job)> {
-        let Starts { held, permits, .. } = &self.starts;
-        if self.starts.in_use() >= 2 * permits {
+        if self.ledger.is_saturated() {
             return None;
         }
-        let jobs = self.backlogged_pools().filter_map(|pool| Some((pool, next_job_of(pool)?)));
-        let (pool, job) = jobs.min_by_key(|(pool, _)| {
+        let pools = self.backlogged_pools().filter(|pool| self.may_begin(pool.version.tenant));
+        let jobs = pools.filter_map(|pool| Some((pool, self.next_job_of(pool)?)));
+        let (pool, job) = jobs.min_by_key(|&(pool, job)| {
+            // Until a `SnapStart` template is built here, its version's invokes queue on the workers that have one.
+            let urgency = (pool.is_awaited(), job == Job::Template && pool.version.snap_start);
             let oldest = pool.queued.front().map(|start| start.since);
-            (!is_urgent(pool), held.count(&pool.version.tenant), pool.starting.len(), oldest)
+            (self.ledger.permits_of(pool.version.tenant), Reverse(urgency), pool.starting.len(), oldest)
         })?;
-        self.starts.has_permit_for(pool.version.tenant, is_urgent(pool)).then_some((pool.version.id, job))
+        Some((pool.version.id, job))
+    }
+
+    /// Memory is checked when a start is queued, and here again because a queue can be long.
+    fn may_begin(&self, tenant: TenantId) -> bool {
+        self.ledger.has_permit_for(tenant) && self.memory.admits(tenant)
+    }
+
+    fn next_job_of(&self, pool: &SandboxPool) -> Option<Job> {
+        pool.fetched_at?;
+        // The first invoke gets an ordinary start beside the template, so it loses nothing by the template's absence.
+        let is_first_invoke = pool.busy == 0 && pool.starting.is_empty() && pool.is_awaited();
+        match pool.template {
+            Template::Queued { .. }
+                if !is_first_invoke && self.ledger.may_build_template(pool.version.tenant) =>
+            {
+                Some(Job::Template)
+            }
+            // Prewarms wait to be cloned. Invokes do not wait, because the build may be slow or may fail.
+            Template::Building { .. } if pool.version.snap_start && !pool.is_awaited() => None,
+            _ => (!pool.queued.is_empty()).then_some(Job::Sandbox),
+        }
     }
 
     /// If fewer starts than waiting invokes are left, the invoke that has waited longest gets the error.
@@ -286,28 +243,9 @@ impl Scheduler {
     }
 
     /// Lets the owner back off, so that it does not order the same failing start again at once.
-    fn report_failed_start(&mut self, version: VersionId, out: &mut Vec<WorkerEffect>) {
+    pub(super) fn report_failed_start(&mut self, version: VersionId, out: &mut Vec<WorkerEffect>) {
         if let Some(seat) = self.pools[&version].starting_seats.last() {
             self.hosts.tell_owner(seat.host, News::StartFailed(version), out);
         }
-    }
-}
-
-/// Until a `SnapStart` template is built here, its version's invokes queue on the few workers that have one.
-fn is_urgent(pool: &SandboxPool) -> bool {
-    pool.is_awaited() || pool.version.snap_start && matches!(pool.template, Template::Queued { .. })
-}
-
-fn next_job_of(pool: &SandboxPool) -> Option<Job> {
-    pool.fetched_at?;
-    match pool.template {
-        // The first invoke gets an ordinary start beside the template, so it loses nothing by the template's absence.
-        Template::Queued { .. } if pool.busy == 0 && pool.starting.is_empty() && pool.is_awaited() => {
-            Some(Job::Sandbox)
-        }
-        Template::Queued { .. } => Some(Job::Template),
-        // Prewarms wait to be cloned. Invokes do not wait, because the build may be slow or may fail.
-        Template::Building { .. } if pool.version.snap_start && !pool.is_awaited() => None,
-        _ => (!pool.queued.is_empty()).then_some(Job::Sandbox),
     }
 }

@@ -11,7 +11,7 @@ use model::{HostId, Version, VersionId};
 use super::{SandboxId, Scheduler, StartError, StopReason, WorkerEffect};
 use crate::Time;
 use crate::message::{News, TemplateFailure, TemplateState};
-use crate::tuning::TEMPLATE_IDLE_TIMEOUT;
+use crate::tuning::{IN_USE_FOR, TEMPLATE_IDLE_TIMEOUT};
 
 /// `host` is the one through which the owner hears of it. It serves all of the worker's hosts.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -19,7 +19,7 @@ pub enum Template {
     Absent,
     Queued { host: HostId },
     Building { host: HostId, id: SandboxId },
-    Ready { host: HostId, id: SandboxId, last_used: Time },
+    Ready { host: HostId, id: SandboxId },
     Failed { retry_at: Time },
 }
 
@@ -43,13 +43,6 @@ impl Template {
         if let Self::Queued { host } = *self {
             *self = Self::Building { host, id };
         }
-    }
-
-    pub fn use_for_clone(&mut self, now: Time) -> Option<SandboxId> {
-        if let Self::Ready { last_used, .. } = self {
-            *last_used = now;
-        }
-        self.ready()
     }
 
     fn state(self, warning: Option<String>) -> TemplateState {
@@ -80,7 +73,7 @@ impl Scheduler {
             Template::Failed { retry_at } => now >= retry_at,
             _ => false,
         };
-        if is_worthwhile && may_try && !self.memory.capacity.is_out_of_memory {
+        if is_worthwhile && may_try {
             self.set_template(version, Template::Queued { host }, out);
         }
     }
@@ -92,13 +85,13 @@ impl Scheduler {
         now: Time,
         out: &mut Vec<WorkerEffect>,
     ) {
-        if !self.memory.admits_prewarm(false) {
+        if !self.memory.admits(version.tenant) {
             return self.hosts.tell_owner(host, News::Template(version.id, TemplateState::Absent), out);
         }
         let template = match self.pool_or_new(version, out).template {
             Template::Absent | Template::Failed { .. } | Template::Queued { .. } => Template::Queued { host },
             Template::Building { id, .. } => Template::Building { host, id },
-            Template::Ready { id, last_used, .. } => Template::Ready { host, id, last_used },
+            Template::Ready { id, .. } => Template::Ready { host, id },
         };
         self.set_template(version.id, template, out);
         self.settle(version.id, now, out);
@@ -118,8 +111,11 @@ impl Scheduler {
         out: &mut Vec<WorkerEffect>,
     ) {
         let host = self.pool(version).template.host().expect("it was being built");
+        // A new template does not count as in use until an invoke comes, but nor does it count as unused yet.
+        let pool = self.pool(version);
+        pool.last_used = pool.last_used.max(now.earlier_by(IN_USE_FOR));
         match result {
-            Ok(()) => self.set_template(version, Template::Ready { host, id, last_used: now }, out),
+            Ok(()) => self.set_template(version, Template::Ready { host, id }, out),
             Err(error) => self.give_up_template(version, failure_to_report(error), now, out),
         }
     }

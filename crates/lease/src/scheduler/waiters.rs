@@ -6,8 +6,8 @@ use std::time::Duration;
 use model::{Version, VersionId};
 
 use super::hosts::Seat;
+use super::ledger::Ledger;
 use super::pool::{QueuedStart, SandboxPool};
-use super::starts::Starts;
 use super::{Failure, SandboxId, Scheduler, WorkerEffect};
 use crate::Time;
 use crate::message::{Refusal, SeatState};
@@ -70,12 +70,12 @@ impl Waiter {
     }
 
     /// `position` is its place in the pool's queue, which says whether a start under way is meant for it.
-    fn failure(&self, position: usize, pool: &SandboxPool, starts: &Starts, now: Time) -> Option<Failure> {
-        let start = pool.starting.get(position).copied();
+    fn failure(&self, position: usize, pool: &SandboxPool, ledger: &Ledger, now: Time) -> Option<Failure> {
+        let start = pool.starting.get(position).and_then(|&id| ledger.start(id));
         let budget = self.deadline - self.arrived;
         // Waiters are looked at only once in each heartbeat.
         let left = (self.deadline - now).saturating_sub(HEARTBEAT);
-        if start.is_some_and(|id| starts.is_in_init(id)) {
+        if start.is_some_and(|start| start.is_in_init) {
             return left.is_zero().then_some(Failure::InitTooSlow { timeout_s: pool.version.timeout_s });
         }
         let is_last_chance = left <= REFUSAL_MARGIN.min(budget / 4);
@@ -116,7 +116,7 @@ impl Scheduler {
         for version in self.starts.backlog.clone() {
             for position in (0..self.pool(version).waiters.len()).rev() {
                 let pool = &self.pools[&version];
-                if let Some(failure) = pool.waiters[position].failure(position, pool, &self.starts, now) {
+                if let Some(failure) = pool.waiters[position].failure(position, pool, &self.ledger, now) {
                     self.fail_waiter(version, position, failure, now, out);
                 }
             }

@@ -1,8 +1,8 @@
 //! What a worker evicts, refuses and kills when memory is short.
 
-use lease::Failure;
 use lease::message::{News, Order, Refusal, SeatState};
-use lease::tuning::LONG_IDLE;
+use lease::tuning::{IN_USE_FOR, UNUSED_AFTER};
+use lease::{Failure, RunEnd};
 
 use crate::rig::*;
 
@@ -37,11 +37,11 @@ fn a_tenant_whose_runs_take_all_the_memory_is_refused_and_its_neighbour_is_not()
 }
 
 #[test]
-fn provisioned_sandboxes_are_not_evicted_and_no_more_are_started() {
+fn a_provisioned_sandbox_within_its_tenants_share_is_not_evicted() {
     let (mut rig, provisioned) = (Rig::new(), version(1, 1));
     rig.prewarm(0, &provisioned, true);
     rig.end_start(0, Ok(100 * MB));
-    rig.wait(LONG_IDLE);
+    rig.wait(UNUSED_AFTER);
 
     rig.read_memory(-50, 0);
     rig.prewarm(1, &provisioned, true);
@@ -54,17 +54,87 @@ fn provisioned_sandboxes_are_not_evicted_and_no_more_are_started() {
 }
 
 #[test]
-fn provisioning_stops_at_its_share_of_memory() {
+fn provisioned_sandboxes_that_outgrow_their_share_are_evicted_and_not_replaced() {
     let (mut rig, provisioned) = (Rig::new(), version(1, 1));
-    for seat in 0..10 {
+    let neighbour = rig.run_and_finish(99, &version(2, 2), 5 * MB);
+    for seat in 0..12 {
         rig.prewarm(seat, &provisioned, true);
-        if !rig.starts.is_empty() {
+        let sandbox = rig.end_start(0, Ok(MB));
+        rig.step(|scheduler, _, _| scheduler.measured(sandbox, 100 * MB));
+    }
+    rig.wait(IN_USE_FOR);
+
+    rig.read_memory(-205, 0);
+    rig.prewarm(20, &provisioned, true);
+
+    assert!(rig.destroyed.len() == 3 && !rig.destroyed.contains(&neighbour) && rig.starts.is_empty());
+    rig.prewarm(21, &version(2, 2), true);
+    rig.order(Order::BuildTemplate(python(2, 3, true)));
+    assert_eq!(rig.kinds_of_starts(), [Kind::Ordinary, Kind::Template]);
+}
+
+#[test]
+fn runs_are_stopped_short_of_the_last_memory_so_that_a_neighbour_evicts_nothing() {
+    let (mut rig, hog) = (Rig::new(), version(1, 1));
+    rig.run_and_finish(99, &version(2, 2), 10 * MB);
+    (0..19).for_each(|seat| _ = rig.run(seat, &hog, 50 * MB));
+
+    rig.read_memory(40, 0);
+
+    rig.invoke(20, &hog);
+    assert_eq!(rig.failed[&20], NO_ROOM);
+    rig.run(21, &version(2, 3), 10 * MB);
+    assert!(rig.destroyed.is_empty());
+}
+
+#[test]
+fn they_may_take_all_that_others_have_not_used_lately() {
+    let (mut rig, checkout) = (Rig::new(), version(1, 1));
+    (50..60).for_each(|seat| _ = rig.run_and_finish(seat, &version(2, seat.into()), 30 * MB));
+    (0..14).for_each(|seat| _ = rig.run(seat, &checkout, 50 * MB));
+    rig.wait(IN_USE_FOR);
+
+    rig.read_memory(0, 0);
+
+    rig.run(20, &checkout, 50 * MB);
+}
+
+#[test]
+fn a_template_that_is_in_use_outlasts_smaller_ones_that_are_not() {
+    for is_running in [false, true] {
+        let (mut rig, checkout) = (Rig::new(), python(1, 1, true));
+        rig.order(Order::BuildTemplate(checkout.clone()));
+        let template = rig.end_start(0, Ok(400 * MB));
+        for tenant in 2..10 {
+            rig.order(Order::BuildTemplate(python(tenant, tenant, true)));
             rig.end_start(0, Ok(100 * MB));
         }
-        rig.read_memory(100, 0);
-    }
+        rig.wait(ms(100));
+        rig.run(0, &checkout, MB);
+        if !is_running {
+            rig.finish(0, RunEnd::Reusable);
+        }
+        rig.wait(if is_running { UNUSED_AFTER } else { ms(100) });
 
-    assert_eq!((0..10).filter(|&seat| rig.seat(seat) != SeatState::Empty).count(), 8);
+        rig.read_memory(-201, 0);
+
+        assert!(rig.destroyed.len() >= 2 && !rig.destroyed.contains(&template), "{:?}", rig.destroyed);
+    }
+}
+
+#[test]
+fn inits_and_template_builds_that_nobody_waits_for_are_evicted() {
+    let mut rig = Rig::new();
+    let neighbour = rig.run_and_finish(99, &version(2, 2), 5 * MB);
+    rig.order(Order::BuildTemplate(python(1, 3, true)));
+    rig.prewarm(0, &version(1, 4), false);
+    let hung: Vec<_> = rig.starts.iter().map(|start| start.id).collect();
+    hung.iter().for_each(|&id| rig.step(|scheduler, _, _| scheduler.measured(id, 1100 * MB)));
+
+    rig.read_memory(-1205, 0);
+
+    assert!(hung.iter().all(|id| rig.destroyed.contains(id)) && !rig.destroyed.contains(&neighbour));
+    assert_eq!(rig.seat(0), SeatState::Empty);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Who gets the start permits, and who is refused when there are far too few.
 
-use lease::message::Refusal;
+use lease::message::{Order, Refusal};
+use lease::tuning::{MAX_PERMIT_TIME, MAX_TEMPLATE_BUILDS_PER_TENANT};
 use lease::{Failure, RunEnd};
 use model::VersionId;
 
@@ -72,6 +73,44 @@ fn an_init_keeps_its_permit_until_it_blocks() {
     rig.step(|scheduler, now, out| scheduler.init_blocked(blocked, now, out));
 
     assert_eq!(rig.starts.len(), PERMITS + 1);
+}
+
+#[test]
+fn inits_that_never_end_hold_up_only_their_own_tenant() {
+    let mut rig = Rig::new();
+    (0..5).for_each(|tenant| stampede(&mut rig, 10 * tenant..10 * tenant + 10, tenant.into(), tenant.into()));
+    rig.wait(5 * MAX_PERMIT_TIME);
+    assert_eq!(rig.starts.len(), 5 * PERMITS);
+
+    (90..95).for_each(|seat| rig.prewarm(seat, &version(9, 9), true));
+
+    assert_eq!(rig.starts.len(), 6 * PERMITS);
+}
+
+#[test]
+fn a_prewarm_does_not_wait_behind_another_tenants_stampede() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 0..10, 1, 1);
+
+    rig.prewarm(99, &version(9, 9), true);
+
+    assert!(is_starting(&rig, 9));
+}
+
+#[test]
+fn a_tenant_builds_only_a_few_templates_at_once_and_its_invokes_do_not_wait_for_the_rest() {
+    let mut rig = Rig::new();
+    for id in 0..20 {
+        rig.order(Order::BuildTemplate(python(1, id, true)));
+        for blocked in rig.starts.clone() {
+            rig.step(|scheduler, now, out| scheduler.init_blocked(blocked.id, now, out));
+        }
+    }
+    assert_eq!(rig.starts.len(), MAX_TEMPLATE_BUILDS_PER_TENANT as usize);
+
+    (0..2).for_each(|seat| rig.invoke(seat, &python(1, 19, true)));
+
+    assert!(rig.kinds_of_starts().ends_with(&[Kind::Ordinary; 2]));
 }
 
 #[test]

@@ -111,7 +111,7 @@ fn a_new_owner_is_told_of_every_template() {
 }
 
 #[test]
-fn over_their_budget_the_tenant_with_the_most_templates_loses_its_oldest() {
+fn when_memory_is_short_the_tenant_with_the_most_templates_loses_its_oldest() {
     let mut rig = Rig::new();
     for (tenant, id) in [(1, 1), (2, 2), (2, 3)] {
         rig.order(Order::BuildTemplate(python(tenant, id, true)));
@@ -119,7 +119,7 @@ fn over_their_budget_the_tenant_with_the_most_templates_loses_its_oldest() {
         rig.end_start(0, Ok(100 * MB));
     }
 
-    rig.read_memory(500, 0);
+    rig.read_memory(-1, 0);
 
     let expected = [
         TemplateState::Ready { warning: None },

@@ -98,20 +98,13 @@ fn the_queued_acquires_of_a_caller_that_has_gone_get_no_leases() {
 }
 
 #[test]
-fn one_tenant_may_lease_every_seat_only_if_it_is_alone() {
-    for (has_neighbour, expected_runs) in [(false, 320), (true, 300)] {
-        let mut world = with_a_neighbour(Setup { seats: 160, ..workers(2) });
-        if has_neighbour {
-            let call = world.invoke_at(CALLER, NEIGHBOUR, Duration::ZERO);
-            assert_eq!(world.outcome(call), Ok(Success));
-        }
+fn one_tenant_always_leaves_a_sixteenth_of_the_seats_for_a_neighbour() {
+    let mut world = with_a_neighbour(Setup { seats: 160, ..workers(2) });
 
-        let flood = world.buy_for_good(321);
+    let flood = world.buy_for_good(321);
 
-        assert_eq!(world.outcome(flood[320]), Err(OutOfCapacity));
-        assert_eq!(
-            flood.iter().filter(|&&call| world.judge.call(call).host().is_some()).count(),
-            expected_runs
-        );
-    }
+    assert_eq!(world.outcome(flood[320]), Err(OutOfCapacity));
+    assert_eq!(flood.iter().filter(|&&call| world.judge.call(call).host().is_some()).count(), 300);
+    let call = world.invoke_at(CALLER, NEIGHBOUR, Duration::ZERO);
+    assert_eq!(world.outcome(call), Ok(Success));
 }

@@ -1,17 +1,20 @@
 //! When an idle sandbox's keep-alive begins, and so when it is stopped.
 
-mod rig;
-
 use std::time::Duration;
 
-use rig::{CHECKOUT, KEEP_ALIVE, Rig, THUMBNAIL};
+use model::{TenantId, VersionId};
 
+use crate::rig::Rig;
+
+const KEEP_ALIVE: Duration = Duration::from_secs(15);
+const CHECKOUT: VersionId = VersionId(1);
+const THUMBNAIL: VersionId = VersionId(2);
 /// Longer than the owner takes to sweep every host.
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn a_keep_alive_begins_when_a_run_ends() {
-    let mut rig = Rig::new();
+    let mut rig = one_seat();
     rig.invoke(CHECKOUT);
     rig.wait(KEEP_ALIVE / 2);
 
@@ -22,11 +25,11 @@ fn a_keep_alive_begins_when_a_run_ends() {
 
 #[test]
 fn or_when_a_lease_comes_back_unused() {
-    let mut rig = Rig::new();
+    let mut rig = one_seat();
     rig.invoke(CHECKOUT);
     rig.wait(KEEP_ALIVE / 2);
 
-    let lease = rig.acquire(CHECKOUT).lease;
+    let lease = rig.acquire(CHECKOUT).unwrap().lease;
     rig.give_back(lease);
 
     assert_keep_alive_begins_now(&mut rig);
@@ -34,7 +37,7 @@ fn or_when_a_lease_comes_back_unused() {
 
 #[test]
 fn a_sandbox_that_is_spared_eviction_does_not_go_early() {
-    let mut rig = Rig::new();
+    let mut rig = one_seat();
     rig.invoke(CHECKOUT);
 
     // The start is refused before it has evicted the sandbox in its way.
@@ -45,21 +48,28 @@ fn a_sandbox_that_is_spared_eviction_does_not_go_early() {
 
 #[test]
 fn a_sandbox_that_was_started_ahead_is_kept_from_when_it_is_ready() {
-    let mut rig = Rig::new();
+    let mut rig = one_seat();
+    rig.hanging_inits.push(CHECKOUT);
     rig.provision(CHECKOUT, 1);
     rig.wait(SECOND);
     rig.provision(CHECKOUT, 0);
 
     rig.wait(2 * KEEP_ALIVE);
-    rig.start_ends();
+    rig.end_hanging_inits();
 
     assert_keep_alive_begins_now(&mut rig);
+}
+
+fn one_seat() -> Rig {
+    let mut rig = Rig::with_hosts(1, 1, KEEP_ALIVE);
+    assert_eq!(rig.add_tenant(TenantId(1), 10).add_functions(TenantId(1), 2), [CHECKOUT, THUMBNAIL]);
+    rig
 }
 
 #[track_caller]
 fn assert_keep_alive_begins_now(rig: &mut Rig) {
     rig.wait(KEEP_ALIVE - SECOND);
-    assert_eq!(rig.holds(), Some(CHECKOUT), "it was stopped early");
+    assert_eq!(rig.seats_of(CHECKOUT), 1, "it was stopped early");
     rig.wait(2 * SECOND);
-    assert_eq!(rig.holds(), None, "it outlived its keep-alive");
+    assert_eq!(rig.seats_of(CHECKOUT), 0, "it outlived its keep-alive");
 }
