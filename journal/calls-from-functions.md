@@ -1,7 +1,7 @@
 # Calls from functions
 
 **The decision.** A function calls the API through `127.0.0.1:902`. Its init turns that into a connection to the worker, and
-writes the tenant and the function's name first. The worker relays it to a front-end over mutual TLS. The front-end trusts the
+says first which sandbox it is. The worker names the tenant and the function, and relays it to a front-end over mutual TLS. The front-end trusts the
 connection, ignores the signature, and serves only invokes. The key in a sandbox's environment is a placeholder.
 
 ## The problem
@@ -35,6 +35,6 @@ What we give up: a function can't sign a request that something else would check
 - **Workers use the front-end's public port,** marked by a first byte that neither HTTP nor TLS starts with. A port of its own
   would have meant new firewall rules for every cluster, and a second copy of the limits on connections and handshakes.
 - **The relay copies bytes and parses nothing,** so each sandbox's connection costs a handshake. SDKs keep connections alive,
-  and new ones are rate limited for each tenant. Sharing one HTTP/2 link would put a tenant's HTTP parser in the worker.
+  and new ones come out of [the tenant's share](work-for-sandboxes.md) of the relay's thread. Sharing one HTTP/2 link would put a tenant's HTTP parser in the worker.
 - **Loops are counted in the trace header,** as on Lambda. The platform could instead track which run made each call, which no
   client could evade. That needs state for every run, and the limit is there to catch mistakes, not attacks.

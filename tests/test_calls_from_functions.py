@@ -1,9 +1,11 @@
 """A handler invokes its tenant's functions with the runtime's own SDK, and can do nothing else."""
 
 import json
+import os
 import signal
 import struct
 import zlib
+from pathlib import Path
 
 import pytest
 from harness import INVOKE, Caller, browse, dial, eventually, refused, returning, zip_of
@@ -169,3 +171,19 @@ def test_a_certificate_alone_lets_no_node_invoke_for_a_tenant(cluster, tenant, r
             pass
 
     assert heard == answer
+
+
+def test_results_that_a_function_never_reads_take_no_more_of_the_workers_memory_than_it_is_charged(
+    own_cluster,
+):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, worker = cluster.new_tenant(), cluster.nodes("worker")[0]["pid"]
+    tenant.deploy("large", code=zip_of({"index.py": "handler = lambda *_: 'x' * 6_000_000"}))
+    evaluate = deploy(tenant)
+
+    evaluate("globals().update(kept=[client.invoke(FunctionName='large') for _ in range(20)])")
+
+    descriptors = {os.path.basename(os.path.realpath(fd)) for fd in Path(f"/proc/{worker}/fd").iterdir()}
+    sockets = (line.split() for line in Path(f"/proc/{worker}/net/tcp").read_text().splitlines()[1:])
+    queues = (row[4].split(":") for row in sockets if f"socket:[{row[9]}]" in descriptors)
+    assert 0 < sum(int(length, 16) for queue in queues for length in queue) < 20 * (256 << 10)

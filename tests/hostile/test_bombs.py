@@ -105,3 +105,7 @@ def test_a_daemon_dies_with_a_failed_invoke(then, error, fresh):
     assert function.attack("start_daemon", then).error["errorType"] == error
     eventually(lambda: "the daemon runs" in function.tenant.cli("logs", function.name).stdout)
     function.until_marked_sandbox_is_gone()
+
+
+def test_connections_to_the_api_are_limited_by_the_sandboxs_memory(cluster, snap_start):
+    assert Function(cluster.new_tenant(), snap_start).got("hold_api_connections", 600) == 512

@@ -3,12 +3,13 @@
 import contextlib
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import eventually
-from harness.hostile import from_outside, worker
+from harness import at_once, eventually
+from harness.hostile import Function, from_outside, worker
 
 pytestmark = pytest.mark.xdist_group("hostile")
 
@@ -70,3 +71,34 @@ def test_descriptors_sent_with_a_reply_do_not_reach_the_worker(fresh, cluster):
     assert answer.get("error") == "EPERM" or answer["errorType"] == "Runtime.InvalidResponse"
     held = [os.path.realpath(fd) for fd in Path(f"/proc/{worker(cluster)}/fd").iterdir()]
     assert held.count("/dev/null") < 250
+
+
+def share_of_thread(cluster, name, attack):
+    """How busy one of the worker's threads is during an attack. The main thread's name is None."""
+    threads = Path(f"/proc/{worker(cluster)}/task")
+    named = (thread for thread in threads.iterdir() if (thread / "comm").read_text().strip() == name)
+    thread = next(named) if name else threads / str(worker(cluster))
+
+    def cpu_seconds():
+        return sum(map(int, (thread / "stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+    began, before = time.monotonic(), cpu_seconds()
+    attack()
+    return (cpu_seconds() - before) / (time.monotonic() - began)
+
+
+def test_many_sandboxes_that_print_get_only_their_tenants_share_of_the_worker(cluster, snap_start):
+    function = Function(cluster.new_tenant(), snap_start, Timeout=120)
+
+    assert (
+        share_of_thread(cluster, None, lambda: at_once(12, lambda _: function.got("print_empty_lines"))) < 0.5
+    )
+
+
+@pytest.mark.parametrize("flood", ["upload_to_api", "reconnect_to_api"])
+def test_a_flood_of_calls_gets_only_its_tenants_share_of_the_relay(flood, cluster, fresh):
+    function = fresh(MemorySize=4000)
+
+    assert (
+        0 < share_of_thread(cluster, "api-relay", lambda: at_once(4, lambda _: function.got(flood, 1))) < 0.5
+    )

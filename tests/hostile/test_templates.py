@@ -121,3 +121,34 @@ def test_a_template_that_kills_its_clones_init_causes_a_function_error(cluster):
     answer = tenant.invoke(event={"tell_template": True, "nap": 20}, Qualifier="1")
 
     assert answer.error["errorType"] == "Runtime.ExitError"
+
+
+@pytest.mark.parametrize("what", ["output", "connection to the API"])
+def test_the_worker_closes_a_dead_clones_socket_though_its_family_keeps_the_other_end(what, cluster):
+    tenant = deploy_cheat(cluster, "none")
+    assert tenant.invoke(event={"leave": what}, Qualifier="1").error["errorType"] == "Runtime.ExitError"
+
+    assert tenant.invoke(event={"use_what_was_left": True}, Qualifier="1").result == {"closed": True}
+
+
+def test_socket_buffers_that_dead_clones_leave_behind_count_towards_their_familys_limit(cluster):
+    assert family_dies_of(deploy_cheat(cluster, "none"), {"leave": "full sockets"})
+
+
+def test_a_family_that_keeps_a_dead_clones_unread_event_is_killed(cluster):
+    """The kernel charges the event's bytes to the worker, which wrote them."""
+    assert family_dies_of(deploy_cheat(cluster, "none"), {"leave": "channel"}, {"is": "never read"})
+
+
+def family_dies_of(tenant, *events):
+    """Repeats the events up to ten times. Each round ends a clone."""
+
+    def family():
+        return tenant.invoke(event={"name_family": True}, Qualifier="1").payload
+
+    first = family()
+    for _ in range(10):
+        for event in events:
+            tenant.invoke(event=event, Qualifier="1")
+        if family() != first:
+            return True

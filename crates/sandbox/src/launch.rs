@@ -1,10 +1,9 @@
 //! What turns a blank sandbox into one function's: its code, limits, command and environment.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use model::{CallingFunction, Language, LogStream, TenantId, Version};
+use model::{Language, LogStream, TenantId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::helper::{
@@ -45,7 +44,7 @@ impl Launch {
         folders: Folders,
         runtime: &InstalledRuntime,
         region: &str,
-        api_relay: SocketAddr,
+        platform_access: PlatformAccess,
     ) -> anyhow::Result<Self> {
         let language = version.runtime.language();
         let mut program = runtime.program.clone().unwrap_or_else(|| {
@@ -85,10 +84,7 @@ impl Launch {
             arguments,
             environment,
             function_arn,
-            platform_access: PlatformAccess {
-                relay: api_relay,
-                greeting: CallingFunction::of(version).to_bytes(),
-            },
+            platform_access,
             uses_runtime_api,
             extensions,
         })

@@ -14,6 +14,7 @@
 //! The worker's memory holds many tenants' payloads, so the guard is a fresh execution of the program and not
 //! a fork. A spawner, of which every init is a fork, is never told anything about a function.
 
+mod account;
 mod cgroup;
 pub mod channel;
 mod compile_cache;
@@ -34,10 +35,12 @@ mod sandbox;
 mod socket;
 mod sys;
 mod template;
+mod thread_share;
 mod warden;
 
 use std::time::Duration;
 
+pub use account::{Account, AccountKey, Accounts};
 pub use cgroup::{Memory, in_own_cgroup};
 pub use confined::confined_command;
 pub use helper::{RuntimeApi, enter_if_helper};
@@ -51,6 +54,7 @@ use rustix::time::{ClockId, clock_gettime};
 pub use sandbox::Sandbox;
 pub use sys::shorten_time_slice;
 pub use template::{Template, TemplateError};
+pub use thread_share::ThreadShare;
 
 /// The clock of every deadline here: `CLOCK_BOOTTIME`, which goes on while the machine is suspended.
 pub fn now() -> Duration {

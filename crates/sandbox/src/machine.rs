@@ -23,13 +23,13 @@ use tokio::sync::Semaphore;
 
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::compile_cache::{CompileCache, CompileCaches};
-use crate::helper::{self, EgressPolicy, Keeper, Order, Setup, Spawners};
+use crate::helper::{self, EgressPolicy, Keeper, Order, PlatformAccess, Setup, Spawners};
 use crate::launch::{Folders, Launch, find_extensions};
 use crate::output::Log;
 use crate::runtime::InstalledRuntime;
 use crate::template::Cgroups;
 use crate::warden::Warden;
-use crate::{LogWriter, Monitor, Sandbox, inlet, message, sys};
+use crate::{Accounts, LogWriter, Monitor, Sandbox, inlet, message, sys};
 
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;
@@ -45,6 +45,7 @@ struct Inner {
     region: String,
     /// Inits connect to it for functions that call the platform's API.
     api_listener: TcpListener,
+    accounts: Accounts,
     spawners: Spawners,
     deadline: OwnedFd,
     cgroup: Arc<OwnedCgroup>,
@@ -128,6 +129,7 @@ impl Machine {
             runtime_files_dir,
             region: config.topology.region.clone(),
             api_listener: listen_on_loopback().context("listening on the loopback interface")?,
+            accounts: Accounts::default(),
             deadline,
             cgroup,
             tenants: Mutex::default(),
@@ -222,9 +224,13 @@ impl Machine {
         tokio::task::spawn_blocking(work).await?
     }
 
-    /// Where functions' connections to the platform's API arrive. Each starts with a [`model::CallingFunction`].
+    /// Where functions' connections to the platform's API arrive. Each starts with its sandbox's [key](crate::AccountKey).
     pub fn api_listener(&self) -> io::Result<TcpListener> {
         self.0.api_listener.try_clone()
+    }
+
+    pub fn accounts(&self) -> &Accounts {
+        &self.0.accounts
     }
 
     pub(crate) fn warden(&self) -> &Warden {
@@ -268,7 +274,8 @@ impl Machine {
 
     /// Reads a few small files in `/proc` and `/sys`.
     pub fn memory(&self) -> Memory {
-        self.0.cgroup.memory_around()
+        let (total, available) = self.0.cgroup.memory_around();
+        Memory { total, available, sandboxes: self.0.cgroup.total_memory_bytes() }
     }
 
     /// How much of the sandboxes' memory is files that they read, which stay charged after they have gone.
@@ -409,8 +416,9 @@ impl Blank {
         let machine = &self.machine.0;
         let runtime = self.machine.runtime(version.runtime);
         let runtime = runtime.with_context(|| format!("this machine lacks {}", version.runtime))?;
-        let mut launch =
-            Launch::new(version, folders, &runtime, &machine.region, machine.api_listener.local_addr()?)?;
+        let account = machine.accounts.open(version, self.cgroup.clone());
+        let access = PlatformAccess { relay: machine.api_listener.local_addr()?, key: account.key };
+        let mut launch = Launch::new(version, folders, &runtime, &machine.region, access)?;
         launch.log_to(log.stream(), version);
         if self.is_template {
             launch.make_template(version);
@@ -419,7 +427,7 @@ impl Blank {
         receipt(&self.channel).await?;
 
         let ward = machine.warden.admit(self.cgroup, version.memory_mb, min_cores);
-        Sandbox::new(version, self.init, self.channel, self.output, log, ward)
+        Sandbox::new(version, self.init, self.channel, self.output, log, ward, account)
     }
 }
 

@@ -23,9 +23,9 @@ impl Monitor {
         Self { member, ..self }
     }
 
-    /// `/tmp` and the kernel's share included. It reads a file, but waits for no lock.
+    /// With `/tmp`, the kernel's share, sockets, and what the worker holds for it. It reads files, but waits for no lock.
     pub fn memory_bytes(&self) -> u64 {
-        self.cgroup.memory_bytes().unwrap_or(0)
+        self.cgroup.total_memory_bytes()
     }
 
     /// For a template or a clone, its share of all that its family holds. That includes memory which is in no live

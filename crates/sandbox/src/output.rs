@@ -1,27 +1,27 @@
 //! What a sandbox prints: cut into lines and records, and limited in rate.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use model::{LogContent, LogLevel};
-use tokio::io::Interest;
+use model::{LogContent, LogLevel, TenantId};
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::LogWriter;
 use crate::inlet::{self, Inlet};
+use crate::{LogWriter, ThreadShare};
 
 /// Longer lines are split.
 const CHUNK_BYTES: usize = 64 << 10;
-/// More than the socket holds, so that one read empties it.
-const READ_BYTES: usize = 2 * CHUNK_BYTES;
+/// The most that is cut into lines in one turn. Every byte may be a line.
+const TURN_BYTES: usize = 2 << 10;
 const BURST_BYTES: f64 = 8e6;
 const BYTES_PER_SECOND: f64 = 1e6;
 /// Charged on top of a line's text, so that empty lines are not free.
 const LINE_COST_BYTES: usize = 64;
-/// Even throwing output away takes the worker's time, so a flood is read slowly.
-const FLOOD_PAUSE: Duration = Duration::from_millis(1);
 
 /// A runtime starts a record with this byte and a letter for its level, and replaces the record's own line
 /// breaks with the other byte. Neither occurs in UTF-8.
@@ -30,10 +30,18 @@ const RECORD_LINE_BREAK: u8 = 0xfe;
 /// In place of a level's first letter, for a record that the runtime has formatted completely.
 const NO_LEVEL: u8 = b'-';
 
-/// A sandbox's standard output and error.
+/// A sandbox's standard output and error. It is read in the background, within the tenant's share of the worker's
+/// thread, until this is dropped. Other processes may still have the sandbox's end then.
 pub(crate) struct Log {
+    reader: Rc<Reader>,
+    _background: AbortOnDropHandle<()>,
+}
+
+struct Reader {
     inlet: Inlet,
     lines: RefCell<Lines>,
+    share: Rc<ThreadShare>,
+    total_bytes: Cell<u64>,
 }
 
 impl Log {
@@ -47,45 +55,63 @@ impl Log {
         Ok((ours, theirs))
     }
 
-    /// Reads in the background until the last writer is gone.
-    pub fn follow(socket: UnixStream, writer: LogWriter) -> io::Result<Rc<Self>> {
+    pub fn follow(socket: UnixStream, writer: LogWriter, tenant: TenantId) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        let inlet = Inlet::new(socket.into())?;
-        let log = Rc::new(Self { inlet, lines: RefCell::new(Lines::new(writer)) });
-        tokio::task::spawn_local(log.clone().read_to_end());
-        Ok(log)
+        let reader = Rc::new(Reader {
+            inlet: Inlet::new(socket.into())?,
+            lines: RefCell::new(Lines::new(writer)),
+            share: ThreadShare::of(tenant),
+            total_bytes: Cell::new(0),
+        });
+        let background = AbortOnDropHandle::new(spawn_local(reader.clone().read_to_end()));
+        Ok(Self { reader, _background: background })
     }
 
     /// First passes on any unfinished line, so that it comes before whatever is written next.
     pub fn writer(&self) -> RefMut<'_, LogWriter> {
-        let mut lines = self.lines.borrow_mut();
+        let mut lines = self.reader.lines.borrow_mut();
         lines.flush();
         RefMut::map(lines, |lines| &mut lines.writer)
     }
 
-    /// Takes in all that was printed before now.
-    pub fn catch_up(&self) {
-        // Most often there is nothing. Any other error will reach the background reader.
-        let _ = self.read();
-        self.lines.borrow_mut().flush();
-    }
-
-    async fn read_to_end(self: Rc<Self>) {
-        while let Ok(1..) = self.inlet.socket().async_io(Interest::READABLE, |_| self.read()).await {
-            if self.lines.borrow().dropped_bytes > 0 {
-                tokio::time::sleep(FLOOD_PAUSE).await;
-            } else {
-                tokio::task::yield_now().await;
-            }
+    /// Takes in all that was printed before now, or as much as the tenant's share allows by `end`.
+    pub async fn catch_up(&self, end: Duration) {
+        let reader = &self.reader;
+        // Most often there is nothing. Any error will reach the background reader.
+        if let Ok(unread @ 1..) = rustix::io::ioctl_fionread(reader.inlet.socket()) {
+            let goal = reader.total_bytes.get() + unread;
+            let read = async {
+                while reader.total_bytes.get() < goal
+                    && let Ok(1..) = reader.share.in_turn(|| reader.read()).await
+                {}
+            };
+            let _ = Box::pin(timeout(end.saturating_sub(crate::now()), read)).await;
         }
-        self.lines.borrow_mut().flush();
+        reader.lines.borrow_mut().flush();
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.reader.lines.borrow_mut().flush();
+    }
+}
+
+impl Reader {
+    async fn read_to_end(self: Rc<Self>) {
+        while let Ok(mut ready) = self.inlet.socket().readable().await
+            && let Ok(Ok(1..)) | Err(_) = self.share.in_turn(|| ready.try_io(|_| self.read())).await
+        {}
     }
 
     fn read(&self) -> io::Result<usize> {
-        thread_local!(static CHUNK: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]));
+        thread_local!(static CHUNK: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]));
         CHUNK.with_borrow_mut(|chunk| {
-            let length = self.inlet.read(chunk)?;
-            self.lines.borrow_mut().take(&chunk[..length], Instant::now());
+            let mut lines = self.lines.borrow_mut();
+            let room = if lines.refill(Instant::now()) { TURN_BYTES } else { CHUNK_BYTES };
+            let length = self.inlet.read(&mut chunk[..room])?;
+            self.total_bytes.update(|total| total + length as u64);
+            lines.take(&chunk[..length]);
             Ok(length)
         })
     }
@@ -113,13 +139,20 @@ impl Lines {
         }
     }
 
-    fn take(&mut self, bytes: &[u8], now: Instant) {
+    /// Returns whether the next bytes will be kept.
+    fn refill(&mut self, now: Instant) -> bool {
         let earned = (now - mem::replace(&mut self.refilled, now)).as_secs_f64() * BYTES_PER_SECOND;
         self.allowance_bytes = BURST_BYTES.min(self.allowance_bytes + earned);
+        self.is_keeping()
+    }
 
-        // After a drop, wait for enough to show a stretch of lines and not one here and there.
-        let least = if self.dropped_bytes > 0 { CHUNK_BYTES as f64 } else { 0.0 };
-        if self.allowance_bytes < least {
+    /// After a drop, it waits for enough allowance to show a stretch of lines and not one here and there.
+    fn is_keeping(&self) -> bool {
+        self.allowance_bytes >= if self.dropped_bytes > 0 { CHUNK_BYTES as f64 } else { 0.0 }
+    }
+
+    fn take(&mut self, bytes: &[u8]) {
+        if !self.is_keeping() {
             self.dropped_bytes += (mem::take(&mut self.unfinished).len() + bytes.len()) as u64;
             self.record = None;
             return;
@@ -209,7 +242,10 @@ mod tests {
     fn every_byte_of_a_flood_is_either_kept_or_counted() {
         let (chunk, start) = ("a line of twenty by\n".repeat(3000), Instant::now());
         let written = read(|lines| {
-            (0..1000).for_each(|ms| lines.take(chunk.as_bytes(), start + Duration::from_millis(ms)))
+            for ms in 0..1000 {
+                lines.refill(start + Duration::from_millis(ms));
+                lines.take(chunk.as_bytes());
+            }
         });
 
         let (mut kept, mut dropped) = (0, 0);
@@ -225,7 +261,7 @@ mod tests {
 
     #[test]
     fn a_record_is_kept_whole_and_apart_from_an_unfinished_line() {
-        let written = read(|lines| lines.take(b"loading...\xffWone\xfetwo\nplain\n", Instant::now()));
+        let written = read(|lines| lines.take(b"loading...\xffWone\xfetwo\nplain\n"));
 
         let written: Vec<_> = written.iter().map(|line| (line.level, line.message.as_str())).collect();
         assert_eq!(written, [(None, "loading..."), (Some(LogLevel::Warn), "one\ntwo"), (None, "plain")]);

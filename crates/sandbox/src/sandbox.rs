@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
@@ -15,6 +14,7 @@ use model::{
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
+use crate::account::OpenAccount;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
 use crate::compile_cache::CompileCache;
 use crate::machine::{Init, StartError};
@@ -45,8 +45,9 @@ pub struct Sandbox {
     startup: Option<Startup>,
     peak_memory: PeakMemory,
     channel: Socket,
-    log: Rc<Log>,
+    log: Log,
     ward: Ward,
+    _account: OpenAccount,
     /// Held so that the version's next sandbox finds it.
     _compile_cache: Option<CompileCache>,
     /// Its last reply was in order, and it has not been sent anything since.
@@ -125,6 +126,7 @@ impl Sandbox {
         } else {
             self.init.kill();
         }
+        self.log.catch_up(end).await;
         outcome.log_tail = self.report(&outcome, began, invocation.wants_log_tail);
         outcome
     }
@@ -150,9 +152,10 @@ impl Sandbox {
 
     /// Returns when all of its processes are dead.
     pub async fn destroy(self) {
-        self.init.kill();
-        drop(self.membership);
-        self.init.ended().await;
+        let init = self.init.clone();
+        init.kill();
+        drop(self);
+        init.ended().await;
     }
 
     pub(crate) fn new(
@@ -162,6 +165,7 @@ impl Sandbox {
         output: std::os::unix::net::UnixStream,
         log: LogWriter,
         ward: Ward,
+        account: OpenAccount,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             init,
@@ -170,8 +174,9 @@ impl Sandbox {
             startup: None,
             peak_memory: PeakMemory::new(ward.cgroup()),
             channel: Socket::new(channel)?,
-            log: Log::follow(output, log)?,
+            log: Log::follow(output, log, version.tenant)?,
             ward,
+            _account: account,
             _compile_cache: None,
             in_step: false,
             timeout_s: version.timeout_s,
@@ -215,10 +220,7 @@ impl Sandbox {
         };
         let began = crate::now();
         match self.read_first_reply(None).await {
-            Ok((Kind::NotCloneable, reason)) => {
-                self.log.catch_up();
-                Err(TemplateError::NotCloneable(phrase(&reason)))
-            }
+            Ok((Kind::NotCloneable, reason)) => Err(TemplateError::NotCloneable(phrase(&reason))),
             reply => {
                 let sources = reply.as_ref().map(|(_, body)| phrase(body)).unwrap_or_default();
                 self.end_init(reply, began).await.map_err(StartError::Init)?;
@@ -237,6 +239,7 @@ impl Sandbox {
 
     async fn read_first_reply(&mut self, cache: Option<&CompileCache>) -> Result<(Kind, Bytes), Failure> {
         let allowed = limits::init_timeout(self.timeout_s);
+        let end = crate::now() + allowed;
         let exchange = async {
             if let Some(cache) = cache {
                 let bytes = cache.get().cloned().unwrap_or_default();
@@ -245,7 +248,9 @@ impl Sandbox {
             }
             self.read_reply_after(Vec::new(), Token::NONE).await
         };
-        timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut))
+        let reply = timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut));
+        self.log.catch_up(end).await;
+        reply
     }
 
     async fn end_init(
@@ -256,7 +261,6 @@ impl Sandbox {
         let duration_us = (crate::now() - began).as_micros() as u32;
         let mut outcome = match reply {
             Ok((Kind::Ready, _)) if self.in_step => {
-                self.log.catch_up();
                 self.ward.rest();
                 self.startup = Some(Startup::Init { duration_us });
                 return Ok(());
@@ -355,9 +359,8 @@ impl Sandbox {
         })
     }
 
-    /// Takes in the last of the output. A runtime logs its own errors, but can't log a timeout or a crash.
+    /// A runtime logs its own errors, but can't log a timeout or a crash.
     fn log_ending(&self, outcome: &Outcome) -> RunStatus {
-        self.log.catch_up();
         match outcome.platform_failure() {
             Some((status, message)) => {
                 self.log.writer().write(LogContent::notice(&message));
@@ -365,6 +368,14 @@ impl Sandbox {
             }
             None if outcome.ending == Ending::Success => RunStatus::Success,
             None => RunStatus::HandlerError,
+        }
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        if let Some(membership) = &mut self.membership {
+            membership.unread_channel = self.channel.copy_if_unread();
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The worker's end of a running sandbox's channel.
 
 use std::io::{self, ErrorKind, IoSlice};
+use std::os::fd::OwnedFd;
 
 use bytes::Buf;
 use tokio::io::{AsyncWriteExt, Interest};
@@ -8,6 +9,7 @@ use tokio::net::UnixStream;
 use tokio::task::yield_now;
 
 use crate::inlet::Inlet;
+use crate::sys;
 
 /// The most that one system call reads or writes. While the sandbox keeps up, the kernel would otherwise copy
 /// megabytes in one call, and stall the worker's loop.
@@ -59,6 +61,12 @@ impl Socket {
                 return count;
             }
         }
+    }
+
+    /// Returns a copy of the socket, if the other end has not read all that was written to it.
+    pub fn copy_if_unread(&self) -> Option<OwnedFd> {
+        let socket = self.0.socket().get_ref();
+        sys::has_unread_writes(socket).then(|| socket.try_clone().ok())?
     }
 
     /// False if the other end has said anything, or closed.

@@ -101,6 +101,14 @@ impl Stream {
         matches!(self.transport, Transport::Encrypted(_))
     }
 
+    /// For setting options.
+    pub fn socket(&self) -> &TcpStream {
+        match &self.transport {
+            Transport::Plain(socket) => socket,
+            Transport::Encrypted(tls) => tls.get_ref().0,
+        }
+    }
+
     fn after_handshake(tls: TlsStream<TcpStream>) -> io::Result<Self> {
         let (_, session) = tls.get_ref();
         let peer = session.peer_certificates().and_then(|chain| Peer::named_in(chain.first()?));

@@ -1,42 +1,46 @@
 //! Carries the connections that sandboxes make to the platform's API on to a front-end.
 //!
-//! It reads only the [`CallingFunction`] that starts each one, and never parses a tenant's HTTP. It has a thread of
-//! its own, so that handshakes and large payloads don't hold up the worker's invokes.
+//! It reads only the key that starts each one, and never parses a tenant's HTTP. It has a thread of its own, so that
+//! handshakes and large payloads don't hold up the worker's invokes. A connection's memory is held under its sandbox's
+//! [account](sandbox::Account), and its work is done within its tenant's [`ThreadShare`].
 
 use std::cell::RefCell;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::select_ok;
-use model::{CallingFunction, FairShare, TenantId, TokenBucket};
+use model::{CallingFunction, FairShare, TenantId};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use rustix::net::sockopt;
+use sandbox::{AccountKey, Accounts, Machine, ThreadShare};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Stream};
 
 /// A lone tenant gets half of the capacity.
 const CONNECTIONS: FairShare = FairShare { capacity: 8192, guaranteed: 16 };
-/// For each tenant, since every connection costs this worker and a front-end a TLS handshake.
-const NEW_CONNECTIONS_PER_SECOND: u64 = 500;
-const MAX_CONNECT_DELAY: Duration = Duration::from_secs(5);
+/// The size of each of a connection's four socket buffers. The kernel would otherwise let them grow to megabytes.
+const BUFFER_BYTES: usize = 64 << 10;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The next front-end is tried as well if one has not answered in this time.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-pub fn start(
-    listener: std::net::TcpListener,
-    identity: Identity,
-    frontends: Vec<SocketAddr>,
-) -> io::Result<()> {
+pub fn start(machine: &Machine, identity: Identity, frontends: Vec<SocketAddr>) -> io::Result<()> {
+    let (listener, accounts) = (machine.api_listener()?, machine.accounts().clone());
     listener.set_nonblocking(true)?;
+    // Accepted sockets inherit these. Without the last, a closed one would keep the bytes that the tenant never reads.
+    limit_buffers(&listener)?;
+    sockopt::set_tcp_nodelay(&listener, true)?;
+    sockopt::set_socket_linger(&listener, Some(Duration::ZERO))?;
     let serve = async move || {
         let listener = TcpListener::from_std(listener).expect("an event loop is running");
-        let relay = Rc::new(Relay { identity, frontends, quotas: RefCell::default() });
+        let relay = Rc::new(Relay { identity, frontends, accounts, connections: RefCell::default() });
         loop {
             match listener.accept().await {
                 Ok((socket, _)) => drop(tokio::task::spawn_local(relay.clone().serve(socket))),
@@ -51,30 +55,38 @@ pub fn start(
 struct Relay {
     identity: Identity,
     frontends: Vec<SocketAddr>,
-    quotas: RefCell<Quotas>,
+    accounts: Accounts,
+    connections: RefCell<Connections>,
 }
 
 impl Relay {
     async fn serve(self: Rc<Self>, mut sandbox: TcpStream) {
-        let mut greeting = [0; CallingFunction::BYTES];
-        let Ok(Ok(_)) = timeout(GREETING_TIMEOUT, sandbox.read_exact(&mut greeting)).await else { return };
-        let tenant = CallingFunction::from_bytes(&greeting).tenant;
-        let Some(delay) = self.quotas.borrow_mut().open(tenant, Instant::now()) else {
-            return metrics::counter!("lanternfish_api_connections_refused_total").increment(1);
+        let mut key = AccountKey::default();
+        let Ok(Ok(_)) = timeout(GREETING_TIMEOUT, sandbox.read_exact(&mut key)).await else { return };
+        let Some(account) = self.accounts.find(&key) else { return };
+        let tenant = account.function.tenant;
+        let copy = async {
+            if let Err(error) = ThreadShare::of(tenant).run(self.copy(sandbox, &account.function)).await {
+                tracing::debug!(%tenant, %error, "a function's connection to the API failed");
+            }
         };
-        if !delay.is_zero() {
-            sleep(delay).await;
+        let mut is_admitted = self.connections.borrow_mut().open(tenant);
+        if is_admitted {
+            is_admitted = account.hold(4 * BUFFER_BYTES as u64, copy).await;
+            self.connections.borrow_mut().close(tenant);
         }
-        let relay = async {
-            sandbox.set_nodelay(true)?;
-            let mut frontend = self.connect().await?;
-            frontend.write_all(&greeting).await?;
-            copy_bidirectional(&mut sandbox, &mut frontend).await
-        };
-        if let Err(error) = relay.await {
-            tracing::debug!(%tenant, %error, "a function's connection to the API failed");
-        }
-        self.quotas.borrow_mut().close(tenant);
+        metrics::counter!("lanternfish_api_connections_refused_total").increment((!is_admitted).into());
+    }
+
+    async fn copy(&self, mut sandbox: TcpStream, caller: &CallingFunction) -> io::Result<()> {
+        // The function's `connect` returns when its init has read this.
+        sandbox.write_u8(0).await?;
+        let mut frontend = self.connect().await?;
+        limit_buffers(frontend.socket())?;
+        frontend.write_all(&caller.to_bytes()).await?;
+        copy_bidirectional_with_sizes(&mut sandbox, &mut frontend, BUFFER_BYTES / 2, BUFFER_BYTES / 2)
+            .await
+            .map(drop)
     }
 
     async fn connect(&self) -> io::Result<Stream> {
@@ -93,38 +105,35 @@ impl Relay {
     }
 }
 
+fn limit_buffers(socket: impl AsFd) -> io::Result<()> {
+    // The kernel doubles what it is asked for.
+    sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES / 2)?;
+    Ok(sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES / 2)?)
+}
+
+/// How many are open. Each takes two of the worker's descriptors.
 #[derive(Default)]
-struct Quotas {
+struct Connections {
     total: u64,
-    tenants: FxHashMap<TenantId, Quota>,
+    tenants: FxHashMap<TenantId, u64>,
 }
 
-struct Quota {
-    open: u64,
-    rate: TokenBucket,
-}
-
-impl Quotas {
-    /// Returns how long the connection must wait, or `None` if it is refused.
-    fn open(&mut self, tenant: TenantId, now: Instant) -> Option<Duration> {
-        // Idle entries are swept only when the map would otherwise grow.
-        if self.tenants.len() == self.tenants.capacity() {
-            self.tenants.retain(|_, quota| quota.open > 0 || !quota.rate.is_full(now));
+impl Connections {
+    /// Returns false if the tenant may have no more.
+    fn open(&mut self, tenant: TenantId) -> bool {
+        let is_admitted = CONNECTIONS.admits(self.tenants.get(&tenant).copied().unwrap_or(0), self.total);
+        if is_admitted {
+            *self.tenants.entry(tenant).or_default() += 1;
+            self.total += 1;
         }
-        let rate = TokenBucket::new(NEW_CONNECTIONS_PER_SECOND, Duration::from_secs(1), now);
-        let quota = self.tenants.entry(tenant).or_insert(Quota { open: 0, rate });
-        if !CONNECTIONS.admits(quota.open, self.total) {
-            return None;
-        }
-        let delay = quota.rate.reserve(1, MAX_CONNECT_DELAY, now)?;
-        quota.open += 1;
-        self.total += 1;
-        Some(delay)
+        is_admitted
     }
 
     fn close(&mut self, tenant: TenantId) {
-        self.tenants.entry(tenant).and_modify(|quota| quota.open -= 1);
         self.total -= 1;
+        if let Some(open @ 2..) = self.tenants.remove(&tenant) {
+            self.tenants.insert(tenant, open - 1);
+        }
     }
 }
 
@@ -133,18 +142,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_tenant_that_connects_too_often_or_holds_too_many_leaves_room_for_others() {
-        let (mut quotas, start) = (Quotas::default(), Instant::now());
-        let mut flood = |now| std::iter::from_fn(|| quotas.open(TenantId(1), now)).count();
+    fn a_tenant_that_holds_too_many_connections_leaves_room_for_others() {
+        let mut connections = Connections::default();
 
-        let at_once = flood(start);
-        let later = flood(start + Duration::from_secs(60));
+        let held = std::iter::repeat_with(|| connections.open(TenantId(1))).take_while(|it| *it).count();
 
-        assert!((3000..3010).contains(&at_once), "one second's burst, and five seconds' wait");
-        assert_eq!(at_once + later, 4096);
-        assert_eq!(quotas.open(TenantId(2), start), Some(Duration::ZERO));
-        quotas.close(TenantId(1));
-        quotas.close(TenantId(1));
-        assert!(quotas.open(TenantId(1), start + Duration::from_secs(120)).is_some());
+        assert_eq!(held, 4096);
+        assert!(connections.open(TenantId(2)));
+        connections.close(TenantId(1));
+        connections.close(TenantId(1));
+        assert!(connections.open(TenantId(1)));
     }
 }

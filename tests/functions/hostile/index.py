@@ -247,6 +247,36 @@ def flood_log(seconds):
     return written
 
 
+def print_empty_lines():
+    for _ in range(2):
+        os.write(1, b"\n" * 65536)
+
+
+def upload_to_api(seconds):
+    connections = [socket.create_connection(("127.0.0.1", 902)) for _ in range(50)]
+    for connection in connections:
+        connection.sendall(b"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 130000000\r\n\r\n")
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        for connection in connections:
+            with contextlib.suppress(OSError):
+                connection.send(bytes(1 << 16), socket.MSG_DONTWAIT)
+
+
+def hold_api_connections(count):
+    """Returns how many it had when one was refused."""
+    with contextlib.suppress(ConnectionRefusedError):
+        while len(kept) < count:
+            kept.append(socket.create_connection(("127.0.0.1", 902)))
+    return len(kept)
+
+
+def reconnect_to_api(seconds):
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        socket.create_connection(("127.0.0.1", 902)).close()
+
+
 def burn_cpu(processes):
     """Returns how many cores they got in each second, stopping once that has twice been no more than one."""
     children = [os.fork() or spin() for _ in range(processes)]

@@ -8,6 +8,7 @@ import ctypes
 import errno
 import itertools
 import os
+import select
 import signal
 import socket
 import struct
@@ -22,6 +23,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 # Clones send the template descriptors on this.
 mailbox, postbox = socket.socketpair()
 findings = {}
+FAMILY = os.urandom(8).hex()
 
 
 def handler(event, context):
@@ -33,7 +35,47 @@ def handler(event, context):
         file = os.memfd_create("left behind")
         os.posix_fallocate(file, 0, event["leave_mb"] << 20)
         socket.send_fds(postbox, [b"!"], [file])
+    if "name_family" in event:
+        return FAMILY
+    if "leave" in event:
+        socket.send_fds(postbox, [b"!"], open_to_leave(event["leave"]))
+        if event["leave"] == "channel":
+            answer_and_await_next_event()
+        os._exit(0)
+    if "use_what_was_left" in event:
+        return {"closed": is_closed(socket.recv_fds(mailbox, 1, 1)[1][0])}
     return {"type": os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"], **findings}
+
+
+def open_to_leave(what):
+    if what in ("output", "channel"):
+        return [1 if what == "output" else 3]
+    if what == "connection to the API":
+        return [socket.create_connection(("127.0.0.1", 902)).detach()]
+    server, ends, unread = socket.create_server(("127.0.0.1", 0)), [], 0
+    while unread < 60 << 20 and len(ends) < 250:
+        sender = socket.create_connection(server.getsockname())
+        sender.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                unread += sender.send(bytes(1 << 20))
+        ends += [sender.detach(), server.accept()[0].detach()]
+    return ends
+
+
+def answer_and_await_next_event():
+    frame = sys._getframe()
+    while "token" not in frame.f_locals:
+        frame = frame.f_back
+    os.write(3, struct.pack("<II", 1, 1) + b"1" + frame.f_locals["token"])
+    select.select([3], [], [])
+
+
+def is_closed(fd):
+    """Whether the other end of a socket closes within ten seconds."""
+    poll = select.poll()
+    poll.register(fd, select.POLLRDHUP)
+    return bool(poll.poll(10_000))
 
 
 def serve():

@@ -77,7 +77,7 @@ impl Cgroup {
         }
         let (file, unlimited) =
             if self.memory == self.unified { ("memory.max", "max") } else { ("memory.limit_in_bytes", "-1") };
-        match write(&self.memory, file, bytes) {
+        match write(&self.memory, file, bytes.saturating_sub(self.separate_socket_bytes())) {
             Err(error) if is_busy(&error) => Ok(false),
             limited => limited.and_then(|()| write(&self.memory, file, unlimited)).map(|()| true),
         }
@@ -119,9 +119,18 @@ impl Cgroup {
         write(&self.unified, "cgroup.kill", 1)
     }
 
+    /// All that the kernel charges to it and to its descendants.
     pub fn memory_bytes(&self) -> anyhow::Result<u64> {
         let file = if self.memory == self.unified { "memory.current" } else { "memory.usage_in_bytes" };
-        read_number(&self.memory, file, "")
+        Ok(read_number(&self.memory, file, "")? + self.separate_socket_bytes())
+    }
+
+    /// Version 1 leaves the buffers of TCP and UDP sockets out of its main count and its main limit.
+    fn separate_socket_bytes(&self) -> u64 {
+        if self.memory == self.unified {
+            return 0;
+        }
+        read_number(&self.memory, "memory.kmem.tcp.usage_in_bytes", "").unwrap_or(0)
     }
 
     /// Version 2 has it from Linux 5.19.
@@ -136,7 +145,8 @@ impl Cgroup {
         list("active_file") + list("inactive_file")
     }
 
-    pub fn memory_around(&self) -> Memory {
+    /// The total and the available memory of the machine, or of a cgroup around this one if that is tighter.
+    pub fn memory_around(&self) -> (u64, u64) {
         let machine =
             |label| read_number(Path::new("/proc"), "meminfo", label).map_or(u64::MAX, |kb| kb << 10);
         let (mut total, mut available) = (machine("MemTotal:"), machine("MemAvailable:"));
@@ -152,7 +162,7 @@ impl Cgroup {
                 .map(|(file, label)| read_number(dir, file, label).unwrap_or(0));
             (total, available) = (limit, available.min((limit + reclaimable).saturating_sub(used)));
         }
-        Memory { total, available, sandboxes: self.memory_bytes().unwrap_or(0) }
+        (total, available)
     }
 
     pub fn oom_kills(&self) -> anyhow::Result<u64> {

@@ -34,8 +34,22 @@ pub struct OwnedCgroup {
     is_reusable: AtomicBool,
     /// The worker has killed its processes for a reason that is not the tenant's fault.
     pub killed_by_platform: AtomicBool,
+    /// What the worker holds in its own memory for this cgroup and its descendants.
+    charged_bytes: AtomicU64,
     janitor: Arc<Janitor>,
     parent: Option<Arc<OwnedCgroup>>,
+}
+
+/// Some of the worker's own memory, which counts as a cgroup's until this is dropped.
+pub struct Charge<'a> {
+    cgroup: &'a OwnedCgroup,
+    bytes: u64,
+}
+
+impl Drop for Charge<'_> {
+    fn drop(&mut self) {
+        self.cgroup.counters().for_each(|counter| _ = counter.fetch_sub(self.bytes, Ordering::Relaxed));
+    }
 }
 
 /// A command for starting a worker. Where systemd manages cgroup v2, a login session's cgroup is not the
@@ -106,6 +120,24 @@ impl OwnedCgroup {
         }
     }
 
+    /// All the memory that exists because of it: what the kernel counts, and what the worker has charged to it.
+    pub fn total_memory_bytes(&self) -> u64 {
+        self.memory_bytes().unwrap_or(0) + self.charged_bytes.load(Ordering::Relaxed)
+    }
+
+    /// `None` if its charges would come to more than `max_bytes`.
+    pub fn charge(&self, bytes: u64, max_bytes: u64) -> Option<Charge<'_>> {
+        self.counters().for_each(|counter| _ = counter.fetch_add(bytes, Ordering::Relaxed));
+        Some(Charge { cgroup: self, bytes })
+            .filter(|_| self.charged_bytes.load(Ordering::Relaxed) <= max_bytes)
+    }
+
+    /// Its own, and those of its ancestors.
+    fn counters(&self) -> impl Iterator<Item = &AtomicU64> {
+        std::iter::successors(Some(self), |cgroup| cgroup.parent.as_deref())
+            .map(|cgroup| &cgroup.charged_bytes)
+    }
+
     /// Whether another may have this cgroup afterwards. Until this is called, none may.
     pub fn set_reusable(&self, is_reusable: bool) {
         self.is_reusable.store(is_reusable, Ordering::Relaxed);
@@ -134,6 +166,7 @@ impl OwnedCgroup {
             cgroup,
             is_reusable: false.into(),
             killed_by_platform: false.into(),
+            charged_bytes: 0.into(),
             janitor,
             parent,
         })

@@ -16,7 +16,7 @@ use rustix::thread::{CapabilitySet, UnshareFlags};
 
 use super::calls::{self, Calls};
 use super::init::{self, Running};
-use super::network::{NAME_SERVER, Network};
+use super::network::{NAME_SERVER, Network, PlatformAccess};
 use super::{Mould, jail};
 use crate::launch::Launch;
 use crate::{message, sys};
@@ -74,7 +74,6 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     let (network_namespace, name_server) = make_network().context("making a network namespace")?;
     let namespaces = [File::open("/proc/self/ns/mnt")?, network_namespace];
     let intercepted = inheritance.intercepted.try_clone_to_owned()?;
-    let network = Network::new(intercepted, name_server, mould.setup.egress.clone(), launch)?;
     // An ordinary init may inspect its runtime as the owner of its user namespace. This one is inside that namespace.
     jail::keep_capabilities(CapabilitySet::SYS_PTRACE)?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
@@ -99,7 +98,10 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     message::send_bytes(channel, &[0], &[])?;
 
     // The worker answers once it has checked the cgroups. Until the clone has the channel, it can't forge a receipt.
-    let ((log_stream, pages_to_prefetch), []) = message::receive::<(String, Vec<u8>), 0>(channel)?;
+    let ((log_stream, pages_to_prefetch, key), []) = message::receive::<(String, Vec<u8>, _), 0>(channel)?;
+    let platform = PlatformAccess { key, ..launch.platform_access };
+    let network =
+        Network::new(intercepted, name_server, mould.setup.egress.clone(), launch.tenant, platform)?;
     // If the clone has ended, its exit status is reported like any other.
     let _ = message::send_bytes(&clone, log_stream.as_bytes(), &[channel.as_fd(), output]);
     let _ = message::send_bytes(&clone, &pages_to_prefetch, &[]);

@@ -112,7 +112,13 @@ fn build(
     // The sandbox is now blank, and may wait here for a long time.
     let clone_orders = template.as_ref().map(|_| message::receive::<(), 1>(channel)).transpose()?;
     let (launch, []) = message::receive::<Launch, 0>(channel)?;
-    let network = Network::new(calls, name_server.into(), mould.setup.egress.clone(), &launch)?;
+    let network = Network::new(
+        calls,
+        name_server.into(),
+        mould.setup.egress.clone(),
+        launch.tenant,
+        launch.platform_access,
+    )?;
     for cgroup in std::iter::once(cgroup).chain(template) {
         cgroup.limit_memory(u64::from(launch.memory_mb) << 20)?;
     }

@@ -7,7 +7,7 @@
 //! Init makes every supervised call itself, on its own copy of the address and its own reference to the socket.
 //! If it let the kernel go on after a check, another of the tenant's threads could change either in between.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
 use serde::{Deserialize, Serialize};
 
 use super::{EgressPolicy, epoll};
-use crate::launch::Launch;
+use crate::AccountKey;
 use crate::sys::{self, Intercepted};
 
 pub const NAME_SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 53)), 53);
@@ -30,6 +30,8 @@ pub const NAME_SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127
 pub const PLATFORM_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 902);
 const DNS_MESSAGE_BYTES: usize = 4096;
 const DNS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Keeps a function that is refused by the worker from trying again in a tight loop.
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
 /// What libraries set before they connect.
 const CARRIED_OPTIONS: [(i32, i32); 8] = [
@@ -44,12 +46,12 @@ const CARRIED_OPTIONS: [(i32, i32); 8] = [
 ];
 
 /// How init connects a function to the platform's API.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PlatformAccess {
     /// The worker's, on the machine's loopback interface.
     pub relay: SocketAddr,
     /// Says whose connection it is.
-    pub greeting: Vec<u8>,
+    pub key: AccountKey,
 }
 
 /// Each call or query gets a thread, since it may block. The sandbox's limit on pids bounds them.
@@ -68,7 +70,8 @@ impl Network {
         calls: OwnedFd,
         name_server: UdpSocket,
         policy: EgressPolicy,
-        launch: &Launch,
+        tenant: TenantId,
+        platform: PlatformAccess,
     ) -> io::Result<Arc<Self>> {
         let inner_namespace = namespace_of(&name_server)?;
         Ok(Arc::new(Self {
@@ -76,8 +79,8 @@ impl Network {
             name_server,
             inner_namespace,
             policy,
-            tenant: launch.tenant,
-            platform: launch.platform_access.clone(),
+            tenant,
+            platform,
         }))
     }
 
@@ -168,13 +171,18 @@ impl Network {
         Ok(registrations)
     }
 
-    /// The greeting is sent before the tenant has the socket, so nothing of the tenant's can come first.
+    /// The key is sent before the tenant has the socket, so nothing of the tenant's can come first. The
+    /// worker answers in the tenant's turn, so a tenant can't connect faster than its share of the worker allows.
     fn connect_to_platform(&self, wanted: SocketAddr) -> io::Result<OwnedFd> {
         // Both are on 127.0.0.1, which a dual-stack socket names in its IPv6 form.
         let relay = SocketAddr::new(wanted.ip(), self.platform.relay.port());
         let mut outer = TcpStream::from(outer_socket(relay, SocketType::STREAM)?);
         self.connect(&outer, relay)?;
-        outer.write_all(&self.platform.greeting)?;
+        outer.write_all(&self.platform.key)?;
+        if outer.read_exact(&mut [0]).is_err() {
+            thread::sleep(REFUSAL_DELAY);
+            return Err(Errno::CONNREFUSED.into());
+        }
         Ok(outer.into())
     }
 

@@ -1,5 +1,6 @@
 //! A template and its clones, as one unit. It lives until the template and all of the clones have been dropped.
 
+use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
@@ -133,9 +134,9 @@ impl FamilyMember {
     /// The shares add up to the family's memory. A live template has its own cgroup's, and the clones divide the rest.
     pub fn share_bytes(&self) -> u64 {
         let Some(family) = self.family.upgrade() else { return 0 };
-        let bytes_in = |cgroup: &OwnedCgroup| cgroup.memory_bytes().unwrap_or(0);
-        let (total, clones) = (bytes_in(&family.cgroups.family), family.clones.load(Relaxed));
-        let template = if family.has_template.load(Relaxed) { bytes_in(&family.cgroups.template) } else { 0 };
+        let (total, clones) = (family.cgroups.family.total_memory_bytes(), family.clones.load(Relaxed));
+        let template =
+            if family.has_template.load(Relaxed) { family.cgroups.template.total_memory_bytes() } else { 0 };
         match (self.is_template, clones) {
             (true, 0) => total,
             (true, _) => template,
@@ -148,12 +149,14 @@ impl FamilyMember {
 pub(crate) struct Membership {
     family: Arc<Family>,
     init: Arc<Init>,
+    /// Set as the clone is dropped, if it has not read all that the worker sent it.
+    pub unread_channel: Option<OwnedFd>,
 }
 
 impl Membership {
     pub(super) fn new(family: Arc<Family>, init: Arc<Init>) -> Self {
         family.clones.fetch_add(1, Relaxed);
-        Self { family, init }
+        Self { family, init, unread_channel: None }
     }
 
     pub fn member(&self) -> FamilyMember {
@@ -164,7 +167,7 @@ impl Membership {
 impl Drop for Membership {
     fn drop(&mut self) {
         self.init.kill();
-        let (family, init) = (self.family.clone(), self.init.clone());
+        let (family, init, channel) = (self.family.clone(), self.init.clone(), self.unread_channel.take());
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         runtime.spawn(async move {
             // A pid namespace ends only when all of its processes have been reaped, even the template's children.
@@ -173,7 +176,13 @@ impl Drop for Membership {
                 init.ended().await;
             }
             family.clones.fetch_sub(1, Relaxed);
-            spawn_blocking(move || family.enforce_memory_limit());
+            spawn_blocking(move || {
+                // Those bytes are charged to the worker, so no limit would cover them if the family kept the channel.
+                if channel.is_some_and(crate::sys::has_unread_writes) {
+                    family.init.kill();
+                }
+                family.enforce_memory_limit();
+            });
         });
     }
 }

@@ -159,10 +159,12 @@ impl Template {
         let clone = handshake.await.context("the worker is stopping")??;
 
         let version = &self.0.version;
+        let account = self.0.machine.accounts().open(version, clone.cgroup.clone());
         // If the write fails the clone is dead, and the read will tell how it died.
-        let _ = message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch), &[]);
+        let _ =
+            message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch, account.key), &[]);
         let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
-        let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward)?;
+        let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward, account)?;
         sandbox.set_membership(clone.membership);
         sandbox.await_init(self.0.compile_cache.clone()).await.map_err(StartError::Init)?;
         if version.snap_start {

@@ -1,7 +1,7 @@
 //! Sandboxes end when they must, whatever becomes of their worker, and leave nothing behind.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_sandbox_is_not_blamed_for_the_memory_of_the_last,
         an_idle_sandbox_is_frozen_measured_and_woken,
         a_sandbox_that_dies_while_idle_is_noticed,
+        a_sandboxs_memory_includes_its_sockets_and_what_the_worker_holds_for_it,
         the_switch_kills_all_and_then_lets_more_start,
         only_a_run_that_the_platform_kills_is_the_platforms_failure,
         the_switch_works_while_the_worker_is_stopped,
@@ -111,6 +112,31 @@ async fn an_idle_sandbox_is_frozen_measured_and_woken(bench: &Bench) {
     assert!((1 << 20..128 << 20).contains(&sandbox.monitor().memory_bytes()));
     let memory = bench.machine.memory();
     assert!(memory.sandboxes > 1 << 20 && memory.available < memory.total, "{memory:?}");
+}
+
+async fn a_sandboxs_memory_includes_its_sockets_and_what_the_worker_holds_for_it(bench: &Bench) {
+    let source = "import contextlib, socket
+server, kept = socket.create_server(('127.0.0.1', 0)), [socket.create_connection(('127.0.0.1', 902))]
+def handler(event, context):
+    unread = 0
+    while unread < 40 << 20:
+        kept.extend([socket.create_connection(server.getsockname()), server.accept()])
+        with contextlib.suppress(BlockingIOError):
+            while True: unread += kept[-2].send(bytes(1 << 16), socket.MSG_DONTWAIT)";
+    let listener = bench.machine.api_listener().unwrap();
+    let relay = std::thread::spawn(move || {
+        let (mut connection, mut key) = (listener.accept().unwrap().0, sandbox::AccountKey::default());
+        connection.read_exact(&mut key).and_then(|()| connection.write_all(&[0])).map(|()| key)
+    });
+    let mut sandbox = bench.start("app.py", source).await;
+    result(&invoke(&mut sandbox, json!({})).await);
+    let monitor = sandbox.monitor();
+    let least_mb = || monitor.memory_bytes().min(bench.machine.memory().sandboxes) >> 20;
+    assert!(least_mb() >= 40);
+
+    let account = bench.machine.accounts().find(&relay.join().unwrap().unwrap()).unwrap();
+    assert!(account.hold(100 << 20, async { assert!(least_mb() >= 140) }).await);
+    assert!(least_mb() < 140);
 }
 
 async fn a_sandbox_that_dies_while_idle_is_noticed(bench: &Bench) {

@@ -57,11 +57,7 @@ impl Real {
     pub fn open(config: &NodeConfig, identity: &wire::Identity) -> Result<Self> {
         let machine = Machine::open(config)?;
         tokio::task::spawn_local(keep_spares(machine.clone()));
-        api_relay::start(
-            machine.api_listener()?,
-            identity.clone(),
-            config.topology.addresses(Role::Frontend),
-        )?;
+        api_relay::start(&machine, identity.clone(), config.topology.addresses(Role::Frontend))?;
         let cores = std::thread::available_parallelism()?.get() / config.workers_on_machine();
         let cache_limit = config.settings.code_cache_mb << 20;
         let cache_root = config.data_dir.join("code");

@@ -1,0 +1,66 @@
+//! What the worker holds for a sandbox outside of it, such as a relayed connection.
+//!
+//! The kernel charges that memory to the worker, and keeps it for as long as any of the tenant's processes has the other
+//! end. So it is held under the sandbox's account, which counts it as the sandbox's, limits it, and ends with the sandbox.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use model::{CallingFunction, Version};
+use tokio_util::sync::CancellationToken;
+
+use crate::cgroup::OwnedCgroup;
+
+/// Random, and known only to the worker and to the sandbox's init.
+pub type AccountKey = [u8; 16];
+
+pub struct Account {
+    pub function: CallingFunction,
+    cgroup: Arc<OwnedCgroup>,
+    /// The same as the limit on the sandbox's own memory.
+    max_bytes: u64,
+    closed: CancellationToken,
+}
+
+impl Account {
+    /// Runs `work`, which may use this much memory, until it or the sandbox ends. Returns false if that is over the limit.
+    pub async fn hold(&self, bytes: u64, work: impl Future<Output = ()>) -> bool {
+        let Some(_charge) = self.cgroup.charge(bytes, self.max_bytes) else { return false };
+        self.closed.run_until_cancelled(work).await;
+        true
+    }
+}
+
+/// Those of all live sandboxes.
+#[derive(Clone, Default)]
+pub struct Accounts(Arc<Mutex<HashMap<AccountKey, Arc<Account>>>>);
+
+impl Accounts {
+    pub fn find(&self, key: &AccountKey) -> Option<Arc<Account>> {
+        self.lock().get(key).cloned()
+    }
+
+    pub(crate) fn open(&self, version: &Version, cgroup: Arc<OwnedCgroup>) -> OpenAccount {
+        let (function, max_bytes) = (CallingFunction::of(version), u64::from(version.memory_mb) << 20);
+        let key = rand::random();
+        self.lock().insert(key, Account { function, cgroup, max_bytes, closed: Default::default() }.into());
+        OpenAccount { key, accounts: self.clone() }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, HashMap<AccountKey, Arc<Account>>> {
+        self.0.lock().expect("nothing panics while holding it")
+    }
+}
+
+/// The sandbox owns this. Dropping it cancels all that is held under the account.
+pub(crate) struct OpenAccount {
+    pub key: AccountKey,
+    accounts: Accounts,
+}
+
+impl Drop for OpenAccount {
+    fn drop(&mut self) {
+        let account = self.accounts.lock().remove(&self.key);
+        account.inspect(|account| account.closed.cancel());
+    }
+}
