@@ -45,8 +45,8 @@ On 32 cores that other jobs were also using, with Linux 7.3 and cgroup v1, and o
 
 | | Before | After |
 |---|---|---|
-| A neighbour's worst warm invoke, while 150 sandboxes each print 131,072 empty lines | Not measured at this size | 26 ms, in one run |
-| A neighbour's call from a function, while one sandbox uploads on 900 connections | Not measured at this size | 4 ms at the median, as when quiet, in one run |
+| A neighbour's worst warm invoke, while 150 sandboxes each print 131,072 empty lines | 2,842 ms, and two of nine failed, in one run | 26 and 30 ms, and none failed. The printers take over twice as long |
+| A neighbour's median call from a function, while one sandbox uploads on 900 connections. It is 4 ms when quiet | 889 ms, in one run | 4 and 5 ms |
 | A neighbour's new connection, while twelve sandboxes reconnect in a loop: the median and the worst of each run | 17 and 932, 13 and 692, 15 and 765 ms | 4 and 41, 2 and 5, 3 and 47 ms |
 | A small call from a function, or one of 200 KB each way | 2 to 5 ms | The same |
 | **A call from a function with a payload of 5 MB; with a result of 5 MB** | 35 ms; 24 ms | **50 to 55 ms; 39 to 51 ms** |
