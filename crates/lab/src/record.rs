@@ -140,6 +140,10 @@ impl Record {
 }
 
 impl Entry {
+    pub fn lane(&self) -> u32 {
+        (self.token >> 32) as u32
+    }
+
     pub fn sent_us(&self) -> u64 {
         self.due_us + u64::from(self.sent_after_us)
     }

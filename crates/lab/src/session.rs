@@ -21,6 +21,7 @@ use crate::load::{self, Load, Plan, Tally, Target};
 use crate::packages::Packages;
 use crate::progress::Progress;
 use crate::record::{Detail, Entry, FunctionHistory, Record};
+use crate::report::Loss;
 
 #[derive(Clone, clap::Args)]
 pub struct Options {
@@ -87,7 +88,9 @@ pub struct Lab {
     threads: usize,
     generators: Mutex<Vec<Generator>>,
     next_lane: Cell<u32>,
-    lost: Cell<usize>,
+    pub(crate) losses: RefCell<Vec<Loss>>,
+    /// By lane, the title and the start of its load.
+    pub(crate) loads: RefCell<HashMap<u32, (String, Start)>>,
     cases_offered: RefCell<BTreeSet<String>>,
     targets: RefCell<Vec<Target>>,
     rng: RefCell<SmallRng>,
@@ -139,7 +142,8 @@ impl Lab {
             threads: options.threads.unwrap_or(threads).max(1),
             generators: generators.into(),
             next_lane: Cell::new(1),
-            lost: Cell::new(0),
+            losses: RefCell::default(),
+            loads: RefCell::default(),
             cpu_quotas: RefCell::default(),
             cases_offered: RefCell::default(),
             targets: RefCell::default(),
@@ -193,6 +197,7 @@ impl Lab {
         let (mut lanes, mut details) = (Vec::new(), HashMap::new());
         for harvest in harvests {
             details.extend(harvest.details);
+            self.loads.borrow_mut().insert(harvest.lane, (title.into(), start));
             let entries = lanes.push_mut(Arc::new(harvest.entries));
             if plan.load.peer.is_none() {
                 record.lanes.insert(harvest.lane, entries.clone());
@@ -258,16 +263,6 @@ impl Lab {
             Some(unknown) => bail!("this run has no case {unknown}; it has {offered:?}"),
             None => Ok(()),
         }
-    }
-
-    /// Notes that things which were confirmed as saved are gone. Each is a violation.
-    pub fn lose(&self, count: usize, what: &str) {
-        self.progress.say(&format!("LOST {count}: {what}"));
-        self.lost.update(|lost| lost + count);
-    }
-
-    pub fn lost(&self) -> usize {
-        self.lost.get()
     }
 
     /// How long a steady phase lasts that would by default last `seconds`.

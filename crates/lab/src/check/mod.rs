@@ -23,7 +23,7 @@ pub struct Violation {
 }
 
 /// The ways in which a promise can be broken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 pub enum Broken {
     /// An event that got a 202 never ran.
     EventLost,
@@ -47,6 +47,8 @@ pub enum Broken {
     RanTwice,
     /// An invoke ran although its answer invited the client to send it again.
     RanThoughRefused,
+    /// Something that was confirmed as saved is gone. The `disks` scenario checks this itself.
+    DataLost,
 }
 
 impl Broken {

@@ -51,7 +51,7 @@ impl Default for Shape {
 /// Stops the cluster when dropped.
 pub struct OwnCluster {
     program: PathBuf,
-    dir: PathBuf,
+    pub dir: PathBuf,
     pub(super) network: Option<Network>,
     /// The nodes' logs are worth keeping until the run is known to have passed.
     pub keep_files: bool,
