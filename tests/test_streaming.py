@@ -145,6 +145,32 @@ def test_a_run_that_fails_in_mid_stream_never_looks_complete(tenant, runtime, fa
     assert curl("--http1.0") == ("502", 0), "it could not tell a broken stream from a whole one"
 
 
+def test_a_response_without_a_body_waits_for_the_end_of_its_run(tenant):
+    source = """exports.handler = awslambda.streamifyResponse(async (event, stream) => {
+    const { status, fail } = event.queryStringParameters;
+    stream = awslambda.HttpResponseStream.from(stream, { statusCode: +status, headers: { "content-length": "5" } });
+    stream.write("first");
+    await new Promise((resolve) => setTimeout(resolve, 100));
+    if (fail) throw new Error("the order was not saved");
+    stream.end();
+})"""
+    tenant.deploy(runtime=NODE, code=zip_of({"index.js": source}), Timeout=30)
+    config = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM")
+    # A call that began before the last one's run had ended would get a 429.
+    tenant.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=1)
+
+    def call(method, **query):
+        return browse(method, f"{config['FunctionUrl']}?{urlencode(query)}")
+
+    eventually(lambda: call("GET", status=200).status == 200)
+    for method, status in ("GET", 204), ("GET", 205), ("GET", 304), ("HEAD", 200):
+        assert call(method, status=status, fail=1).status == 502
+        assert call(method, status=status).status == status
+    assert call("GET", status=103).status == 502
+    whole = call("GET", status=200)
+    assert whole.data == b"first" and "content-length" not in whole.headers, "it would end the response early"
+
+
 def test_a_runtime_cannot_send_without_end_what_no_client_reads(tenant):
     source = "exports.handler = awslambda.streamifyResponse((_, it) => { for (;;) it.setContentType('x'.repeat(256)) })"
     tenant.deploy(runtime=NODE, code=zip_of({"index.js": source}), Timeout=120)

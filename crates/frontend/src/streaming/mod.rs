@@ -88,6 +88,16 @@ impl StreamBody {
         }
         Some(bytes.freeze())
     }
+
+    /// Drops the rest of a raw stream. Returns false if that ends in a failure.
+    pub async fn discard(&mut self) -> bool {
+        while let Some(chunk) = poll_fn(|context| self.poll_next(context)).await {
+            if chunk.is_err() {
+                return false;
+            }
+        }
+        true
+    }
 }
 
 /// The server drops a chunk when it has written it, so its own buffers count towards the window too.

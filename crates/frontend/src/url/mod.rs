@@ -185,9 +185,8 @@ impl Urls<'_> {
             Err(error) => return Err(ApiError::not_run(error, || address.host.to_owned())),
         };
         if let Some(stream) = stream.filter(|_| outcome.is_streaming) {
-            let started = stream::respond(outcome.payload, stream).await;
-            let (mut response, body) =
-                started.map_or((failed(), None), |(response, body)| (response, Some(body)));
+            let started = stream::respond(request.method(), outcome.payload, stream).await;
+            let (mut response, body) = started.unwrap_or_else(|| (failed(), None));
             response.extensions_mut().insert(FromHandler);
             return Ok((response, body));
         }
