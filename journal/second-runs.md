@@ -40,4 +40,22 @@ handler that sleeps 500 ms, with a 5 s timeout and a limit of 400. One worker go
 
 `make test-cluster ARGS="tests/test_host_loss.py -rP"` prints the same delay for a single invoke, which needs a cold start: 57 ms and 192 ms.
 
-We have not measured how many needless second runs a merely overloaded worker causes in a full sale. They can at most double a function's runs, and stay within its limit.
+## A budget
+
+At first nothing limited second runs but the function's concurrency. A worker that was only overloaded could miss a ping again and again, and each
+time every eligible run on it was repeated, on other workers that were as busy. We found this by reading, and have not seen it in a sale.
+
+A caller can't tell a slow worker from a frozen one, so a budget can't stop the first burst. It must let all of a lost worker's runs be repeated at once, and
+stop that from going on.
+
+| Option | Why not |
+|---|---|
+| Envoy's: second runs under way may be a fifth of the runs under way | One worker of four has a quarter of them |
+| gRPC's: a bucket of fixed size, which successes refill | No one size suits both a sale and a small function |
+| **Finagle's: a fifth of the first runs of the last ten seconds** | Chosen, as `tower`'s `TpsBudget`. A sale of one-second runs has saved up twice its concurrency |
+
+Each tenant has its own, or one tenant's long runs could spend another's. A run that finds no room asks again at each later ping. A second run that
+*replaces* a first, whose link has broken, needs no budget, since it does not add to the runs under way. The price is paid by a tenant with many runs of over ten seconds on
+a worker that freezes: most of them are repeated only when the link is given up, after 15 s.
+
+In `tests/test_host_loss.py`, 40 runs are held on workers that are then frozen. All 40 were repeated before, and the budget allows 18 at once.

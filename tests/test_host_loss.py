@@ -90,6 +90,30 @@ def test_a_first_run_whose_worker_wakes_still_answers(checkout):
     assert buyer.answer().result["began"] < fault_at
 
 
+def test_a_silent_worker_gets_only_a_share_of_its_runs_repeated_and_a_lost_one_all(own_cluster):
+    runs = 40
+    cluster = own_cluster("--partitions", 1, "--frontends", 1, "--set", "frontend_threads=1")
+    tenant, workers = cluster.new_tenant(), cluster.nodes("worker")
+    tenant.deploy(code=zip_of({"index.py": HANDLER}), Tags={TAG: "true"}, Timeout=120)
+
+    def count(name):
+        return cluster.metric("frontend", f"lanternfish_{name}_total")
+
+    with ThreadPoolExecutor(runs) as pool, Hold() as hold:
+        for number in range(runs):
+            pool.submit(tenant.invoke, "sample", hold.event)
+            eventually(lambda number=number: hold.runs > number)
+        for worker in workers:
+            cluster.signal(worker, SIGSTOP)
+        eventually(lambda: count("second_runs") == runs or count("second_runs_deferred") > runs)
+        repeated = count("second_runs")
+        for worker in workers:
+            cluster.signal(worker, SIGKILL)
+        eventually(lambda: count("second_runs") == runs)
+
+    assert 10 <= repeated < runs
+
+
 def test_deploy_sets_and_clears_the_tag_and_a_misspelt_value_is_refused(tenant, tmp_path):
     settings = dict(name="sample", runtime="python3.11", handler="index.handler", alias="live")
     settings |= dict(timeout_s=3, memory_mb=128)

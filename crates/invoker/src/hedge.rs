@@ -41,7 +41,17 @@ impl Invoker {
         let mut first = pin!(
             timeout(time_left, worker.run_or_stream(grant, budget, time_left, invocation, stream)).fuse()
         );
-        let mut silent = pin!(worker.falls_silent().fuse());
+        self.retry_budgets.count_first_run(target.tenant);
+        // A run that the budget has no room for asks again at each later ping. One that replaces a run which has
+        // ended needs no budget, since it does not add to the runs under way.
+        let silent = async {
+            worker.falls_silent().await;
+            while !self.retry_budgets.try_second_run(target.tenant) {
+                metrics::counter!("lanternfish_second_runs_deferred_total").increment(1);
+                worker.falls_silent().await;
+            }
+        };
+        let mut silent = pin!(silent.fuse());
         let mut second = pin!(Fuse::terminated());
         let mut hedge = Hedge::default();
         loop {
@@ -53,7 +63,10 @@ impl Invoker {
             };
             match hedge.handle(event) {
                 HedgeStep::Wait => {}
-                HedgeStep::StartSecond => second.set(run_again().fuse()),
+                HedgeStep::StartSecond => {
+                    silent.set(Fuse::terminated());
+                    second.set(run_again().fuse());
+                }
                 HedgeStep::Finish(event) => return event,
             }
         }

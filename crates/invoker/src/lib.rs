@@ -5,6 +5,7 @@
 
 mod hedge;
 mod owners;
+mod retry_budget;
 mod shared;
 mod stream;
 mod tallies;
@@ -22,6 +23,7 @@ use model::{
     Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target,
 };
 use owners::Owners;
+use retry_budget::RetryBudgets;
 pub use shared::{LinkThread, SharedInvoker};
 pub use stream::{Credit, Part, ResponseStream, StreamSender, response_stream};
 use tokio::time::{Sleep, sleep};
@@ -34,13 +36,14 @@ const VET_AGAIN_AFTER: Duration = Duration::from_millis(20);
 pub struct Invoker {
     owners: Rc<Owners>,
     workers: Workers,
+    retry_budgets: RetryBudgets,
 }
 
 impl Invoker {
     pub fn new(config: &NodeConfig, identity: &Identity) -> Self {
         let owners = Owners::connect(identity, &config.topology);
         let workers = Workers::connect(identity, config.topology.addresses(Role::Worker), &owners);
-        Self { owners, workers }
+        Self { owners, workers, retry_budgets: RetryBudgets::default() }
     }
 
     /// Runs an invoke at most once, unless its function has asked for a second run when a host is lost, and answers
