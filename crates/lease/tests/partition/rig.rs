@@ -1,4 +1,5 @@
 //! One placement node and one worker, with etcd and the links between them answering at once.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,8 +24,11 @@ pub struct Rig {
     tenants: BTreeMap<VersionId, TenantId>,
     /// Starts of any other version end at once.
     pub hanging_inits: Vec<VersionId>,
+    /// In the placement node, and in the worker.
+    pub time_spent: [Duration; 2],
     starting: Vec<(SandboxId, VersionId)>,
     assigned: Option<SandboxId>,
+    dice: u32,
     answer: Option<Result<Grant, Denial>>,
 }
 
@@ -50,8 +54,10 @@ impl Rig {
             hosts,
             tenants: BTreeMap::new(),
             hanging_inits: Vec::new(),
+            time_spent: Default::default(),
             starting: Vec::new(),
             assigned: None,
+            dice: 0,
             answer: None,
         };
         rig.wait(Duration::from_secs(5));
@@ -99,7 +105,8 @@ impl Rig {
 
     pub fn acquire(&mut self, version: VersionId) -> Result<Grant, Denial> {
         let target = Target { tenant: self.tenants[&version], function: name(version), qualifier: None };
-        let dice = (version.0 as usize + self.runs_by_host().iter().sum::<usize>()) as u32;
+        self.dice += 1;
+        let dice = self.dice;
         self.request(Request::Acquire(PARTITION, Acquire { ticket: 0, target, pass: Pass::default(), dice }));
         self.answer.take().expect("an acquire is answered at once")
     }
@@ -164,13 +171,17 @@ impl Rig {
 
     fn at_host(&mut self, step: impl FnOnce(&mut Scheduler, Time, &mut Vec<WorkerEffect>)) {
         let mut effects = Vec::new();
+        let began = std::time::Instant::now();
         step(&mut self.worker, self.now, &mut effects);
+        self.time_spent[1] += began.elapsed();
         effects.into_iter().for_each(|effect| self.obey_host(effect));
     }
 
     fn at_placement(&mut self, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>)) {
         let mut effects = Vec::new();
+        let began = std::time::Instant::now();
         step(&mut self.placement, self.now, &mut effects);
+        self.time_spent[0] += began.elapsed();
         effects.into_iter().for_each(|effect| self.obey_placement(effect));
     }
 
