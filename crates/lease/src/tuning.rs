@@ -48,7 +48,7 @@ pub const MAX_HELD_PER_AVAILABLE: u64 = 15;
 pub const MAX_PERMIT_TIME: Duration = ms(1000);
 /// A worker builds no more of one tenant's templates at once, since a build needs no invoke and so has no other limit.
 pub const MAX_TEMPLATE_BUILDS_PER_TENANT: u32 = 4;
-/// The owner compares at least this many of a full host's seats before it evicts one (sampled LRU).
+/// The owner compares this many of a full host's seats at a time, when it looks for one to evict.
 pub const EVICTION_SAMPLE: usize = 32;
 
 // Prewarming and provisioned concurrency.

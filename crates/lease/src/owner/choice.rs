@@ -97,7 +97,8 @@ impl Owner {
         choices.dedup();
 
         // The further hosts are looked at only if each of the choices would cost somebody a sandbox that it needs.
-        self.cheapest_seat(version, choices.into_iter().chain(others.take(HOST_CHOICES)), cause, now)
+        choices.extend(others.take(HOST_CHOICES));
+        self.cheapest_seat(version, &choices, cause, now)
     }
 
     /// How long one of the tenant's starts would wait for a permit. Permits are shared fairly, so a queue of other
