@@ -223,6 +223,15 @@ impl Seats {
         self.under_way.count(&tenant)
     }
 
+    pub fn held_by(&self, tenant: TenantId) -> u64 {
+        self.tenants.count(&tenant).into()
+    }
+
+    /// An equal share of the seats for each tenant that holds any, and for `requester`.
+    pub fn fair_share(&self, requester: TenantId) -> u64 {
+        (self.total / (self.tenants.len() + usize::from(self.held_by(requester) == 0))) as u64
+    }
+
     pub fn usage(&self, pool: Pool) -> Option<&Usage> {
         self.pools.get(&pool)
     }

@@ -20,7 +20,6 @@ pub struct Ledger {
     processes: Table<SandboxId, Process>,
     starts: Table<SandboxId, Start>,
     bytes: Table<TenantId, u64>,
-    pub processes_by_tenant: Table<TenantId, u32>,
     template_builds: Table<TenantId, u32>,
     permits_held: Table<TenantId, u32>,
     /// Those that have been held for less than [`MAX_PERMIT_TIME`].
@@ -71,7 +70,6 @@ impl Ledger {
         let (id, tenant) = (SandboxId(self.last_id), version.tenant);
         self.processes.insert(id, Process { version: version.id, tenant, bytes: 0 });
         self.starts.insert(id, Start { began: now, is_in_init: false, job, permit: Permit::InUse });
-        self.processes_by_tenant.increment(tenant);
         self.permits_held.increment(tenant);
         self.permits_in_use += 1;
         if job == Job::Template {
@@ -123,7 +121,7 @@ impl Ledger {
     pub fn close(&mut self, id: SandboxId) {
         self.end_start(id);
         self.measure(id, 0);
-        self.processes.remove(&id).inspect(|process| self.processes_by_tenant.decrement(&process.tenant));
+        self.processes.remove(&id);
     }
 
     pub fn processes(&self) -> &Table<SandboxId, Process> {

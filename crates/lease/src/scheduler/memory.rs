@@ -68,7 +68,7 @@ impl Memory {
         self.pinned.entry(host).or_default().push((version, 1));
     }
 
-    pub fn pinned_by_version(&self) -> Table<VersionId, u32> {
+    fn pinned_by_version(&self) -> Table<VersionId, u32> {
         let mut pinned = Table::<VersionId, u32>::default();
         for &(version, count) in self.pinned.values().flatten() {
             *pinned.entry(version).or_default() += count;

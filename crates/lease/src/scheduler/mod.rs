@@ -9,7 +9,6 @@ mod hosts;
 mod ledger;
 mod memory;
 mod pool;
-mod seats;
 mod starts;
 mod templates;
 mod waiters;
@@ -157,17 +156,14 @@ impl Scheduler {
                 return Ok(Some(sandbox));
             }
         } else {
-            let with_victim = |version: Arc<Version>| {
-                Ok((self.choose_victim(seat, held, &version, now).ok_or(Refusal::NoRoom)?, version))
-            };
-            let (victim, version) = match self.version_to_start(run, deadline - now).and_then(with_victim) {
-                Ok(both) => both,
+            let version = match self.version_to_start(run, deadline - now) {
+                Ok(version) => version,
                 Err(refusal) => {
                     self.hosts.finish(seat, held, now, out);
                     return Err(refusal);
                 }
             };
-            self.evict_for_seat(seat, held, victim, now, out);
+            self.remove_seat(seat, held, StopReason::EvictedForSeat, now, out);
             self.queue_start(&version, lease.host, false, now, out);
         }
         self.await_sandbox(lease.version, Waiter::new(seat, now, deadline), now, out);
@@ -310,11 +306,7 @@ impl Scheduler {
             }
             HostEffect::Prewarm { seat: number, held, version, is_provisioned } => {
                 let seat = Seat { host, number };
-                let Some(victim) = self.choose_victim(seat, held, &version, now) else {
-                    self.hosts.tell_owner(host, News::StartFailed(version.id), out);
-                    return self.hosts.relabel(seat, held, now, out);
-                };
-                self.evict_for_seat(seat, held, victim, now, out);
+                self.remove_seat(seat, held, StopReason::EvictedForSeat, now, out);
                 self.queue_start(&version, host, is_provisioned, now, out).starting_seats.push(seat);
                 if is_provisioned {
                     self.memory.pin_one_more(host, version.id);

@@ -1,5 +1,4 @@
 //! One placement node and one worker, with etcd and the links between them answering at once.
-#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,8 +23,6 @@ pub struct Rig {
     tenants: BTreeMap<VersionId, TenantId>,
     /// Starts of any other version end at once.
     pub hanging_inits: Vec<VersionId>,
-    /// In the placement node, and in the worker.
-    pub time_spent: [Duration; 2],
     starting: Vec<(SandboxId, VersionId)>,
     assigned: Option<SandboxId>,
     dice: u32,
@@ -54,7 +51,6 @@ impl Rig {
             hosts,
             tenants: BTreeMap::new(),
             hanging_inits: Vec::new(),
-            time_spent: Default::default(),
             starting: Vec::new(),
             assigned: None,
             dice: 0,
@@ -171,17 +167,13 @@ impl Rig {
 
     fn at_host(&mut self, step: impl FnOnce(&mut Scheduler, Time, &mut Vec<WorkerEffect>)) {
         let mut effects = Vec::new();
-        let began = std::time::Instant::now();
         step(&mut self.worker, self.now, &mut effects);
-        self.time_spent[1] += began.elapsed();
         effects.into_iter().for_each(|effect| self.obey_host(effect));
     }
 
     fn at_placement(&mut self, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>)) {
         let mut effects = Vec::new();
-        let began = std::time::Instant::now();
         step(&mut self.placement, self.now, &mut effects);
-        self.time_spent[0] += began.elapsed();
         effects.into_iter().for_each(|effect| self.obey_placement(effect));
     }
 
