@@ -1,5 +1,5 @@
 //! The one policy by which tenants share a resource. An owner applies it to its partition's seats, and a worker to its
-//! memory. `docs/limits.md` states the principles that it follows from.
+//! memory and its disk for code. `docs/limits.md` states the principles that it follows from.
 //!
 //! A tenant's *fair share* is an equal part for each tenant that holds or wants any. What it holds beyond that is
 //! *borrowed*. [`rank`] says what is evicted when room is needed, and [`leaves_headroom`] limits what can't be evicted.

@@ -183,7 +183,7 @@ pub enum Refusal {
     Overbooked,
     /// The sandbox that the owner had in mind is gone.
     Gone,
-    /// The machine lacks the memory for another sandbox, or has too many waiting to start.
+    /// The machine lacks the memory for another sandbox or the disk for its code, or has too many waiting to start.
     NoRoom,
     CodeUnavailable,
     /// The sandbox could not be made, through no fault of the function.

@@ -4,7 +4,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lease::message::Refusal;
 use lease::{SandboxId, StartError};
 use model::Version;
 use tokio::time::{Instant, sleep};
@@ -18,8 +17,8 @@ const BLOCKED_AFTER: Duration = Duration::from_millis(50);
 
 impl<B: Backend> Worker<B> {
     pub async fn fetch(self: Rc<Self>, version: Arc<Version>) {
-        let is_here = self.backend.fetch(&version).await.is_some();
-        self.schedule(|scheduler, now, out| scheduler.fetched(version.id, is_here, now, out));
+        let result = self.backend.fetch(&version).await.map(drop);
+        self.schedule(|scheduler, now, out| scheduler.fetched(version.id, result, now, out));
     }
 
     pub async fn start(
@@ -56,10 +55,7 @@ impl<B: Backend> Worker<B> {
         start: impl AsyncFnOnce(B::Code) -> Result<(B::Monitor, Body<B>), StartError>,
     ) {
         let began = Instant::now();
-        let start = async {
-            start(self.backend.fetch(version).await.ok_or(StartError::Platform(Refusal::CodeUnavailable))?)
-                .await
-        };
+        let start = async { start(self.backend.fetch(version).await.map_err(StartError::Platform)?).await };
         let result = tokio::select! {
             biased;
             result = start => result,

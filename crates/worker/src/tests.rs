@@ -47,8 +47,8 @@ impl Backend for Fake {
     type Sandbox = FakeSandbox;
     type Monitor = FakeSandbox;
 
-    async fn fetch(&self, _: &Arc<Version>) -> Option<()> {
-        self.code_arrives.acquire().await.ok().map(drop)
+    async fn fetch(&self, _: &Arc<Version>) -> Result<(), Refusal> {
+        self.code_arrives.acquire().await.map(drop).map_err(|_| Refusal::CodeUnavailable)
     }
 
     async fn start(

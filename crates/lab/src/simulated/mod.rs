@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alarms::Alarms;
+use lease::message::Refusal;
 use lease::{MemoryReading, StartError, Time};
 use model::probe::{self, Receipt, Witness};
 use model::{Invocation, Language, NodeConfig, Outcome, Runtime, Version};
@@ -59,8 +60,8 @@ impl Backend for Simulated {
     type Sandbox = Timer;
     type Monitor = NoProcess;
 
-    async fn fetch(&self, _: &Arc<Version>) -> Option<()> {
-        Some(())
+    async fn fetch(&self, _: &Arc<Version>) -> Result<(), Refusal> {
+        Ok(())
     }
 
     async fn start(

@@ -48,19 +48,25 @@ impl Starts {
 }
 
 impl Scheduler {
-    pub fn fetched(&mut self, version: VersionId, is_here: bool, now: Time, out: &mut Vec<WorkerEffect>) {
+    pub fn fetched(
+        &mut self,
+        version: VersionId,
+        result: Result<(), Refusal>,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) {
         let Some(pool) = self.pools.get_mut(&version).filter(|pool| pool.fetched_at.is_none()) else {
             return;
         };
-        if is_here {
-            pool.fetched_at = Some(now);
-        } else {
+        if let Err(refusal) = result {
             while !self.pool(version).waiters.is_empty() {
-                self.fail_waiter(version, 0, Failure::Refused(Refusal::CodeUnavailable), now, out);
+                self.fail_waiter(version, 0, Failure::Refused(refusal), now, out);
             }
             self.report_failed_start(version, out);
             self.pool(version).queued.clear();
             self.drop_template(version, StopReason::Broken, now, out);
+        } else {
+            pool.fetched_at = Some(now);
         }
         self.settle(version, now, out);
     }

@@ -183,7 +183,7 @@ impl Rig {
                 self.at_placement(|placement, now, out| placement.hear(PARTITION, news, now, out))
             }
             WorkerEffect::Fetch(version) => {
-                self.at_host(|worker, now, out| worker.fetched(version.id, true, now, out))
+                self.at_host(|worker, now, out| worker.fetched(version.id, Ok(()), now, out))
             }
             WorkerEffect::Start { id, version, .. } => self.starting.push((id, version.id)),
             WorkerEffect::Assign(_, id, _) => self.assigned = Some(id),

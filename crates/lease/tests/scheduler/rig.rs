@@ -203,7 +203,7 @@ impl Rig {
             WorkerEffect::Broadcast(_) => {}
             WorkerEffect::Fetch(_) if self.store_is_down => {}
             WorkerEffect::Fetch(version) => {
-                self.step(|scheduler, now, out| scheduler.fetched(version.id, true, now, out))
+                self.step(|scheduler, now, out| scheduler.fetched(version.id, Ok(()), now, out))
             }
             WorkerEffect::Start { id, version, template, .. } => {
                 let kind = if template.is_some() { Kind::Clone } else { Kind::Ordinary };

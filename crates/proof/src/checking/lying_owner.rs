@@ -148,7 +148,7 @@ impl State {
         for effect in effects {
             let mut out = Vec::new();
             match effect {
-                WorkerEffect::Fetch(version) => self.scheduler.fetched(version.id, true, NOW, &mut out),
+                WorkerEffect::Fetch(version) => self.scheduler.fetched(version.id, Ok(()), NOW, &mut out),
                 WorkerEffect::Start { id, version, .. } => {
                     self.sandboxes.insert(id, version.id);
                     self.scheduler.started(id, Ok(0), NOW, &mut out);

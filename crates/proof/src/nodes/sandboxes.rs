@@ -25,8 +25,9 @@ pub struct Sandbox {
 
 impl World {
     pub fn code_arrives(&mut self, node: Node, version: VersionId) {
-        let is_here = !self.luck.percent(self.setup.weather.failed_start_percent);
-        self.schedule(node, |scheduler, now, out| scheduler.fetched(version, is_here, now, out));
+        let fails = self.luck.percent(self.setup.weather.failed_start_percent);
+        let result = if fails { Err(Refusal::CodeUnavailable) } else { Ok(()) };
+        self.schedule(node, |scheduler, now, out| scheduler.fetched(version, result, now, out));
     }
 
     pub fn init_ends(&mut self, node: Node, id: SandboxId) {

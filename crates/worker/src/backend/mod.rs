@@ -5,6 +5,7 @@ mod real;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lease::message::Refusal;
 use lease::{MemoryReading, StartError, Time};
 use model::{Invocation, Language, Outcome, RequestId, Version};
 pub use real::Real;
@@ -18,8 +19,8 @@ pub trait Backend: 'static {
     type Monitor: Monitor;
 
     /// Gets a version's code onto this machine. It is called again for every start, so must be quick if the code
-    /// is here already. `None` means that it can't be had.
-    async fn fetch(&self, version: &Arc<Version>) -> Option<Self::Code>;
+    /// is here already.
+    async fn fetch(&self, version: &Arc<Version>) -> Result<Self::Code, Refusal>;
 
     /// Makes a sandbox, as a clone if there is a template. `on_init` is called when the function's own code begins
     /// to run. Dropping the future destroys the sandbox. [`StartError::NotCloneable`] condemns the template.

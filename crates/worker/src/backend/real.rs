@@ -99,13 +99,12 @@ impl Backend for Real {
     type Sandbox = Process;
     type Monitor = sandbox::Monitor;
 
-    async fn fetch(&self, version: &Arc<Version>) -> Option<Code> {
+    async fn fetch(&self, version: &Arc<Version>) -> Result<Code, Refusal> {
         let get = |code| self.code.get_for(version, code);
         let layers = OptionFuture::from(version.layers.as_ref().map(|layers| get(layers.merged)));
-        // The cache has logged any error.
-        let (function, layers) =
-            try_join(get(version.code), async { layers.await.transpose() }).await.ok()?;
-        Some(Code { function, layers, runtime: self.runtimes.get(version.runtime).await? })
+        let (function, layers) = try_join(get(version.code), async { layers.await.transpose() }).await?;
+        let runtime = self.runtimes.get(version.runtime).await.ok_or(Refusal::CodeUnavailable)?;
+        Ok(Code { function, layers, runtime })
     }
 
     async fn start(

@@ -7,25 +7,24 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::{Context, Result};
+use lease::message::Refusal;
 use model::{Code, TenantId};
 use package::{Chunks, Package};
 use store::parcel::{self, CHUNK_BYTES, Parcel};
 use tokio::time::Instant;
 
+use super::room::NoRoom;
 use super::{Cache, Name, PORTERS, Source, State, Unpacked, remove_later};
 
 impl<S: Source> Cache<S> {
-    pub(super) async fn load(
-        self: Rc<Self>,
-        tenant: TenantId,
-        code: Code,
-    ) -> Result<Rc<Unpacked>, Rc<anyhow::Error>> {
+    pub(super) async fn load(self: Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>, Refusal> {
         let name = Name::new(tenant, Parcel::of(code));
         let _memory = self.loading.enter(tenant, code.zip_bytes).await;
         let began = Instant::now();
-        let (unpacked, fetched) = self.fetch_and_unpack(name, code).await.inspect_err(|error| {
+        let (unpacked, fetched) = self.fetch_and_unpack(name, code).await.map_err(|error| {
             tracing::warn!(%tenant, hash = %code.hash, "can't load code: {error:#}");
             self.forget(name);
+            if error.is::<NoRoom>() { Refusal::NoRoom } else { Refusal::CodeUnavailable }
         })?;
         metrics::histogram!("lanternfish_code_fetch_seconds").record(fetched - began);
         metrics::histogram!("lanternfish_code_unpack_seconds").record(fetched.elapsed());

@@ -10,9 +10,10 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::future::{FutureExt, LocalBoxFuture, Shared};
+use lease::message::Refusal;
 use model::{Code, TenantId, Version};
 use package::ChunkSender;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
@@ -33,9 +34,16 @@ pub struct Cache<S> {
     unpackers: usize,
     entries: RefCell<HashMap<Name, Entry>>,
     used_bytes: Cell<u64>,
-    /// Recalled, and still on the disk until its last sandbox is gone. It is not counted as used.
-    leaving: RefCell<Vec<(Weak<Unpacked>, u64)>>,
+    recalled: RefCell<Vec<Recalled>>,
     loading: LoadingRoom,
+    opened: Instant,
+}
+
+/// Evicted, and still on the disk until its last sandbox is gone. It is not counted as used.
+struct Recalled {
+    tenant: TenantId,
+    bytes: u64,
+    code: Weak<Unpacked>,
 }
 
 /// Where zips come from when they are not on the disk.
@@ -85,11 +93,14 @@ struct Entry {
 }
 
 impl Entry {
-    fn is_in_use(&self) -> bool {
+    fn has_sandboxes(&self) -> bool {
+        matches!(&self.state, State::Ready(unpacked) if Rc::strong_count(unpacked) > 1)
+    }
+
+    fn idle_since(&self) -> Instant {
         match &self.state {
-            State::Zipped => false,
-            State::Loading(_) => true,
-            State::Ready(unpacked) => Rc::strong_count(unpacked) > 1,
+            State::Ready(unpacked) => self.last_used.max(unpacked.last_run.get()),
+            State::Zipped | State::Loading(_) => self.last_used,
         }
     }
 }
@@ -101,7 +112,7 @@ enum State {
     Ready(Rc<Unpacked>),
 }
 
-type Load = Shared<LocalBoxFuture<'static, Result<Rc<Unpacked>, Rc<anyhow::Error>>>>;
+type Load = Shared<LocalBoxFuture<'static, Result<Rc<Unpacked>, Refusal>>>;
 
 impl<S: Source> Cache<S> {
     pub fn open(root: PathBuf, limit_bytes: u64, cores: usize, source: S) -> Result<Rc<Self>> {
@@ -127,14 +138,15 @@ impl<S: Source> Cache<S> {
             unpackers: cores.div_ceil(2).min(MAX_UNPACKERS),
             used_bytes: entries.values().map(|entry| entry.bytes).sum::<u64>().into(),
             entries: entries.into(),
-            leaving: RefCell::default(),
+            recalled: RefCell::default(),
             loading: LoadingRoom::default(),
+            opened: Instant::now(),
         }))
     }
 
     /// One of a version's zips, with its bytecode if the version has that. Bytecode only saves time, so the upload
     /// serves instead when that can't be had, and meanwhile if the upload is unpacked already.
-    pub async fn get_for(self: &Rc<Self>, version: &Version, upload: Code) -> Result<Rc<Unpacked>> {
+    pub async fn get_for(self: &Rc<Self>, version: &Version, upload: Code) -> Result<Rc<Unpacked>, Refusal> {
         if let Some(compiled) = version.compiled_from(upload).and_then(|compiled| compiled.zip) {
             let load = self.get(version.tenant, compiled);
             let loaded =
@@ -154,7 +166,7 @@ impl<S: Source> Cache<S> {
     }
 
     /// However many ask at once, the code is fetched once. The fetch goes on if they all give up.
-    pub async fn get(self: &Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>> {
+    pub async fn get(self: &Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>, Refusal> {
         let load = {
             let mut entries = self.entries.borrow_mut();
             let unknown = || Entry { state: State::Zipped, bytes: 0, last_used: Instant::now() };
@@ -171,7 +183,7 @@ impl<S: Source> Cache<S> {
                 }
             }
         };
-        load.await.map_err(|error| anyhow!("{error:#}"))
+        load.await
     }
 
     fn change(&self, name: Name, change: impl FnOnce(&mut Entry)) {

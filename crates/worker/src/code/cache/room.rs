@@ -1,97 +1,131 @@
-//! Whose code makes way when the cache is full.
+//! Sharing the cache's disk among tenants, by the one [`budget`] policy.
+//!
+//! Evicting code that sandboxes still have *recalls* it: the next sweep destroys the idle ones, and the files stay until
+//! the last run has ended. Recalled code and code that is loading can't be evicted, so they are what a tenant has committed.
 
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use anyhow::{Context, Result, ensure};
+use lease::Time;
+use lease::budget::{self, Reclaimable};
 use model::TenantId;
 use tokio::time::Instant;
 
-use super::{Cache, Name, Source, State, remove_later};
+use super::{Cache, Name, Recalled, Source, State, remove_later};
+
+#[derive(Debug, thiserror::Error)]
+#[error("the cache has no room for more of this tenant's code; raise code_cache_mb")]
+pub struct NoRoom;
+
+/// One tenant's bytes.
+#[derive(Clone, Copy, Default)]
+struct Holding {
+    /// With what is loading.
+    cached: u64,
+    loading: u64,
+    recalled: u64,
+}
+
+impl Holding {
+    fn committed(&self) -> u64 {
+        self.loading + self.recalled
+    }
+}
 
 impl<S: Source> Cache<S> {
-    /// Charges an entry for its size, and evicts what has gone unused for longest until all fits.
-    /// If that is not enough, it recalls code that is in use.
-    pub(super) fn reserve(&self, name: Name, bytes: u64) -> Result<()> {
-        self.change(name, |entry| {
-            self.used_bytes.set(self.used_bytes.get() - entry.bytes + bytes);
-            entry.bytes = bytes;
-        });
-        self.leaving.borrow_mut().retain(|(unpacked, _)| unpacked.strong_count() > 0);
-        while self.exceeds_share(name.tenant, bytes) {
-            let oldest = self.oldest_unused(|tenant| tenant == name.tenant);
-            self.forget(oldest.context("this tenant's code in use fills its share; raise code_cache_mb")?);
+    /// Charges a loading entry for its size, and evicts others until it fits. A refusal evicts nothing.
+    pub(super) fn reserve(&self, name: Name, bytes: u64) -> Result<(), NoRoom> {
+        self.resize(name, 0);
+        self.recalled.borrow_mut().retain(|recalled| recalled.code.strong_count() > 0);
+        let holdings = self.holdings();
+        let (own, fair_share) = (holdings[&name.tenant], self.limit_bytes / holdings.len() as u64);
+
+        let committed: u64 = holdings.values().map(Holding::committed).sum();
+        let available = self.limit_bytes.saturating_sub(committed + bytes);
+        // A tenant below its share may always load one zip, whatever others have committed.
+        let is_guaranteed = own.committed() == 0 && own.cached < fair_share;
+        if !is_guaranteed && !budget::leaves_headroom(own.committed() + bytes, available) {
+            return Err(NoRoom);
         }
-        while self.used_bytes.get() > self.limit_bytes
-            && let Some(evicted) = self.oldest_unused(|_| true).or_else(|| self.least_deserving(name.tenant))
-        {
-            self.forget(evicted);
+        let shortfall = (self.used_bytes.get() + bytes).saturating_sub(self.limit_bytes);
+        if shortfall > 0 {
+            let victims = self.victims(shortfall, name.tenant, holdings, fair_share).ok_or(NoRoom)?;
+            victims.into_iter().for_each(|victim| self.forget(victim));
         }
+        self.resize(name, bytes);
         metrics::gauge!("lanternfish_code_cache_bytes").set(self.used_bytes.get() as f64);
-        ensure!(
-            self.used_bytes.get() <= self.limit_bytes,
-            "code in use fills the cache; raise code_cache_mb"
-        );
         Ok(())
     }
 
-    /// Idle sandboxes keep their code in place. So that one tenant's can't shut everyone else out, it may add
-    /// more only while it has less than half of the room that others are not using, or than an equal share.
-    fn exceeds_share(&self, tenant: TenantId, adding: u64) -> bool {
-        if self.used_bytes.get() <= self.limit_bytes / 2 {
-            return false;
-        }
+    /// `None` if all that may be evicted for `requester` is too little.
+    fn victims(
+        &self,
+        mut shortfall: u64,
+        requester: TenantId,
+        mut holdings: HashMap<TenantId, Holding>,
+        fair_share: u64,
+    ) -> Option<Vec<Name>> {
+        let time = |instant: Instant| Time::from(instant - self.opened);
+        let (now, requester_holds) = (time(Instant::now()), holdings[&requester].cached);
         let entries = self.entries.borrow();
-        let own: u64 =
-            entries.iter().filter(|(name, _)| name.tenant == tenant).map(|(_, entry)| entry.bytes).sum();
-        let mut others = self.holdings();
-        others.remove(&tenant);
-        let left = self.limit_bytes.saturating_sub(others.values().sum());
-        // Among the others, this tenant, and one that is yet to come.
-        let equal_share = self.limit_bytes / (others.len() as u64 + 2);
-        own - adding > equal_share.max(left / 2)
-    }
-
-    /// The code in use that should make way: of a tenant that has more than the one who asks, the more it has
-    /// and the longer since the code ran. So a hoard goes first, and a sale's code, which always runs, last.
-    fn least_deserving(&self, asker: TenantId) -> Option<Name> {
-        if self.leaving.borrow().iter().map(|(_, bytes)| bytes).sum::<u64>() > self.limit_bytes / 10 {
-            return None;
-        }
-        let (entries, now) = (self.entries.borrow(), Instant::now());
-        let held = self.holdings();
-        let scores = entries.iter().filter_map(|(name, entry)| {
-            let State::Ready(unpacked) = &entry.state else { return None };
-            let bytes = *held.get(&name.tenant).filter(|bytes| **bytes > held[&asker])?;
-            Some((u128::from(bytes) * (now - unpacked.last_run.get()).as_micros(), name))
+        let mut candidates: Vec<_> =
+            entries.iter().filter(|(_, entry)| !matches!(entry.state, State::Loading(_))).collect();
+        candidates.sort_unstable_by_key(|(_, entry)| entry.idle_since());
+        // Each is ranked by what its tenant would hold once that tenant's older code was gone.
+        let ranked = candidates.into_iter().filter_map(|(&name, entry)| {
+            let held = &mut holdings.get_mut(&name.tenant)?.cached;
+            let (size, idle_since) = (entry.bytes, time(entry.idle_since()));
+            let item = Reclaimable { size, tenant_holds: *held, idle_since, is_provisioned: false };
+            *held -= size;
+            let rank = budget::rank(item, requester_holds, fair_share, now)?;
+            // Within a class, code that no sandbox has goes first, because evicting it costs no cold start.
+            Some((rank.class, entry.has_sandboxes(), rank, name, size))
         });
-        scores.max().map(|(_, name)| *name)
-    }
-
-    fn oldest_unused(&self, among: impl Fn(TenantId) -> bool) -> Option<Name> {
-        let entries = self.entries.borrow();
-        let unused = entries.iter().filter(|(name, entry)| among(name.tenant) && !entry.is_in_use());
-        unused.min_by_key(|(_, entry)| entry.last_used).map(|(name, _)| *name)
+        let mut ranked: Vec<_> = ranked.collect();
+        ranked.sort_unstable();
+        let mut victims = Vec::new();
+        for (.., name, size) in ranked {
+            victims.push(name);
+            shortfall = shortfall.saturating_sub(size);
+            if shortfall == 0 {
+                return Some(victims);
+            }
+        }
+        None
     }
 
     pub(super) fn forget(&self, name: Name) {
         let Some(entry) = self.entries.borrow_mut().remove(&name) else { return };
         self.used_bytes.set(self.used_bytes.get() - entry.bytes);
         remove_later(name.zip_in(&self.root));
-        if let State::Ready(unpacked) = entry.state
-            && Rc::strong_count(&unpacked) > 1
+        if let State::Ready(unpacked) = &entry.state
+            && entry.has_sandboxes()
         {
             unpacked.is_recalled.set(true);
-            self.leaving.borrow_mut().push((Rc::downgrade(&unpacked), entry.bytes));
+            let code = Rc::downgrade(unpacked);
+            self.recalled.borrow_mut().push(Recalled { tenant: name.tenant, bytes: entry.bytes, code });
         }
     }
 
-    /// The bytes that each tenant has in use.
-    fn holdings(&self) -> HashMap<TenantId, u64> {
-        let mut held = HashMap::new();
-        for (name, entry) in self.entries.borrow().iter().filter(|(_, entry)| entry.is_in_use()) {
-            *held.entry(name.tenant).or_default() += entry.bytes;
+    fn resize(&self, name: Name, bytes: u64) {
+        self.change(name, |entry| {
+            self.used_bytes.set(self.used_bytes.get() - entry.bytes + bytes);
+            entry.bytes = bytes;
+        });
+    }
+
+    fn holdings(&self) -> HashMap<TenantId, Holding> {
+        let mut holdings = HashMap::<_, Holding>::new();
+        for (name, entry) in self.entries.borrow().iter() {
+            let holding = holdings.entry(name.tenant).or_default();
+            holding.cached += entry.bytes;
+            if let State::Loading(_) = entry.state {
+                holding.loading += entry.bytes;
+            }
         }
-        held
+        for recalled in self.recalled.borrow().iter() {
+            holdings.entry(recalled.tenant).or_default().recalled += recalled.bytes;
+        }
+        holdings
     }
 }

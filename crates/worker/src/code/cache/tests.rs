@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
+use lease::tuning::UNUSED_AFTER;
 use model::{Compiled, Runtime, Tenant};
 use store::parcel;
 use tempfile::TempDir;
@@ -128,35 +129,66 @@ async fn a_version_whose_bytecode_is_lost_runs_its_upload_until_the_bytecode_is_
     .await;
 }
 
+async fn let_time_pass(duration: Duration) {
+    tokio::time::pause();
+    tokio::time::advance(duration).await;
+    tokio::time::resume();
+}
+
 #[tokio::test]
-async fn only_code_that_no_sandbox_uses_makes_way() {
+async fn code_that_no_sandbox_has_is_evicted_before_older_code_that_one_has() {
     with_worker(async |worker| {
         let room_for_two = 20_000;
         let cache = worker.start(room_for_two);
         let [first, second, third] = ["1", "2", "3"].map(|content| worker.store.upload(content));
         let oldest = cache.get(TENANT, first).await.unwrap();
-        let newer = cache.get(TENANT, second).await.unwrap();
-        assert!(cache.get(TENANT, third).await.is_err());
-
-        drop(newer);
+        drop(cache.get(TENANT, second).await.unwrap());
+        let_time_pass(UNUSED_AFTER).await;
 
         assert_eq!(content(&cache.get(TENANT, third).await.unwrap()), "3");
-        assert_eq!(content(&oldest), "1");
+
+        assert!(!oldest.is_recalled());
     })
     .await;
 }
 
 #[tokio::test]
-async fn one_tenants_code_in_use_leaves_room_for_anothers() {
+async fn a_tenant_whose_runs_keep_its_evicted_code_on_the_disk_is_refused_and_its_neighbour_is_not() {
     with_worker(async |worker| {
-        let cache = worker.start(100_000);
+        let (limit, at_least_each) = (100_000, 8_000);
+        let cache = worker.start(limit);
+        let neighbours = cache.get(TenantId(2), worker.store.upload("checkout")).await.unwrap();
         let mut hoard = Vec::new();
-        while let Ok(code) = cache.get(TENANT, worker.store.upload(&hoard.len().to_string())).await {
-            hoard.push(code);
+        let refusal = loop {
+            let_time_pass(UNUSED_AFTER).await;
+            neighbours.note_run();
+            match cache.get(TENANT, worker.store.upload(&hoard.len().to_string())).await {
+                Ok(code) => hoard.push(code),
+                Err(refusal) => break refusal,
+            }
+            assert!(hoard.len() as u64 * at_least_each <= 2 * limit);
+        };
+
+        assert_eq!(refusal, Refusal::NoRoom);
+        assert!(hoard.len() > 5 && !neighbours.is_recalled());
+        assert!(cache.get(TenantId(2), worker.store.upload("layers")).await.is_ok());
+        assert!(cache.get(TenantId(3), worker.store.upload("checkout")).await.is_ok());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn evicted_code_can_be_fetched_again_though_it_is_larger_than_a_share() {
+    with_worker(async |worker| {
+        let (cache, large) = (worker.start(100_000), worker.store.upload(&"x".repeat(30_000)));
+        let first = cache.get(TENANT, large).await.unwrap();
+        let mut others = Vec::new();
+        while !first.is_recalled() {
+            let tenant = TenantId(10 + others.len() as u64);
+            others.push(cache.get(tenant, worker.store.upload("small")).await.unwrap());
         }
 
-        assert!(hoard.len() > 5);
-        assert!(cache.get(TenantId(2), worker.store.upload("checkout")).await.is_ok());
+        assert!(cache.get(TENANT, large).await.is_ok());
     })
     .await;
 }
