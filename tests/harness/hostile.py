@@ -1,6 +1,7 @@
 """The function that attacks its sandbox, for the tests in tests/hostile."""
 
 import base64
+import contextlib
 import json
 import os
 import sys
@@ -70,6 +71,21 @@ class Function:
                 return False
 
         eventually(lambda: len(pids := self.pids()) <= 1 and all(map(is_fresh, pids)))
+
+    @contextlib.contextmanager
+    def tenant_out_of_pids(self):
+        """Lowers its tenant's limit to one pid, because the real limit is half of this machine's pids."""
+        lines = Path(f"/proc/{self.pids()[0]}/cgroup").read_text().splitlines()
+        paths = dict(line.split(":")[1:] for line in lines)
+        sandbox = Path("/sys/fs/cgroup" + ("/pids" + paths["pids"] if "pids" in paths else paths[""]))
+        # The cgroups between the sandbox's and its tenant's have no limit.
+        files = (folder / "pids.max" for folder in sandbox.parents)
+        file = next(file for file in files if (limit := file.read_text()) != "max\n")
+        file.write_text("1")
+        try:
+            yield
+        finally:
+            file.write_text(limit)
 
     def pid_with(self, file):
         """A process of the sandbox that has this file in its /tmp."""

@@ -26,6 +26,20 @@ def test_a_bomb_is_refused_at_its_limit(bomb, error, limit, fresh):
     assert refusal == error and limit - 10 < count <= limit
 
 
+def test_a_start_that_fails_because_its_tenant_has_used_all_of_its_pids_is_a_function_error(
+    cluster, snap_start
+):
+    hog = Function(cluster.new_tenant(), snap_start)
+    hog.got("nothing")
+    another = Function(hog.tenant, snap_start)
+
+    with hog.tenant_out_of_pids():
+        assert another.attack("nothing").error["errorType"] == "Lanternfish.TooManyProcesses"
+
+    event = {"attack": "nothing", "arguments": []}
+    assert "got" in another.tenant.invoke(another.name, event, Qualifier=another.qualifier).result
+
+
 def test_a_fork_bomb_dies_with_its_invoke(fresh):
     function = fresh(Timeout=5, MemorySize=512)
     function.mark_sandbox()

@@ -131,6 +131,7 @@ impl Outcome {
             | "Runtime.OutOfMemory"
             | "Runtime.InvalidResponse"
             | "Function.ResponseSizeTooLarge"
+            | "Lanternfish.TooManyProcesses"
             | "Lanternfish.OutcomeUnknown" => RunStatus::Error(error_type.into()),
             _ => return None,
         };

@@ -14,6 +14,7 @@ use anyhow::{Context, anyhow};
 use image::Image;
 use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::io::unix::AsyncFd;
@@ -185,6 +186,24 @@ impl Machine {
         log: LogWriter,
     ) -> Result<Sandbox, StartError> {
         self.prepare(version.tenant).await?.start(version, folders, log).await
+    }
+
+    /// Whose failure it is that a sandbox could not be built. It is the tenant's if it had reached its own limit on pids.
+    pub async fn attribute(&self, tenant: TenantId, error: anyhow::Error) -> StartError {
+        // Init reports its errors as text.
+        let fork_failed = format!("{error:#}").contains(&io::Error::from(Errno::AGAIN).to_string());
+        let inner = self.0.clone();
+        let pids = move || inner.tenants.lock().ok()?.get(&tenant)?.upgrade()?.pids().ok();
+        // Half is enough, because the tenant may have ended some of its threads since the fork failed.
+        if fork_failed
+            && let Ok(Some((used, limit))) = tokio::task::spawn_blocking(pids).await
+            && used > limit / 2
+        {
+            let message =
+                format!("This account has used all of its {limit} processes and threads on one worker");
+            return StartError::Init(Outcome::function_error("Lanternfish.TooManyProcesses", &message));
+        }
+        StartError::Platform(error)
     }
 
     /// Builds the part of a sandbox that doesn't depend on the function: cgroups, namespaces and filters.

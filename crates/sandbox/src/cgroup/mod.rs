@@ -165,6 +165,11 @@ impl Cgroup {
         (total, available)
     }
 
+    /// How many processes and threads it has, and its limit on them.
+    pub fn pids(&self) -> anyhow::Result<(u64, u64)> {
+        Ok((read_number(&self.pids, "pids.current", "")?, read_number(&self.pids, "pids.max", "")?))
+    }
+
     pub fn oom_kills(&self) -> anyhow::Result<u64> {
         let file = if self.memory == self.unified { "memory.events" } else { "memory.oom_control" };
         read_number(&self.memory, file, "oom_kill ")

@@ -87,6 +87,19 @@ impl Real {
         StartError::NotCloneable(reason)
     }
 
+    async fn start_error(&self, version: &Version, mut error: sandbox::StartError) -> StartError {
+        if let sandbox::StartError::Platform(cause) = error {
+            error = self.machine.attribute(version.tenant, cause).await;
+        }
+        match error {
+            sandbox::StartError::Init(outcome) => StartError::Init(outcome),
+            sandbox::StartError::Platform(error) => {
+                tracing::warn!("can't start a sandbox: {error:#}");
+                StartError::Platform(Refusal::StartFailed)
+            }
+        }
+    }
+
     fn log_for(&self, version: &Arc<Version>, cause: Option<RequestId>) -> LogWriter {
         let (logs, owner) = (self.logs.clone(), version.clone());
         LogWriter::new(version, cause, move |entry| logs.push(owner.log, &owner.function_name, entry))
@@ -132,14 +145,18 @@ impl Backend for Real {
                     let reason = template.not_cloneable_reason();
                     Err(reason.map_or(StartError::TemplateLost, |reason| self.not_cloneable(version, reason)))
                 }
-                Err(error) => Err(start_error(error)),
+                Err(error) => Err(self.start_error(version, error).await),
             };
         }
-        let blank = self.machine.prepare(version.tenant).await.map_err(|error| start_error(error.into()))?;
-        on_init(blank.monitor());
-        let sandbox =
-            blank.start(version, code.folders(), self.log_for(version, cause)).await.map_err(start_error)?;
-        Ok(Process { sandbox, code })
+        let start = async {
+            let blank = self.machine.prepare(version.tenant).await?;
+            on_init(blank.monitor());
+            blank.start(version, code.folders(), self.log_for(version, cause)).await
+        };
+        match start.await {
+            Ok(sandbox) => Ok(Process { sandbox, code }),
+            Err(error) => Err(self.start_error(version, error).await),
+        }
     }
 
     async fn build_template(
@@ -156,7 +173,7 @@ impl Backend for Real {
         {
             Ok(template) => Ok(TemplateProcess { template, code }),
             Err(TemplateError::NotCloneable(reason)) => Err(self.not_cloneable(version, reason)),
-            Err(TemplateError::Start(error)) => Err(start_error(error)),
+            Err(TemplateError::Start(error)) => Err(self.start_error(version, error).await),
         }
     }
 
@@ -226,16 +243,6 @@ impl Backend for Real {
             free: under_the_limit.min(available as i64 - reserve as i64),
             critical_shortfall: if is_to_blame { (reserve / 2).saturating_sub(available) } else { 0 },
         })
-    }
-}
-
-fn start_error(error: sandbox::StartError) -> StartError {
-    match error {
-        sandbox::StartError::Init(outcome) => StartError::Init(outcome),
-        sandbox::StartError::Platform(error) => {
-            tracing::warn!("can't start a sandbox: {error:#}");
-            StartError::Platform(Refusal::StartFailed)
-        }
     }
 }
 
