@@ -65,6 +65,7 @@ also stopped an honest tenant from adding its second function. Something in use 
 hoarders, who can ping, push out quiet tenants; largest first would pick on a sale. The product of the two spares both.
 On a running worker with a 16 MB cache, hoarders filled it and a newcomer was served after 0.8 s. Recalled code leaves
 with the sweep of idle sandboxes, every two seconds, and while a tenth of the cache is leaving no more is recalled.
+These rules have since been [replaced by the one budget](work-for-sandboxes.md#what-was-still-outside-the-budget).
 
 **On old kernels** none of this was run for real. The hostile, invoke and network tests were run once under filters that
 hide both new socket options. All passed but the one on source ports, as expected.
@@ -107,8 +108,7 @@ The floods were not attacked afresh, and the console was only read.
 
 - A worker that is broken into can attract functions by offering hosts, and can flood the log store.
 - Before Linux 6.3 one tenant can still take every source port, and on any kernel several together can take most.
-- Tenants that keep runs going in all of a full cache's code can hold it for as long as those runs last. Loads that have
-  room share the network and the unpacking threads without regard to tenant.
+- Loads of code that have room share the network and the unpacking threads without regard to tenant.
 - Function URLs share a parent domain, so a page's script can still set cookies for the others. Only the Public
   Suffix List stops that, and `docs/security.md` tells the operator how.
 

@@ -61,9 +61,32 @@ The last two rows are the price. A tenant gets a quarter of the relay's thread e
 - **That closing the worker's end frees all of the worker's memory.** An event that a clone never read stays queued at the clone's end, charged to the worker, and the template can keep that end.
   Nothing can take it back, so such a family is killed.
 
+## What was still outside the budget
+
+| A tenant could | Seen as | Now |
+|---|---|---|
+| Lose its busy function to smaller tenants that fill the code cache | With `code_cache_mb=50`, its code was recalled for being the largest, and then refused with 503 because no larger tenant could make way | The cache ranks code by `lease::budget`, as seats and memory do. A tenant below its share may always load one zip |
+| Keep 6 MB in the worker for each invoke that waits for a hung init | 120 MB of payloads went unnoticed under `worker_memory_mb=100` | Events and results of 64 KiB or more count in the tenant's ledger, from their arrival until they are on the link |
+| Keep 6 MB with half a reply, and 6 MB with each Node version's compile cache | Neither changed the sandbox's measured memory | A reply's buffer counts as its sandbox's. A cache counts for the sandbox that offered it and for the template, and goes with them |
+| Page the operator by using up its own pids | 503 `ServiceException` for each start | A fork that fails while the tenant has over half of its pids is the function error `Lanternfish.TooManyProcesses` |
+
+Uncounted memory harms a neighbour because the machine still runs short of it, and the policy then evicts from whoever looks largest.
+
+The code cache lost all four of its own rules: no limit until half is used; then half of what others leave, or an equal share among two more tenants than there are; recalling by a
+tenant's bytes times its code's idleness; and recalling at most a tenth of the cache at once. No constant came in their place. It keeps one preference: within a class, code that no sandbox
+has goes first, because a cache is always full of that. A refusal is now `OutOfCapacityException`, as it is for memory.
+
+The price is disk. A run can't be taken back, so recalled code stays until its runs end. It counts as committed, and the budget's headroom stops a tenant from adding more
+when that nears the size of the cache. So the disk may hold twice `code_cache_mb`, where it held a tenth more. We considered never recalling code that is running, but a tenant can
+start a long run on all that it has loaded, and then nobody else could load anything.
+
+For pids we considered the kernel's count of refused forks. By its documentation, older kernels add those to the cgroup that forked and not to the one whose limit was reached, so
+a sandbox's own limit of 256 would look the same.
+
 ## Still open
 
+- The limit on pids is for each worker, so on a machine with several workers one tenant can take them all. Two tenants can reach the three quarters that all share.
+- A tenant's own busy sandboxes can starve its new init until building it times out, and that still counts as the platform's failure. This is from reading.
 - A relayed connection is charged for its four socket buffers. One that is stalled in both directions also has 64 KiB of copy buffers, and TLS's.
-- A Node version's compile cache, of up to 6 MB, and a running invoke's payload and result, are in the worker's memory and in no account.
 - A dead sandbox's outbound connections keep their unsent bytes until TCP gives up. They are in the worker's total, but in no live sandbox's figure.
 - Reading a result is not charged to the share, though it is done in parts of 128 KiB.

@@ -6,7 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from botocore.exceptions import ClientError
-from harness import INVOKE, SAMPLE, Hold, eventually, returning, zip_of
+from harness import SAMPLE, Hold, eventually, returning, zip_of
 from harness.code import SAMPLES
 
 EVICTED_FOR_MEMORY = "lanternfish_sandboxes_evicted_for_memory_total"
@@ -17,6 +17,11 @@ def hoarding(megabytes):
     """The sample function, with a heap that it fills at import."""
     hoard = f"\nHOARD = b'x' * ({megabytes} << 20)\n"
     return zip_of({"index.py": (SAMPLES / "python/index.py").read_text() + hoard})
+
+
+def with_assets(megabytes, source):
+    """The code cache counts the assets twice: zipped and unpacked."""
+    return zip_of({"index.py": source, "assets": os.urandom(megabytes << 20)})
 
 
 class Neighbour:
@@ -58,6 +63,25 @@ def test_a_tenant_whose_runs_take_all_the_memory_is_refused_and_its_neighbour_is
     assert run.result().result
 
 
+def test_payloads_that_wait_for_a_hung_init_count_as_their_tenants_memory(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--set", "worker_memory_mb=100")
+    hog, neighbour, invokes = cluster.new_tenant(), Neighbour(cluster), 24
+
+    with ThreadPoolExecutor(invokes) as pool, Hold() as hold:
+        file = f"/tmp/{hold.event['hold']}"
+        hangs = zip_of({"bootstrap": f"#!/bin/sh\n: >{file}; while [ -e {file} ]; do sleep 0.2; done"})
+        hog.deploy(runtime="provided.al2023", code=hangs, Timeout=100)
+        for count in range(invokes):
+            # It may be refused already.
+            invoke = pool.submit(hog.invoke, event={"padding": "x" * (5 << 20)})
+            eventually(lambda count=count, invoke=invoke: hold.runs > count or invoke.done())
+            if invoke.done():
+                break
+
+        assert eventually(lambda: error_of_a_cold_start(hog)) == "OutOfCapacityException"
+        assert neighbour.is_warm() and neighbour.can_start_another_function()
+
+
 def test_a_tenant_that_cycles_through_many_functions_evicts_only_its_own_sandboxes(own_cluster):
     cluster = own_cluster(*ONE_HOST, "--seats", 8)
     hog, names = cluster.new_tenant(), [f"f{number}" for number in range(20)]
@@ -95,19 +119,27 @@ def test_a_clone_keeps_its_files_when_other_tenants_fill_the_code_cache(own_clus
     cluster = own_cluster(*ONE_HOST, "--set", "code_cache_mb=50")
     shop, latecomer, *others = (cluster.new_tenant() for _ in range(11))
 
-    def code(megabytes, source):
-        """The cache counts it twice: zipped and unpacked."""
-        return zip_of({"index.py": source, "assets": os.urandom(megabytes << 20)})
-
-    shop.deploy_with_snap_start(code=code(5, "handler = lambda *_: len(open('assets', 'rb').read(1))"))
+    shop.deploy_with_snap_start(code=with_assets(5, "handler = lambda *_: len(open('assets', 'rb').read(1))"))
     shops_folder = next(cluster.dir.glob("data/worker-0/code/*/assets"))
     for other in others:
-        other.deploy(code=code(2, "handler = lambda *_: 1"))
+        other.deploy(code=with_assets(2, "handler = lambda *_: 1"))
         assert other.invoke().result
     # Its code displaces the shop's. Its init fails, which makes room for the shop's again.
-    latecomer.deploy(code=code(3, ""))
+    latecomer.deploy(code=with_assets(3, ""))
     assert latecomer.invoke().error
 
-    eventually(lambda: shop.http("POST", f"{INVOKE}?Qualifier=1", {}).status == 200)
+    assert shop.invoke(Qualifier="1").result == 1
     eventually(lambda: not shops_folder.exists())
     assert shop.invoke(Qualifier="1").result == 1
+
+
+def test_a_busy_function_keeps_its_sandbox_when_smaller_tenants_fill_the_code_cache(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--set", "code_cache_mb=50")
+    shop = cluster.new_tenant()
+    shop.deploy(code=with_assets(5, (SAMPLES / "python/index.py").read_text()))
+    sandbox = shop.invoke().result["sandbox"]
+
+    for other in (cluster.new_tenant() for _ in range(12)):
+        other.deploy(code=with_assets(2, "handler = lambda *_: 1"))
+        assert other.invoke().result
+        assert shop.invoke().result["sandbox"] == sandbox

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use model::{CallingFunction, Version};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::cgroup::OwnedCgroup;
@@ -17,15 +18,16 @@ pub type AccountKey = [u8; 16];
 pub struct Account {
     pub function: CallingFunction,
     cgroup: Arc<OwnedCgroup>,
-    /// The same as the limit on the sandbox's own memory.
-    max_bytes: u64,
+    /// A permit for each byte of the limit on the sandbox's own memory.
+    allowance: Semaphore,
     closed: CancellationToken,
 }
 
 impl Account {
     /// Runs `work`, which may use this much memory, until it or the sandbox ends. Returns false if that is over the limit.
-    pub async fn hold(&self, bytes: u64, work: impl Future<Output = ()>) -> bool {
-        let Some(_charge) = self.cgroup.charge(bytes, self.max_bytes) else { return false };
+    pub async fn hold(&self, bytes: u32, work: impl Future<Output = ()>) -> bool {
+        let Ok(_permits) = self.allowance.try_acquire_many(bytes) else { return false };
+        let _charge = self.cgroup.charge(bytes.into());
         self.closed.run_until_cancelled(work).await;
         true
     }
@@ -41,9 +43,10 @@ impl Accounts {
     }
 
     pub(crate) fn open(&self, version: &Version, cgroup: Arc<OwnedCgroup>) -> OpenAccount {
-        let (function, max_bytes) = (CallingFunction::of(version), u64::from(version.memory_mb) << 20);
+        let (function, allowance) =
+            (CallingFunction::of(version), Semaphore::new((version.memory_mb as usize) << 20));
         let key = rand::random();
-        self.lock().insert(key, Account { function, cgroup, max_bytes, closed: Default::default() }.into());
+        self.lock().insert(key, Account { function, cgroup, allowance, closed: Default::default() }.into());
         OpenAccount { key, accounts: self.clone() }
     }
 

@@ -23,7 +23,7 @@ use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
 
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
-use crate::compile_cache::{CompileCache, CompileCaches};
+use crate::compile_cache::CompileCaches;
 use crate::helper::{self, EgressPolicy, Keeper, Order, PlatformAccess, Setup, Spawners};
 use crate::launch::{Folders, Launch, find_extensions};
 use crate::output::Log;
@@ -287,8 +287,8 @@ impl Machine {
         tokio::task::spawn_blocking(build).await?
     }
 
-    pub(crate) fn compile_cache(&self, version: &Version) -> Option<CompileCache> {
-        self.0.compile_caches.get(version)
+    pub(crate) fn compile_caches(&self) -> &CompileCaches {
+        &self.0.compile_caches
     }
 
     /// Reads a few small files in `/proc` and `/sys`.
@@ -413,9 +413,12 @@ impl Blank {
     ) -> Result<Sandbox, StartError> {
         // An extension that answers the invokes itself would not read the cache.
         let has_extensions = find_extensions(version, folders).is_some();
-        let compile_cache = self.machine.compile_cache(version).filter(|_| !has_extensions);
+        let machine = self.machine.clone();
         let mut sandbox = self.launch(version, folders, log, 1.0).await?;
-        sandbox.await_init(compile_cache).await.map_err(StartError::Init)?;
+        let compile_cache = machine.compile_caches().get(version).filter(|_| !has_extensions);
+        if let Some(offered) = sandbox.await_init(compile_cache).await.map_err(StartError::Init)? {
+            sandbox.keep_compile_cache(machine.compile_caches(), version, offered);
+        }
         Ok(sandbox)
     }
 

@@ -28,13 +28,20 @@ impl Sandbox {
     ) -> Result<(Kind, Bytes), Failure> {
         let mut stream = Stream { sink, content_type: Bytes::new(), sent_bytes: 0, framing_bytes: 0 };
         let mut unread = Vec::with_capacity(READ_BYTES);
-        while !stream.send_chunks(&mut unread, token).await? {
+        loop {
+            // The buffer and a copy of its chunks are held for as long as the client takes to read them.
+            let charge = self.ward().cgroup().charge((unread.capacity() + unread.len()) as u64);
+            if stream.send_chunks(&mut unread, token).await? {
+                break;
+            }
+            drop(charge);
             self.read_more(&mut unread).await?;
         }
         match self.read_reply_after(unread, token).await? {
             (Kind::Result, rest) if stream.sent_bytes > 0 => {
                 // The run can still time out while the last bytes wait for the client.
                 let was_in_step = std::mem::take(&mut self.in_step);
+                let _charge = self.ward().cgroup().charge(rest.len() as u64);
                 stream.send(rest).await?;
                 self.in_step = was_in_step;
                 Ok((Kind::Result, Bytes::new()))

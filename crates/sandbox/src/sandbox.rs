@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::account::OpenAccount;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
-use crate::compile_cache::CompileCache;
+use crate::compile_cache::{CompileCaches, KeptCache};
 use crate::machine::{Init, StartError};
 use crate::output::Log;
 use crate::peak_memory::PeakMemory;
@@ -49,7 +49,7 @@ pub struct Sandbox {
     ward: Ward,
     _account: OpenAccount,
     /// Held so that the version's next sandbox finds it.
-    _compile_cache: Option<CompileCache>,
+    compile_cache: Option<KeptCache>,
     /// Its last reply was in order, and it has not been sent anything since.
     pub(crate) in_step: bool,
     timeout_s: u32,
@@ -177,7 +177,7 @@ impl Sandbox {
             log: Log::follow(output, log, version.tenant)?,
             ward,
             _account: account,
-            _compile_cache: None,
+            compile_cache: None,
             in_step: false,
             timeout_s: version.timeout_s,
             memory_mb: version.memory_mb,
@@ -200,17 +200,21 @@ impl Sandbox {
         &self.ward
     }
 
-    /// A runtime that uses a compile cache is sent it first, and may fill it if it is empty.
-    pub(crate) async fn await_init(&mut self, compile_cache: Option<CompileCache>) -> Result<(), Outcome> {
-        let began = crate::now();
-        let reply = self.read_first_reply(compile_cache.as_ref()).await;
-        if let (Some(cache), Ok((Kind::Ready, offered))) = (&compile_cache, &reply)
-            && !offered.is_empty()
-        {
-            cache.get_or_init(|| offered.clone());
+    /// A runtime that uses a compile cache is sent it first. If that is empty, this returns what it offers instead.
+    pub(crate) async fn await_init(
+        &mut self,
+        compile_cache: Option<Bytes>,
+    ) -> Result<Option<Bytes>, Outcome> {
+        let (began, may_offer) = (crate::now(), compile_cache.as_ref().is_some_and(Bytes::is_empty));
+        let reply = self.read_first_reply(compile_cache).await;
+        let offered = reply.as_ref().ok().filter(|_| may_offer).map(|(_, body)| body.clone());
+        self.end_init(reply, began).await.map(|()| offered)
+    }
+
+    pub(crate) fn keep_compile_cache(&mut self, caches: &CompileCaches, version: &Version, offered: Bytes) {
+        if self.compile_cache.is_none() {
+            self.compile_cache = caches.keep(version, offered, self.ward.cgroup());
         }
-        self._compile_cache = compile_cache;
-        self.end_init(reply, began).await
     }
 
     /// Returns the template's warning, if it has one.
@@ -237,12 +241,13 @@ impl Sandbox {
         }
     }
 
-    async fn read_first_reply(&mut self, cache: Option<&CompileCache>) -> Result<(Kind, Bytes), Failure> {
+    async fn read_first_reply(&mut self, cache: Option<Bytes>) -> Result<(Kind, Bytes), Failure> {
         let allowed = limits::init_timeout(self.timeout_s);
         let end = crate::now() + allowed;
         let exchange = async {
-            if let Some(cache) = cache {
-                let bytes = cache.get().cloned().unwrap_or_default();
+            if let Some(bytes) = cache {
+                // The sandbox may never read it, and so keep it after its keepers have gone.
+                let _charge = self.ward.cgroup().charge(bytes.len() as u64);
                 // If the write fails the sandbox is dead, and the read will tell how it died.
                 let _ = self.channel.write_all(&(bytes.len() as u32).to_le_bytes(), &bytes).await;
             }
@@ -295,13 +300,15 @@ impl Sandbox {
         Ok((kind, Bytes::from(bytes).slice(body)))
     }
 
-    /// The buffer grows with what arrives, not with what the sandbox says it will send.
+    /// The buffer grows with what arrives, not with what the sandbox says it will send. It counts as the sandbox's
+    /// memory, because the rest may never come.
     pub(crate) async fn read_more(&self, bytes: &mut Vec<u8>) -> Result<(), Failure> {
         if bytes.len() > LARGE_REPLY_BYTES {
             // Address space only. Growing by doubling would stall the worker with long copies.
             bytes.reserve_exact((limits::RESPONSE_BYTES + LARGE_REPLY_BYTES).saturating_sub(bytes.len()));
             tokio::task::yield_now().await;
         }
+        let _charge = (!bytes.is_empty()).then(|| self.ward.cgroup().charge(bytes.capacity() as u64));
         match self.channel.read(bytes).await.map_err(|error| error.kind()) {
             Ok(1..) => Ok(()),
             Err(ErrorKind::InvalidData) => Err(Failure::Garbled(Garbled::UnknownKind)),

@@ -72,7 +72,7 @@ impl Relay {
         };
         let mut is_admitted = self.connections.borrow_mut().open(tenant);
         if is_admitted {
-            is_admitted = account.hold(4 * BUFFER_BYTES as u64, copy).await;
+            is_admitted = account.hold(4 * BUFFER_BYTES as u32, copy).await;
             self.connections.borrow_mut().close(tenant);
         }
         metrics::counter!("lanternfish_api_connections_refused_total").increment((!is_admitted).into());

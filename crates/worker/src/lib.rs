@@ -11,6 +11,7 @@ mod guard;
 mod links;
 mod memory;
 mod outlet;
+mod payloads;
 mod run;
 mod run_queue;
 mod runtimes;
@@ -55,6 +56,7 @@ struct Worker<B: Backend> {
     guard: Guard,
     /// Shares this thread among tenants when invokes come faster than it can pass them on.
     turns: Rc<wire::FairScheduler<model::TenantId>>,
+    payloads: payloads::Payloads,
     owed: stopping::Owed,
     tasks: wire::Tasks,
     runs: metrics::Counter,
@@ -76,6 +78,7 @@ impl<B: Backend> Worker<B> {
             state: RefCell::new(State::new(Scheduler::new(config, now()))),
             guard: Guard::default(),
             turns: wire::FairScheduler::start(),
+            payloads: payloads::Payloads::default(),
             owed: stopping::Owed::default(),
             tasks: wire::Tasks::default(),
             runs: metrics::counter!("lanternfish_worker_runs_total"),

@@ -93,7 +93,8 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
             Errand::Offer => sender.send(&Reply::Ready),
             Errand::Run(mut run) => {
                 run.invocation.payload = payload;
-                let ticket = run.ticket;
+                let (ticket, tenant) = (run.ticket, run.lease.claim.tenant);
+                let event = worker.payloads.hold(tenant, &run.invocation.payload);
                 let outlet =
                     run.invocation.accepts_stream.then(|| Rc::new(Outlet::new(sender.clone(), ticket)));
                 let outlets = outlet.clone().map(|outlet| {
@@ -107,6 +108,11 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
                     if let Some(outlets) = outlets {
                         outlets.borrow_mut().remove(&ticket);
                     }
+                    drop(event);
+                    let _result = match &reply {
+                        Reply::Done(_, outcome) => worker.payloads.hold(tenant, &outcome.payload),
+                        _ => None,
+                    };
                     send_reply(&sender, reply).await;
                     if worker.owed.is_stopping.get() {
                         until_room(&sender, CALLER_LINK.max_buffered_bytes).await;

@@ -40,7 +40,10 @@ impl<M> Dying<M> {
 
 impl<B: Backend> Worker<B> {
     pub async fn watch_memory(self: Rc<Self>) {
-        while let Some(mut reading) = self.backend.memory() {
+        loop {
+            let payloads = self.payloads.bytes_by_tenant();
+            let payload_bytes = payloads.iter().map(|(_, bytes)| bytes).sum();
+            let Some(mut reading) = self.backend.memory(payload_bytes) else { return };
             let is_short = reading.free < 0;
             if reading.is_tight() {
                 let dying = self.measure_sandboxes().await;
@@ -52,6 +55,7 @@ impl<B: Backend> Worker<B> {
                 while state.dying.monitors.pop_front_if(|(since, _)| now() - *since > TEARDOWN_TIME).is_some()
                 {
                 }
+                state.scheduler.measured_payloads(payloads);
                 state.scheduler.review_memory(reading, now(), out);
             });
             sleep(READING_INTERVAL).await;

@@ -92,7 +92,7 @@ impl Backend for Fake {
         self.kill_all_at.set(time);
     }
 
-    fn memory(&self) -> Option<MemoryReading> {
+    fn memory(&self, _: u64) -> Option<MemoryReading> {
         Some(MemoryReading { budget: 1000, free: -self.shortfall.take(), critical_shortfall: 0 })
     }
 }

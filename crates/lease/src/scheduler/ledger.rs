@@ -1,4 +1,4 @@
-//! What each tenant has on this worker: its processes, their memory, and its start permits.
+//! What each tenant has on this worker: its processes, their memory, its payloads, and its start permits.
 //!
 //! Only [`Ledger::open`] makes a [`SandboxId`], and nothing can be started without one. So every sandbox and template
 //! is in its tenant's account from before it exists until it is destroyed.
@@ -20,6 +20,8 @@ pub struct Ledger {
     processes: Table<SandboxId, Process>,
     starts: Table<SandboxId, Start>,
     bytes: Table<TenantId, u64>,
+    /// The part of `bytes` that is events and results in the worker's own memory.
+    payloads: Vec<(TenantId, u64)>,
     template_builds: Table<TenantId, u32>,
     permits_held: Table<TenantId, u32>,
     /// Those that have been held for less than [`MAX_PERMIT_TIME`].
@@ -111,10 +113,22 @@ impl Ledger {
 
     pub fn measure(&mut self, id: SandboxId, bytes: u64) {
         let Some(process) = self.processes.get_mut(&id) else { return };
-        let total = self.bytes.entry(process.tenant).or_default();
-        *total = *total + bytes - std::mem::replace(&mut process.bytes, bytes);
+        let (tenant, before) = (process.tenant, std::mem::replace(&mut process.bytes, bytes));
+        self.replace_bytes(tenant, before, bytes);
+    }
+
+    pub fn measure_payloads(&mut self, payloads: Vec<(TenantId, u64)>) {
+        payloads.iter().for_each(|&(tenant, bytes)| self.replace_bytes(tenant, 0, bytes));
+        for (tenant, before) in std::mem::replace(&mut self.payloads, payloads) {
+            self.replace_bytes(tenant, before, 0);
+        }
+    }
+
+    fn replace_bytes(&mut self, tenant: TenantId, before: u64, after: u64) {
+        let total = self.bytes.entry(tenant).or_default();
+        *total = *total + after - before;
         if *total == 0 {
-            self.bytes.remove(&process.tenant);
+            self.bytes.remove(&tenant);
         }
     }
 

@@ -82,6 +82,11 @@ impl Scheduler {
         self.ledger.measure(id, bytes);
     }
 
+    /// Replaces the last figures for the events and results that the worker holds for each tenant.
+    pub fn measured_payloads(&mut self, bytes_by_tenant: Vec<(TenantId, u64)>) {
+        self.ledger.measure_payloads(bytes_by_tenant);
+    }
+
     /// Acts on a new reading. If it [is tight](MemoryReading::is_tight), measure the processes first.
     pub fn review_memory(&mut self, reading: MemoryReading, now: Time, out: &mut Vec<WorkerEffect>) {
         let held = self.ledger.bytes_by_tenant();

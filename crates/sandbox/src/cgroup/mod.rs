@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 pub use loan::{Loan, lends_by_default};
 use serde::{Deserialize, Serialize};
-pub use tree::{OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
+pub use tree::{Charge, OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
 
 /// What an empty cgroup may still be charged for, and be used again. It is mostly cached files, which can be dropped.
 const MOST_LEFT_BEHIND: u64 = 4 << 20;

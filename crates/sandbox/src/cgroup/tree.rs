@@ -41,12 +41,12 @@ pub struct OwnedCgroup {
 }
 
 /// Some of the worker's own memory, which counts as a cgroup's until this is dropped.
-pub struct Charge<'a> {
-    cgroup: &'a OwnedCgroup,
+pub struct Charge {
+    cgroup: Arc<OwnedCgroup>,
     bytes: u64,
 }
 
-impl Drop for Charge<'_> {
+impl Drop for Charge {
     fn drop(&mut self) {
         self.cgroup.counters().for_each(|counter| _ = counter.fetch_sub(self.bytes, Ordering::Relaxed));
     }
@@ -125,11 +125,9 @@ impl OwnedCgroup {
         self.memory_bytes().unwrap_or(0) + self.charged_bytes.load(Ordering::Relaxed)
     }
 
-    /// `None` if its charges would come to more than `max_bytes`.
-    pub fn charge(&self, bytes: u64, max_bytes: u64) -> Option<Charge<'_>> {
+    pub fn charge(self: &Arc<Self>, bytes: u64) -> Charge {
         self.counters().for_each(|counter| _ = counter.fetch_add(bytes, Ordering::Relaxed));
-        Some(Charge { cgroup: self, bytes })
-            .filter(|_| self.charged_bytes.load(Ordering::Relaxed) <= max_bytes)
+        Charge { cgroup: self.clone(), bytes }
     }
 
     /// Its own, and those of its ancestors.

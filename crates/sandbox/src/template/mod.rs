@@ -18,6 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use family::Family;
 pub(crate) use family::{Cgroups, FamilyMember, Membership};
 use handshake::Destination;
@@ -26,7 +27,6 @@ use tokio::sync::Semaphore;
 pub(crate) use working_set::Recorder;
 use working_set::WorkingSet;
 
-use crate::compile_cache::CompileCache;
 use crate::helper::FAILED_CHECK;
 use crate::launch::Folders;
 use crate::machine::Machine;
@@ -46,8 +46,6 @@ struct Inner {
     process: RefCell<Sandbox>,
     family: Arc<Family>,
     warning: Option<String>,
-    /// For clones that import the handler themselves.
-    compile_cache: Option<CompileCache>,
     working_set: Arc<WorkingSet>,
     /// The clone spawner's socket. It never blocks.
     spawner: OwnedFd,
@@ -92,13 +90,15 @@ impl Machine {
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
         on_init(process.monitor().in_family(Some(family.as_template())));
         let warning = process.await_template_init().await?;
+        if !version.snap_start {
+            process.keep_compile_cache(self.compile_caches(), version, Bytes::new());
+        }
         Ok(Template(Rc::new(Inner {
             machine: self.clone(),
             version: version.clone(),
             process: process.into(),
             family,
             warning,
-            compile_cache: self.compile_cache(version).filter(|_| !version.snap_start),
             working_set: WorkingSet::new(version.memory_mb),
             spawner,
             handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES).into(),
@@ -166,7 +166,14 @@ impl Template {
         let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward, account)?;
         sandbox.set_membership(clone.membership);
-        sandbox.await_init(self.0.compile_cache.clone()).await.map_err(StartError::Init)?;
+        // Only a clone that imports the handler itself has a use for the cache.
+        let caches = self.0.machine.compile_caches();
+        let compile_cache = caches.get(version).filter(|_| !version.snap_start);
+        let uses_cache = compile_cache.is_some();
+        let offered = sandbox.await_init(compile_cache).await.map_err(StartError::Init)?;
+        if uses_cache {
+            self.0.process.borrow_mut().keep_compile_cache(caches, version, offered.unwrap_or_default());
+        }
         if version.snap_start {
             sandbox.set_restore_duration(crate::now() - began);
             sandbox.set_recorder(self.0.working_set.recorder(clone.pidfd));

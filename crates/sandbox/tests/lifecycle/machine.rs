@@ -21,6 +21,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         an_idle_sandbox_is_frozen_measured_and_woken,
         a_sandbox_that_dies_while_idle_is_noticed,
         a_sandboxs_memory_includes_its_sockets_and_what_the_worker_holds_for_it,
+        a_sandboxs_memory_includes_a_reply_that_it_has_half_sent,
         the_switch_kills_all_and_then_lets_more_start,
         only_a_run_that_the_platform_kills_is_the_platforms_failure,
         the_switch_works_while_the_worker_is_stopped,
@@ -137,6 +138,22 @@ def handler(event, context):
     let account = bench.machine.accounts().find(&relay.join().unwrap().unwrap()).unwrap();
     assert!(account.hold(100 << 20, async { assert!(least_mb() >= 140) }).await);
     assert!(least_mb() < 140);
+}
+
+async fn a_sandboxs_memory_includes_a_reply_that_it_has_half_sent(bench: &Bench) {
+    let source = "import os, struct, time
+def handler(event, context):
+    os.write(3, struct.pack('<II', 1, 6 << 20))
+    for _ in range(1500): os.write(3, bytes(4096))
+    time.sleep(600)";
+    let mut sandbox = bench.start("app.py", source).await;
+    let monitor = sandbox.monitor();
+    let before = monitor.memory_bytes();
+
+    tokio::select! {
+        outcome = invoke(&mut sandbox, json!({})) => panic!("the reply was never counted: {outcome:?}"),
+        () = eventually("the reply is counted", || monitor.memory_bytes() > before + (4 << 20)) => {}
+    }
 }
 
 async fn a_sandbox_that_dies_while_idle_is_noticed(bench: &Bench) {

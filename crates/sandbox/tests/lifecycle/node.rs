@@ -22,6 +22,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_node_template_waits_for_work_on_other_threads,
         a_node_hook_that_fails_is_an_init_error,
         a_versions_later_sandboxes_reuse_its_compiled_code,
+        a_compile_cache_counts_as_the_memory_of_what_keeps_it,
         modules_behave_the_same_from_the_compile_cache,
     ]
 }
@@ -156,6 +157,30 @@ async fn a_versions_later_sandboxes_reuse_its_compiled_code(bench: &Bench) {
     for (sandbox, compiles) in &mut sandboxes {
         assert_eq!(result(&invoke(sandbox, json!({})).await), *compiles);
     }
+}
+
+async fn a_compile_cache_counts_as_the_memory_of_what_keeps_it(bench: &Bench) {
+    // It sends its own `ready`, and uses the same memory whatever it offers.
+    let offering = |megabytes: u64| {
+        format!(
+            "const fs = require('fs'), reply = Buffer.allocUnsafe(7 << 20).fill(0), length = {megabytes} << 20;
+            reply.writeUInt32LE(length, 4);
+            for (let sent = 0; sent < length + 16; ) sent += fs.writeSync(3, reply, sent, length + 16 - sent);
+            Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);"
+        )
+    };
+    // The first sandbox is charged for reading Node's files.
+    let _first = bench.start("app.js", &offering(0)).await;
+    let mut sandbox_bytes = Vec::new();
+    for megabytes in [0, 6] {
+        sandbox_bytes.push(bench.start("app.js", &offering(megabytes)).await.monitor().memory_bytes());
+    }
+    assert!(sandbox_bytes[1] > sandbox_bytes[0] + (3 << 20), "{sandbox_bytes:?}");
+
+    let template = bench.template("app.js", &offering(6), false).await.unwrap();
+    let before = template.monitor().memory_bytes();
+    let _clone = bench.clone_of(&template).await;
+    assert!(template.monitor().memory_bytes() > before + (3 << 20));
 }
 
 async fn modules_behave_the_same_from_the_compile_cache(bench: &Bench) {

@@ -225,8 +225,9 @@ impl Backend for Real {
         self.machine.kill_all_at(time.map(Into::into));
     }
 
-    fn memory(&self) -> Option<MemoryReading> {
+    fn memory(&self, payload_bytes: u64) -> Option<MemoryReading> {
         let sandbox::Memory { total, available, sandboxes } = self.machine.memory();
+        let sandboxes = sandboxes + payload_bytes;
         metrics::gauge!("lanternfish_sandbox_memory_bytes").set(sandboxes as f64);
         // The reserve is for what running sandboxes may allocate before the next reading.
         let reserve = total / 10;
