@@ -1,6 +1,6 @@
 # Repeated IDs: record what init draws, and refill the pools
 
-**The decision.** A template records every draw of random values during init. In Node, each clone refills the buffers that are pools,
+**The decision.** A template records every draw of random values during init. In Node, each clone refills the pools of the libraries that we know,
 and a few libraries whose state can't be refilled cause a fallback to ordinary starts. In Node and Python, any other code that drew is named
 in a warning, unless it is known to be safe. The code is `runtimes/node/randomness.cjs` and `runtimes/lanternfish_randomness.py`.
 
@@ -17,7 +17,8 @@ libraries fetch random bytes ahead and keep them. Our guide warned of that, but 
 | `uuidv7` | A `Uint32Array` of 8 | Refilled |
 | `hyperid` | A prefix, in a string | Falls back |
 | `nanoid` 6 | From its second ID on, a batch of IDs in a string | Falls back |
-| `uuid`'s `v1` and `v6` | A node ID and a clock sequence | Falls back, if the call is seen to draw and is not in a bundle |
+| `uuid`'s `v1` and `v6` | A node ID and a clock sequence | Falls back |
+| `bson` 1, so Mongoose 5 | A machine ID, in a number | Falls back |
 
 ## The options
 
@@ -27,13 +28,10 @@ libraries fetch random bytes ahead and keep them. Our guide warned of that, but 
 | Only run `v8.startupSnapshot`'s callbacks | We run them, but of these libraries only `bson` 7 registers any |
 | Fall back whenever init draws | `bson` draws at import, as do `dd-trace`, NestJS and Python's `redis`. Warming a handler would usually prevent cloning |
 | Refill every buffer that was drawn | A key would change after something had been signed or encrypted with it |
-| **Refill the buffers that have the shape of a pool** | Chosen. It needs no names, so it also works in a minified bundle and for libraries that we have never seen |
+| Refill the buffers that have the shape of a pool (5166c7e) | It needed no names, but it corrupted data. In a review, all of six keys and tables of such shapes changed in clones, with no warning, so a signature made at import no longer verified. A generator's seed was also taken for a pool, which hid the warning while its IDs repeated |
+| **Refill only where the source around the call is that of a known library** | Chosen. Unknown code keeps its bytes and is named in the warning. A release that we no longer recognize is unknown code |
 
-A buffer is a pool only if it survives a garbage collection unchanged. One that was dropped or changed has become something else, such as a
-string, so its code is named in the warning. The sizes are a judgement, and `docs/functions.md` lists them. A key of 128 bytes or more that was
-filled in place would be refilled too. That matters only if init also derived something from it.
-
-The libraries that cause a fallback are recognized by the source around the call, using property names and messages that a minifier keeps.
+Libraries are recognized by property names, numbers and messages that a minifier keeps, and by the size of the draw.
 Packages that are known to be safe are recognized only by their path, so in a bundle they cause a warning that names the bundle's line.
 
 Python only warns. Its libraries expect to be forked, and those that we tried draw again when the pid changes. What remains is a
@@ -56,7 +54,7 @@ Our first version cost each clone 0.6 ms more. That went away when the template 
 - An unknown package that keeps an ID from a pool that was already filled, because that is no new draw.
 - Draws by native code, by a Cython module as it is imported, or by `Math.random` in a `vm` context.
 - A value that a safe package returned and the function's own code kept, such as `const ID = uuid.v4()`. We can't tell that from a warm-up.
-- After 2,000 calls of one function only a sample is traced, because each stack trace takes microseconds. Pools are always traced.
+- After 2,000 draws of one size from one function only a sample is traced, because each stack trace takes microseconds.
 - `dd-trace`'s `runtime-id` tag is the same in all clones of a template. Its trace and span IDs differ.
 
 ## Wrong guesses

@@ -33,7 +33,8 @@ def code(is_bundled):
     """The modules with their packages, or else a minified bundle of each, in which no package has a path."""
     require("npm")
     install = "npm ci --ignore-scripts --no-audit --no-fund"
-    bundle = "npx esbuild pools.mjs hyperid.mjs nanoid.mjs --bundle --minify --platform=node --outdir=bundled"
+    bundle = "npx esbuild pools.mjs hyperid.mjs nanoid.mjs uuid.mjs --bundle --minify"
+    bundle += " --platform=node --outdir=bundled"
     # Datadog's native modules serve features that are off, and would be most of the zip.
     unused = (".node", ".map", ".ts", ".md", "/esbuild")
     files = {
@@ -79,12 +80,14 @@ def test_libraries_with_pools_of_random_bytes_are_cloned_and_give_distinct_ids(t
 
 
 @pytest.mark.parametrize("runtime", NODES)
-@pytest.mark.parametrize("module", ["hyperid.mjs", "bundled/hyperid.js", "bundled/nanoid.js"])
+@pytest.mark.parametrize(
+    "module", ["hyperid.mjs", "bundled/hyperid.js", "bundled/nanoid.js", "bundled/uuid.js"]
+)
 def test_a_library_whose_state_cannot_be_renewed_is_not_cloned_and_is_named(tenant, runtime, module):
     version = deploy(tenant, runtime, module)
 
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"on-demand"}
-    assert "it used " + re.search("hyperid|nanoid", module)[0] in version["StateReason"]
+    assert "it used " + re.search("hyperid|nanoid|uuid", module)[0] in version["StateReason"]
 
 
 @pytest.mark.parametrize(

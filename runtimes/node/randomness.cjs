@@ -1,8 +1,9 @@
 // Keeps clones from repeating one another's random values. journal/repeated-ids.md has the reasons for these rules.
 //
 // Node's own generators are reseeded in each clone, but libraries also keep what they have drawn from them. So every
-// draw during init is recorded. A pool of bytes that were fetched ahead is refilled in each clone, code that is known to
-// keep other random state prevents cloning, and any other code is named in a warning unless it is known to be safe.
+// draw during init is recorded. A known library's pool of bytes that were fetched ahead is refilled in each clone, code that
+// is known to keep other random state prevents cloning, and any other code is named in a warning unless it is known to be
+// safe. A buffer of unknown code is never changed, because it may be a key.
 "use strict";
 
 const crypto = require("node:crypto");
@@ -11,43 +12,57 @@ const { fileURLToPath } = require("node:url");
 const vm = require("node:vm");
 
 // These are taken before they are wrapped, here or by the function's code.
-const { createHash, randomInt, randomUUID, randomFillSync } = crypto;
+const { randomInt, randomUUID, randomFillSync } = crypto;
 
 // How many values Node makes from each batch of random bytes that it fetches.
 const [UUIDS_PER_BATCH, INTEGERS_PER_BATCH] = [128, 1024];
-// Anything smaller may be a key, and anything larger is data. Neither may change in a clone.
-const [MIN_POOL_BYTES, MAX_POOL_BYTES] = [128, 128 << 10];
-// Code that keeps more buffers than this is making a table of data.
-const MAX_POOLS_PER_SITE = 8;
-// The part of an ObjectId that stands for its process. It is too short for a key, so it is refilled like a pool.
-const PROCESS_ID_BYTES = 5;
-// `randomBytes` is how keys and data are made, so its result is a pool only at the size that `uid/secure` fetches.
-const UID_BATCH_BYTES = 4096;
 // A stack trace takes microseconds, so a loop that draws more often than this is only sampled.
 const MAX_DRAWS_TRACED = 2000;
 const SAMPLING_INTERVAL = 1009;
 const MAX_FRAMES = 6;
 
-// Code is recognized by the source around its call, in a way that survives bundling and minifying.
-const SOURCE_WINDOW = { before: 100, after: 900 };
+// Code is recognized by the source `before` and `after` one of the calls that led to a draw, in a way that survives
+// bundling and minifying. `size` is that of the buffer which was drawn.
+const SOURCE_WINDOW = 900;
+const UUID_POOL = { size: 256, before: /\.length\s*-\s*16\b[^]{0,60}$/, after: /^[^]{0,100}\+=\s*16\b/ };
+const TAKES_FROM_UUID_POOL = { before: /\.length\s*-\s*16\b[^]{0,160}$/, after: /^slice\([^]{0,40}\+=\s*16\b/ };
+const POOLS = {
+  "bson's ID of the process": { size: 5, after: /^[^]{0,80}(PROCESS_UNIQUE|\[4\]\s*=\s*[\w$]+\[0\])/ },
+  "the same from bson 7": { size: 5, before: /PROCESS_UNIQUE\s*(\?\?)?=\s*[\w$.]+$/ },
+  "dd-trace": { size: 65536, after: /^[^]{0,80}\+\s*1\)\s*%\s*8192\b/ },
+  nanoid: {
+    before: /\.length\s*<[^]{0,60}Buffer\.allocUnsafe\([\w$]+\s*\*[^]{0,80}$/,
+    after: /^[^]{0,120}\+\s*[\w$]+\s*>\s*[\w$]+\.length/,
+  },
+  "uid/secure": { size: 4096, after: /^[^]{0,80}\[[\w$]+\[[\w$]+\+\+\]\]/ },
+  uuid: UUID_POOL,
+  uuidv7: { size: 32, before: /\.cursor\s*>=\s*this\.buffer\.length[^]{0,40}$/ },
+};
 const UNSAFE_CODE = [
-  { name: "hyperid", source: /\.uuid\s*=[^]*\.startFrom/ },
+  { name: "bson 1, as in Mongoose 5,", before: /\.index\s*=\s*~~\(Math\.$/ },
+  { name: "hyperid", after: /\.uuid\s*=[^]*\.startFrom/ },
+  { name: "hyperid", before: /\.uuid\s*=[^]{0,100}$/, after: /\.startFrom/ },
   // Its first batch holds one ID. Later ones hold many, in a string, which can't be refilled.
-  { name: "nanoid", source: /getRandomValues\(\w+\.subarray\([^]*Wrong ID size/, minDraws: 2 },
-  { name: "uuid's v1 or v6", file: /node_modules\/uuid\/.*\bv[16]\.js$/ },
+  { name: "nanoid", after: /^getRandomValues\(\w+\.subarray\([^]*Wrong ID size/, minDraws: 2 },
+  // These keep a node ID, which they take from the pool.
+  { name: "uuid's v1 or v6", calls: TAKES_FROM_UUID_POOL, after: /^[^]{0,500}(\.nsecs|\[0\]\s*\|=?\s*(0x0)?1\b)/ },
 ];
 // An ObjectId's counter may start anywhere, because the bytes that stand for the process differ.
-const SAFE_SOURCE = /\.index\s*=\s*Math\.floor\(Math\.random\(\)\s*\*/;
+const SAFE_CODE = { before: /\bindex\s*=\s*Math\.floor\(Math\.$/, after: /^random\(\)\s*\*\s*(0xffffff|0x1000000|1677721[56])\b/ };
 // These keep nothing but pools, and hand what they draw to their caller.
 const ID_PACKAGES = anyOf("uuid uuidv7 nanoid ulid @lukeed/csprng randombytes uid-safe random-bytes @smithy/uuid");
 // What these draw during init is used at once, or only has to be unique within the process.
 const SAFE_PACKAGES = anyOf(`@aws-sdk/.* @smithy/.* @aws-lambda-powertools/.* @opentelemetry/.* @sentry/.* dd-trace stripe
-  axios form-data express-session bcrypt bcryptjs argon2 cuid @paralleldrive/cuid2 bignumber.js core-js`);
+  axios avvio form-data express-session bcrypt bcryptjs argon2 cuid @paralleldrive/cuid2 bignumber.js core-js`);
 
-/** By call stack: `{ frames, count, pools }`. `pools` is set if the buffers have the shape of one. */
+/** By call stack and size: `{ frames, count, pool }`. `pool` is one of `POOLS`, if the draw filled one. */
 const draws = new Map();
+/** Weak references to the buffers that clones refill. */
+const pools = [];
+const kindOfPool = new WeakMap();
+/** By file. */
+const sources = new Map();
 let isRecording = false;
-let pools = [];
 
 function anyOf(names) {
   return new RegExp(`^(${names.split(/\s+/).join("|")})$`);
@@ -57,48 +72,65 @@ function anyOf(names) {
 exports.record = function () {
   isRecording = true;
   const webCrypto = Object.getPrototypeOf(crypto.webcrypto);
-  watch(crypto, "randomBytes", (buffer) => [PROCESS_ID_BYTES, UID_BATCH_BYTES].includes(buffer?.length));
-  watch(crypto, "randomFillSync", isFilledPool);
-  watch(webCrypto, "getRandomValues", isFilledPool);
-  for (const name of ["randomFill", "randomInt", "randomUUID"]) watch(crypto, name);
-  watch(webCrypto, "randomUUID");
+  for (const name of ["randomBytes", "randomFill", "randomFillSync", "randomInt", "randomUUID"]) watch(crypto, name);
+  for (const name of ["getRandomValues", "randomUUID"]) watch(webCrypto, name);
   watch(Math, "random");
 };
 
-function isFilledPool(buffer, [, offset]) {
-  const size = buffer.byteLength;
-  // Keys are bytes. Words are a batch of numbers, or the state of a generator.
-  const isBatch = size >= MIN_POOL_BYTES || (buffer instanceof Uint32Array && buffer.length > 1);
-  return offset === undefined && size <= MAX_POOL_BYTES && (isBatch || size === PROCESS_ID_BYTES);
-}
-
-function watch(owner, name, isPool) {
+function watch(owner, name) {
   const original = owner[name];
-  let count = 0;
+  const { enumerable } = Object.getOwnPropertyDescriptor(owner, name) ?? {};
+  const counts = new Map();
   const { [name]: watched } = {
     [name]() {
       const result = Reflect.apply(original, this, arguments);
       if (!isRecording) return result;
-      const pool = isPool?.(result, arguments) ? result : undefined;
-      if (pool || ++count <= MAX_DRAWS_TRACED || count % SAMPLING_INTERVAL === 0) noteDraw(callersOf(watched), pool);
+      // Each size is counted apart, so that a loop of other draws does not hide the one that fills a pool.
+      const count = (counts.get(result?.byteLength) ?? 0) + 1;
+      counts.set(result?.byteLength, count);
+      if (count <= MAX_DRAWS_TRACED || count % SAMPLING_INTERVAL === 0) noteDraw(callersOf(watched), result);
       return result;
     },
   };
-  owner[name] = Object.defineProperty(watched, "length", { value: original.length });
+  Object.defineProperty(watched, "length", { value: original.length });
+  Object.defineProperty(owner, name, { value: watched, enumerable, writable: true, configurable: true });
 }
 
-function noteDraw(frames, pool) {
+function noteDraw(frames, result) {
   if (frames.length === 0) return;
-  const key = [Boolean(pool), ...frames.map(({ site }) => site)].join();
-  if (!draws.has(key)) draws.set(key, { frames, count: 0, pools: pool && [] });
+  const size = ArrayBuffer.isView(result) ? result.byteLength : undefined;
+  const key = [size, ...frames.map(({ site }) => site)].join();
+  if (!draws.has(key)) {
+    const fills = (pool) => size === (pool.size ?? size) && frames.slice(0, pool.size ? 3 : 1).some(matcher(pool));
+    draws.set(key, { frames, count: 0, pool: size && (kindOfPool.get(result) ?? Object.values(POOLS).find(fills)) });
+  }
   const draw = draws.get(key);
   draw.count++;
-  if (pool && draw.pools.at(-1)?.buffer.deref() === pool) draw.pools.pop();
-  if (pool) draw.pools.push({ buffer: new WeakRef(pool), digest: digestOf(pool) });
+  if (!draw.pool) return;
+  // Taking bytes from a pool that is already full is no draw, but it shows which of uuid's functions are used.
+  if (draw.pool === UUID_POOL && !Object.hasOwn(result, "slice")) watch(result, "slice");
+  if (!kindOfPool.has(result)) pools.push(new WeakRef(result));
+  kindOfPool.set(result, draw.pool);
 }
 
-function digestOf(buffer) {
-  return createHash("sha256").update(ArrayBuffer.isView(buffer) ? buffer : new Uint8Array(buffer)).digest("hex");
+/** Returns a test of whether the source around a frame's call is that of `code`. */
+function matcher({ before, after }) {
+  return ({ file, position }) => {
+    if (!sources.has(file)) sources.set(file, readSource(file));
+    const source = sources.get(file);
+    return (
+      (before?.test(source.slice(Math.max(0, position - SOURCE_WINDOW), position)) ?? true) &&
+      (after?.test(source.slice(position, position + SOURCE_WINDOW)) ?? true)
+    );
+  };
+}
+
+function readSource(file) {
+  try {
+    return readFileSync(file, "utf8");
+  } catch {
+    return ""; // The code was generated.
+  }
 }
 
 /** The nearest frames of the function's code, up to the module that is being loaded. */
@@ -125,40 +157,25 @@ function callersOf(callee) {
   return frames;
 }
 
-/**
- * Chooses the pools that clones will refill. Returns `{ reason }` if cloning is not safe, or else `{ suspects }`, the
- * code to warn of. Garbage must have been collected, because a buffer that was not kept has become something else.
- */
+/** Returns `{ reason }` if cloning is not safe, or else `{ suspects }`, the code to warn of. */
 exports.review = function () {
-  const poolsBySite = new Map();
   const drawsBySite = new Map();
-  for (const { frames, count, pools = [] } of draws.values()) {
-    const [{ site }] = frames;
-    drawsBySite.set(site, (drawsBySite.get(site) ?? 0) + count);
-    if (!poolsBySite.has(site)) poolsBySite.set(site, new Set());
-    for (const { buffer, digest } of pools) {
-      const kept = buffer.deref();
-      if (kept?.byteLength && digestOf(kept) === digest) poolsBySite.get(site).add(kept);
-    }
+  for (const { frames, count } of draws.values()) {
+    drawsBySite.set(frames[0].site, (drawsBySite.get(frames[0].site) ?? 0) + count);
   }
-  for (const kept of poolsBySite.values()) if (kept.size > MAX_POOLS_PER_SITE) kept.clear();
-  pools = [...poolsBySite.values()].flatMap((kept) => [...kept]);
-
-  const sourceAround = sourceReader();
   const suspects = new Set();
-  for (const draw of draws.values()) {
-    const [nearest] = draw.frames;
-    const unsafe = UNSAFE_CODE.find(
-      ({ file, source, minDraws = 1 }) =>
-        drawsBySite.get(nearest.site) >= minDraws &&
-        draw.frames.slice(0, 3).some((frame) => file?.test(frame.file) || source?.test(sourceAround(frame))),
-    );
+  for (const { frames, pool } of draws.values()) {
+    const [nearest, ...callers] = frames;
+    const unsafe = UNSAFE_CODE.find((code) => {
+      if (code.calls) return matcher(code.calls)(nearest) && callers.slice(0, 1).some(matcher(code));
+      return drawsBySite.get(nearest.site) >= (code.minDraws ?? 1) && frames.slice(0, 3).some(matcher(code));
+    });
     if (unsafe) return { reason: `it used ${unsafe.name} during init, whose IDs would repeat in every clone` };
-    const isRefilled = draw.pools && poolsBySite.get(nearest.site).size > 0;
-    const isSafe = isRefilled || SAFE_SOURCE.test(sourceAround(nearest).slice(0, 2 * SOURCE_WINDOW.before));
-    const suspect = !isSafe && findSuspect(draw.frames);
+    const isSafe = pool || matcher(SAFE_CODE)(nearest) || matcher(TAKES_FROM_UUID_POOL)(nearest);
+    const suspect = !isSafe && findSuspect(frames);
     if (suspect) suspects.add(suspect);
   }
+  sources.clear();
   return { suspects: [...suspects].join(", ") };
 };
 
@@ -171,19 +188,6 @@ function findSuspect(frames) {
   return SAFE_PACKAGES.test(user) ? undefined : user;
 }
 
-/** Returns a function that gives the source around a frame's call, and reads each file once. */
-function sourceReader() {
-  const sources = new Map();
-  return ({ file, position }) => {
-    try {
-      if (!sources.has(file)) sources.set(file, readFileSync(file, "utf8"));
-    } catch {
-      return ""; // The code was generated.
-    }
-    return sources.get(file).slice(Math.max(0, position - SOURCE_WINDOW.before), position + SOURCE_WINDOW.after);
-  };
-}
-
 exports.stopRecording = () => (isRecording = false);
 
 /** Called in each clone, once OpenSSL has been reseeded. */
@@ -193,8 +197,7 @@ exports.renew = function (isBeforeImport) {
   // This uses up the bytes that Node has fetched ahead, so that the next value comes from a new batch.
   for (let count = 0; count < UUIDS_PER_BATCH; count++) randomUUID();
   for (let count = 0; count < INTEGERS_PER_BATCH; count++) randomInt(2);
-  // A pool whose memory has been transferred is empty.
-  for (const pool of pools) if (pool.byteLength) randomFillSync(pool);
+  for (const pool of pools.map((reference) => reference.deref())) if (pool) randomFillSync(pool);
 };
 
 /**

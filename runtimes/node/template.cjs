@@ -107,7 +107,7 @@ exports.withEagerCompilation = async function (load) {
 exports.serve = async function (isBeforeImport) {
   // The first call does OpenSSL's one-time setup, which clones then share.
   native.reseed();
-  if (!isBeforeImport) await prepareImportedHeap();
+  if (!isBeforeImport) prepareImportedHeap();
 
   // This goes by the clock, because on a slow machine the rounds would outlast the timeout of init.
   const busyDeadline = uptime() + BUSY_TIMEOUT_S;
@@ -135,11 +135,9 @@ exports.serve = async function (isBeforeImport) {
 };
 
 /** Does once what every clone of an imported handler would otherwise do for itself. */
-async function prepareImportedHeap() {
+function prepareImportedHeap() {
   // The first TLS context parses every certificate authority.
   if (process.moduleLoadList.includes("NativeModule tls")) require("node:tls").createSecureContext();
-  // Until the loop has had a turn, V8 keeps alive all that the record of random draws refers to weakly.
-  await sleep(0);
   // This also ends any collection that is under way, and shrinks the young generation.
   native.collectGarbage();
   // These rounds make V8 optimize the function. A collection would discard that code, so they come last.

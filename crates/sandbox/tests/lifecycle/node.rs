@@ -14,7 +14,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![in_every_version:
         a_node_clone_can_do_all_that_node_can,
         node_clones_do_not_repeat_one_anothers_random_values,
-        pools_of_random_bytes_are_refilled_but_keys_and_data_are_kept,
+        the_buffers_of_unknown_code_are_never_changed_and_are_warned_of,
         startup_snapshot_callbacks_run_between_the_functions_own_hooks,
         hundreds_of_node_clones_in_a_row_all_work,
         a_node_clone_has_three_threads_until_it_needs_the_pool,
@@ -50,22 +50,21 @@ async fn node_clones_do_not_repeat_one_anothers_random_values(bench: &Bench) {
     }
 }
 
-async fn pools_of_random_bytes_are_refilled_but_keys_and_data_are_kept(bench: &Bench) {
+async fn the_buffers_of_unknown_code_are_never_changed_and_are_warned_of(bench: &Bench) {
     let source = "const { randomBytes, randomFillSync } = require('crypto');
-        const pool = randomFillSync(Buffer.alloc(512));
-        const key = crypto.getRandomValues(Buffer.alloc(64));
-        const data = randomBytes(2048);
-        const table = Array.from({ length: 20 }, () => randomFillSync(Buffer.alloc(512)));
-        const text = randomFillSync(Buffer.alloc(512)).toString('hex');
-        exports.handler = async () => [pool, key, data, table[0]].map((bytes) => bytes.toString('hex'))";
+        const kept = [randomFillSync(Buffer.alloc(256)),
+            crypto.getRandomValues(new Uint32Array(8)),
+            randomBytes(4096),
+            randomBytes(5)];
+        const atImport = JSON.stringify(kept);
+        exports.handler = async () => JSON.stringify(kept) === atImport";
     let template = bench.snap_start("app.js", source).await.unwrap();
 
-    let first = result(&invoke(&mut bench.clone_of(&template).await, json!({})).await);
-    let second = result(&invoke(&mut bench.clone_of(&template).await, json!({})).await);
+    let is_unchanged = result(&invoke(&mut bench.clone_of(&template).await, json!({})).await);
 
-    assert_eq!([0, 1, 2, 3].map(|index| first[index] == second[index]), [false, true, true, true]);
+    assert_eq!(is_unchanged, true);
     let warning = template.warning().unwrap();
-    assert!(warning.contains("during init: app.js:3, app.js:4, app.js:5, app.js:6. "), "{warning}");
+    assert!(warning.contains("during init: app.js:2, app.js:3, app.js:4, app.js:5. "), "{warning}");
 }
 
 async fn startup_snapshot_callbacks_run_between_the_functions_own_hooks(bench: &Bench) {

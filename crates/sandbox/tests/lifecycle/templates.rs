@@ -50,9 +50,9 @@ async fn only_with_snap_start_do_clones_share_one_import(bench: &Bench) {
             assert_eq!(eval(&mut clone, "SEEN.append(1) or SEEN").await, json!([1]));
             assert_eq!(eval(&mut clone, "os.environ['AWS_LAMBDA_INITIALIZATION_TYPE']").await, kind);
         }
-        let mut printed = bench.printed.take();
-        printed.retain(|(_, line)| !line.contains("drew random values during init: app.py:2."));
-        assert_eq!((ids.len(), printed.len()), (imports, imports));
+        let is_warning = |(_, line): &(_, String)| line.contains("drew random values during init: app.py:2.");
+        let (warnings, printed): (Vec<_>, Vec<_>) = bench.printed.take().into_iter().partition(is_warning);
+        assert_eq!((ids.len(), printed.len(), warnings.len()), (imports, imports, snap_start.into()));
     }
 }
 
