@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use axum::extract::connect_info::Connected;
 use axum::extract::{ConnectInfo, Request};
+use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::serve::IncomingStream;
@@ -86,7 +87,8 @@ pub async fn run_call(
         }
         Some(question) = call.questions.recv() => {
             *awaiting_answer() = Some((call, question));
-            Ok([(STILL_WAITING_HEADER, "?")].into_response())
+            // Anything that mistook this for the answer must not take the change to be saved.
+            Ok((StatusCode::SERVICE_UNAVAILABLE, [(STILL_WAITING_HEADER, "?")]).into_response())
         }
     }
 }
