@@ -155,7 +155,8 @@ done"""
 
 def test_a_caller_cannot_forge_its_address(url):
     names = """X-Forwarded-For X.Forwarded.For X~Real~IP X-Forwarded Forwarded-For X-Original-Forwarded-For Client-IP
-        X-Client-IP True-Client-IP CF-Connecting-IP Fastly-Client-IP X-Cluster-Client-IP X-Appengine-User-IP""".split()
+        X-Client-IP True-Client-IP CF-Connecting-IP Fastly-Client-IP X-Cluster-Client-IP X-Appengine-User-IP
+        X-Nf-Client-Connection-Ip X-Original-URL X-Host X-Scheme X_Amzn_Trace_Id""".split()
     event = browse("GET", url, headers=dict.fromkeys([*names, "X-Ticket"], "1.2.3.4")).json()
     assert event["headers"]["x-forwarded-for"] == "127.0.0.1"
     assert [name for name, value in event["headers"].items() if "1.2.3.4" in value] == ["x-ticket"]
@@ -169,13 +170,15 @@ def test_forwarding_headers_come_only_from_the_front_end_or_a_trusted_proxy(own_
     port = host.split(":")[1]
     claimed = {"x-forwarded-for": "1.2.3.4", "x-forwarded-proto": "https", "x-forwarded-host": "evil"}
     claimed |= {"forwarded": "for=1.2.3.4"}
-    sent = claimed | {"x_forwarded_for": "1.2.3.4", "Host": host}
+    sent = claimed | {"x_forwarded_for": "1.2.3.4", "true-client-ip": "1.2.3.4", "Host": host}
 
     def seen(source, scheme="http"):
         authority = cluster.credentials("frontend") / "ca.pem"
         pool = urllib3.PoolManager(ca_certs=authority, source_address=(source, 0))
         event = pool.request("GET", f"{scheme}://127.0.0.1:{port}", headers=sent).json()
-        return {name: value for name, value in event["headers"].items() if "forwarded" in name}
+        return {
+            name: value for name, value in event["headers"].items() if "forwarded" in name or "-ip" in name
+        }
 
     ours = {"x-forwarded-for": "127.0.0.5", "x-forwarded-proto": "http", "x-forwarded-port": port}
     assert seen("127.0.0.5") == ours

@@ -7,10 +7,11 @@ use std::net::IpAddr;
 /// Proxies and CDNs name the client's address or scheme in headers whose names contain one of these, such as `x-forwarded-for`,
 /// `true-client-ip` and `cf-connecting-ip`. Libraries try a list of them, and believe the first that they find.
 #[rustfmt::skip]
-const FORWARDING_NAMES: [&str; 18] = [
+const FORWARDING_NAMES: [&str; 23] = [
     "forwarded", "client-ip", "clientip", "connecting-ip", "real-ip", "remote-ip", "remote-addr", "originating-ip",
     "appengine-user-ip", "proxyuser-ip", "azure-socketip", "cf-pseudo-ipv4", "envoy-external-address", "cloudfront-viewer-address",
-    "cf-visitor", "front-end-https", "x-url-scheme", "x-arr-ssl",
+    "cf-visitor", "front-end-https", "x-url-scheme", "x-arr-ssl", "connection-ip", "x-scheme", "x-original-host", "x-original-url",
+    "x-rewrite-url",
 ];
 
 /// The other end of a connection.
@@ -24,10 +25,13 @@ pub struct Peer {
 /// Replaces the forwarding headers, or adds to those of a trusted proxy.
 pub fn set_headers(headers: &mut BTreeMap<String, String>, peer: Peer, host: &str) {
     headers.retain(|name, _| {
-        // WSGI, CGI and PHP give `x_forwarded_for` or `x.forwarded.for` the same name as `x-forwarded-for`. A proxy sets
-        // only the usual spelling, and may pass the others on from its client.
+        // WSGI, CGI and PHP give `x_forwarded_for` or `x.forwarded.for` the same name as `x-forwarded-for`.
         let usual = name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "-");
-        (peer.is_trusted_proxy && usual == *name) || !FORWARDING_NAMES.iter().any(|part| usual.contains(part))
+        // A proxy sets only these, and may pass the others on from its client.
+        let is_from_proxy = usual == *name && (name == "forwarded" || name.starts_with("x-forwarded-"));
+        let is_misspelt_trace = usual == "x-amzn-trace-id" && usual != *name;
+        let is_forwarding = usual == "x-host" || FORWARDING_NAMES.iter().any(|part| usual.contains(part));
+        !is_misspelt_trace && (!is_forwarding || peer.is_trusted_proxy && is_from_proxy)
     });
     let address = peer.address.to_string();
     let chain = headers.entry("x-forwarded-for".into());
