@@ -7,7 +7,7 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 from botocore.exceptions import WaiterError
-from harness import SAMPLE, eventually, refused, returning, zip_of
+from harness import SAMPLE, eventually, refused, require, returning, zip_of
 
 ON = {"ApplyOn": "PublishedVersions"}
 FIRST = SAMPLE | {"Qualifier": "1"}
@@ -181,6 +181,23 @@ def test_deploy_outwaits_a_slow_init_that_then_fails(tenant, tmp_path):
 
     assert failed.returncode != 0 and "no price list" in failed.stderr
     assert tenant.invoke("sample:live").result == "served"
+
+
+def test_a_deploy_does_not_undo_a_change_that_was_made_while_it_packed(tenant, client, tmp_path):
+    require("npm")
+    (folder := tmp_path / "sample").mkdir()
+    tenant.cli("init", "node", cwd=folder)
+    tenant.cli("deploy", cwd=folder)
+    script = f"touch {tmp_path}/packing; while [ -e {tmp_path}/packing ]; do sleep 0.05; done"
+    (folder / "package.json").write_text(json.dumps({"scripts": {"preinstall": script}}))
+
+    with ThreadPoolExecutor() as pool:
+        deploy = pool.submit(tenant.cli, "deploy", cwd=folder, check=False)
+        eventually((tmp_path / "packing").exists)
+        client.update_alias(**SAMPLE, Name="live", FunctionVersion="$LATEST")
+        (tmp_path / "packing").unlink()
+
+    assert deploy.result().returncode != 0 and "was changed during this deploy" in deploy.result().stderr
 
 
 def test_a_deploy_that_waited_does_not_undo_a_later_change_to_its_alias(tenant, client, tmp_path):

@@ -151,7 +151,7 @@ pub enum VersionState {
     Active,
     /// No template is known to have been built yet. After this time it stays so only while one is being built.
     Pending { until_unix_ms: u64 },
-    /// No worker built a template in time, so its init is untried and its sandboxes start the ordinary way.
+    /// No worker had a template when it was last asked for, and none is known to have been built.
     Unbuilt,
     /// Its sandboxes start the ordinary way, for this reason.
     FellBack(String),

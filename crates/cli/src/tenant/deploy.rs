@@ -52,10 +52,10 @@ impl Deploy {
             .with_finish(ProgressFinish::AndClear);
         progress.enable_steady_tick(Duration::from_millis(100));
 
+        let alias_at_start = Alias::find(&api, name, alias).await?;
         let zip = pack::pack(&self.folder, &project, &progress)?;
         let size = HumanBytes(zip.len() as u64);
         progress.set_message(format!("Uploading {size}"));
-        let alias_at_start = Alias::find(&api, name, alias).await?;
         let latest = upload(&api, &project, &self.unset, &zip).await?;
         let variables = latest.environment.variables.keys().map(String::as_str);
         let kept: Vec<_> = variables.filter(|name| !project.environment.contains_key(*name)).collect();

@@ -105,6 +105,7 @@ impl Configuration {
             "Pending" => "pending",
             "Failed" => "failed",
             _ if self.snap_start.optimization_status == "On" => "on",
+            _ if self.is_untried() => "no-template",
             _ => "fallback",
         }
     }

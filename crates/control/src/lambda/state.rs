@@ -86,7 +86,7 @@ pub fn describe(version: &Version, described: &mut Value) {
         VersionState::ActiveWithWarning(warning) => ("Active", None, Some(warning.clone())),
         VersionState::Active => ("Active", None, None),
         VersionState::Unbuilt => {
-            let reason = "No worker has built a SnapStart template, so the init is untried. The version may be unused, the \
+            let reason = "No worker has a SnapStart template of this version now. The version may be unused, the \
                 function may have no concurrency, or the cluster may have no room.";
             ("Active", Some("Idle"), Some(reason.to_owned()))
         }
