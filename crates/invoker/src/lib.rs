@@ -174,7 +174,7 @@ impl Invoker {
                 Ok(function) => return Ok(function),
                 Err(Denial::Because(error)) => return Err(error),
                 Err(Denial::Moved(home)) => partition = home,
-                Err(Denial::NotNow) => {}
+                Err(Denial::NotNow | Denial::Crowded) => {}
             }
             sleep(VET_AGAIN_AFTER).await;
         }

@@ -16,8 +16,8 @@ const LAST_MOMENT: Duration = Duration::from_millis(5);
 const SHORTEST_BUDGET: Duration = Duration::from_millis(150);
 /// How long a worker has to accept an offer. It doubles for each that lapses, in case all are slow.
 const OFFER_PATIENCE: Duration = Duration::from_millis(80);
-/// Most silences are over sooner than this, so a pool that they fill is asked again for as long.
-const SILENCE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the owner is asked again while silent hosts fill the limit, or other tenants' runs fill the seats.
+const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 /// How many workers may lack the room or the code before the client is told.
 const MOST_SHORTFALLS: u32 = 3;
 /// How often an invoke that has lost its slot asks for another from a full pool. That is under a second.
@@ -192,11 +192,12 @@ impl Call {
                 self.partition = partition;
                 self.retry(now)
             }
-            CallEvent::Denied(Denial::Because(InvokeError::HostsSilent))
-                if now < self.before_deadline(2 * SHORTEST_BUDGET).min(self.arrived + SILENCE_PATIENCE) =>
+            CallEvent::Denied(Denial::Because(InvokeError::HostsSilent) | Denial::Crowded)
+                if now < self.before_deadline(2 * SHORTEST_BUDGET).min(self.arrived + MAX_WAIT_FOR_ROOM) =>
             {
                 self.retry(now)
             }
+            CallEvent::Denied(Denial::Crowded) => Step::Finish(Err(InvokeError::OutOfCapacity)),
             // It was within the limit, and others may have had a 429 on its account. That it did not run is
             // our failure, and must not be blamed on the client.
             CallEvent::Denied(Denial::Because(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit))

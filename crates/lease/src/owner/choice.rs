@@ -51,8 +51,9 @@ impl Owner {
         let trusted = among(&|index| is_allowed(index) && is_trusted(index));
         match trusted.or_else(|| among(&|index| !is_trusted(index) && is_allowed(index))) {
             Some(id) => Ok(id),
-            None if hosts.clone().any(is_allowed) => Err(Denial::Because(InvokeError::OutOfCapacity)),
-            None => Err(Denial::NotNow),
+            None if !hosts.clone().any(is_allowed) => Err(Denial::NotNow),
+            None if self.is_below_its_share(wish.claim.tenant) => Err(Denial::Crowded),
+            None => Err(Denial::Because(InvokeError::OutOfCapacity)),
         }
     }
 
@@ -106,6 +107,11 @@ impl Owner {
     pub(super) fn start_wait(&self, index: MemberIndex, tenant: TenantId) -> Duration {
         let (own, all) = (self.seats.load_of_tenant(index, tenant).starts(), self.seats.load(index).starts());
         self.members[index].capacity.start_wait * (own + 1) / (all + 1)
+    }
+
+    fn is_below_its_share(&self, tenant: TenantId) -> bool {
+        let (under_way, share) = (self.seats.work_under_way(tenant).into(), self.seats.fair_share(tenant));
+        budget::leaves_headroom(under_way, share.saturating_sub(under_way))
     }
 
     /// A leased seat can't be evicted, so no tenant may lease all that a host has left.

@@ -94,7 +94,7 @@ impl Owner {
         let id = match self.choose_seat(&wish, spread, caller, acquire.dice, turn) {
             Ok(id) => id,
             Err(denial) => {
-                if denial == Denial::Because(InvokeError::OutOfCapacity) {
+                if denial != Denial::NotNow {
                     self.failed_searches.increment(wish.version.id);
                 }
                 return Err(Setback::Denied(denial));

@@ -156,8 +156,10 @@ impl Scheduler {
 
     /// How long an invoke that needs a new sandbox of this version is expected to wait before its start begins.
     pub(super) fn expected_wait(&self, version: &Version) -> Duration {
-        if let Some(pool) = self.pools.get(&version.id).filter(|pool| pool.is_awaited()) {
-            return pool.service_rate.time_to_serve(pool.waiters.len() - pool.starting.len());
+        // A version that has sandboxes need not wait for a start, since they serve its queue too.
+        let has_own_queue = |pool: &&SandboxPool| pool.is_awaited() || pool.busy + pool.idle.len() > 0;
+        if let Some(pool) = self.pools.get(&version.id).filter(has_own_queue) {
+            return pool.service_rate.time_to_serve(pool.waiters.len().saturating_sub(pool.starting.len()));
         }
         if self.ledger.has_permit_for(version.tenant) {
             return Duration::ZERO;

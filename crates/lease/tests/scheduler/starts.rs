@@ -142,6 +142,19 @@ fn but_not_if_short_runs_keep_the_queue_moving() {
 }
 
 #[test]
+fn nor_if_its_version_has_a_sandbox_that_may_soon_be_free() {
+    let mut rig = Rig::new();
+    rig.run(999, &version(999, 999), MB);
+    (0..300).for_each(|id| rig.invoke(id as u16, &version(id, id)));
+    (0..3).for_each(|_| rig.end_starts_after(ms(400)));
+
+    rig.invoke(998, &version(999, 999));
+    let sandbox = rig.finish(999, RunEnd::Reusable);
+
+    assert_eq!(rig.assigned.get(&998), Some(&sandbox));
+}
+
+#[test]
 fn of_too_many_versions_the_excess_is_refused_at_once_and_the_rest_succeed() {
     for tenants in [1, 500] {
         let mut rig = Rig::new();

@@ -98,6 +98,17 @@ fn the_queued_acquires_of_a_caller_that_has_gone_get_no_leases() {
 }
 
 #[test]
+fn a_tenant_below_its_share_waits_for_a_seat_that_another_has_borrowed() {
+    let mut world = with_a_neighbour(Setup { seats: 4, ..workers(1) });
+    (0..4).for_each(|_| _ = world.invoke_at(CALLER, CHECKOUT, ms(500)));
+    world.wait(ms(100));
+
+    let call = world.invoke_at(CALLER, NEIGHBOUR, Duration::ZERO);
+
+    assert_eq!(world.outcome(call), Ok(Success));
+}
+
+#[test]
 fn one_tenant_always_leaves_a_sixteenth_of_the_seats_for_a_neighbour() {
     let mut world = with_a_neighbour(Setup { seats: 160, ..workers(2) });
 
