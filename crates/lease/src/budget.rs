@@ -1,15 +1,24 @@
 //! The one policy by which tenants share a resource. An owner applies it to its partition's seats, and a worker to its
 //! memory and its disk for code. `docs/limits.md` states the principles that it follows from.
 //!
-//! A tenant's *fair share* is an equal part for each tenant that holds or wants any. What it holds beyond that is
-//! *borrowed*. [`rank`] says what is evicted when room is needed, and [`leaves_headroom`] limits what can't be evicted.
+//! What a tenant holds beyond its [fair share](Shares::fair) is *borrowed*. [`rank`] says what is evicted when room is
+//! needed, and [`leaves_headroom`] limits what can't be evicted.
 
 use std::cmp::Reverse;
 
 use crate::Time;
 use crate::tuning::{IN_USE_FOR, MAX_HELD_PER_AVAILABLE, UNUSED_AFTER};
 
-/// An idle sandbox, a template, or a start that no invoke is waiting for. Amounts are seats or bytes.
+/// In seats or bytes. Both allow for one more tenant than hold any now, so a tenant that is alone borrows too.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Shares {
+    /// An equal part for each tenant.
+    pub equal: u64,
+    /// The max-min fair share: what the newcomer would get if it wanted everything. Small tenants hardly lower it.
+    pub fair: u64,
+}
+
+/// An idle sandbox, a template, or a start that no invoke is waiting for.
 #[derive(Clone, Copy)]
 pub struct Reclaimable {
     pub size: u64,
@@ -24,6 +33,7 @@ pub struct Reclaimable {
 pub struct Rank {
     pub class: Class,
     tenant_keeps: Reverse<u64>,
+    is_provisioned: bool,
     idle_since: Time,
 }
 
@@ -32,10 +42,24 @@ pub enum Class {
     /// Idle for [`UNUSED_AFTER`] or longer.
     Unused,
     Borrowed,
-    /// Borrowed, and idle for less than [`IN_USE_FOR`].
+    /// Borrowed, and either provisioned or idle for less than [`IN_USE_FOR`].
     BorrowedInUse,
-    BorrowedProvisioned,
-    WithinShare,
+    Idle,
+    InUse,
+}
+
+impl Shares {
+    pub fn new(holdings: impl ExactSizeIterator<Item = u64>, capacity: u64) -> Self {
+        let equal = capacity / (holdings.len() as u64 + 1);
+        Self { equal, fair: max_min_share(holdings.chain([u64::MAX]), capacity) }
+    }
+}
+
+impl Rank {
+    /// Whether its tenant holds no more than an equal share.
+    pub fn is_of_small_tenant(&self, shares: Shares) -> bool {
+        self.tenant_keeps.0 < shares.equal.max(1)
+    }
 }
 
 impl Reclaimable {
@@ -45,22 +69,37 @@ impl Reclaimable {
 }
 
 /// `None` if `item` may not be evicted for a tenant that holds `requester_holds`.
-pub fn rank(item: Reclaimable, requester_holds: u64, fair_share: u64, now: Time) -> Option<Rank> {
+pub fn rank(item: Reclaimable, requester_holds: u64, shares: Shares, now: Time) -> Option<Rank> {
+    let Reclaimable { tenant_holds, idle_since, is_provisioned, .. } = item;
     // A share is rounded up to a whole item, so a tenant's only sandbox or template is never borrowed.
-    let tenant_keeps = item.tenant_holds - item.size;
-    let is_borrowed = tenant_keeps >= fair_share.max(1);
-    let (class, is_allowed) = if item.is_provisioned {
+    let tenant_keeps = tenant_holds - item.size;
+    let is_borrowed = tenant_keeps >= shares.fair.max(1);
+    let (class, is_allowed) = if is_provisioned {
         // The owner replaces it at once, so two tenants of nearly equal size would otherwise take turns for ever.
-        (Class::BorrowedProvisioned, is_borrowed && requester_holds < tenant_keeps)
+        (Class::BorrowedInUse, is_borrowed && requester_holds < tenant_keeps)
     } else if item.is_in_use(now) {
-        let class = if is_borrowed { Class::BorrowedInUse } else { Class::WithinShare };
-        (class, requester_holds < item.tenant_holds.max(fair_share))
-    } else if item.idle_since.0 + UNUSED_AFTER.as_micros() as u64 > now.0 {
-        (if is_borrowed { Class::Borrowed } else { Class::WithinShare }, true)
+        let class = if is_borrowed { Class::BorrowedInUse } else { Class::InUse };
+        (class, requester_holds < tenant_holds.max(shares.equal))
+    } else if now - idle_since < UNUSED_AFTER {
+        (if is_borrowed { Class::Borrowed } else { Class::Idle }, true)
     } else {
         (Class::Unused, true)
     };
-    is_allowed.then_some(Rank { class, tenant_keeps: Reverse(tenant_keeps), idle_since: item.idle_since })
+    is_allowed.then_some(Rank { class, tenant_keeps: Reverse(tenant_keeps), is_provisioned, idle_since })
+}
+
+/// The most that any tenant may have, if what the smaller ones leave over is divided among the rest.
+pub fn max_min_share(wishes: impl Iterator<Item = u64>, mut capacity: u64) -> u64 {
+    let mut wishes: Vec<_> = wishes.collect();
+    wishes.sort_unstable();
+    for (served, wish) in wishes.iter().enumerate() {
+        let share = capacity / (wishes.len() - served) as u64;
+        if *wish > share {
+            return share;
+        }
+        capacity -= wish;
+    }
+    u64::MAX
 }
 
 /// Whether a tenant may add to what it has `committed`, which is what can't be evicted. `available` is all that is free
@@ -77,7 +116,7 @@ mod tests {
     use super::*;
 
     const NOW: Time = Time(1_000_000_000);
-    const FAIR_SHARE: u64 = 10;
+    const SHARES: Shares = Shares { equal: 10, fair: 30 };
 
     fn idle(tenant_holds: u64, seconds: u64) -> Reclaimable {
         let idle_since = NOW.earlier_by(Duration::from_secs(seconds));
@@ -89,25 +128,26 @@ mod tests {
     }
 
     fn may_evict(item: Reclaimable, requester_holds: u64) -> bool {
-        rank(item, requester_holds, FAIR_SHARE, NOW).is_some()
+        rank(item, requester_holds, SHARES, NOW).is_some()
     }
 
     #[test]
-    fn what_is_unused_goes_first_then_what_is_borrowed_and_what_is_within_a_share_goes_last() {
+    fn what_is_unused_goes_first_then_what_is_borrowed_and_what_is_in_use_goes_last() {
         let in_order = [
             idle(50, 100),
             idle(1, 500),
             idle(1, 100),
             idle(50, 20),
-            idle(11, 50),
             idle(90, 1),
             provisioned(90),
-            idle(10, 1),
+            idle(31, 1),
+            idle(30, 11),
             idle(1, 50),
+            idle(30, 1),
             idle(1, 1),
         ];
 
-        let ranks = in_order.map(|item| rank(item, 0, FAIR_SHARE, NOW).unwrap());
+        let ranks = in_order.map(|item| rank(item, 0, SHARES, NOW).unwrap());
 
         assert!(ranks.is_sorted(), "{ranks:#?}");
     }
@@ -121,7 +161,15 @@ mod tests {
 
     #[test]
     fn provisioned_sandboxes_within_a_share_are_never_evicted() {
-        assert!(may_evict(provisioned(11), 0) && !may_evict(provisioned(10), 0));
+        assert!(may_evict(provisioned(31), 0) && !may_evict(provisioned(30), 0));
         assert!(!may_evict(provisioned(50), 49));
+    }
+
+    #[test]
+    fn small_tenants_get_all_they_ask_and_the_rest_share_alike() {
+        assert_eq!(max_min_share([60, 10, 30].into_iter(), 100), u64::MAX);
+        assert_eq!(max_min_share([1000, 10, 30].into_iter(), 100), 60);
+        assert_eq!(max_min_share([1000, 10, 50].into_iter(), 100), 45);
+        assert_eq!(Shares::new([80, 10, 10].into_iter(), 100).fair, 40);
     }
 }

@@ -229,6 +229,8 @@ pub enum News {
     /// A start that no invoke was waiting for has failed, or was refused for lack of memory.
     StartFailed(VersionId),
     Template(VersionId, TemplateState),
+    /// The template that was just reported absent did not fit in memory.
+    TemplateEvicted(VersionId),
 }
 
 /// What a seat that is not leased stands for.

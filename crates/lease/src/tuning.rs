@@ -77,7 +77,7 @@ pub const TEMPLATE_COPIES: usize = 2;
 /// A rising version gets one more template for each this many concurrent runs, until every worker has one.
 pub const RUNS_PER_TEMPLATE: u32 = 4;
 /// Further templates are dropped after this long without a start, or after the keep-alive if that is shorter. A
-/// worker that could not build one also waits this long before it tries again.
+/// template that failed on a worker, or was evicted and has no traffic, is not built again for this long either.
 pub const TEMPLATE_IDLE_TIMEOUT: Duration = ms(60_000);
 /// The wait before another template is ordered doubles with each that fails or is lost, up to this. A version with
 /// traffic waits no longer than `TEMPLATE_IDLE_TIMEOUT` after a failure, and `START_BACKOFF` after a loss.

@@ -93,7 +93,9 @@ impl Backend for Fake {
     }
 
     fn memory(&self, _: u64) -> Option<MemoryReading> {
-        Some(MemoryReading { budget: 1000, free: -self.shortfall.take(), critical_shortfall: 0 })
+        let shortfall = self.shortfall.take();
+        let free = if shortfall > 0 { -shortfall } else { 1000 };
+        Some(MemoryReading { budget: 1000, free, critical_shortfall: 0 })
     }
 }
 

@@ -33,10 +33,13 @@ impl Owner {
         let hosts = self.hosts_in(spread, dice);
         let among = |fit: &dyn Fn(MemberIndex) -> bool| {
             let has_headroom = |index| self.has_headroom(index, wish.claim.tenant);
-            // A pinned seat could not be evicted anyway, so leasing it takes nothing from others.
-            let is_pinned = |id| matches!(self.seats[id].state, State::Idle { is_pinned: true, .. });
+            // Others could not count on such a seat anyway, so leasing it takes nothing from them.
+            let is_exempt = |id| {
+                matches!(self.seats[id].state, State::Idle { is_pinned: true, .. })
+                    && !self.seats.is_borrowing(wish.claim.tenant)
+            };
             self.idle_seat(wish.version.id, |id| {
-                fit(id.member()) && (is_pinned(id) || has_headroom(id.member()))
+                fit(id.member()) && (is_exempt(id) || has_headroom(id.member()))
             })
             .or_else(|| {
                 self.cold_seat(
@@ -110,17 +113,25 @@ impl Owner {
     }
 
     fn is_below_its_share(&self, tenant: TenantId) -> bool {
-        let (under_way, share) = (self.seats.work_under_way(tenant).into(), self.seats.fair_share(tenant));
+        let (under_way, share) = (self.seats.work_under_way(tenant).into(), self.seats.shares().fair);
         budget::leaves_headroom(under_way, share.saturating_sub(under_way))
     }
 
     /// A leased seat can't be evicted, so no tenant may lease all that a host has left.
     fn has_headroom(&self, index: MemberIndex, tenant: TenantId) -> bool {
-        let load = self.seats.load(index);
-        // A host that has only pinned seats left is not ruled out, because some of them may be borrowed.
-        let available = (self.seats.of(index).len() as u32 - load.leased - load.pinned).max(1).into();
-        budget::leaves_headroom(load.leased.into(), available)
-            || budget::leaves_headroom(self.seats.load_of_tenant(index, tenant).leased.into(), available)
+        let (all, own) = (self.seats.load(index), self.seats.load_of_tenant(index, tenant));
+        let seats = self.seats.of(index).len() as u64;
+        let available = seats - u64::from(all.leased + all.pinned - own.pinned);
+        // A borrower's headroom is rounded up, unless the host is too small to spare a seat. For anybody else, a host
+        // that has only pinned seats left is not ruled out, because some of them may yet be evicted.
+        let rounds_up = seats > MAX_HELD_PER_AVAILABLE && self.seats.is_borrowing(tenant);
+        let available = if rounds_up { available.saturating_sub(1) } else { available.max(1) };
+        budget::leaves_headroom(own.leased.into(), available)
+    }
+
+    /// See [`State::Idle`].
+    pub(super) fn should_pin(&self, version: VersionId, tenant: TenantId, idle_for: Duration) -> bool {
+        idle_for < IN_USE_FOR && !self.seats.is_borrowing(tenant) || self.must_keep(version)
     }
 
     /// The hosts on which a pool may run, starting from one that `dice` picks.

@@ -9,7 +9,7 @@ use super::Owner;
 use super::member::MemberIndex;
 use super::seats::{SeatId, State};
 use crate::Time;
-use crate::budget::{self, Class, Rank, Reclaimable};
+use crate::budget::{self, Class, Rank, Reclaimable, Shares};
 use crate::message::SeatNumber;
 use crate::tuning::{EVICTION_SAMPLE, SMALL_BURST};
 
@@ -39,7 +39,7 @@ impl Owner {
             }
             let ranked = self.sample(index, round).filter_map(|id| Some((rank_of(id)?, id)));
             cheapest = ranked.chain(cheapest).min_by_key(|&(rank, _)| rank);
-            if cheapest.is_some_and(|(rank, _)| taken >= samples_before_evicting(rank.class)) {
+            if cheapest.is_some_and(|(rank, _)| taken >= samples_before_evicting(rank, self.seats.shares())) {
                 break;
             }
         }
@@ -56,11 +56,10 @@ impl Owner {
 
     /// The function returns `None` for a seat that may not be taken for a start of `wanted`.
     fn ranking_for(&self, wanted: &Version, cause: Cause, now: Time) -> impl Fn(SeatId) -> Option<Rank> {
-        let (held, fair_share) = (self.seats.held_by(wanted.tenant), self.seats.fair_share(wanted.tenant));
-        // A refusal is worse than a cold start, so for an invoke only the runs and starts beyond a small burst count
-        // against its tenant. Its idle sandboxes need not, since those that it has borrowed are evicted first anyway.
-        let beyond_a_burst = self.seats.work_under_way(wanted.tenant).saturating_sub(SMALL_BURST).into();
-        let borrows_for_a_prewarm = cause == Cause::Prewarm && held >= fair_share;
+        let (held, shares) = (self.seats.held_by(wanted.tenant), self.seats.shares());
+        let under_way = self.seats.work_under_way(wanted.tenant).into();
+        let is_borrowing = self.seats.is_borrowing(wanted.tenant);
+        let spares_small_tenants = cause == Cause::Prewarm && is_borrowing;
         move |id| {
             let (State::Idle { version, tenant, since, .. } | State::Starting { version, tenant, since }) =
                 self.seats[id].state
@@ -68,25 +67,31 @@ impl Owner {
                 return None;
             };
             let is_provisioned = self.must_keep(version);
-            let item = Reclaimable {
-                size: 1,
-                tenant_holds: self.seats.held_by(tenant),
-                idle_since: since,
-                is_provisioned,
+            let idle_since = if self.obsolete.contains(&version) { Time(0) } else { since };
+            let item =
+                Reclaimable { size: 1, tenant_holds: self.seats.held_by(tenant), idle_since, is_provisioned };
+            // A refusal is worse than a cold start, so an invoke may have a small burst beyond what its tenant holds.
+            // Idle sandboxes count only against a borrower, and never keep a tenant from evicting its own.
+            let requester_holds = match cause {
+                Cause::Invoke if !is_provisioned => {
+                    let counted = if is_borrowing && tenant != wanted.tenant { held } else { under_way };
+                    counted.saturating_sub(SMALL_BURST.into())
+                }
+                _ => held,
             };
-            let requester_holds =
-                if cause == Cause::Invoke && !is_provisioned { beyond_a_burst } else { held };
-            let rank = budget::rank(item, requester_holds, fair_share, now)?;
-            (version != wanted.id && !(borrows_for_a_prewarm && rank.class == Class::WithinShare))
-                .then_some(rank)
+            let rank = budget::rank(item, requester_holds, shares, now)?;
+            let is_spared =
+                spares_small_tenants && rank.class >= Class::Idle && rank.is_of_small_tenant(shares);
+            (version != wanted.id && !is_spared).then_some(rank)
         }
     }
 }
 
-fn samples_before_evicting(class: Class) -> usize {
-    match class {
+fn samples_before_evicting(rank: Rank, shares: Shares) -> usize {
+    match rank.class {
         Class::Unused | Class::Borrowed => 1,
+        Class::Idle if !rank.is_of_small_tenant(shares) => 1,
         Class::BorrowedInUse => 8,
-        Class::BorrowedProvisioned | Class::WithinShare => 32,
+        Class::Idle | Class::InUse => 32,
     }
 }

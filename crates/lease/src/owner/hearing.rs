@@ -33,6 +33,7 @@ impl Owner {
             News::Recounted { pool, round, overdue } => self.recounted(index, pool, round, overdue, turn),
             News::StartFailed(version) => self.prewarmer.back_off(version, turn.now),
             News::Template(version, state) => self.hear_of_template(index, version, state, turn.now),
+            News::TemplateEvicted(version) => self.templates.note_eviction(version),
         }
     }
 
@@ -62,8 +63,8 @@ impl Owner {
             Holding::Idle { version, for_us } => {
                 // A sandbox that was to be evicted, by a start that was refused, keeps its place in the LRU order.
                 let idle_for = Duration::from_micros(if is_same(version) { 0 } else { for_us });
-                let (since, is_pinned) = (turn.now.earlier_by(idle_for), self.must_keep(version));
-                State::Idle { version, tenant: tenant_of(version), since, is_pinned }
+                let (since, tenant) = (turn.now.earlier_by(idle_for), tenant_of(version));
+                State::Idle { version, tenant, since, is_pinned: self.should_pin(version, tenant, idle_for) }
             }
         };
         if let State::Leased(run) = self.seats.set(id, serial, state) {

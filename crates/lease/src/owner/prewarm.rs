@@ -10,6 +10,7 @@ use super::accounts::Startable;
 use super::eviction::Cause;
 use super::member::MemberIndex;
 use super::seats::State;
+use super::templates::Need;
 use crate::Time;
 use crate::message::{Acquire, Grant, Order, Serial};
 use crate::placement::Turn;
@@ -77,7 +78,7 @@ impl Owner {
     pub(super) fn follow_demand(&mut self, acquire: &Acquire, grant: &Grant, turn: &mut Turn) {
         let (version, cold) = (grant.lease.version, grant.start.is_some());
         if let Some(version) = &grant.start {
-            self.note_start(version, self.member_index[&grant.lease.host], turn);
+            self.note_start(version, self.member_index[&grant.lease.host], Need::Traffic, turn);
         }
         if self.has_backlog(turn.now) || !cold && !self.prewarmer.ramps.contains_key(&version) {
             return;
@@ -106,7 +107,10 @@ impl Owner {
                 purpose == Purpose::Ramp && version.snap_start && self.template_is_expected(version.id);
             let fit = |index: MemberIndex| {
                 let has_template = self.members[index].worker.is_some_and(|worker| holders.contains(&worker));
-                (has_template || !needs_template) && self.takes_prewarm(index, version, spread)
+                // A ramp's spare is of no use late. A provisioned sandbox is, and it gets its tenant's turn at a permit.
+                let is_in_time =
+                    purpose == Purpose::Provisioning || self.start_wait(index, version.tenant) < PREWARM_LEAD;
+                (has_template || !needs_template) && is_in_time && self.takes_prewarm(index, version, spread)
             };
             let hosts = self.hosts_in(spread, dice);
             let Some(id) = self.seat_to_start_in(version, hosts, fit, Cause::Prewarm, turn.now) else {
@@ -120,8 +124,9 @@ impl Owner {
                 serial,
                 State::Starting { version: version.id, tenant: version.tenant, since: turn.now },
             );
-            self.note_start(version, id.member(), turn);
             let is_provisioned = purpose == Purpose::Provisioning;
+            let need = if is_provisioned { Need::Standby } else { Need::Traffic };
+            self.note_start(version, id.member(), need, turn);
             self.members[id.member()].has_pins |= is_provisioned;
             let order = Order::Prewarm { seat: id.number, serial, version: version.clone(), is_provisioned };
             self.order(id.member(), order, turn);
@@ -151,6 +156,6 @@ impl Owner {
                     .checked_sub(spread.allowance as usize)
                     .is_none_or(|rest| others.nth(rest).is_some())
         };
-        member.takes_new_work() && self.start_wait(index, version.tenant) < PREWARM_LEAD && could_be_leased()
+        member.takes_new_work() && could_be_leased()
     }
 }

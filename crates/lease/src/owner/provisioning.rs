@@ -11,11 +11,11 @@ use super::Owner;
 use super::accounts::Provision;
 use super::member::MemberIndex;
 use super::prewarm::Purpose;
-use crate::Time;
 use crate::message::Order;
 use crate::placement::Turn;
 use crate::table::Table;
 use crate::tuning::{MAX_PROVISIONED_PERCENT, MAX_STARTS_PER_HOST, PROVISION_INTERVAL};
+use crate::{Time, budget};
 
 /// Provisioned sandboxes on a host that has been silent this long are replaced.
 const STRANDED_AFTER: Duration = Duration::from_secs(1);
@@ -118,7 +118,7 @@ fn caps(provisions: &Table<VersionId, Provision>, seats: u64) -> Table<VersionId
         *asked.entry(provision.of.version.tenant).or_default() += u64::from(provision.sandboxes);
     }
     let room = (seats * MAX_PROVISIONED_PERCENT).div_ceil(100);
-    let share = fair_share(asked.values().copied().collect(), room);
+    let share = budget::max_min_share(asked.values().copied(), room);
 
     let mut caps = Table::default();
     for (&id, Provision { of, sandboxes }) in provisions.iter() {
@@ -128,29 +128,4 @@ fn caps(provisions: &Table<VersionId, Provision>, seats: u64) -> Table<VersionId
         }
     }
     caps
-}
-
-/// The most that any one may have, if what the modest leave over is divided among the rest.
-fn fair_share(mut wishes: Vec<u64>, mut room: u64) -> u64 {
-    wishes.sort_unstable();
-    for (served, wish) in wishes.iter().enumerate() {
-        let share = room / (wishes.len() - served) as u64;
-        if *wish > share {
-            return share;
-        }
-        room -= wish;
-    }
-    u64::MAX
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_modest_get_all_they_ask_and_the_rest_share_alike() {
-        assert_eq!(fair_share(vec![60, 10, 30], 100), u64::MAX);
-        assert_eq!(fair_share(vec![1000, 10, 30], 100), 60);
-        assert_eq!(fair_share(vec![1000, 10, 50], 100), 45);
-    }
 }

@@ -7,15 +7,22 @@ use std::collections::BTreeMap;
 use model::{FunctionId, Runs, TenantId, VersionId};
 
 use super::member::MemberIndex;
+use crate::budget::Shares;
 use crate::message::{Claim, Pool, SeatNumber, Serial};
 use crate::table::Table;
 use crate::{CallerId, Time};
+
+/// Working out the shares takes a look at every tenant, so it is done only this often while all seats change hands.
+const SHARE_UPDATES_PER_TURNOVER: usize = 64;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Seats {
     hosts: Vec<HostSeats>,
     total: usize,
     empty: usize,
+    shares: Shares,
+    /// Since the shares were worked out.
+    changes_of_tenant: usize,
     /// How many seats each tenant holds.
     tenants: Table<TenantId, u32>,
     /// Of those, the leases and unclaimed starts.
@@ -31,7 +38,7 @@ struct HostSeats {
     seats: Vec<Seat>,
     resident: u32,
     load: Load,
-    /// The same for each tenant that has a lease or a start here.
+    /// The same for each tenant that has a seat here which is counted.
     by_tenant: Table<TenantId, Load>,
 }
 
@@ -43,7 +50,6 @@ pub struct Load {
     pub leased_cold: u32,
     /// Starts that no invoke is waiting for.
     pub unclaimed: u32,
-    /// Idle sandboxes that are provisioned.
     pub pinned: u32,
 }
 
@@ -72,7 +78,9 @@ impl Load {
 impl HostSeats {
     fn adjust(&mut self, state: State, change: i32) {
         self.load.adjust(state, change);
-        if let Some(tenant) = state.working_tenant() {
+        if let Some(tenant) =
+            state.tenant().filter(|_| !matches!(state, State::Idle { is_pinned: false, .. }))
+        {
             let load = self.by_tenant.entry(tenant).or_default();
             load.adjust(state, change);
             if *load == Load::default() {
@@ -139,7 +147,8 @@ pub enum State {
         version: VersionId,
         tenant: TenantId,
         since: Time,
-        /// It was needed for provisioned concurrency when it became idle, or at the last sweep.
+        /// It is not room for other tenants, because it is provisioned, or in use within its tenant's fair share. This is
+        /// as of when it became idle, or the last sweep.
         is_pinned: bool,
     },
     /// No invoke is waiting for this start. It can be leased, and the invoke then waits for the rest of it.
@@ -213,7 +222,6 @@ impl Seats {
         self.hosts[member].resident
     }
 
-    /// Only its leases and starts.
     pub fn load_of_tenant(&self, member: MemberIndex, tenant: TenantId) -> Load {
         self.hosts[member].by_tenant.get(&tenant).copied().unwrap_or_default()
     }
@@ -227,9 +235,17 @@ impl Seats {
         self.tenants.count(&tenant).into()
     }
 
-    /// An equal share of the seats for each tenant that holds any, and for `requester`.
-    pub fn fair_share(&self, requester: TenantId) -> u64 {
-        (self.total / (self.tenants.len() + usize::from(self.held_by(requester) == 0))) as u64
+    pub fn shares(&self) -> Shares {
+        self.shares
+    }
+
+    fn update_shares(&mut self) {
+        self.shares = Shares::new(self.tenants.values().map(|&held| held.into()), self.total as u64);
+        self.changes_of_tenant = 0;
+    }
+
+    pub fn is_borrowing(&self, tenant: TenantId) -> bool {
+        self.held_by(tenant) > self.shares.fair
     }
 
     pub fn usage(&self, pool: Pool) -> Option<&Usage> {
@@ -321,14 +337,20 @@ impl Seats {
         self.total = self.total - self.of(member).len() + seats;
         self.empty = self.empty - self.of(member).len() + seats;
         self.hosts[member].seats = vec![Seat::default(); seats];
+        self.update_shares();
     }
 
     /// Does nothing unless the seat is idle. Its place in the idle list stays the same.
     pub fn set_pinned(&mut self, id: SeatId, is_pinned: bool) {
         let host = &mut self.hosts[id.member()];
-        if let State::Idle { is_pinned: was_pinned, .. } = &mut host.seats[usize::from(id.number)].state {
-            host.load.pinned = host.load.pinned + u32::from(is_pinned) - u32::from(*was_pinned);
-            *was_pinned = is_pinned;
+        let state = &mut host.seats[usize::from(id.number)].state;
+        let previous = *state;
+        if let State::Idle { is_pinned: was_pinned, .. } = state
+            && std::mem::replace(was_pinned, is_pinned) != is_pinned
+        {
+            let state = *state;
+            host.adjust(state, 1);
+            host.adjust(previous, -1);
         }
     }
 
@@ -341,12 +363,16 @@ impl Seats {
         if previous.tenant() != state.tenant() {
             previous.tenant().inspect(|tenant| self.tenants.decrement(tenant));
             state.tenant().inspect(|&tenant| self.tenants.increment(tenant));
+            self.changes_of_tenant += 1;
+            if self.changes_of_tenant * SHARE_UPDATES_PER_TURNOVER >= self.total {
+                self.update_shares();
+            }
         }
         state.working_tenant().inspect(|&tenant| self.under_way.increment(tenant));
         previous.working_tenant().inspect(|tenant| self.under_way.decrement(tenant));
         match previous {
             State::Empty => {
-                host.resident += 1;
+                self.hosts[id.member()].resident += 1;
                 self.empty -= 1;
             }
             State::Idle { version, .. } => self.unlink(id, version, IDLE).idle -= 1,

@@ -79,16 +79,18 @@ impl Owner {
                 State::Leased(run) if run.holder.is_some() && turn.now - run.granted_at >= UNUSED_AFTER => {
                     self.revoke(id, turn);
                 }
-                State::Idle { version, .. } | State::Starting { version, .. } if member.is_heard() => {
+                State::Idle { version, tenant, since, .. } | State::Starting { version, tenant, since }
+                    if member.is_heard() =>
+                {
                     let is_draining = member.order.is_some();
                     let is_obsolete = cleared < MOST_CLEARED_A_ROUND
                         && self.obsolete.contains(&version)
                         && self.accounts.is_obsolete(version);
-                    let is_pinned = self.must_keep(version);
-                    self.seats.set_pinned(id, is_pinned);
+                    self.seats.set_pinned(id, self.should_pin(version, tenant, turn.now - since));
+                    let is_provisioned = self.must_keep(version);
                     let is_unwanted =
-                        is_draining || is_obsolete || !is_pinned && self.is_stalled(id, turn.now);
-                    if is_unwanted || !is_pinned && self.has_expired(id, turn.now) {
+                        is_draining || is_obsolete || !is_provisioned && self.is_stalled(id, turn.now);
+                    if is_unwanted || !is_provisioned && self.has_expired(id, turn.now) {
                         cleared += 1;
                         self.seats.set(id, serial, State::Empty);
                         let if_idle_for = if is_unwanted { Duration::ZERO } else { self.keep_alive };

@@ -48,10 +48,10 @@ struct Copies {
 
 /// Why a template is wanted.
 #[derive(Clone, Copy, PartialEq)]
-enum Need {
-    /// The version may be invoked at any moment.
+pub enum Need {
+    /// The version may be invoked at any moment, or is provisioned.
     Standby,
-    /// Sandboxes of the version are being started now.
+    /// Sandboxes of the version are being started for invokes.
     Traffic,
 }
 
@@ -89,6 +89,13 @@ impl Copies {
 }
 
 impl Templates {
+    /// Building it again is likely to evict others, which would be built again in their turn.
+    pub fn note_eviction(&mut self, version: VersionId) {
+        if let Some((_, delay)) = self.versions.get_mut(&version).and_then(|copies| copies.backoff.as_mut()) {
+            *delay = TEMPLATE_IDLE_TIMEOUT.max(*delay);
+        }
+    }
+
     fn may_order(&self, version: VersionId, need: Need, now: Time) -> bool {
         !self.versions.get(&version).is_some_and(|copies| copies.is_backing_off(need, now))
     }
@@ -154,12 +161,18 @@ impl Owner {
     }
 
     /// A sandbox is about to be started on this host. Its worker gets a template, if it should have one.
-    pub(super) fn note_start(&mut self, version: &Arc<Version>, index: MemberIndex, turn: &mut Turn) {
+    pub(super) fn note_start(
+        &mut self,
+        version: &Arc<Version>,
+        index: MemberIndex,
+        need: Need,
+        turn: &mut Turn,
+    ) {
         self.templates.versions.entry(version.id).and_modify(|copies| copies.last_start = turn.now);
         let is_on_that_worker =
             |copy: TemplateCopy| self.members[copy.member].worker == self.members[index].worker;
         if version.snap_start
-            && self.templates.may_order(version.id, Need::Traffic, turn.now)
+            && self.templates.may_order(version.id, need, turn.now)
             && !self.template_copies(version.id).any(is_on_that_worker)
         {
             self.order_template(version, index, turn);

@@ -13,9 +13,10 @@ use model::{HostId, TenantId, VersionId};
 use super::pool::SandboxPool;
 use super::{SandboxId, Scheduler, StopReason, WorkerEffect};
 use crate::Time;
-use crate::budget::{self, Reclaimable};
+use crate::budget::{self, Reclaimable, Shares};
 use crate::message::Capacity;
 use crate::table::Table;
+use crate::tuning::UNUSED_AFTER;
 
 /// In bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,8 +42,9 @@ pub struct Memory {
     pub capacity: Capacity,
     /// The tenants that get no new process until the next reading.
     refused: Vec<TenantId>,
-    /// What was free at the last reading, if there has been one, and a tenant's fair share then.
-    free_and_fair_share: Option<(u64, u64)>,
+    /// The tenants that have had a provisioned process evicted, with its size and the time. The owner orders such a
+    /// one again at once, so they get no more until it would fit, or for [`UNUSED_AFTER`].
+    overprovisioned: Table<TenantId, (u64, Time)>,
     /// How many of each version's sandboxes are provisioned, as each host's owner has said.
     pinned: Table<HostId, Vec<(VersionId, u32)>>,
 }
@@ -57,6 +59,10 @@ struct Candidate {
 impl Memory {
     pub fn admits(&self, tenant: TenantId) -> bool {
         !self.refused.contains(&tenant)
+    }
+
+    pub fn admits_provisioned(&self, tenant: TenantId) -> bool {
+        !self.overprovisioned.contains_key(&tenant)
     }
 
     pub fn pin(&mut self, host: HostId, pinned: Vec<(VersionId, u32)>) {
@@ -91,13 +97,13 @@ impl Scheduler {
     pub fn review_memory(&mut self, reading: MemoryReading, now: Time, out: &mut Vec<WorkerEffect>) {
         let held = self.ledger.bytes_by_tenant();
         let capacity = held.values().sum::<u64>().saturating_add_signed(reading.free);
-        let fair_share = capacity / held.len().max(1) as u64;
+        let shares = Shares::new(held.values().copied(), capacity);
         let shortfall = reading.free.min(0).unsigned_abs();
-        let freed = if shortfall > 0 { self.evict(shortfall, fair_share, now, out) } else { 0 };
+        let freed = if shortfall > 0 { self.evict(shortfall, shares, now, out) } else { 0 };
         let free = reading.free.saturating_add_unsigned(freed);
 
         self.memory.refused = if reading.is_tight() {
-            self.tenants_without_headroom(free, fair_share, now)
+            self.tenants_without_headroom(free, shares.fair, now)
         } else {
             Vec::new()
         };
@@ -105,7 +111,7 @@ impl Scheduler {
             self.kill_largest(reading.critical_shortfall - freed, out);
         }
         let free = free.max(0).unsigned_abs();
-        self.memory.free_and_fair_share = Some((free, fair_share));
+        self.memory.overprovisioned.retain(|_, &mut (size, at)| free < size && now - at < UNUSED_AFTER);
         self.memory.capacity = Capacity {
             used_memory_percent: 100 - (free * 100 / reading.budget.max(1)).min(100) as u8,
             is_out_of_memory: !self.memory.refused.is_empty(),
@@ -113,32 +119,24 @@ impl Scheduler {
         };
     }
 
-    /// A provisioned sandbox that is evicted is ordered again at once. So one that would be borrowed is started only if
-    /// it is likely to fit, judging by the largest that the version has.
-    pub(super) fn has_room_to_provision(&self, version: VersionId) -> bool {
-        let (Some(pool), Some((free, fair_share))) =
-            (self.pools.get(&version), self.memory.free_and_fair_share)
-        else {
-            return true;
-        };
-        let size = pool.idle.iter().map(|(id, _)| self.ledger.processes()[id].bytes).max().unwrap_or(0);
-        let held = self.ledger.bytes_by_tenant().get(&pool.version.tenant).copied().unwrap_or(0);
-        held < fair_share || size * (1 + pool.starts() as u64) <= free
-    }
-
     /// Returns how many bytes were freed. Memory grows without anybody asking for it, so it is freed as if for a tenant
     /// that holds exactly its fair share. That spares what a tenant within its share is using.
-    fn evict(&mut self, shortfall: u64, fair_share: u64, now: Time, out: &mut Vec<WorkerEffect>) -> u64 {
-        let ranked =
-            |it: Candidate| Some((budget::rank(it.item, fair_share, fair_share, now)?, it.id, it.item.size));
+    fn evict(&mut self, shortfall: u64, shares: Shares, now: Time, out: &mut Vec<WorkerEffect>) -> u64 {
+        let ranked = |it: Candidate| Some((budget::rank(it.item, shares.fair, shares, now)?, it));
         let mut victims: Vec<_> = self.eviction_candidates().into_iter().filter_map(ranked).collect();
-        victims.sort_unstable();
+        victims.sort_unstable_by_key(|(rank, it)| (*rank, it.id));
+        // What an eviction frees must not go at once to a borrower's next queued start.
+        let borrowers = self.ledger.bytes_by_tenant().iter().filter(|&(_, &bytes)| bytes > shares.fair);
+        self.memory.refused = borrowers.map(|(&tenant, _)| tenant).collect();
         let mut freed = 0;
-        for (_, id, size) in victims {
+        for (_, Candidate { id, tenant, item }) in victims {
             if freed >= shortfall {
                 break;
             }
-            freed += size;
+            freed += item.size;
+            if item.is_provisioned {
+                self.memory.overprovisioned.insert(tenant, (item.size, now));
+            }
             self.stop(id, StopReason::EvictedForMemory, now, out);
         }
         freed
@@ -194,10 +192,10 @@ impl Scheduler {
         candidates.extend(
             pool.template.building().and_then(|id| since_it_began(&id)).map(|it| candidate(it, false)),
         );
-        // Clones share their template's pages, so evicting it frees little while any of them is kept.
-        if let Some(id) = pool.template.ready().filter(|_| pool.busy + pool.waiters.len() + pinned == 0) {
+        // Clones share their template's pages, so it goes after them, and not while an invoke needs one.
+        if let Some(id) = pool.template.ready().filter(|_| pool.busy + pool.waiters.len() == 0) {
             let last_used = sandboxes.iter().map(|&(_, since)| since).fold(pool.last_used, Time::max);
-            candidates.push(candidate((id, last_used), false));
+            candidates.push(candidate((id, last_used), pinned > 0));
         }
     }
 

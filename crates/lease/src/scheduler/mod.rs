@@ -233,7 +233,7 @@ impl Scheduler {
         let host = message.host;
         if let Order::Prewarm { seat, serial, ref version, is_provisioned } = message.order
             && (!self.memory.admits(version.tenant)
-                || is_provisioned && !self.has_room_to_provision(version.id))
+                || is_provisioned && !self.memory.admits_provisioned(version.tenant))
         {
             self.hosts.tell_owner(host, News::StartFailed(version.id), out);
             message.order = Order::Revoke { seat, serial };
@@ -367,14 +367,18 @@ impl Scheduler {
 
     /// Restores a pool's invariants after any change to it, and begins whatever starts now can.
     fn settle(&mut self, version: VersionId, now: Time, out: &mut Vec<WorkerEffect>) {
+        self.restore_invariants(version, now, out);
+        self.begin_starts(now, out);
+    }
+
+    fn restore_invariants(&mut self, version: VersionId, now: Time, out: &mut Vec<WorkerEffect>) {
         let Some(pool) = self.pools.get_mut(&version) else { return };
         pool.serve_waiters(None, now, out);
         pool.match_seats(&mut self.hosts, now, out);
-        self.starts.note_backlog(version, pool.has_backlog());
+        self.starts.note_backlog(pool);
         if pool.is_unused() {
             self.pools.remove(&version);
         }
-        self.begin_starts(now, out);
     }
 
     fn pool(&mut self, version: VersionId) -> &mut SandboxPool {

@@ -147,13 +147,6 @@ impl SandboxPool {
         self.waiters.len() > self.starting.len()
     }
 
-    /// Whether anything in the pool is waiting for a permit or for a sandbox.
-    pub fn has_backlog(&self) -> bool {
-        !self.queued.is_empty()
-            || !self.waiters.is_empty()
-            || matches!(self.template, Template::Queued { .. })
-    }
-
     pub fn is_unused(&self) -> bool {
         self.idle.is_empty() && self.busy == 0 && self.starts() == 0 && self.template.host().is_none()
     }

@@ -1,7 +1,7 @@
 //! Which start is begun next: fair queueing among tenants, and among a tenant's versions, for the `ledger`'s permits.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +18,10 @@ use crate::tuning::TEMPLATE_BUILD_TIME;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Starts {
-    /// The versions whose pools have a backlog.
+    /// The versions that have queued starts or waiting invokes. Each of those has a seat, so they are few.
     pub backlog: BTreeSet<VersionId>,
+    /// The templates that wait to be built. A tenant may have thousands, so only its first is considered.
+    templates: BTreeMap<TenantId, BTreeSet<VersionId>>,
     /// A moving average of how long a start holds its permit.
     mean_duration: Duration,
 }
@@ -38,11 +40,21 @@ pub enum StartError {
 }
 
 impl Starts {
-    pub fn note_backlog(&mut self, version: VersionId, has_backlog: bool) {
-        if has_backlog {
-            self.backlog.insert(version);
+    pub fn note_backlog(&mut self, pool: &SandboxPool) {
+        let Version { id, tenant, .. } = *pool.version;
+        if pool.queued.is_empty() && pool.waiters.is_empty() {
+            self.backlog.remove(&id);
         } else {
-            self.backlog.remove(&version);
+            self.backlog.insert(id);
+        }
+        if matches!(pool.template, Template::Queued { .. }) && pool.fetched_at.is_some() {
+            self.templates.entry(tenant).or_default().insert(id);
+        } else if self
+            .templates
+            .get_mut(&tenant)
+            .is_some_and(|queued| queued.remove(&id) && queued.is_empty())
+        {
+            self.templates.remove(&tenant);
         }
     }
 }
@@ -150,7 +162,7 @@ impl Scheduler {
                     out.push(WorkerEffect::Start { id, version, template, is_prewarm });
                 }
             }
-            self.starts.note_backlog(pool.version.id, pool.has_backlog());
+            self.starts.note_backlog(pool);
         }
     }
 
@@ -208,7 +220,10 @@ impl Scheduler {
         if self.ledger.is_saturated() {
             return None;
         }
-        let pools = self.backlogged_pools().filter(|pool| self.may_begin(pool.version.tenant));
+        let templates =
+            self.starts.templates.values().filter_map(|queued| Some(&self.pools[queued.first()?]));
+        let pools =
+            self.backlogged_pools().chain(templates).filter(|pool| self.may_begin(pool.version.tenant));
         let jobs = pools.filter_map(|pool| Some((pool, self.next_job_of(pool)?)));
         let (pool, job) = jobs.min_by_key(|&(pool, job)| {
             // Until a `SnapStart` template is built here, its version's invokes queue on the workers that have one.

@@ -145,10 +145,13 @@ impl Scheduler {
         if let Some(id) = template.ready().or(template.building()) {
             self.destroy(id, reason, out);
         }
-        match reason {
-            _ if template.host().is_none() => {}
+        match (template.host(), reason) {
+            (None, _) => {}
             // A template that does not fit would otherwise be built and evicted again for every start.
-            StopReason::EvictedForMemory => self.give_up_template(version, None, now, out),
+            (Some(host), StopReason::EvictedForMemory) => {
+                self.give_up_template(version, None, now, out);
+                self.hosts.tell_owner(host, News::TemplateEvicted(version), out);
+            }
             _ => self.set_template(version, Template::Absent, out),
         }
         self.settle(version, now, out);

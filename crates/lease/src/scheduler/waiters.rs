@@ -125,7 +125,8 @@ impl Scheduler {
                 !start.is_provisioned && now - start.since >= UNCLAIMED_START_TIMEOUT
             };
             while pool.starts() > pool.waiters.len() && pool.queued.pop_front_if(is_stale).is_some() {}
-            self.settle(version, now, out);
+            // Choosing a start looks at the whole backlog, so that is not done here for each version in it.
+            self.restore_invariants(version, now, out);
         }
     }
 

@@ -72,7 +72,11 @@ fn a_flood_does_not_evict_what_small_tenants_are_using() {
     let hogs = rig.add_functions(HOG, 1);
     small.iter().for_each(|&function| rig.invoke(function));
 
-    assert_eq!(flood(&mut rig, &hogs), 350);
+    // It leaves a sixteenth of the other 350, so the next tenant to need a seat does not evict one of those either.
+    assert_eq!(flood(&mut rig, &hogs), 328);
+    let neighbours = rig.add_functions(NEIGHBOUR, 1);
+    rig.invoke(neighbours[0]);
+    assert!(small.iter().all(|&function| rig.seats_of(function) == 1));
 }
 
 #[test]
@@ -95,6 +99,22 @@ fn a_tenant_that_keeps_every_seat_in_use_gives_way_to_a_neighbours_provisioning(
     let mut rig = rig(2, 20, 2);
     let (hogs, neighbours) = (rig.add_functions(HOG, 40), rig.add_functions(NEIGHBOUR, 1));
     hogs.iter().for_each(|&function| rig.invoke(function));
+
+    rig.provision(neighbours[0], 4);
+    rig.wait(SECOND);
+
+    assert_eq!(rig.seats_of(neighbours[0]), 4);
+}
+
+#[test]
+fn provisioning_within_a_fair_share_may_evict_what_small_tenants_have_left_idle() {
+    let mut rig = rig(1, 32, 100);
+    let small: Vec<_> =
+        (10..30).map(TenantId).flat_map(|id| rig.add_tenant(id, 10).add_functions(id, 1)).collect();
+    small.iter().for_each(|&function| rig.invoke(function));
+    rig.wait(IN_USE_FOR + SECOND);
+    let (hogs, neighbours) = (rig.add_functions(HOG, 1), rig.add_functions(NEIGHBOUR, 1));
+    (0..12).for_each(|_| _ = rig.begin_run(hogs[0]).unwrap());
 
     rig.provision(neighbours[0], 4);
     rig.wait(SECOND);

@@ -74,6 +74,42 @@ fn provisioned_sandboxes_that_outgrow_their_share_are_evicted_and_not_replaced()
 }
 
 #[test]
+fn they_are_replaced_when_they_would_fit_or_a_minute_later() {
+    for (free_mb, wait) in [(100, ms(0)), (99, UNUSED_AFTER)] {
+        let (mut rig, provisioned) = (Rig::new(), version(1, 1));
+        for seat in 0..11 {
+            rig.prewarm(seat, &provisioned, true);
+            rig.end_start(0, Ok(100 * MB));
+        }
+        rig.read_memory(-100, 0);
+        rig.read_memory(99, 0);
+        rig.prewarm(20, &provisioned, true);
+        assert!(rig.destroyed.len() == 1 && rig.starts.is_empty());
+
+        rig.wait(wait);
+        rig.read_memory(free_mb, 0);
+        rig.prewarm(21, &provisioned, true);
+
+        assert_eq!(rig.starts.len(), 1);
+    }
+}
+
+#[test]
+fn a_tenants_runs_evict_none_of_a_smaller_ones_provisioned_sandboxes_however_many_tenants_there_are() {
+    let mut rig = Rig::new();
+    (50..90).for_each(|seat| _ = rig.run(seat, &version(seat.into(), seat.into()), MB));
+    for seat in 0..4 {
+        rig.prewarm(seat, &version(2, 2), true);
+        rig.end_start(0, Ok(50 * MB));
+    }
+    rig.run(10, &version(1, 1), 900 * MB);
+
+    rig.read_memory(-140, 0);
+
+    assert!(rig.destroyed.is_empty());
+}
+
+#[test]
 fn runs_are_stopped_short_of_the_last_memory_so_that_a_neighbour_evicts_nothing() {
     let (mut rig, hog) = (Rig::new(), version(1, 1));
     rig.run_and_finish(99, &version(2, 2), 10 * MB);

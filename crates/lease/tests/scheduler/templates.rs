@@ -41,6 +41,19 @@ fn invokes_get_ordinary_starts_while_a_template_is_built_and_clones_afterwards()
 }
 
 #[test]
+fn the_first_invoke_starts_before_a_template_that_is_still_queued() {
+    let (mut rig, checkout) = (Rig::new(), python(1, 1, true));
+    (0..PERMITS as u16).for_each(|seat| rig.invoke(10 + seat, &version(1, 2)));
+    rig.order(Order::BuildTemplate(checkout.clone()));
+    rig.invoke(0, &checkout);
+
+    rig.end_start(0, Ok(MB));
+    assert_eq!(rig.kinds_of_starts(), [Kind::Ordinary; PERMITS]);
+    rig.end_start(0, Ok(MB));
+    assert_eq!(rig.kinds_of_starts().last(), Some(&Kind::Template));
+}
+
+#[test]
 fn a_prewarm_waits_for_the_template() {
     let (mut rig, checkout) = (Rig::new(), python(1, 1, true));
     rig.order(Order::BuildTemplate(checkout.clone()));

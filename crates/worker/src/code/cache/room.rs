@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use lease::Time;
-use lease::budget::{self, Reclaimable};
+use lease::budget::{self, Reclaimable, Shares};
 use model::TenantId;
 use tokio::time::Instant;
 
@@ -49,7 +49,7 @@ impl<S: Source> Cache<S> {
         }
         let shortfall = (self.used_bytes.get() + bytes).saturating_sub(self.limit_bytes);
         if shortfall > 0 {
-            let victims = self.victims(shortfall, name.tenant, holdings, fair_share).ok_or(NoRoom)?;
+            let victims = self.victims(shortfall, name.tenant, holdings).ok_or(NoRoom)?;
             victims.into_iter().for_each(|victim| self.forget(victim));
         }
         self.resize(name, bytes);
@@ -63,10 +63,10 @@ impl<S: Source> Cache<S> {
         mut shortfall: u64,
         requester: TenantId,
         mut holdings: HashMap<TenantId, Holding>,
-        fair_share: u64,
     ) -> Option<Vec<Name>> {
         let time = |instant: Instant| Time::from(instant - self.opened);
         let (now, requester_holds) = (time(Instant::now()), holdings[&requester].cached);
+        let shares = Shares::new(holdings.values().map(|holding| holding.cached), self.limit_bytes);
         let entries = self.entries.borrow();
         let mut candidates: Vec<_> =
             entries.iter().filter(|(_, entry)| !matches!(entry.state, State::Loading(_))).collect();
@@ -77,7 +77,7 @@ impl<S: Source> Cache<S> {
             let (size, idle_since) = (entry.bytes, time(entry.idle_since()));
             let item = Reclaimable { size, tenant_holds: *held, idle_since, is_provisioned: false };
             *held -= size;
-            let rank = budget::rank(item, requester_holds, fair_share, now)?;
+            let rank = budget::rank(item, requester_holds, shares, now)?;
             // Within a class, code that no sandbox has goes first, because evicting it costs no cold start.
             Some((rank.class, entry.has_sandboxes(), rank, name, size))
         });
