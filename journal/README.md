@@ -68,6 +68,7 @@ gone from the tree; where it was built, its file names the commit.
 **Checking it**
 
 - [proof](proof.md): simulating and model-checking the protocol, and the bugs that were found.
+- [adversary](adversary.md): a simulated tenant that acts at random, and the holes that it found in the one budget.
 - [checker](checker.md): what the lab can know from outside, and second opinions on changed fault tests.
 - [real-checkouts](real-checkouts.md): how the lab measures a sale with real packages, and what each figure leaves out.
 - [audit](audit.md): failing real machines without commanding them, and where the outside check was itself wrong.

@@ -3,6 +3,7 @@
 //! A [`World`](world::World) holds the real state machines of `lease`, with models of etcd, the network and
 //! the kernel around them, and a [`Judge`](judge::Judge) who checks every step.
 
+pub mod adversary;
 pub mod checking;
 pub mod judge;
 pub mod nodes;

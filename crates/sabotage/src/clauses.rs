@@ -15,6 +15,7 @@ pub struct Clause {
 
 const SEEDS: &str = "no_seed_breaks_a_promise";
 const LYING_OWNER: &str = "a_host_is_safe_from_a_lying_owner";
+const ADVERSARY: &str = "no_tenant_harms_its_neighbour";
 
 #[rustfmt::skip]
 pub const CLAUSES: &[Clause] = &[
@@ -214,6 +215,43 @@ pub const CLAUSES: &[Clause] = &[
         "«!self.running.is_empty()»", "false"),
     clause("release-reincarnates", LYING_OWNER, "lease/src/host/mod.rs",
         "«self.incarnation.0.wrapping_add(1)»", "self.incarnation.0"),
+
+    // Sharing seats among tenants.
+    clause("leave-seats-for-others", ADVERSARY, "lease/src/owner/choice.rs",
+        "«budget::leaves_headroom(own.leased.into(), available)»", "true"),
+    clause("headroom-is-by-tenant", ADVERSARY, "lease/src/owner/choice.rs",
+        "«self.has_headroom(index, wish.claim.tenant)»", "wish.claim.reserved || self.has_headroom(index, wish.claim.tenant)"),
+    clause("provisioned-runs-leave-headroom", ADVERSARY, "lease/src/owner/choice.rs",
+        "}) && «!self.seats.is_borrowing(wish.claim.tenant)»", "true"),
+    clause("seats-in-use-are-not-headroom", ADVERSARY, "lease/src/owner/choice.rs",
+        "«all.pinned - own.pinned»", "0"),
+    clause("evict-unclaimed-starts", ADVERSARY, "lease/src/owner/eviction.rs",
+        "else { return None; }; let is_provisioned = «self.must_keep(version)»",
+        "if matches!(self.seats[id].state, State::Starting { .. }) { return None } else { self.must_keep(version) }"),
+    clause("prewarms-take-borrowed-seats", ADVERSARY, "lease/src/owner/eviction.rs",
+        "«version != wanted.id»", "version != wanted.id && (cause == Cause::Invoke || !item.is_in_use(now))"),
+    clause("evict-borrowed-provisioning", ADVERSARY, "lease/src/budget.rs",
+        "«is_borrowed && requester_holds < tenant_keeps»", "false"),
+    clause("max-min-share", ADVERSARY, "lease/src/budget.rs",
+        "«max_min_share(holdings.chain([u64::MAX]), capacity)»", "equal"),
+
+    // Sharing a worker's memory.
+    clause("evict-template-builds", ADVERSARY, "lease/src/scheduler/memory.rs",
+        "«pool.template.building()».and_then", "None"),
+    clause("evict-outgrown-provisioning", ADVERSARY, "lease/src/scheduler/memory.rs",
+        "«self.eviction_candidates()».into_iter().filter_map(ranked)",
+        "self.eviction_candidates().into_iter().filter(|it| !it.item.is_provisioned).collect()"),
+    clause("a-template-is-used-by-its-clones", ADVERSARY, "lease/src/scheduler/memory.rs",
+        "«sandboxes.iter().map(|&(_, since)| since).fold(pool.last_used, Time::max)»", "Time(0)"),
+    clause("evicted-provisioning-waits", ADVERSARY, "lease/src/scheduler/memory.rs",
+        "«!self.overprovisioned.contains_key(&tenant)»", "true"),
+
+    // Sharing its start permits.
+    clause("permits-can-be-taken-back", ADVERSARY, "lease/src/scheduler/ledger.rs",
+        "«!self.is_saturated() && held < if self.has_free_permit() { self.permits } else { fair_share }»",
+        "self.permits_held.values().sum::<u32>() < self.permits as u32"),
+    clause("provisioning-ignores-the-queue", "a_queue_of_starts_does_not_keep", "lease/src/owner/prewarm.rs",
+        "is_in_time = «purpose == Purpose::Provisioning»", "false"),
 ];
 
 const fn clause(name: Text, witness: Text, file: Text, code: Text, instead: Text) -> Clause {

@@ -36,6 +36,8 @@ pub enum Promise {
     NoWarmSandboxLost,
     NothingLeaks,
     ServiceResumes,
+    NoNeighbourHarmed,
+    NoThrashing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -20,6 +20,8 @@ pub struct Sandbox {
     pub is_ready: bool,
     /// It has been killed, and its worker may not have noticed.
     pub is_dead: bool,
+    /// Noted only for programs, since it would multiply the model checker's states.
+    pub has_run: bool,
     pub used_at: Time,
 }
 
@@ -35,8 +37,10 @@ impl World {
         let sandbox = self.sandbox(node, id);
         sandbox.is_ready = true;
         sandbox.used_at = now;
-        let Sandbox { is_template, is_clone, .. } = *sandbox;
-        let result = if self.luck.percent(self.setup.weather.failed_start_percent) {
+        let sandbox @ Sandbox { is_template, is_clone, .. } = *sandbox;
+        let result = if let Some(result) = self.outcome_of_init(&sandbox) {
+            result
+        } else if self.luck.percent(self.setup.weather.failed_start_percent) {
             Err(match self.luck.below(4) {
                 0 => StartError::Init(Outcome::function_error("ImportError", "it failed by chance")),
                 1 if is_template || is_clone => StartError::NotCloneable("it failed by chance".into()),
@@ -67,8 +71,10 @@ impl World {
                 self.schedule(node, |scheduler, now, out| scheduler.died(id, now, out));
             }
         }
-        let is_crowded = self.machines[&node].crowded_until > self.now;
-        self.review_memory(node, if is_crowded { -(MEMORY_BUDGET as i64) } else { MEMORY_BUDGET as i64 });
+        if self.setup.memory.is_none() {
+            let is_crowded = self.machines[&node].crowded_until > self.now;
+            self.review_memory(node, if is_crowded { -(MEMORY_BUDGET as i64) } else { MEMORY_BUDGET as i64 });
+        }
     }
 
     pub(super) fn begin_sandbox(
@@ -89,11 +95,14 @@ impl World {
             is_clone: template.is_some(),
             is_ready: false,
             is_dead: false,
+            has_run: false,
             used_at: self.now,
         };
         self.worker(node).sandboxes.insert(id, sandbox);
         self.worker(node).scheduler.init_began(id);
-        let init = if sandbox.is_clone {
+        let init = if let Some(init) = self.begin_program(node, id) {
+            init
+        } else if sandbox.is_clone {
             self.luck.span(&[10])
         } else {
             self.setup.init_time + self.luck.span(&[100])
@@ -110,6 +119,13 @@ impl World {
         let sandbox = self.worker(node).sandboxes.remove(&id).expect("a sandbox is destroyed once");
         if reason == StopReason::Broken && !sandbox.is_template && !sandbox.is_dead {
             self.judge.condemn(Promise::NoWarmSandboxLost, format!("{sandbox:?} was destroyed as broken"));
+        }
+        if self.setup.memory.is_some() {
+            self.program_stopped(node, sandbox, reason);
+            // An owner may clear a start that hangs, and no warm sandbox is lost by that.
+            if !sandbox.is_ready {
+                return;
+            }
         }
         let is_early = self.now - sandbox.used_at < lease::time::at_least(self.setup.keep_alive);
         if let StopReason::Ordered(host) = reason

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lease::message::*;
 use lease::time::{GUARD_GRACE, HEARTBEAT, KILL_TIME};
 use lease::{Failure, RunEnd, SandboxId, Scheduler, SchedulerConfig, Seat, Time, WorkerEffect};
-use model::{Outcome, PlacementId};
+use model::{Outcome, PlacementId, VersionId};
 
 use super::sandboxes::Sandbox;
 use crate::judge::{CallId, Promise};
@@ -41,6 +41,13 @@ enum Phase {
     Killed,
 }
 
+impl Worker {
+    /// Whether it is running or waiting for a sandbox.
+    pub fn has_invoke_of(&self, version: VersionId) -> bool {
+        self.jobs.values().any(|job| job.run.lease.version == version)
+    }
+}
+
 impl World {
     pub fn start_worker(&mut self, index: u16) {
         let node = Node::Worker(index);
@@ -58,6 +65,7 @@ impl World {
         };
         let scheduler = Scheduler::new(config, self.clock(node));
         self.workers.insert(node, Worker { scheduler, sandboxes: BTreeMap::new(), jobs: BTreeMap::new() });
+        self.read_memory(node);
         self.after(HEARTBEAT, Event::Tick(node));
     }
 
@@ -100,6 +108,7 @@ impl World {
             Phase::NotBegun => {
                 self.note(node, format_args!("{call} runs version {}", sandbox.version));
                 self.judge.started(call, &run.lease, sandbox.version);
+                self.sandbox(node, id).has_run = self.setup.memory.is_some();
                 self.enter(node, seat, Phase::Running);
                 self.after(self.judge.call(call).runs_for, Event::HandlerAnswers(node, seat));
                 return self.agenda.set(Event::WorkerTends(node, seat), times_out);
@@ -187,7 +196,12 @@ impl World {
                 self.sandbox(node, id).is_template = true;
             }
             WorkerEffect::Destroy(id, reason) => self.destroy_sandbox(node, id, reason),
-            WorkerEffect::Kill(id) => self.kill_sandbox(node, id),
+            WorkerEffect::Kill(id) => {
+                self.kill_sandbox(node, id);
+                if !self.sandbox(node, id).is_ready {
+                    self.after(Duration::ZERO, Event::InitEnds(node, id));
+                }
+            }
             WorkerEffect::Assign(seat, id, _) => self.assign(node, seat, id),
             WorkerEffect::Fail(seat, failure) => {
                 let Job { caller, run, .. } = self.remove_job(node, seat);

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use model::{Language, TenantId};
 
+use crate::adversary;
 use crate::judge::Violation;
 use crate::world::{Change, Luck, Name, Setup, Weather, World};
 
@@ -38,6 +39,7 @@ pub struct Tally {
     pub invokes: u64,
     pub successes: u64,
     pub second_runs: u64,
+    pub evictions: u64,
 }
 
 /// Runs seeds on every core, and stops at the first that fails. Its error says how to replay it.
@@ -67,21 +69,13 @@ pub fn sweep(seeds: Range<u64>) -> Result<Tally, String> {
 }
 
 pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
+    if seed >= adversary::FIRST_SEED {
+        return adversary::simulate(seed, traced);
+    }
     let mut world = populate(seed, traced);
     let faults = storm::rage(&mut world);
     recovery::expect(&mut world);
-    let calls = &world.judge.calls;
-    let tally = Tally {
-        seeds: 1,
-        simulated: world.now.into(),
-        faults,
-        takeovers: world.etcd.catalog.cells.values().map(|stored| stored.cell.epoch.0 - 1).sum(),
-        invokes: calls.len() as u64,
-        successes: calls.iter().filter(|call| call.succeeded()).count() as u64,
-        second_runs: calls.iter().filter(|call| call.first_run.is_some() && call.host().is_some()).count()
-            as u64,
-    };
-    world.judge.verdict.map_or(Ok(tally), Err)
+    Tally::of(world, faults)
 }
 
 fn populate(seed: u64, traced: bool) -> World {
@@ -119,6 +113,7 @@ fn populate(seed: u64, traced: bool) -> World {
         snap_start: luck.percent(40),
         cloned_languages: luck.percent(50).then_some(Language::Python).into_iter().collect(),
         init_time: Duration::ZERO,
+        memory: None,
         time_to_die: Duration::from_millis(luck.pick(&[0, 0, 300])),
         acquires_per_tick: (seed >= FIRST_SEED_WITH_SLOW_OWNERS).then_some(1),
         acquire_window: if seed >= FIRST_SEED_WITH_SLOW_OWNERS { 2 } else { lease::tuning::ACQUIRE_WINDOW },
@@ -139,6 +134,22 @@ fn populate(seed: u64, traced: bool) -> World {
 }
 
 impl Tally {
+    pub fn of(world: World, faults: u64) -> Result<Self, Violation> {
+        let calls = &world.judge.calls;
+        let tally = Self {
+            seeds: 1,
+            simulated: world.now.into(),
+            faults,
+            takeovers: world.etcd.catalog.cells.values().map(|stored| stored.cell.epoch.0 - 1).sum(),
+            invokes: calls.len() as u64,
+            successes: calls.iter().filter(|call| call.succeeded()).count() as u64,
+            second_runs: calls.iter().filter(|call| call.first_run.is_some() && call.host().is_some()).count()
+                as u64,
+            evictions: world.evictions.len() as u64,
+        };
+        world.judge.verdict.map_or(Ok(tally), Err)
+    }
+
     fn add(&mut self, other: Self) {
         self.seeds += other.seeds;
         self.simulated += other.simulated;
@@ -147,6 +158,7 @@ impl Tally {
         self.invokes += other.invokes;
         self.successes += other.successes;
         self.second_runs += other.second_runs;
+        self.evictions += other.evictions;
     }
 }
 

@@ -119,3 +119,23 @@ fn one_tenant_always_leaves_a_sixteenth_of_the_seats_for_a_neighbour() {
     let call = world.invoke_at(CALLER, NEIGHBOUR, Duration::ZERO);
     assert_eq!(world.outcome(call), Ok(Success));
 }
+
+#[test]
+fn a_queue_of_starts_does_not_keep_a_neighbour_from_being_provisioned() {
+    let setup = Setup { hosts_per_worker: 8, seats: 64, start_permits: 2, init_time: ms(500), ..workers(1) };
+    let mut world = with_a_neighbour(setup);
+    let flood = |world: &mut World, steps| {
+        for _ in 0..steps {
+            world.invoke_at(CALLER, CHECKOUT, FOR_GOOD);
+            world.wait(ms(20));
+        }
+    };
+    flood(&mut world, 200);
+
+    world.change(Change::Provision(NEIGHBOUR, 1));
+    flood(&mut world, 50);
+
+    let (_, version) = NEIGHBOUR.resolve(&world.etcd.catalog.accounts[&NEIGHBOUR.tenant]).unwrap();
+    let owner = &world.placements[&FIRST].protocol;
+    assert_eq!(owner.initialized(PartitionId(0), version.id, world.clock(FIRST)), Some(1));
+}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use model::*;
 
 use super::{Name, Node, World};
+use crate::nodes::Program;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Change {
@@ -18,6 +19,9 @@ pub enum Change {
         name: Name,
         timeout_s: u32,
     },
+    /// Makes the function if need be, and adds a version. Those that its alias could not be rolled back to are deleted.
+    Publish(Name, Program),
+    MoveAlias(Name, VersionId),
     Reserve(Name, Option<u32>),
     Provision(Name, u32),
     Delete(Name),
@@ -44,6 +48,13 @@ impl Name {
 }
 
 impl World {
+    pub fn publish(&mut self, name: Name, program: Program) -> VersionId {
+        self.change(Change::Publish(name, program));
+        let version = self.etcd.catalog.accounts[&name.tenant].functions[name.function].latest.id;
+        self.programs.insert(version, (name, program));
+        version
+    }
+
     pub fn change(&mut self, change: Change) {
         let setup = self.setup.clone();
         self.commit(|catalog| match change {
@@ -54,6 +65,8 @@ impl World {
                     concurrency;
             }
             Change::Deploy { name, timeout_s } => deploy(catalog, name, timeout_s, setup.snap_start),
+            Change::Publish(name, program) => publish(catalog, name, program),
+            Change::MoveAlias(name, version) => move_alias(catalog, name, version),
             Change::Reserve(name, limit) => {
                 if let Some(function) = account(catalog, name.tenant).functions.get_mut(name.function) {
                     Arc::make_mut(function).reserved_concurrency = limit;
@@ -91,24 +104,43 @@ impl World {
     }
 }
 
-/// The revision serves as the id of what is new, so a trace shows where each came from.
 fn deploy(catalog: &mut Catalog, name: Name, timeout_s: u32, snap_start: bool) {
+    let function = add_version(catalog, name, Version { timeout_s, snap_start, ..Version::default() });
+    let version = function.latest.number;
+    function.published.retain(|_, it| it.number == version);
+    function.aliases = [(Name::ALIAS.into(), Alias { version, ..Alias::default() })].into();
+}
+
+fn publish(catalog: &mut Catalog, name: Name, Program { timeout_s, snap_start, .. }: Program) {
+    let function = add_version(catalog, name, Version { timeout_s, snap_start, ..Version::default() });
+    let aliased = function.aliases.values().flat_map(|alias| alias.history.iter().chain([&alias.version]));
+    let kept: Vec<_> = aliased.copied().chain([function.latest.number]).collect();
+    function.published.retain(|_, it| kept.contains(&it.number));
+}
+
+/// Does nothing if the function or the version has been deleted.
+fn move_alias(catalog: &mut Catalog, name: Name, to: VersionId) {
+    let (function, version) = (
+        account(catalog, name.tenant).functions.get_mut(name.function),
+        VersionNumber::Published(to.0 as u32),
+    );
+    if let Some(function) = function.filter(|function| function.version(version).is_some()) {
+        let history = function.aliases.values().map(|alias| alias.version).collect();
+        Arc::make_mut(function).aliases =
+            [(Name::ALIAS.into(), Alias { version, history, ..Alias::default() })].into();
+    }
+}
+
+/// The revision serves as the id of what is new, so a trace shows where each came from.
+fn add_version(catalog: &mut Catalog, name: Name, version: Version) -> &mut Function {
     let id = catalog.revision.0 as u64;
     let number = VersionNumber::Published(id as u32);
-    let version = Version {
-        id: VersionId(id),
-        tenant: name.tenant,
-        number,
-        timeout_s,
-        snap_start,
-        ..Version::default()
-    };
     let new = || Arc::new(Function { id: FunctionId(id), name: name.function.into(), ..Function::default() });
     let functions = &mut account(catalog, name.tenant).functions;
     let function = Arc::make_mut(functions.entry(name.function.into()).or_insert_with(new));
-    function.latest = Arc::new(version);
-    function.published = [(id as u32, function.latest.clone())].into();
-    function.aliases = [(Name::ALIAS.into(), Alias { version: number, ..Alias::default() })].into();
+    function.latest = Arc::new(Version { id: VersionId(id), tenant: name.tenant, number, ..version });
+    function.published.insert(id as u32, function.latest.clone());
+    function
 }
 
 fn account(catalog: &mut Catalog, tenant: TenantId) -> &mut Account {

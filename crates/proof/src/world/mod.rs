@@ -24,8 +24,9 @@ use net::Net;
 pub use net::{Packet, Port};
 pub use setup::{Name, Setup, Weather};
 
+use crate::adversary::Eviction;
 use crate::judge::{CallId, Judge};
-use crate::nodes::{Caller, Client, PlacementNode, Worker};
+use crate::nodes::{Caller, Client, PlacementNode, Program, Worker};
 
 #[derive(Clone, Debug, Hash)]
 pub struct World {
@@ -41,6 +42,9 @@ pub struct World {
     pub workers: BTreeMap<Node, Worker>,
     pub callers: BTreeMap<Node, Caller>,
     pub clients: Vec<Client>,
+    pub programs: BTreeMap<VersionId, (Name, Program)>,
+    /// Of programs' sandboxes and templates.
+    pub evictions: Vec<Eviction>,
     pub judge: Judge,
 }
 
@@ -85,6 +89,8 @@ pub enum Event {
     GuardFires(Node, Seat),
     CallWakes(Node, CallId),
     ClientSends(usize),
+    InitBlocks(Node, SandboxId),
+    MemoryIsRead(Node),
 }
 
 impl World {
@@ -102,6 +108,8 @@ impl World {
             workers: BTreeMap::new(),
             callers: BTreeMap::new(),
             clients: Vec::new(),
+            programs: BTreeMap::new(),
+            evictions: Vec::new(),
             judge: Judge::default(),
             setup: Arc::new(setup),
         };
@@ -159,6 +167,8 @@ impl World {
             Event::WorkerTends(node, seat) => self.worker_tends(node, seat),
             Event::CodeArrives(node, version) => self.code_arrives(node, version),
             Event::InitEnds(node, id) => self.init_ends(node, id),
+            Event::InitBlocks(node, id) => self.init_blocks(node, id),
+            Event::MemoryIsRead(node) => self.read_memory(node),
             Event::GuardFires(node, _) => self.guard_fires(node),
             Event::CallWakes(node, call) => self.call_wakes(node, call),
             Event::ClientSends(client) => self.client_sends(client),
@@ -178,6 +188,8 @@ impl World {
             | Event::WorkerTends(node, _)
             | Event::CodeArrives(node, _)
             | Event::InitEnds(node, _)
+            | Event::InitBlocks(node, _)
+            | Event::MemoryIsRead(node)
             | Event::CallWakes(node, _) => awake(node),
             // Sandboxes and the kernel go on while their worker is stopped.
             Event::HandlerAnswers(..) | Event::GuardFires(..) => self.now,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use model::{HostId, HostSpec, Language, PartitionId, TenantId};
 
 use super::{Change, Node};
+use crate::nodes::Memory;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Setup {
@@ -21,6 +22,8 @@ pub struct Setup {
     pub cloned_languages: Vec<Language>,
     /// The least that an ordinary start, or building a template, takes.
     pub init_time: Duration,
+    /// If this is set, every version must have a [`Program`](crate::nodes::Program). If not, only a fault makes memory short.
+    pub memory: Option<Memory>,
     /// How long a run that has timed out goes on before it is dead.
     pub time_to_die: Duration,
     /// Makes owners slow: they queue every acquire, and serve this many in each tick.
@@ -63,6 +66,7 @@ impl Default for Setup {
             snap_start: false,
             cloned_languages: Vec::new(),
             init_time: Duration::ZERO,
+            memory: None,
             time_to_die: Duration::ZERO,
             acquires_per_tick: None,
             acquire_window: lease::tuning::ACQUIRE_WINDOW,
