@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
 use rand_distr::weighted::WeightedAliasIndex;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, yield_now};
 use wire::{Alarm, Tasks};
 
 use super::Pace;
@@ -16,6 +16,11 @@ use crate::clock::{self, micros, now_us};
 
 /// Waking more often than this costs more than the invokes do. The delay counts against the platform.
 const SHORTEST_SLEEP_US: u64 = 100;
+/// A lane that is this far behind attends to its sockets after every [`MAX_IN_A_ROW`] invokes. Otherwise it would begin
+/// ever larger batches, and record invokes as sent, or as unanswered, that it had not written or read for seconds.
+/// Its delay still counts in the added wait, which runs from when an invoke was due.
+const BEHIND_US: u64 = 10_000;
+const MAX_IN_A_ROW: usize = 1024;
 
 /// Starts this lane's share of one stream's invokes.
 pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallRng) -> Result<()> {
@@ -40,12 +45,19 @@ pub async fn follow(lane: Rc<Lane>, index: usize, start_us: u64, mut rng: SmallR
     match stream.pace {
         Pace::Open(ref curve) => {
             let (mut woke_us, tasks) = (0, Tasks::default());
+            let mut in_a_row = 0;
             for due_s in arrivals(curve, 1.0 / lanes as f64, &mut rng) {
                 let due_us = start_us + micros(due_s);
                 if due_us > woke_us {
                     clock::ring_at(&alarm, due_us.max(woke_us + SHORTEST_SLEEP_US)).await?;
                     tokio::task::coop::consume_budget().await;
                     woke_us = now_us();
+                }
+                in_a_row = if woke_us - due_us.min(woke_us) < BEHIND_US { 0 } else { in_a_row + 1 };
+                if in_a_row == MAX_IN_A_ROW {
+                    in_a_row = 0;
+                    // As a task, so that it comes after every task that is ready.
+                    spawn_local(yield_now()).await?;
                 }
                 let (lane, call) = (lane.clone(), lane.sample(&*popularity));
                 tasks.spawn(async move { lane.invoke(index, call, due_us).await });
