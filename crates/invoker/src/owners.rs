@@ -203,6 +203,10 @@ impl Owners {
     }
 }
 
+fn overloaded(ticket: Ticket) -> Response {
+    Response::Denied(ticket, Denial::Because(InvokeError::Overloaded))
+}
+
 fn denial(response: Response) -> Denial {
     if let Response::Denied(_, denial) = response { denial } else { Denial::NotNow }
 }
@@ -231,7 +235,7 @@ impl State {
                     Admission::Send => Slot::Taken,
                     Admission::Wait => Slot::Awaited,
                     Admission::Refuse => {
-                        _ = answer.send(Response::Denied(ticket, Denial::Because(InvokeError::Overloaded)));
+                        _ = answer.send(overloaded(ticket));
                         return ticket;
                     }
                 }
@@ -288,7 +292,12 @@ impl State {
         if is_response {
             window.count_response(wire::now);
         }
-        let Some(ticket) = window.release(|ticket| self.waiting.contains_key(&ticket)) else { return };
+        let mut refused = Vec::new();
+        let next = window.release(|ticket| self.waiting.contains_key(&ticket), wire::now, &mut refused);
+        for ticket in refused {
+            _ = self.waiting.remove(&ticket).expect("it is wanted").answer.send(overloaded(ticket));
+        }
+        let Some(ticket) = next else { return };
         let asked = self.send(partition, &self.waiting[&ticket].request);
         let waiting = self.waiting.get_mut(&ticket).expect("it is wanted");
         waiting.slot = Slot::Taken;

@@ -14,6 +14,7 @@ mod overload;
 mod owner;
 mod placement;
 mod reach;
+mod round_robin;
 mod scheduler;
 mod spread;
 mod table;

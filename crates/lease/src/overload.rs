@@ -8,10 +8,11 @@
 
 use std::time::Duration;
 
-use model::{FairQueue, PartitionId, TenantId};
+use model::{PartitionId, TenantId};
 
 use crate::message::{Acquire, Ticket};
-use crate::tuning::{MAX_ACQUIRE_DELAY, MIN_RATE_SAMPLE};
+use crate::round_robin::RoundRobin;
+use crate::tuning::{MAX_ACQUIRE_DELAY, MAX_WINDOW_WAIT, MIN_RATE_SAMPLE};
 use crate::{CallerId, Time};
 
 /// One caller's flow control towards one partition's owner. It reads the clock only when the window is full.
@@ -19,7 +20,8 @@ use crate::{CallerId, Time};
 pub struct AcquireWindow {
     slots: usize,
     taken: usize,
-    waiting: FairQueue<TenantId, Ticket>,
+    /// Each with the time at which it expires.
+    waiting: RoundRobin<(Ticket, Time)>,
     /// Since when the owner has been responding while acquires wait here, and to how many.
     progress: Option<(Time, u32)>,
 }
@@ -35,7 +37,7 @@ pub enum Admission {
 
 impl AcquireWindow {
     pub fn new(slots: usize) -> Self {
-        Self { slots, taken: 0, waiting: FairQueue::default(), progress: None }
+        Self { slots, taken: 0, waiting: RoundRobin::default(), progress: None }
     }
 
     /// An acquire is refused if the queue is too long for the time that it has left, and its tenant has at least an
@@ -49,7 +51,7 @@ impl AcquireWindow {
         now: impl FnOnce() -> Time,
     ) -> Admission {
         // A quiet tenant may overdraw the window by an eighth, so that it need not wait for a flood's next response.
-        let is_quiet = || !self.waiting.is_empty() && self.waiting.backlog(tenant) == 0;
+        let is_quiet = || !self.waiting.is_empty() && self.waiting.len_of(tenant) == 0;
         if self.taken < self.slots || self.taken < self.slots + self.slots / 8 && is_quiet() {
             self.taken += 1;
             return Admission::Send;
@@ -60,21 +62,38 @@ impl AcquireWindow {
         {
             let max_delay = MAX_ACQUIRE_DELAY.min(time_left / 3);
             let max_len = (f64::from(served) * max_delay.div_duration_f64(now - since)) as usize;
-            if self.waiting.len() > max_len && self.waiting.backlog(tenant) > max_len / self.waiting.keys() {
+            if self.waiting.len() > max_len && self.waiting.len_of(tenant) > max_len / self.waiting.tenants()
+            {
                 return Admission::Refuse;
             }
         }
-        self.waiting.push(tenant, 1, ticket);
+        self.waiting.push(tenant, (ticket, now + MAX_WINDOW_WAIT.min(time_left / 2)));
         Admission::Wait
     }
 
-    /// Frees a slot, or passes it on to the acquire that is returned.
-    pub fn release(&mut self, is_wanted: impl Fn(Ticket) -> bool) -> Option<Ticket> {
+    /// Frees a slot, or passes it on to the acquire that is returned. Acquires that have expired are added to `refused`.
+    /// They had been admitted on an estimate, and then the owner slowed down, or other tenants overtook them.
+    pub fn release(
+        &mut self,
+        is_wanted: impl Fn(Ticket) -> bool,
+        now: impl FnOnce() -> Time,
+        refused: &mut Vec<Ticket>,
+    ) -> Option<Ticket> {
         if self.taken > self.slots {
             self.taken -= 1;
             return None;
         }
-        let next = std::iter::from_fn(|| self.waiting.pop()).find(|&ticket| is_wanted(ticket));
+        // The backlog of a takeover is given time to drain.
+        let progress = self.progress.map(|(since, _)| (since, now()));
+        let now = progress.filter(|&(since, now)| now - since >= MAX_ACQUIRE_DELAY).map(|(_, now)| now);
+        let is_live =
+            |&(ticket, expiry): &(Ticket, Time)| is_wanted(ticket) && now.is_none_or(|now| now < expiry);
+        let next = loop {
+            match self.waiting.pop(is_live) {
+                Some(entry) if !is_live(&entry) => refused.extend(is_wanted(entry.0).then_some(entry.0)),
+                entry => break entry.map(|(ticket, _)| ticket),
+            }
+        };
         if next.is_none() {
             self.taken -= 1;
             self.progress = None;
@@ -105,12 +124,10 @@ impl AcquireWindow {
 
 /// The acquires that an owner has read and has had no time for. Callers' windows bound it. Its times are those of
 /// the node's awake clock, so that a pause is not taken for an overload.
-#[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct AcquireQueue {
-    /// A tenant's acquires stay in order, whichever callers they come from. Otherwise a later one could take the last
-    /// slot of a limit, and an earlier one get a false 429. An entry is emptied when its caller's link breaks.
-    queue: FairQueue<TenantId, Option<Box<QueuedAcquire>>>,
-}
+///
+/// A tenant's acquires stay in order, whichever callers they come from. Otherwise a later one could take the last
+/// slot of a limit, and an earlier one get a false 429.
+pub(crate) type AcquireQueue = RoundRobin<QueuedAcquire>;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct QueuedAcquire {
@@ -120,23 +137,27 @@ pub(crate) struct QueuedAcquire {
     pub queued_at: Time,
 }
 
-impl AcquireQueue {
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+#[test]
+fn an_acquire_that_other_tenants_keep_overtaking_is_refused_long_before_its_timeout() {
+    let (mut window, mut now, timeout) = (AcquireWindow::new(1), Time::default(), Duration::from_secs(10));
+    let flood = 1..=200;
+    for ticket in 0..=*flood.end() {
+        window.admit(TenantId(0), ticket, timeout, || now);
     }
 
-    pub fn push(&mut self, queued: QueuedAcquire) {
-        self.queue.push(queued.acquire.target.tenant, 1, Some(Box::new(queued)));
-    }
-
-    pub fn pop(&mut self) -> Option<QueuedAcquire> {
-        std::iter::from_fn(|| self.queue.pop()).find_map(|entry| Some(*entry?))
-    }
-
-    /// A lease for one of its acquires would take a slot and reach nobody.
-    pub fn forget(&mut self, caller: CallerId) {
-        for entry in self.queue.iter_mut() {
-            entry.take_if(|queued| queued.caller == caller);
+    // The owner answers 1,000 a second, and a hundred other tenants each keep one acquire waiting.
+    let mut ended = Vec::new();
+    (1..=100).for_each(|tenant| _ = window.admit(TenantId(tenant), 1000 + tenant, timeout, || now));
+    while now - Time::default() < timeout / 4 {
+        now = now + Duration::from_millis(1);
+        window.count_response(|| now);
+        match window.release(|_| true, || now, &mut ended).unwrap() {
+            ticket if flood.contains(&ticket) => ended.push(ticket),
+            ticket => {
+                assert_eq!(window.admit(TenantId(ticket - 1000), ticket, timeout, || now), Admission::Wait)
+            }
         }
     }
+
+    assert!(ended.into_iter().eq(flood));
 }

@@ -124,14 +124,17 @@ impl Placement {
     /// Takes an acquire that the node has no time for just now. The node must then call
     /// [`serve_queued`](Self::serve_queued) until the queue is empty, and until then all acquires join it.
     pub fn enqueue(&mut self, caller: CallerId, partition: PartitionId, acquire: Acquire) {
-        self.queue.push(QueuedAcquire { caller, partition, acquire, queued_at: self.awake.now });
+        let queued = QueuedAcquire { caller, partition, acquire, queued_at: self.awake.now };
+        self.queue.push(queued.acquire.target.tenant, queued);
     }
 
     /// Answers up to `count` queued acquires, and returns how many of them it shed.
     pub fn serve_queued(&mut self, count: usize, now: Time, out: &mut Vec<Effect>) -> u64 {
         let mut shed = 0;
         for _ in 0..count {
-            let Some(QueuedAcquire { caller, partition, acquire, queued_at }) = self.queue.pop() else {
+            let is_live = |queued: &QueuedAcquire| self.awake.now - queued.queued_at <= MAX_ACQUIRE_DELAY;
+            let Some(QueuedAcquire { caller, partition, acquire, queued_at }) = self.queue.pop(is_live)
+            else {
                 break;
             };
             let delay = self.awake.now - queued_at;
@@ -244,7 +247,8 @@ impl Placement {
 
     pub fn caller_lost(&mut self, caller: CallerId, now: Time, out: &mut Vec<Effect>) {
         self.unreachable.remove(&caller);
-        self.queue.forget(caller);
+        // A lease for one of its acquires would take a slot and reach nobody.
+        self.queue.retain(|queued| queued.caller != caller);
         for partition in (0..self.config.partitions).map(PartitionId) {
             if let Some((owner, mut turn)) = self.owner(partition, now, out) {
                 owner.caller_lost(caller, &mut turn);

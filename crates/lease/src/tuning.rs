@@ -92,6 +92,8 @@ pub const ACQUIRE_WINDOW: usize = 2048;
 /// A caller refuses an acquire that would wait longer than this for its window, or than a third of its timeout.
 /// An owner sheds one that has waited this long in its own queue.
 pub const MAX_ACQUIRE_DELAY: Duration = ms(1000);
+/// It refuses one that has in fact waited this long, or half of its timeout.
+pub const MAX_WINDOW_WAIT: Duration = ms(2000);
 /// A caller refuses nothing until its queue has been moving for this long.
 pub const MIN_RATE_SAMPLE: Duration = ms(200);
 /// After this many searches have found no seat for a version, the owner does not search again until its next tick.

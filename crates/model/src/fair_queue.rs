@@ -35,20 +35,6 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
         Some(item)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.items.values_mut()
-    }
-
-    /// About the cost of the key's items.
-    pub fn backlog(&self, key: K) -> usize {
-        self.last_finish.get(&key).map_or(0, |finish| (finish - self.virtual_now) as usize)
-    }
-
-    /// How many keys have items.
-    pub fn keys(&self) -> usize {
-        self.last_finish.len()
-    }
-
     pub fn len(&self) -> usize {
         self.items.len()
     }

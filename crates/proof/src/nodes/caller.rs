@@ -320,13 +320,19 @@ impl World {
     }
 
     pub(super) fn release_slot(&mut self, node: Node, call: CallId) {
+        let (now, mut refused) = (self.clock(node), Vec::new());
         let Caller { windows, slots, calls, .. } = self.caller(node);
         let Some(window) = slots.remove(&call).and_then(|partition| windows.get_mut(&partition)) else {
             return;
         };
         let is_wanted = |ticket| calls.get(&CallId::of(ticket)).is_some_and(|open| open.ticket == ticket);
-        if let Some(next) = window.release(is_wanted) {
+        if let Some(next) = window.release(is_wanted, || now, &mut refused) {
             self.ask_in_slot(node, CallId::of(next));
+        }
+        for call in refused.into_iter().map(CallId::of) {
+            if self.caller(node).calls.contains_key(&call) {
+                self.advance(node, call, CallEvent::Denied(Denial::Because(InvokeError::Overloaded)));
+            }
         }
     }
 
