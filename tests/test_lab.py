@@ -128,7 +128,7 @@ def test_overload():
     the simulation tests that (`crates/proof/src/stories/overload.rs`)."""
     can_limit = os.access("/sys/fs/cgroup/cpu/cpu.cfs_quota_us", os.W_OK)
     skip_unless(can_limit, "limiting a node's CPU needs root, and the cpu controller of cgroup v1")
-    cases = ["frontend_http2", "frontend_http1", "frontend_even_http2"]
+    cases = ["frontend_http2", "frontend_http1", "frontend_even_http2", "frontend_even_http1"]
     metrics = lab("overload", "--scale", 0.1, "--stretch", 0.3, "--cases", ",".join(cases))
     assert metrics["bystander_failed"] == 0
     assert metrics["frontend_http2_failed_share"] > 0, "the flood was too small to be refused"

@@ -129,9 +129,10 @@ impl Gateway {
             _ => {}
         }
         let mut upload = Upload { incoming, connection, charge, is_sole_request };
-        let received = match routed {
-            Ok((route, request)) => self.follow(route, request, request_id, &mut upload).await,
-            Err(rejection) => Err(ApiError::bad_signature(rejection)),
+        let received = match (connection.begin_request().await, routed) {
+            (Err(overloaded), _) => Err(overloaded),
+            (Ok(()), Ok((route, request))) => self.follow(route, request, request_id, &mut upload).await,
+            (Ok(()), Err(rejection)) => Err(ApiError::bad_signature(rejection)),
         };
         if received.is_err() {
             upload.discard().await;

@@ -67,7 +67,8 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
                 wire::event_loop()?.block_on(async {
                     let gateway = Rc::new(Gateway::new(&config, mirror, events, link_thread)?);
                     let _ = report.try_send(Ok(()));
-                    server::serve(gateway, arrivals, max_connections).await;
+                    // As a task, it waits for the thread's other tasks whenever it yields.
+                    tokio::task::spawn_local(server::serve(gateway, arrivals, max_connections)).await?;
                     anyhow::Ok(())
                 })
             };

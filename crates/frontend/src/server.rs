@@ -15,7 +15,7 @@ use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::task::{spawn_local, unconstrained};
+use tokio::task::{spawn_local, yield_now};
 
 use crate::admission::connections::{Connection, Connections};
 use crate::admission::reads::ScheduledSocket;
@@ -44,28 +44,26 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
     let http = Rc::new(http_settings());
     let mut connections = Connections::new(max_connections);
     let open = metrics::gauge!("lanternfish_frontend_connections");
-    // In overload, connections must be taken faster than their requests are served. Otherwise they would wait in the
-    // kernel's backlog, where a quiet tenant's can't overtake a flood.
-    while let Some(Accepted { socket, peer, load }) = unconstrained(arrivals.recv()).await {
-        let Some(connection) = connections.admit(peer) else { continue };
-        connection.unread_socket.set(Some(socket));
-        let newest = connections.exchange_for_newest(connection);
-        let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());
-        spawn_local(async move {
-            let connection = newest.await;
-            let Some(socket) = connection.unread_socket.take() else { return };
-            open.increment(1);
-            tokio::select! {
-                biased;
-                () = connection.evicted() => {}
-                ended = greet(socket, &http, &gateway, &connection) => {
-                    tracing::debug!(peer = %connection.peer, ?ended, "a connection ended");
+    let mut batch = Vec::new();
+    while arrivals.recv_many(&mut batch, connections.max_new_per_iteration()).await > 0 {
+        for Accepted { socket, peer, load } in batch.drain(..) {
+            let Some(connection) = connections.admit(peer) else { continue };
+            let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());
+            spawn_local(async move {
+                open.increment(1);
+                tokio::select! {
+                    biased;
+                    () = connection.evicted() => {}
+                    ended = greet(socket, &http, &gateway, &connection) => {
+                        tracing::debug!(peer = %connection.peer, ?ended, "a connection ended");
+                    }
                 }
-            }
-            connection.close();
-            open.decrement(1);
-            drop(load);
-        });
+                connection.close();
+                open.decrement(1);
+                drop(load);
+            });
+        }
+        yield_now().await;
     }
     connections.drain().await;
 }

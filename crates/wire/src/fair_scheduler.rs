@@ -69,6 +69,11 @@ impl<K: Copy + Ord + 'static> FairScheduler<K> {
         }
     }
 
+    /// How many turns are awaited.
+    pub fn waiting(&self) -> usize {
+        self.waiting.borrow().len()
+    }
+
     /// The most that a turn should cost. A tenant that waits for only one turn at a time can then get half of the thread.
     pub fn max_turn_cost(&self) -> usize {
         self.budget.get() / 2

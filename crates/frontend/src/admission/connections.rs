@@ -3,9 +3,9 @@
 //! One timer for each connection bounds every kind of slowness: in headers, in a body, or in reading the
 //! answer. Requests have no timers of their own. No rule here closes a connection that awaits an answer.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell};
 use std::cmp::Reverse;
-use std::net::{IpAddr, TcpStream};
+use std::net::IpAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
@@ -24,10 +24,10 @@ use super::{Holder, count_shed};
 
 pub struct Connection {
     pub peer: IpAddr,
-    /// Its socket is kept here until it is first served, so that an eviction can close it.
-    pub unread_socket: Cell<Option<TcpStream>>,
     pub reads: ReadState,
     pub(super) is_http2: Cell<bool>,
+    /// HTTP/1.1 only: the current request, or the last if there is none, has had no turn.
+    pub(super) owes_turn: Cell<bool>,
     pub uses_tls: Cell<bool>,
     /// Both of its ends are on this machine.
     pub is_local: Cell<bool>,
@@ -95,7 +95,6 @@ impl Connection {
 
     pub fn close(&self) {
         self.closed.set(true);
-        self.unread_socket.take();
     }
 
     pub async fn evicted(&self) {
@@ -160,21 +159,12 @@ pub struct Connections {
     sweep_at: usize,
     busy: Rc<BusyConnections>,
     read_limits: Rc<ReadLimits>,
-    /// Those that have not been served yet, oldest first.
-    unread: Rc<RefCell<Vec<Rc<Connection>>>>,
 }
 
 impl Connections {
     pub fn new(capacity: usize) -> Self {
         let busy = BusyConnections::new(capacity);
-        Self {
-            all: Vec::new(),
-            capacity,
-            sweep_at: 0,
-            busy,
-            read_limits: ReadLimits::start(),
-            unread: Rc::default(),
-        }
+        Self { all: Vec::new(), capacity, sweep_at: 0, busy, read_limits: ReadLimits::start() }
     }
 
     /// Makes room for a newcomer, unless every connection awaits an answer.
@@ -188,9 +178,9 @@ impl Connections {
         }
         let connection = Rc::new(Connection {
             peer,
-            unread_socket: Cell::new(None),
             reads: ReadState::new(self.read_limits.clone(), Holder::stranger(peer)),
             is_http2: Cell::new(false),
+            owes_turn: Cell::new(false),
             uses_tls: Cell::new(false),
             is_local: Cell::new(false),
             function: OnceCell::new(),
@@ -208,20 +198,10 @@ impl Connections {
         Some(connection)
     }
 
-    /// Adds a connection to those that wait to be served, and returns the newest of them when the thread has time.
-    ///
-    /// Nothing tells yet whose they are. Last in, first out, a quiet client's connection does not wait behind the
-    /// thousands that a flood has opened.
-    pub fn exchange_for_newest(
-        &self,
-        connection: Rc<Connection>,
-    ) -> impl Future<Output = Rc<Connection>> + use<> {
-        let (unread, limits) = (self.unread.clone(), self.read_limits.clone());
-        unread.borrow_mut().push(connection);
-        async move {
-            limits.scheduler.turn(None, NEW_CONNECTION_COST).await;
-            unread.borrow_mut().pop().expect("each turn has a connection")
-        }
+    /// New connections are read in order of arrival, and get about half of an overloaded thread however many tenants
+    /// are busy. Nothing tells yet whose they are, so they can be neither scheduled fairly nor refused.
+    pub fn max_new_per_iteration(&self) -> usize {
+        self.read_limits.scheduler.max_turn_cost() / NEW_CONNECTION_COST
     }
 
     /// Asks every client to leave, and returns when all have.

@@ -13,7 +13,6 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::connections::Connection;
 use super::read_queue::ReadQueue;
-use super::reads::next_turn;
 use super::tuning::*;
 use super::{Holder, count_shed};
 
@@ -21,16 +20,22 @@ pub struct Http2Reader {
     queue: ReadQueue,
     /// The bytes at the front of the queue that have had their turn.
     granted_bytes: usize,
+    /// What is left of [`UNSCHEDULED_COST`].
+    unscheduled_cost: usize,
     wait: Option<Wait>,
     /// When the socket is next emptied into the queue, if the connection is waiting then.
     read_ahead: Pin<Box<Sleep>>,
     /// Drawn at random, so that the connections of a flood are not all shed, and reopened, at the same moment.
     share_of_max_delay: f32,
+    /// Its bytes were too old at the last read-ahead. Waiting for the next one lets a quiet connection catch up after a
+    /// pause of the whole thread.
+    was_overdue: bool,
 }
 
 struct Wait {
     turn: LocalBoxFuture<'static, ()>,
     bytes: usize,
+    is_as_stranger: bool,
 }
 
 impl Http2Reader {
@@ -41,9 +46,11 @@ impl Http2Reader {
         Self {
             queue,
             granted_bytes: 0,
+            unscheduled_cost: UNSCHEDULED_COST,
             wait: None,
             read_ahead: Box::pin(sleep(READ_AHEAD_INTERVAL)),
             share_of_max_delay: rand::random_range(0.5..1.0),
+            was_overdue: false,
         }
     }
 
@@ -58,7 +65,7 @@ impl Http2Reader {
         while self.granted_bytes == 0 {
             if self.queue.is_empty() {
                 let start = buffer.filled().len();
-                ready!(Pin::new(&mut *socket).poll_read(cx, buffer))?;
+                ready!(self.queue.poll_socket(socket, cx, buffer))?;
                 let read = &buffer.filled()[start..];
                 if read.is_empty() || self.try_turn(connection, read) {
                     reads.delay.set(Duration::ZERO);
@@ -84,11 +91,13 @@ impl Http2Reader {
         let mut frames = self.queue.frames;
         let mut cost = 0;
         let passes = !self.queue.drops_new_streams()
+            && !self.queue.is_behind()
             && !reads.is_rate_limited()
             && frames.advance(bytes, &mut cost, max_turn_cost(connection)) == bytes.len()
             && reads.limits.scheduler.try_turn(cost);
         if passes {
             self.queue.frames = frames;
+            self.unscheduled_cost = self.unscheduled_cost.saturating_sub(cost);
         }
         passes
     }
@@ -100,10 +109,18 @@ impl Http2Reader {
         connection: &Rc<Connection>,
         cx: &mut Context,
     ) -> Poll<io::Result<usize>> {
-        let Self { queue, wait, read_ahead, share_of_max_delay, .. } = self;
+        let Self { queue, unscheduled_cost, wait, read_ahead, share_of_max_delay, was_overdue, .. } = self;
         let reads = &connection.reads;
         let holder = reads.signer.get();
-        let Wait { turn, bytes } = match wait {
+        if *unscheduled_cost > 0 {
+            let (bytes, cost) = queue.measure_turn(*unscheduled_cost);
+            *unscheduled_cost = unscheduled_cost.saturating_sub(cost);
+            return Poll::Ready(Ok(bytes));
+        }
+        let is_as_stranger = matches!(holder, Holder::Stranger(_));
+        // Once its first signature has been checked, a connection need not wait behind its address's other new ones.
+        wait.take_if(|wait| wait.is_as_stranger && !is_as_stranger);
+        let Wait { turn, bytes, .. } = match wait {
             Some(wait) => wait,
             None => {
                 let max_cost = max_turn_cost(connection);
@@ -111,20 +128,26 @@ impl Http2Reader {
                 let (bytes, cost) = queue.measure_turn(max_cost);
                 // What is left of a connection that was shed is little, and the GOAWAY waits for it.
                 let key = (!queue.drops_new_streams()).then_some(holder);
-                wait.insert(Wait { turn: next_turn(connection, key, cost), bytes })
+                let connection = connection.clone();
+                let turn = async move { connection.reads.turn(key, cost).await }.boxed_local();
+                wait.insert(Wait { turn, bytes, is_as_stranger })
             }
         };
         let granted = turn.poll_unpin(cx).map(|()| *bytes);
-        // The backlog of a connection that has carried no tenant's request may as well stay in the kernel.
-        if matches!(connection.holder(), Holder::Known(_)) && !queue.drops_new_streams() {
-            if queue.delay() > reads.max_delay.get().mul_f32(*share_of_max_delay) {
-                count_shed("http2_connection");
-                queue.drop_new_streams();
-                connection.ask_to_close();
-                *wait = None;
-                return Poll::Ready(Ok(0));
-            }
+        // The backlog of a connection that has carried only bad requests may as well stay in the kernel.
+        let is_abusive = reads.is_rate_limited() && matches!(connection.holder(), Holder::Stranger(_));
+        if !is_abusive && !queue.drops_new_streams() {
+            let is_overdue = queue.delay() > max_delay(connection).mul_f32(*share_of_max_delay);
+            *was_overdue &= is_overdue;
             while read_ahead.poll_unpin(cx).is_ready() {
+                if std::mem::replace(was_overdue, is_overdue) {
+                    count_shed("http2_connection");
+                    queue.drop_new_streams();
+                    connection.ask_to_close();
+                    *unscheduled_cost = UNSCHEDULED_COST;
+                    *wait = None;
+                    return Poll::Ready(Ok(0));
+                }
                 let before = queue.bytes();
                 queue.read_ahead(socket, holder, usize::MAX, cx)?;
                 // A socket that held this much may have been full, with more waiting at the client.
@@ -138,14 +161,18 @@ impl Http2Reader {
     }
 }
 
+/// Clients send a refused request again, with a new timeout, so a connection should be shed soon. But each that is shed
+/// is reopened, and with hundreds of them a short limit would leave the thread no time for anything else.
+fn max_delay(connection: &Connection) -> Duration {
+    let waiting = connection.reads.limits.scheduler.waiting() as u32;
+    (READ_DELAY_PER_WAITER * waiting).clamp(MIN_READ_DELAY, MAX_QUEUE_DELAY)
+}
+
 fn jittered(interval: Duration) -> Duration {
     interval.mul_f32(rand::random_range(0.5..1.5))
 }
 
 fn max_turn_cost(connection: &Connection) -> usize {
-    match connection.holder() {
-        _ if connection.reads.is_rate_limited() => MAX_RATE_LIMITED_TURN_COST,
-        Holder::Stranger(_) => MAX_UNIDENTIFIED_TURN_COST,
-        Holder::Known(_) => connection.reads.limits.scheduler.max_turn_cost(),
-    }
+    let reads = &connection.reads;
+    if reads.is_rate_limited() { MAX_RATE_LIMITED_TURN_COST } else { reads.limits.scheduler.max_turn_cost() }
 }

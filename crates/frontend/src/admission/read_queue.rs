@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -24,6 +24,8 @@ pub struct ReadQueue {
     chunks: VecDeque<(Instant, Bytes)>,
     bytes: usize,
     charge: Charge,
+    /// Since when bytes have been left in the socket for want of memory. They are taken to be that old.
+    behind_since: Option<Instant>,
     /// The position of the first chunk in the connection's frames.
     pub frames: Frames,
     filter: Option<NewStreamFilter>,
@@ -31,7 +33,14 @@ pub struct ReadQueue {
 
 impl ReadQueue {
     pub fn new(charge: Charge) -> Self {
-        Self { chunks: VecDeque::new(), bytes: 0, charge, frames: Frames::at_preface(), filter: None }
+        Self {
+            chunks: VecDeque::new(),
+            bytes: 0,
+            charge,
+            behind_since: None,
+            frames: Frames::at_preface(),
+            filter: None,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,7 +56,7 @@ impl ReadQueue {
         if !chunk.is_empty() {
             self.bytes += chunk.len();
             self.charge.set(self.bytes);
-            self.chunks.push_back((Instant::now(), chunk));
+            self.chunks.push_back((self.behind_since.unwrap_or_else(Instant::now), chunk));
         }
     }
 
@@ -60,14 +69,33 @@ impl ReadQueue {
         cx: &mut Context,
     ) -> io::Result<()> {
         let mut space = [MaybeUninit::uninit(); READ_CHUNK_BYTES];
-        while self.bytes < max_bytes && self.charge.hand_to(holder) == Standing::Fair {
+        while self.bytes < max_bytes {
+            if self.charge.hand_to(holder) != Standing::Fair {
+                self.behind_since.get_or_insert_with(Instant::now);
+                break;
+            }
             let mut chunk = ReadBuf::uninit(&mut space);
-            if Pin::new(&mut *socket).poll_read(cx, &mut chunk)?.is_pending() || chunk.filled().is_empty() {
+            if self.poll_socket(socket, cx, &mut chunk)?.is_pending() || chunk.filled().is_empty() {
                 break;
             }
             self.push(chunk.filled());
         }
         Ok(())
+    }
+
+    pub fn poll_socket(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let read = Pin::new(socket).poll_read(cx, buffer);
+        self.behind_since.take_if(|_| read.is_pending());
+        read
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.behind_since.is_some()
     }
 
     /// The length and the cost of the next turn.

@@ -7,13 +7,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use http::{StatusCode, Version};
 use model::ApiError;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::connections::{Connection, Running};
 use super::memory::{Charge, Standing};
-use super::tuning::HTTP1_REQUEST_COST;
+use super::tuning::{HTTP1_REQUEST_COST, MAX_DEBT_DELAY, MAX_QUEUE_DELAY};
 use super::{Holder, count_shed};
 
 impl Connection {
@@ -31,28 +32,40 @@ impl Connection {
         Ok(self.run_for(holder))
     }
 
-    /// Returns when the thread has time for a synchronous invoke. One that came by HTTP/2 has had its turn.
-    pub async fn admit_invoke(&self, holder: Holder, function_timeout: Duration) -> Result<(), ApiError> {
-        let max_delay = self.reads.note_timeout(function_timeout);
-        if self.try_turn() {
+    /// Makes an HTTP/1.1 request wait if the one before it had no turn, or if its connection is rate-limited.
+    pub async fn begin_request(&self) -> Result<(), ApiError> {
+        if self.is_http2.get() {
             return Ok(());
         }
-        let turn = self.reads.limits.scheduler.turn(Some(holder), HTTP1_REQUEST_COST);
-        // Boxed, so as not to enlarge the future of every invoke.
-        Box::pin(timeout(max_delay, turn)).await.map_err(|_| {
-            // Otherwise the thread would spend its time on reading requests only to refuse them.
-            self.reads.hold_back();
-            count_shed("overload");
-            ApiError::unavailable("This endpoint has more of your requests than it can serve; retry later.")
-        })
+        let reads = &self.reads;
+        reads.delay.set(Duration::ZERO);
+        if self.owes_turn.replace(true) || reads.is_rate_limited() {
+            let began = Instant::now();
+            within(MAX_DEBT_DELAY, reads.turn(Some(reads.signer.get()), HTTP1_REQUEST_COST)).await?;
+            reads.delay.set(began.elapsed());
+        }
+        Ok(())
     }
 
-    /// False only for an HTTP/1.1 request that has had no turn, and can't have one now.
-    fn try_turn(&self) -> bool {
-        self.is_http2.get()
-            || self.reads.has_turn.replace(true)
-            || self.reads.limits.scheduler.try_turn(HTTP1_REQUEST_COST)
+    /// Returns when the thread has time for a synchronous invoke. One that came by HTTP/2 has had its turn.
+    pub async fn admit_invoke(&self, holder: Holder, function_timeout: Duration) -> Result<(), ApiError> {
+        let max_delay = MAX_QUEUE_DELAY.min(function_timeout / 2);
+        self.owes_turn.set(false);
+        let scheduler = &self.reads.limits.scheduler;
+        if self.is_http2.get() || scheduler.try_turn(HTTP1_REQUEST_COST) {
+            return Ok(());
+        }
+        let time_left = max_delay.saturating_sub(self.reads.delay.get());
+        within(time_left, scheduler.turn(Some(holder), HTTP1_REQUEST_COST)).await
     }
+}
+
+/// Refuses a request whose turn does not come in time. It is boxed, so as not to enlarge the future of every invoke.
+fn within(max_delay: Duration, turn: impl Future<Output = ()>) -> impl Future<Output = Result<(), ApiError>> {
+    Box::pin(timeout(max_delay, turn)).map_err(|_| {
+        count_shed("overload");
+        ApiError::unavailable("This endpoint has more of your requests than it can serve; retry later.")
+    })
 }
 
 /// Counts a request when it is dropped. One that its client cancels is as wasteful as one that is malformed.
@@ -75,12 +88,9 @@ impl RequestGuard {
 
 impl Drop for RequestGuard {
     fn drop(&mut self) {
-        let reads = &self.connection.reads;
-        // A request that was not a synchronous invoke pays afterwards.
-        if !self.connection.try_turn() {
-            reads.hold_back();
-        }
-        reads.has_turn.set(false);
+        let Connection { reads, owes_turn, .. } = &*self.connection;
+        // A request that was not a synchronous invoke takes its turn afterwards, or leaves that to the next.
+        owes_turn.update(|owes| owes && !reads.limits.scheduler.try_turn(HTTP1_REQUEST_COST));
         reads.note_request(self.was_bad);
     }
 }

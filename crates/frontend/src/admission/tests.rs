@@ -114,6 +114,7 @@ async fn requests_that_have_waited_too_long_are_dropped_on_that_connection_alone
 
     advance(MAX_QUEUE_DELAY).await;
     while flooder.asked_to_close().now_or_never().is_none() {
+        advance(2 * READ_AHEAD_INTERVAL).await;
         flooder.reads.delay.set(TIMEOUT);
         assert!(flood.read_buf(&mut read).await.unwrap() > 0, "it was never shed");
     }
@@ -130,6 +131,67 @@ async fn requests_that_have_waited_too_long_are_dropped_on_that_connection_alone
     assert_eq!(neighbour.reads.delay.get(), Duration::ZERO);
     assert!(timeout(TIMEOUT, neighbour.asked_to_close()).await.is_err());
     assert_eq!(flooder.reads.limits.queue_memory.used_bytes(), 0);
+}
+
+/// Keeps the thread's queue full of other tenants' work, and lets 10 ms pass in each iteration.
+fn overload(connections: &mut Connections) {
+    for tenant in 1000..11_000 {
+        let scheduler = connections.admit(ADDRESS).unwrap().reads.limits.scheduler.clone();
+        spawn_local(async move {
+            loop {
+                scheduler.turn(Some(holder(tenant)), HTTP1_REQUEST_COST).await;
+            }
+        });
+    }
+    spawn_local(async {
+        loop {
+            advance(Duration::from_millis(10)).await;
+        }
+    });
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_new_http2_connection_is_shed_in_time_although_nobody_knows_whose_it_is() {
+    let mut connections = Connections::new(20_000);
+    overload(&mut connections);
+    let connection = connections.admit(ADDRESS).unwrap();
+    let (socket, mut client) = duplex(1 << 20);
+    client.write_all(&[PREFACE, &requests(1000)].concat()).await.unwrap();
+    let mut socket = ScheduledSocket::new(socket, connection.clone());
+    socket.read_exact(&mut [0; PREFACE.len()]).await.unwrap();
+    let read = Rc::new(Cell::new(0));
+    count_reads(socket, &read);
+
+    timeout(MAX_QUEUE_DELAY + 4 * READ_AHEAD_INTERVAL, connection.asked_to_close())
+        .await
+        .expect("it was not shed");
+
+    // The GOAWAY waits for the client to acknowledge a ping, which must not wait for a turn either.
+    advance(Duration::from_millis(50)).await;
+    let before = read.get();
+    client.write_all(&ping()).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert!(before >= request(1).len() && read.get() >= before + ping().len(), "{before} {read:?}");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn an_http1_request_is_read_at_once_even_if_the_last_was_refused() {
+    let mut connections = Connections::new(20_000);
+    overload(&mut connections);
+    let connection = connections.admit(ADDRESS).unwrap();
+    let (socket, mut client) = duplex(100);
+    let mut socket = ScheduledSocket::new(socket, connection.clone());
+
+    for _ in 0..3 {
+        client.write_all(b"POST").await.unwrap();
+        let request = async {
+            socket.read_exact(&mut [0; 4]).await.unwrap();
+            let _guard = RequestGuard::new(connection.clone(), Version::HTTP_11);
+            connection.begin_request().await?;
+            connection.admit_invoke(holder(20_000), Duration::from_secs(1)).await
+        };
+        _ = timeout(Duration::from_secs(1), request).await.expect("it had no answer within its timeout");
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

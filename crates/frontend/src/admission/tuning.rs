@@ -22,12 +22,10 @@ pub const DRAIN_NOTICE: Duration = Duration::from_secs(1);
 pub const REQUEST_COST: usize = wire::INVOKE_COST;
 /// An HTTP/1.1 request needs system calls of its own.
 pub const HTTP1_REQUEST_COST: usize = 2 * REQUEST_COST;
-/// Less than it takes, so that new connections are identified faster than their requests are served. Otherwise a
-/// flood would wait among them, where a quiet tenant can't overtake it.
 pub const NEW_CONNECTION_COST: usize = REQUEST_COST;
 pub const FRAME_COST: usize = 128;
 pub const HANDSHAKE_STEP_COST: usize = 8 * REQUEST_COST;
-/// What has waited this long for its turn is refused, or sooner if that is half of its function's timeout.
+/// What has waited this long for its turn is refused. An HTTP/1.1 invoke waits for half of its timeout at most.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1800);
 
 // Reads.
@@ -35,14 +33,16 @@ pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1800);
 /// Memory for HTTP/2 bytes that wait for their turn. A lone tenant gets half, and the rest waits in the kernel.
 pub const READ_QUEUE_BYTES: usize = 128 << 20;
 pub const READ_CHUNK_BYTES: usize = 16 << 10;
+/// A connection's bytes may wait this long for each turn that is awaited, between the next and [`MAX_QUEUE_DELAY`].
+pub const READ_DELAY_PER_WAITER: Duration = Duration::from_millis(5);
+pub const MIN_READ_DELAY: Duration = Duration::from_millis(500);
 /// How often the socket of a waiting connection is emptied into its queue, which dates the bytes.
 pub const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(150);
 /// When that brings this much, it is done again ten times as soon.
 pub const FULL_SOCKET_BYTES: usize = 48 << 10;
-/// One request, which is enough to learn whose connection it is.
-pub const MAX_UNIDENTIFIED_TURN_COST: usize = 2 * REQUEST_COST;
-/// Bounds the pipelined HTTP/1.1 requests that one turn can bring.
-pub const MAX_HELD_BACK_READ_BYTES: usize = 4 << 10;
+/// What an HTTP/2 connection may read without a turn when it opens, and again when it is shed. That is enough for one
+/// request, which shows whose the connection is, or for the few frames that the GOAWAY waits for.
+pub const UNSCHEDULED_COST: usize = 2 * REQUEST_COST;
 /// A connection is rate-limited while its bad requests lead its good ones by this many. Twice as many are remembered.
 pub const MAX_BAD_REQUEST_LEAD: u32 = 32;
 /// The rate that all such connections share.
@@ -53,5 +53,7 @@ pub const MAX_RATE_LIMITED_TURN_COST: usize = 16 * REQUEST_COST;
 
 // Requests.
 
+/// The longest wait before anything is known about a request. It is less than the shortest timeout.
+pub const MAX_DEBT_DELAY: Duration = Duration::from_millis(800);
 /// A tenant may have this many busy connections for each one that is not busy, so 7/8 of them if it is alone.
 pub const MAX_BUSY_PER_FREE: usize = 7;
