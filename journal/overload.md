@@ -6,6 +6,27 @@ leaving its bytes unparsed; a connection whose bytes are too old gets a GOAWAY. 
 owner, and refuses its own excess. [docs/overload.md](../docs/overload.md) has the rules, and
 [performance.md](../docs/performance.md#overload) the results.
 
+## Late answers
+
+**The problem.** The lab's `overload` and `region` both reported violations. Once the lab saved them, every one was of the same kind: an answer that came
+over a second after the timeout, or never. None was wrong. There were four causes in the system, and [one in the lab](region.md#the-violations-were-late-answers).
+
+| Where a request waited without a deadline | How we knew | Now |
+|---|---|---|
+| On a new connection. They took their turns as one party, newest first, so beside 50 busy tenants the oldest starved | All 1,821 violations of a run on a quiet machine were in `frontend_even_http1`, and were sent in the flood's first tenth of a second | That queue is gone. New connections are read in order, with up to half of the thread, and one that has waited 1.8 s gets a fixed 503 or GOAWAY |
+| Unread, on an HTTP/1.1 connection whose last request had been refused | By reading | That queue is gone too. Every request is read at once, and waits where it can be refused |
+| On an HTTP/2 connection that had shown no signature yet, which was never shed; or in the kernel, undated, when the read queue's memory was used up | By reading | A connection's first request needs no turn, and it is shed like any other. Bytes that were left in the kernel are dated from then |
+| In a caller's acquire window. It admitted on an estimate, and a tenant that others kept overtaking then waited for its whole timeout | In `owner_http2`, the late invokes had waited 0.3 to 1.4 s for a GOAWAY, and then about 3 s at the next front-end | The window refuses what has waited 2 s or half its timeout. There and at the owner, a tenant's expired acquires no longer cost it a turn each |
+
+**How soon to send a GOAWAY** is a trade. A client sends the refused requests again with a new timeout, so the wait should be short. We tried 0.3 s and 0.7 s for all
+connections. But a connection that is shed is reopened, and with 400 of them that took the whole of half a core: iterations lasted 40 to 50 ms, goodput fell
+as low as 18%, and hundreds of other tenants' invokes failed. So the limit is 5 ms for each connection that waits, between 0.5 and 1.8 s. A connection must be
+overdue at two read-aheads in a row, so that a pause of the thread does not shed a quiet one.
+
+We also tried taking 64 new connections in each iteration, whatever the thread's speed. On a starved thread that left little for anything else, so the number follows its budget.
+
+RESULTS
+
 ## Five times capacity
 
 **The problem.** [The first design](#the-first-design-refusing-what-had-queued) refused what had waited too long. A refusal costs a
@@ -85,7 +106,6 @@ and nothing if it is the only tenant.
 
 ### What remains
 
-- **New connections take their turns as one party.** Beside 50 busy tenants they get a fifty-first of the thread, and the oldest can wait for seconds.
 - **A flood on real sandboxes starts hundreds of them,** since nothing tells it from a sale. On a small worker those starts took the seats and the CPU
   that other tenants' starts needed. A version whose runs are brief gains nothing from more sandboxes than cores, and the owner does not know that yet.
 - **A request's wait is known only from when its bytes left the kernel.** When a front-end and its owner were both overloaded, some answers came late.

@@ -29,7 +29,7 @@ pub mod url;
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use model::{NodeConfig, Role};
@@ -43,8 +43,11 @@ use tokio::sync::mpsc;
 use crate::gateway::Gateway;
 use crate::server::Accepted;
 
-/// Connections that may wait for one thread. Beyond that they wait in the kernel's backlog.
-const HANDOVER_QUEUE: usize = 128;
+/// For every so many connections that a thread may have, one more may wait for it, where its wait is known. Beyond that
+/// they wait in the kernel's backlog.
+const CONNECTIONS_PER_WAITING: usize = 4;
+/// Connections that have been evicted, and are not closed yet.
+const SPARE_DESCRIPTORS: usize = 256;
 
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let count = config.settings.frontend_threads.max(1);
@@ -57,7 +60,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let (report, mut reports) = mpsc::channel(count);
     let mut threads = Vec::new();
     for index in 0..count {
-        let (handover, arrivals) = mpsc::channel(HANDOVER_QUEUE);
+        let (handover, arrivals) = mpsc::channel(max_connections.div_ceil(CONNECTIONS_PER_WAITING));
         threads.push(Thread { handover, load: Arc::default() });
         let (config, mirror, events, report) =
             (config.clone(), mirror.clone(), events.clone(), report.clone());
@@ -123,7 +126,7 @@ async fn deal(listener: TcpListener, threads: Vec<Thread>, until: impl Future) -
         let Ok(socket) = socket.into_std() else { continue };
         let thread = threads.iter().min_by_key(|thread| Arc::strong_count(&thread.load));
         let thread = thread.context("there is no serving thread")?;
-        let accepted = Accepted { socket, peer: peer.ip(), load: thread.load.clone() };
+        let accepted = Accepted { socket, peer: peer.ip(), at: Instant::now(), load: thread.load.clone() };
         thread.handover.send(accepted).await.map_err(|_| anyhow!("a serving thread has died"))?;
     }
 }
@@ -133,6 +136,7 @@ fn connections_per_thread(config: &NodeConfig, threads: usize) -> usize {
     let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
     let count = |role| config.topology.with_role(role).count();
     let links = count(Role::Worker) + count(Role::Placement) + count(Role::Control) * proxy::MOST_CALLS;
-    let spare = (descriptors.saturating_sub(64) / threads).saturating_sub(links + 2 * HANDOVER_QUEUE);
-    spare.clamp(1, config.settings.frontend_thread_connections.max(1))
+    let spare = (descriptors.saturating_sub(64) / threads).saturating_sub(links + SPARE_DESCRIPTORS);
+    (spare / (CONNECTIONS_PER_WAITING + 1) * CONNECTIONS_PER_WAITING)
+        .clamp(1, config.settings.frontend_thread_connections.max(1))
 }

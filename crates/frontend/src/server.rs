@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::TryFutureExt;
 use http::StatusCode;
@@ -19,9 +20,10 @@ use tokio::task::{spawn_local, yield_now};
 
 use crate::admission::connections::{Connection, Connections};
 use crate::admission::reads::ScheduledSocket;
+use crate::admission::refusal::refuse;
 use crate::admission::requests::RequestGuard;
 use crate::admission::timers::read_timeout;
-use crate::admission::tuning::HANDSHAKE_TIMEOUT;
+use crate::admission::tuning::{HANDSHAKE_TIMEOUT, MAX_QUEUE_DELAY};
 use crate::calling_function;
 use crate::cork::Corked;
 use crate::gateway::Gateway;
@@ -36,6 +38,7 @@ const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 pub struct Accepted {
     pub socket: std::net::TcpStream,
     pub peer: IpAddr,
+    pub at: Instant,
     pub load: Arc<()>,
 }
 
@@ -44,26 +47,32 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
     let http = Rc::new(http_settings());
     let mut connections = Connections::new(max_connections);
     let open = metrics::gauge!("lanternfish_frontend_connections");
-    let mut batch = Vec::new();
-    while arrivals.recv_many(&mut batch, connections.max_new_per_iteration()).await > 0 {
-        for Accepted { socket, peer, load } in batch.drain(..) {
-            let Some(connection) = connections.admit(peer) else { continue };
-            let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());
-            spawn_local(async move {
-                open.increment(1);
-                tokio::select! {
-                    biased;
-                    () = connection.evicted() => {}
-                    ended = greet(socket, &http, &gateway, &connection) => {
-                        tracing::debug!(peer = %connection.peer, ?ended, "a connection ended");
-                    }
-                }
-                connection.close();
-                open.decrement(1);
-                drop(load);
-            });
+    let mut in_this_iteration = 0;
+    while let Some(Accepted { mut socket, peer, at, load }) = arrivals.recv().await {
+        if at.elapsed() > MAX_QUEUE_DELAY {
+            let Some(silent) = refuse(socket) else { continue };
+            socket = silent;
         }
-        yield_now().await;
+        let Some(connection) = connections.admit(peer) else { continue };
+        let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());
+        spawn_local(async move {
+            open.increment(1);
+            tokio::select! {
+                biased;
+                () = connection.evicted() => {}
+                ended = greet(socket, &http, &gateway, &connection) => {
+                    tracing::debug!(peer = %connection.peer, ?ended, "a connection ended");
+                }
+            }
+            connection.close();
+            open.decrement(1);
+            drop(load);
+        });
+        in_this_iteration += 1;
+        if in_this_iteration >= connections.max_new_per_iteration() {
+            in_this_iteration = 0;
+            yield_now().await;
+        }
     }
     connections.drain().await;
 }

@@ -199,7 +199,7 @@ impl Connections {
     }
 
     /// New connections are read in order of arrival, and get about half of an overloaded thread however many tenants
-    /// are busy. Nothing tells yet whose they are, so they can be neither scheduled fairly nor refused.
+    /// are busy. Nothing tells yet whose they are, so they can't be scheduled fairly.
     pub fn max_new_per_iteration(&self) -> usize {
         self.read_limits.scheduler.max_turn_cost() / NEW_CONNECTION_COST
     }

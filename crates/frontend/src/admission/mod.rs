@@ -17,6 +17,7 @@ mod http2_reader;
 pub mod memory;
 mod read_queue;
 pub mod reads;
+pub mod refusal;
 pub mod requests;
 #[cfg(test)]
 mod tests;

@@ -27,7 +27,7 @@ use super::memory::Budget;
 use super::tuning::*;
 
 /// How HTTP/2's preface begins. No method that we serve does.
-const HTTP2_START: &[u8] = b"PRI";
+pub(super) const HTTP2_START: &[u8] = b"PRI";
 
 /// What the connections of one thread share.
 pub struct ReadLimits {
