@@ -25,7 +25,14 @@ overdue at two read-aheads in a row, so that a pause of the thread does not shed
 
 We also tried taking 64 new connections in each iteration, whatever the thread's speed. On a starved thread that left little for anything else, so the number follows its budget.
 
-RESULTS
+Leaving the rest in the kernel's backlog was a mistake too: on a starved front-end they waited there for over ten seconds. They now wait where they are dated.
+
+**Results.** `lanternfish-lab run overload` at its defaults, on 10 cores of a 32-core EPYC virtual machine whose load average was about 80, had no violation and no failure of another tenant.
+Goodput was 51 to 67% in the front-end's HTTP/2 cases and `owner_http2`, and other tenants' p99 was 0.2 to 1.2 s. That is one run, and it was not made alternately with the old code.
+
+**What remains.** The lab sends a request that a GOAWAY refused to the next front-end, and the checker adds up the waits. When the generator and four front-ends shared five
+cores, `owner_http2` had 58,000 and 176,000 violations, against 60,000 and 193,000 before. (That was before new connections were refused.) We take them to be
+sums of up to four refusals, each of which was in time, but did not check that in those runs. No limit that we tried prevents this and also spares a thread with hundreds of connections.
 
 ## Five times capacity
 

@@ -204,6 +204,32 @@ We feared that [the last collapse](#shedding-sooner) was new. So we offered one 
 
 In all six the lease's p99 was beyond its histogram.
 
+## The violations were late answers
+
+**The problem.** `lanternfish-lab run region` on 32 cores reported violations in two runs of five, and we had not kept their kind. The lab now saves them.
+
+The scenario finds the peak and then offers 85% of it, so a machine that gets busier meanwhile is overloaded. A quiet run with `--stretch 0.3` had no violation. With 32 busy loops started once the peak was
+known, it had 3.6 million. **Every one was a late or missing answer, and none was wrong.** We infer that the earlier ones were the same. There were two causes.
+
+- *The generator stalled itself.* A lane that was behind began every invoke that was due before it next looked at its sockets, so each batch was larger than the last. It noted
+  invokes as sent long before it wrote them, and megabytes of answers lay unread in its own sockets. It now attends to them after every 1,024 invokes. The schedule and the checker
+  are unchanged, and its lateness still counts in the added wait.
+- *A front-end let new connections wait without a deadline.* After a GOAWAY a client opens others, and since each takes only 100 requests until the server has spoken, it opens hundreds a second.
+  [That and three like it are fixed](overload.md#late-answers).
+
+To tell them apart we ran `region --scale 0.05 --stretch 0.2 --cases region --threads 3 --set frontend_threads=2 --rate 80000`, and confined it with `taskset` once the hosts were full.
+That is about ten times what two cores served. Other work shared those cores, with a load average of 25 to 90, so runs differ widely.
+
+| Cores | Generator | Cluster | Violations |
+|---|---|---|---|
+| Two for both | Old | Old | 1,122,480 |
+| | New | Old | 223,036 |
+| Two for the cluster, and three for the generator | New | Old | 0, 4,973, 9,979, 162,413 |
+| | New | New | 1, 44,308 |
+
+The last two runs of the old cluster were made at the same time as the two of the new. **So it is better, and not cured.** In the worst run a thread had a small
+fraction of a core, and we have not found where its requests waited.
+
 ## What limits us now
 
 - **The whole machine, at 62 µs an invoke,** of which the front-end has 32. Half a million would need every core full, with no
