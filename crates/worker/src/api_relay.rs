@@ -81,6 +81,10 @@ impl Relay {
     async fn copy(&self, mut sandbox: TcpStream, caller: &CallingFunction) -> io::Result<()> {
         // The function's `connect` returns when its init has read this.
         sandbox.write_u8(0).await?;
+        // A connection that never carries a request costs no handshake, and takes none of a front-end's.
+        if sandbox.peek(&mut [0]).await? == 0 {
+            return Ok(());
+        }
         let mut frontend = self.connect().await?;
         limit_buffers(frontend.socket())?;
         frontend.write_all(&caller.to_bytes()).await?;
