@@ -56,9 +56,9 @@ deny: $(CARGO_DENY) ## Check the Rust dependencies' licences, sources and securi
 fuzz: ## Fuzz every parser of outside bytes for ten minutes
 	fuzz/run
 
-test-vm: build $(VENV)/installed ## Test sandboxes on cgroup v2, as root and not, in an emulated Debian machine
+test-vm: build $(VENV)/installed ## Test sandboxes on cgroup v2, as root and not, in an emulated Debian machine; ARGS pick pytest's tests
 	@scripts/need --install mmdebstrap mke2fs qemu-system-x86_64
-	tests/vm/run
+	tests/vm/run $(ARGS)
 
 $(BIN)/etcd: PACKAGE = go.etcd.io/etcd/server/v3
 $(BIN)/nats-server: PACKAGE = github.com/nats-io/nats-server/v2
