@@ -134,9 +134,11 @@ async fn requests_that_have_waited_too_long_are_dropped_on_that_connection_alone
 }
 
 /// Keeps the thread's queue full of other tenants' work, and lets 10 ms pass in each iteration.
-fn overload(connections: &mut Connections) {
-    for tenant in 1000..11_000 {
-        let scheduler = connections.admit(ADDRESS).unwrap().reads.limits.scheduler.clone();
+async fn overload(connections: &mut Connections) {
+    let scheduler = connections.admit(ADDRESS).unwrap().reads.limits.scheduler.clone();
+    // A round of them takes seconds, even at the scheduler's largest budget.
+    for tenant in 1000..100_000 {
+        let scheduler = scheduler.clone();
         spawn_local(async move {
             loop {
                 scheduler.turn(Some(holder(tenant)), HTTP1_REQUEST_COST).await;
@@ -148,12 +150,13 @@ fn overload(connections: &mut Connections) {
             advance(Duration::from_millis(10)).await;
         }
     });
+    tokio::time::sleep(Duration::from_millis(100)).await;
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_new_http2_connection_is_shed_in_time_although_nobody_knows_whose_it_is() {
-    let mut connections = Connections::new(20_000);
-    overload(&mut connections);
+    let mut connections = Connections::new(10);
+    overload(&mut connections).await;
     let connection = connections.admit(ADDRESS).unwrap();
     let (socket, mut client) = duplex(1 << 20);
     client.write_all(&[PREFACE, &requests(1000)].concat()).await.unwrap();
@@ -176,8 +179,8 @@ async fn a_new_http2_connection_is_shed_in_time_although_nobody_knows_whose_it_i
 
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn an_http1_request_is_read_at_once_even_if_the_last_was_refused() {
-    let mut connections = Connections::new(20_000);
-    overload(&mut connections);
+    let mut connections = Connections::new(10);
+    overload(&mut connections).await;
     let connection = connections.admit(ADDRESS).unwrap();
     let (socket, mut client) = duplex(100);
     let mut socket = ScheduledSocket::new(socket, connection.clone());
@@ -188,7 +191,7 @@ async fn an_http1_request_is_read_at_once_even_if_the_last_was_refused() {
             socket.read_exact(&mut [0; 4]).await.unwrap();
             let _guard = RequestGuard::new(connection.clone(), Version::HTTP_11);
             connection.begin_request().await?;
-            connection.admit_invoke(holder(20_000), Duration::from_secs(1)).await
+            connection.admit_invoke(holder(1), Duration::from_secs(1)).await
         };
         _ = timeout(Duration::from_secs(1), request).await.expect("it had no answer within its timeout");
     }
