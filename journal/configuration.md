@@ -38,7 +38,8 @@ sent after its end, and the compare-and-swap fails if the account has changed si
 change to functions, keys, tenants and hosts. Only the bookkeeping for zips that were already stored is saved regardless.
 
 A front-end knows only what reaches it: behind a load balancer that keeps a request open after its client has left, the call counts as
-waiting. Redriving and purging dead letters, and handing over a partition, ask too, but have no compare-and-swap, so a node that is paused
+waiting. So does an HTTP/1.1 call that is followed by more bytes, such as a pipelined request, because the server does not look for the
+end of a connection while it has bytes to parse. Redriving and purging dead letters, and handing over a partition, ask too, but have no compare-and-swap, so a node that is paused
 just after the answer can still act late.
 
 Two calls that are both still waiting may be saved in either order, and the last to be acknowledged stands. An alias is the exception,

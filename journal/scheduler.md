@@ -3,6 +3,7 @@
 **The decision.** A seat is only a permit to hold one sandbox of a version. The sandboxes belong to that version's pool on the worker, which
 gives whichever is free to the invoke that has waited longest. The pool is a state machine in `lease`, which real workers, the lab's simulated ones and the protocol
 simulation all run. One eviction policy frees seats and memory. [docs/cold-starts.md](../docs/cold-starts.md) describes the result.
+The eviction rules and the budget for templates that are described here have since been [replaced](one-budget.md).
 
 ## The problem
 

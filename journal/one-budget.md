@@ -1,0 +1,79 @@
+# One budget for each tenant
+
+**The decision.** One function ranks what may be evicted, by max-min fairness among tenants, and one threshold limits what can't be. The owner applies them to
+its partition's seats, and a worker to its memory and its disk for code. A worker's ledger charges every process, and its start permit, to a tenant. The owner, not the worker,
+chooses which seat's sandbox goes. [docs/limits.md](../docs/limits.md#workers) has the principles, and [docs/cold-starts.md](../docs/cold-starts.md#eviction) the order.
+
+## The problem
+
+At 7415300 each resource had rules of its own, each written after somebody had abused it. Nine new ways for one tenant to harm another were then found in the scheduler alone, several at a
+concurrency limit of 1 or 2. They had three causes.
+
+| Cause | Examples |
+|---|---|
+| Something was in no rule | A hung init held a seat that could not be evicted. A template that was being built used memory outside the templates' budget |
+| A rule counted something other than the tenant | Headroom was kept for each reservation, so two reservations took every seat |
+| One tenant's trouble stopped everybody | A worker that was out of memory built no template for anyone. With every permit held, no prewarm began |
+
+## What went
+
+| Gone | In its place |
+|---|---|
+| The budget for templates, with an eviction order of its own (`TEMPLATE_MEMORY_PERCENT`, `templates_are_full`) | Templates are ranked with everything else |
+| The first-come budget for provisioned memory (`is_provisioning_full`) | Provisioned sandboxes that are borrowed can be evicted |
+| Headroom only while another tenant is active, and only beyond 256 leases (`Headroom`, `MIN_LEASES_FOR_HEADROOM`) | Headroom always, on each host, by tenant |
+| "Over twice as much" (`is_over_fair_share`), and refusing every tenant with half of the largest one's memory | The fair share, and the same headroom as for seats |
+| Prewarms that never evict what is in use, never exceed the permits, and stop on a worker that is out of memory | A prewarm is its tenant's request, like any other |
+| A class for sandboxes that were just prewarmed (`is_prewarmed`) | They count as in use |
+| Two implementations of the ranking, and each host's `oldest_idle` to avoid running them | One ranking, on a sample |
+| A worker that builds `SnapStart` templates unasked, and invokes that wait for them | The owner orders them, with backoff |
+
+[The code cache's rules](work-for-sandboxes.md) went too. Four constants came: `MAX_PERMIT_TIME`, `MAX_TEMPLATE_BUILDS_PER_TENANT`, `EVICTION_SAMPLE` and
+`MAX_MEMORY_PERCENT_FOR_STANDBY`. The code is not smaller: it has fewer rules, but more bookkeeping by tenant. [An adversary](adversary.md) then found nine faults in the first version.
+
+## Who chooses the victim
+
+A review suggested that the worker should choose. It knows all about a tenant, and ranking a host's 400 seats was the owner's most expensive step. We built both.
+
+- **The worker chooses** (a70f52f). The owner leases any seat that has no run, and prefers one that is not in use. The worker ranks that host's seats, evicts the lowest, and
+  moves what the leased seat held into that one. It can't choose among its other hosts, because a small function may run on only a few.
+- **The owner chooses from a sample** of 32 seats, and looks further only while its best victim would be missed.
+
+These are microseconds for one cold lease in a full partition of 30 hosts and 400 tenants, in three alternating runs on a busy 32-core EPYC virtual machine. The command
+is `cargo test --release -p lease --test partition cost -- --ignored --nocapture`, at a70f52f and its parent.
+
+| | At the owner, seats idle for 15 s | At the owner, all in use | At the worker, idle for 15 s |
+|---|---|---|---|
+| 7415300 | 24, 24, 21 | 25, 24, 20 | 4, 4, 4 |
+| The worker chooses | 9, 9, 8 | 32, 39, 24 | 132, 148, 98 |
+| **The owner samples** | 7, 7, 11 | 26, 23, 34 | 4, 4, 7 |
+
+Sampling takes as much off the owner as moving the choice did. The worker's figure could be cut by sampling there too, but two faults of that design would remain.
+
+- **The owner no longer knows which leases will be refused.** A flood's doomed leases go to a worker that is already overloaded, and each hides somebody's warm seat until it returns.
+- **Fairness is within a host.** In the test of a sale on full hosts, small tenants lost their sandboxes although other hosts had borrowed ones.
+
+## Not dominant resource fairness
+
+The plan was to compare tenants by the resource of which each holds the largest part. We use a max-min share of each resource by itself. A tenant with five large sandboxes would otherwise be first to lose them
+when only seats are short, and evicting a tenant's hundreds of tiny ones frees little when only memory is. The owner would also need every tenant's memory on every worker. This was reasoned, and not measured.
+
+## A flood on one real worker
+
+In `lanternfish-lab run overload --cases real_worker_http2`, one tenant offers five times what a worker of two cores can serve. These runs were on a machine with a load average of 30 to 110, and did not alternate.
+
+| After | Other tenants' failed invokes |
+|---|---|
+| The first version of the policy | 265, 1,909, 25 |
+| A tenant below its share asks again when every seat is leased | 2,343, 0, 0, 0, 214 |
+| An invoke is not refused for the queue of starts if its version has a sandbox that may soon be free | 0, 62, 1,360, 115, 0, 1, 0 |
+| Seats that small tenants are using don't count as headroom | 0, 0, 0 |
+
+The flood had leased all of its own seats, so each small tenant that needed a second sandbox evicted another's only one. The first two changes did not cure that, and we have not measured their absence since.
+
+## Wrong guesses
+
+- **That a sample could end early only when it found something cheap.** Where every seat was in use, the first version ranked eight whole hosts, and a cold lease took 220 µs.
+- **That strict max-min fairness was right for what is in use.** The fault simulation refused an invoke of a tenant with eight runs, although idle sandboxes were there to evict. A refusal is
+  worse than a cold start, so a small burst may evict anything.
+- **That a tenant which is alone should have every seat.** It is alone only until the next tenant's first invoke.
