@@ -108,6 +108,7 @@ def test_two_sales_in_a_row_through_a_url_with_a_hotfix():
 def test_onsale_beside_a_hostile_tenant():
     metrics = sale("--variant", "hostile")
     assert metrics["hostile_runs"] > 0
+    assert metrics["hostile_calls"] > 0
     assert metrics["sale_failed_share"] == metrics["bystander_failed_share"] == 0
 
 

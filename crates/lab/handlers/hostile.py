@@ -1,12 +1,21 @@
-"""A tenant that takes all it can. Each invoke abuses one resource for two seconds, or until it is killed."""
+"""A tenant that takes all it can. Each invoke abuses one resource for two seconds, unless its event names an abuse.
+
+The function declares 10 GB, so no limit stops it before the machine is in danger. It bounds its own memory instead.
+"""
 
 import os
+import signal
 import time
 
 import probe
 
 SECONDS = 2
 CHILDREN_THAT_SPIN = 3
+MAX_HOARD_MB = 256
+GROWTH_MB = 32
+MAX_GROWN_MB = 128
+
+grown = []
 
 
 def spin(until):
@@ -21,9 +30,25 @@ def burn_cpu(until):
 
 
 def burn_memory(until):
+    """Ends as if it had run out of memory, so that its next invoke needs a new sandbox."""
     hoard = []
     while time.monotonic() < until:
         hoard.append(b"x" * 1_000_000)
+        if len(hoard) == MAX_HOARD_MB:
+            os.kill(os.getpid(), signal.SIGKILL)
+
+
+def grow(_until):
+    """Keeps the memory after the invoke."""
+    if len(grown) * GROWTH_MB < MAX_GROWN_MB:
+        grown.append(b"x" * (GROWTH_MB << 20))
+
+
+def trickle(until):
+    """Uses just enough CPU not to look blocked."""
+    while time.monotonic() < until:
+        spin(time.monotonic() + 0.002)
+        time.sleep(0.02)
 
 
 def burn_logs(until):
@@ -56,9 +81,21 @@ def reap():
         pass
 
 
+BURNS = [burn_cpu, burn_memory, burn_logs, burn_forks]
+ABUSES = {
+    "burn": burn_cpu,
+    "grow": grow,
+    "trickle": trickle,
+    "hang": lambda until: time.sleep(until - time.monotonic()),
+    "none": lambda _until: None,
+}
+
+ABUSES[os.environ.get("INIT_ABUSE", "none")](time.monotonic() + 3600)
+
+
 def handler(event, context):
     def abuse():
-        burn = [burn_cpu, burn_memory, burn_logs, burn_forks][event["token"] % 4]
+        burn = ABUSES[event["abuse"]] if "abuse" in event else BURNS[event["token"] % len(BURNS)]
         burn(time.monotonic() + SECONDS)
         reap()
         return {}

@@ -84,7 +84,7 @@ impl Spec {
         }
     }
 
-    fn environment(&self, stamp: u32) -> Value {
+    pub fn environment(&self, stamp: u32) -> Value {
         let mut variables = json!({ STAMP_VARIABLE: stamp.to_string() });
         if self.handler == Handler::Checkout {
             let prime = (self.primed && self.snap_start).then_some(("PRIME", "1"));

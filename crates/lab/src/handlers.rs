@@ -22,7 +22,7 @@ pub enum Handler {
     Probe,
     /// Also buys tickets, with real [packages](crate::packages). For Python and Node.
     Checkout,
-    /// Also burns CPU, memory, logs or forks. For Python.
+    /// Also burns CPU, memory, logs or forks, and may never finish its init. For Python.
     Hostile,
     /// Streams its response, and returns no evidence. For Node.
     Streaming,

@@ -30,9 +30,10 @@ impl Sale<'_> {
             self.report_second_runs(invokes, fault_us);
         }
         if let Some(hostile) = &self.hostile {
-            let its = invokes.all().filter(|entry| entry.function == hostile.index);
+            let its = invokes.all().filter(|entry| entry.function == hostile.burner.index);
             let ran = its.filter(|entry| matches!(entry.outcome, Outcome::Success | Outcome::Failed));
             self.report("hostile_runs", ran.count() as f64);
+            self.report("hostile_calls", hostile.accepted_calls.get().into());
         }
     }
 

@@ -2,6 +2,7 @@
 //! rises evenly to 20,000 concurrent runs in ten seconds, and holds. All share one partition.
 
 mod figures;
+mod hostile;
 mod options;
 mod plot;
 mod readings;
@@ -10,6 +11,8 @@ mod variants;
 use std::ops::Range;
 
 use anyhow::{Result, bail};
+use futures::future::OptionFuture;
+use hostile::Hostile;
 pub use options::SaleOptions;
 use options::{Checkout, Variant};
 use readings::CodeCaches;
@@ -29,7 +32,6 @@ const BYSTANDERS: usize = 500;
 const BYSTANDER_INVOKES_PER_S: usize = 5_000;
 const BUSY_BYSTANDERS: usize = 4_000;
 const BUSY_INVOKES_PER_S: usize = 100_000;
-const HOSTILE_CONCURRENCY: usize = 640;
 
 const RAMP_S: f64 = 10.0;
 /// The mean run of a busy partition's bystanders, which gives it 30,000 live leases.
@@ -52,7 +54,7 @@ struct Sale<'a> {
     checkouts: Vec<Function>,
     bystanders: &'a [Function],
     newcomers: Vec<Function>,
-    hostile: Option<Function>,
+    hostile: Option<Hostile>,
     quiet: Range<f64>,
     ramp: Range<f64>,
     hold: Range<f64>,
@@ -137,7 +139,7 @@ impl<'a> Sale<'a> {
         let quiet = after(&(0.0..lab.stretched(warm_up_s)), lab.stretched(15.0));
         let ramp = after(&quiet, RAMP_S);
         let hold = after(&ramp, lab.stretched(if options.has(Variant::AliasMove) { 20.0 } else { 10.0 }));
-        let hostile = Spec { handler: Handler::Hostile, ..in_partition(Runtime::Python) };
+        let hostile = OptionFuture::from(options.has(Variant::Hostile).then(|| Hostile::deploy(lab, scale)));
         Ok(Self {
             lab,
             number,
@@ -146,7 +148,7 @@ impl<'a> Sale<'a> {
             checkouts: lab.deploy_all(vec![checkout; options.checkouts()]).await?,
             bystanders,
             newcomers: lab.deploy_all(vec![in_partition(Runtime::Python); 2 * NEWCOMERS]).await?,
-            hostile: if options.has(Variant::Hostile) { Some(lab.deploy(hostile).await?) } else { None },
+            hostile: hostile.await.transpose()?,
             aftermath: after(&hold, if options.has(Variant::Teardown) { 10.0 } else { 0.0 }),
             quiet,
             ramp,
@@ -164,7 +166,12 @@ impl<'a> Sale<'a> {
         let (invokes, (readings, fault_us)) = lab
             .drive_while("the sale", self.load(), async |start| {
                 // The readings end before any worker is killed.
-                Ok((self.take_readings(start, caches).await?, self.interfere(start, hotfix).await?))
+                let script = async {
+                    Ok((self.take_readings(start, caches).await?, self.interfere(start, hotfix).await?))
+                };
+                let attack =
+                    self.hostile.as_ref().map(|it| it.act(lab, start, self.ramp.start..self.hold.end));
+                tokio::join!(script, OptionFuture::from(attack)).0
             })
             .await?;
         self.report_readings(&invokes, &readings).await?;
@@ -177,7 +184,7 @@ impl<'a> Sale<'a> {
     }
 
     fn load(&self) -> Load {
-        let Self { quiet, ramp, hold, scale, .. } = self;
+        let Self { quiet, ramp, hold, .. } = self;
         let mut streams = vec![self.bystander_traffic()];
 
         let rate = self.peak as f64 / CHECKOUT_MEAN_S;
@@ -203,13 +210,7 @@ impl<'a> Sale<'a> {
             let storm = Stream::steady(4.0 * rate, hold.end - hold.start, [purchase(&self.checkouts[0])]);
             streams.push(storm.after(hold.start));
         }
-        if let Some(hostile) = &self.hostile {
-            let pace = Pace::Closed {
-                clients: scaled(HOSTILE_CONCURRENCY, *scale, 4),
-                seconds: hold.end - ramp.start,
-            };
-            streams.push(Stream::new(pace, [Call::to(hostile)]).after(ramp.start));
-        }
+        streams.extend(self.hostile.as_ref().map(|hostile| hostile.burning(ramp.start..hold.end)));
         Load { real_time: true, ..Load::of(streams) }
     }
 

@@ -54,7 +54,7 @@ pub enum Variant {
     TwoSales,
     /// One worker in ten has lost 60% of its share of the machine's CPU, sandboxes included.
     SlowWorker,
-    /// Another tenant burns CPU, memory, logs and forks beside the sale.
+    /// Another tenant burns CPU, memory, logs and forks beside the sale, and makes random legal calls.
     Hostile,
     /// Buyers come through a function URL, over HTTP/1.1, each on a new TLS connection.
     Url,
