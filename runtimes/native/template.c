@@ -19,7 +19,7 @@
 
 #include "internal.h"
 
-#define MAX_DESCRIPTORS 8
+#define MAX_DESCRIPTORS 2
 #define TOKEN_BYTES 8
 #ifndef MADV_POPULATE_WRITE
 #define MADV_POPULATE_WRITE 23
@@ -142,7 +142,6 @@ static const char *enter_sandbox(int init) {
 
   MUST(write(init, "?", 1) == 1);
   receive(init, &message);
-  for (int index = 2; index < message.fd_count; index++) MUST(write(message.fds[index], "0", 1) == 1);
   MUST(!setns(message.fds[0], CLONE_NEWNS) && !setns(message.fds[1], CLONE_NEWNET));
   for (int index = 0; index < message.fd_count; index++) close(message.fds[index]);
   struct __user_cap_header_struct header = {.version = _LINUX_CAPABILITY_VERSION_3};

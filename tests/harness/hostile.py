@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import sys
+import threading
 import uuid
 from pathlib import Path
 
@@ -86,6 +87,34 @@ class Function:
             yield
         finally:
             file.write_text(limit)
+
+    @contextlib.contextmanager
+    def scheduled_as_asked(self):
+        """Pins and renices its processes when they ask. They can't do that themselves, but some attacks need it."""
+
+        def serve(pid):
+            own_pid = Path(f"/proc/{pid}/status").read_text().split("NSpid:")[1].splitlines()[0].split()[-1]
+            request = Path(f"/proc/{pid}/root/tmp/schedule-{own_pid}")
+            what, value = request.read_text().split()
+            if what == "nice":
+                os.setpriority(os.PRIO_PROCESS, pid, int(value))
+            else:
+                os.sched_setaffinity(pid, os.sched_getaffinity(0) if value == "any" else [int(value)])
+            request.unlink()
+
+        def watch():
+            while not done.wait(0.02):
+                for pid in self.pids():
+                    with contextlib.suppress(OSError, ValueError):
+                        serve(pid)
+
+        done, watcher = threading.Event(), threading.Thread(target=watch)
+        watcher.start()
+        try:
+            yield
+        finally:
+            done.set()
+            watcher.join()
 
     def pid_with(self, file):
         """A process of the sandbox that has this file in its /tmp."""

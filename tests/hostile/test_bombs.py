@@ -79,26 +79,14 @@ def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster, snap_start):
         shares = at_once(7, lambda index: contenders[index].got("compete_for", core, start, start + 2))
         return None not in shares and shares
 
-    alone, *crowd = eventually(contest)
+    with modest.scheduled_as_asked(), greedy.scheduled_as_asked():
+        alone, *crowd = eventually(contest)
     assert sum(crowd) > 0 and alone > sum(crowd) / 2.5
 
 
-def test_a_tenant_that_burns_more_cpu_than_it_bought_gets_only_what_others_leave(cluster, snap_start):
-    modest, greedy = (Function(cluster.new_tenant(), snap_start) for _ in range(2))
-    cores = sorted(os.sched_getaffinity(0))[:4]
-    contenders = [(modest, cores[0])] + [(greedy, core) for core in cores]
-
-    def modest_wins_the_shared_core():
-        start = time.time() + 1
-
-        def compete(index):
-            function, core = contenders[index]
-            return function.got("compete_for", core, start, start + 4)
-
-        shares = at_once(len(contenders), compete)
-        return None not in shares and shares[0] > 2 * shares[1]
-
-    eventually(modest_wins_the_shared_core)
+def test_a_function_cannot_starve_its_own_processes_by_priority_or_pinning(fresh):
+    """One that is starved while it forks or exits holds a kernel lock that other tenants' clones need."""
+    assert fresh().got("reschedule_self") == [False, False]
 
 
 def test_a_daemon_is_frozen_between_invokes(fresh):

@@ -18,7 +18,8 @@ def test_a_sandbox_that_is_slow_to_die_takes_no_other_with_it(fresh):
     """If a run outlives its lease, the guard kills every sandbox on the worker."""
     function = fresh(Timeout=12, MemorySize=2500)
     function.mark_sandbox()
-    assert function.attack("die_slowly", 8).error["errorType"] == "Sandbox.Timedout"
+    with function.scheduled_as_asked():
+        assert function.attack("die_slowly", 8).error["errorType"] == "Sandbox.Timedout"
     eventually(lambda: "multiplied" in function.tenant.cli("logs", function.name).stdout)
     function.until_marked_sandbox_is_gone()
     assert function.got("nothing") == "nothing"
@@ -53,7 +54,7 @@ def test_a_write_that_is_stuck_in_the_kernel_does_not_hold_up_the_worker(fresh, 
         eventually(lambda: stuck_writer() or attack.done())
         return stuck_writer()
 
-    with ThreadPoolExecutor() as background:
+    with function.scheduled_as_asked(), ThreadPoolExecutor() as background:
         writer, so_far = eventually(get_stuck, within=120), neighbour.answers
         eventually(lambda: neighbour.answers > so_far + 5)
         assert stuck_writer() == writer

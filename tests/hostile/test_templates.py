@@ -20,12 +20,6 @@ def snap_start():
     return True
 
 
-@pytest.fixture(scope="module")
-def cluster_flags():
-    """Some of the cheats need the cgroups' files, which by default are lent only on some kernels."""
-    return "--set", "lend_cgroup_files=true"
-
-
 def test_a_clone_cannot_reach_its_sibling_or_its_template(fresh):
     function, secret = fresh(Timeout=120), uuid.uuid4().hex
     held = function.got("hold", secret)
@@ -98,10 +92,7 @@ def test_memory_that_a_template_keeps_for_its_dead_clones_counts_against_its_ten
     "cheat, reason",
     [
         ("keeps capabilities", "it kept its capabilities"),
-        ("joins no cgroup", "it is not alone in its own cgroups"),
-        ("moves itself in", "it is not alone in its own cgroups"),
-        ("hides a copy", "it kept the files of its cgroups open"),
-        ("hides a copy in a socket", "it kept the files of its cgroups open"),
+        ("leaves a thread outside", "a native library started a thread in it"),
         ("claims to be init", "it is not in its own pid namespace"),
         ("stalls", None),
         ("never forks", None),

@@ -19,7 +19,7 @@ mod cgroup;
 pub mod channel;
 mod compile_cache;
 mod confined;
-mod cpu_priority;
+mod cpu_shares;
 mod helper;
 mod inlet;
 mod launch;

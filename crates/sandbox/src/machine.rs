@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::compile_cache::CompileCaches;
+use crate::cpu_shares::{self, TenantCgroups};
 use crate::helper::{self, EgressPolicy, Keeper, Order, PlatformAccess, Setup, Spawners};
 use crate::launch::{Folders, Launch, find_extensions};
 use crate::output::Log;
@@ -32,7 +33,7 @@ use crate::template::Cgroups;
 use crate::warden::Warden;
 use crate::{Accounts, LogWriter, Monitor, Sandbox, inlet, message, sys};
 
-/// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make thaws wait longer for it.
+/// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make clones and thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;
 
 /// Dropping the last clone, like the death of this process, kills every sandbox.
@@ -50,7 +51,9 @@ struct Inner {
     spawners: Spawners,
     deadline: OwnedFd,
     cgroup: Arc<OwnedCgroup>,
-    tenants: Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>,
+    /// Holds every clone spawner, and the init of each clone until that clone is built.
+    clone_builders: Arc<OwnedCgroup>,
+    tenants: Arc<TenantCgroups>,
     builders: Semaphore,
     spares: Mutex<Vec<Spare>>,
     warden: Warden,
@@ -109,20 +112,12 @@ impl Machine {
         if rootless {
             tracing::warn!("not root, so all sandboxes share this user's ID; see docs/security.md");
         }
-        let lends_cgroup_files =
-            config.settings.lend_cgroup_files.unwrap_or_else(|| cgroup::lends_by_default(rootless));
-        if lends_cgroup_files {
-            tracing::warn!(
-                "a hostile template can delay other tenants; see lend_cgroup_files in docs/security.md"
-            );
-        }
         let setup = Setup {
             ca_bundle: helper::find_ca_bundle(),
             scratch: dir,
             cgroup: Cgroup::clone(&cgroup),
             egress: EgressPolicy::new(config),
             rootless,
-            lends_cgroup_files,
         };
         let inner = Inner {
             spawners: helper::start(&setup, deadline.as_fd())?,
@@ -132,8 +127,9 @@ impl Machine {
             api_listener: listen_on_loopback().context("listening on the loopback interface")?,
             accounts: Accounts::default(),
             deadline,
+            clone_builders: cgroup.add_builders()?,
             cgroup,
-            tenants: Mutex::default(),
+            tenants: cpu_shares::start(config.workers_on_machine())?,
             builders: Semaphore::new(CGROUP_BUILDERS),
             spares: Mutex::default(),
             warden: Warden::start(),
@@ -226,11 +222,14 @@ impl Machine {
             let cgroups = Cgroups::create(&tenant_cgroup)?;
             let template = Some(Cgroup::clone(&cgroups.template));
             let order = Order { cgroup: Cgroup::clone(&cgroups.helpers), template };
-            Ok((inner.send_order(&order, cgroups.template.clone())?, cgroups))
+            let builders =
+                inner.clone_builders.open_membership_files()?.pop().expect("it has a CPU controller");
+            Ok((inner.send_order(&order, cgroups.template.clone())?, cgroups, builders))
         };
-        let (ordered, cgroups) = self.build_cgroups(order).await?;
+        let (ordered, cgroups, builders) = self.build_cgroups(order).await?;
         let blank = self.await_blank(tenant, ordered, true).await?;
-        message::send(&blank.channel, &(), &[far_spawner.as_fd()]).context("the blank sandbox is dead")?;
+        message::send(&blank.channel, &(), &[far_spawner.as_fd(), builders.as_fd()])
+            .context("the blank sandbox is dead")?;
         Ok((blank, cgroups))
     }
 
@@ -414,7 +413,7 @@ impl Blank {
         // An extension that answers the invokes itself would not read the cache.
         let has_extensions = find_extensions(version, folders).is_some();
         let machine = self.machine.clone();
-        let mut sandbox = self.launch(version, folders, log, 1.0).await?;
+        let mut sandbox = self.launch(version, folders, log).await?;
         let compile_cache = machine.compile_caches().get(version).filter(|_| !has_extensions);
         if let Some(offered) = sandbox.await_init(compile_cache).await.map_err(StartError::Init)? {
             sandbox.keep_compile_cache(machine.compile_caches(), version, offered);
@@ -432,7 +431,6 @@ impl Blank {
         version: &Version,
         folders: Folders<'_>,
         log: LogWriter,
-        min_cores: f64,
     ) -> anyhow::Result<Sandbox> {
         assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
         let machine = &self.machine.0;
@@ -448,7 +446,7 @@ impl Blank {
         self.channel.write_all(&message::encode(&launch)).await.context("the blank sandbox is dead")?;
         receipt(&self.channel).await?;
 
-        let ward = machine.warden.admit(self.cgroup, version.memory_mb, min_cores);
+        let ward = machine.warden.admit(self.cgroup, version.memory_mb, self.is_template);
         Sandbox::new(version, self.init, self.channel, self.output, log, ward, account)
     }
 }

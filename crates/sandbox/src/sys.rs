@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io;
 use std::mem::zeroed;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::fs::MetadataExt;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -260,11 +259,6 @@ pub fn pid_of(pidfd: RawFd) -> io::Result<u32> {
     let info = std::fs::read_to_string(format!("/proc/self/fdinfo/{pidfd}"))?;
     let pid = info.lines().find_map(|line| line.strip_prefix("Pid:")?.trim().parse().ok());
     Ok(pid.ok_or(rustix::io::Errno::SRCH)?)
-}
-
-pub fn thread_count(pid: u32) -> io::Result<u64> {
-    // The folder has a link for each thread, and two of its own.
-    Ok(std::fs::metadata(format!("/proc/{pid}/task"))?.nlink().saturating_sub(2))
 }
 
 /// Copies from another process.

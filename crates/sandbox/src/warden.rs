@@ -1,7 +1,10 @@
-//! A thread that freezes idle sandboxes, caps those that take too much CPU, and sets tenants' CPU priorities.
+//! A thread that freezes idle sandboxes, and caps those that take too much CPU.
 //!
 //! These all wait for kernel locks, so they are kept off the worker's loop. A sandbox that is in steady use
 //! costs that loop two atomic writes an invoke.
+//!
+//! A thaw waits for the kernel's cgroup lock, which a burst of starts can hold for a long time. Most idle sandboxes are
+//! blocked on their channel anyway, so one is frozen only when it is seen to use CPU, or has been idle for a minute.
 
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,19 +14,23 @@ use std::time::{Duration, Instant};
 
 use crate::Monitor;
 use crate::cgroup::OwnedCgroup;
-use crate::cpu_priority::CpuPriorities;
 
-/// A sandbox is frozen on the second round that finds it idle.
+/// A sandbox that never stops running is frozen on the second round that finds it idle.
 const ROUND: Duration = Duration::from_millis(400);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// A template uses up to one core, and its newest clones run in its cgroup for a moment.
+const MIN_TEMPLATE_CORES: f64 = 2.0;
+const CAP_PERIOD: Duration = Duration::from_millis(100);
+/// A sandbox that has its cap can seem to use this much more, because of where the measurements fall in the periods.
+const CAP_TOLERANCE: f64 = 1.1;
 /// Lambda's ratio. Smaller functions may still use one whole core, if no other tenant wants it.
 const MB_PER_CORE: f64 = 1769.0;
 
 // A sandbox's states. Each round takes an idle one a step further, and an invoke makes it busy again.
 const BUSY: u8 = 0;
 const IDLE: u8 = 1;
-const DROWSY: u8 = 2;
-const FROZEN: u8 = 3;
+/// A sandbox that is not frozen costs 15 µs to measure in each round, so after this many rounds it is frozen anyway.
+const FROZEN: u8 = 150;
 
 pub struct Warden(Sender<Request>);
 
@@ -46,9 +53,11 @@ struct Shared {
 
 struct Record {
     shared: Weak<Shared>,
-    memory_mb: u32,
-    /// `None` once the cap is in force.
-    cores: Option<f64>,
+    /// Its CPU time in the first round that found it idle.
+    used_when_idle: Duration,
+    /// A template is frozen whenever it is idle, because making a clone needs the cgroup lock anyway.
+    is_template: bool,
+    cores: f64,
     measured: Option<(Instant, Duration)>,
 }
 
@@ -65,16 +74,17 @@ impl Warden {
         Self(sender)
     }
 
-    /// The sandbox's CPU cap follows its memory, but is at least `min_cores`.
-    pub fn admit(&self, cgroup: Arc<OwnedCgroup>, memory_mb: u32, min_cores: f64) -> Ward {
+    /// The sandbox's CPU cap follows its memory.
+    pub fn admit(&self, cgroup: Arc<OwnedCgroup>, memory_mb: u32, is_template: bool) -> Ward {
         // It has now been shown to work.
         cgroup.set_reusable(true);
         let shared = Arc::new(Shared { cgroup, state: BUSY.into() });
-        let cores = Some(cpu_share(memory_mb).max(min_cores));
+        let cores = cpu_share(memory_mb).max(if is_template { MIN_TEMPLATE_CORES } else { 0.0 });
         let ward = Ward { shared, warden: self.0.clone() };
         ward.ask(Request::Admit(Record {
             shared: Arc::downgrade(&ward.shared),
-            memory_mb,
+            used_when_idle: Duration::ZERO,
+            is_template,
             cores,
             measured: None,
         }));
@@ -123,7 +133,6 @@ impl Ward {
 /// One thread does both the freezing and the thawing, so a thaw can't overtake its freeze.
 fn make_rounds(requests: &Receiver<Request>) {
     let mut records = Vec::new();
-    let mut priorities = CpuPriorities::default();
     let mut next_round = Instant::now();
     loop {
         match requests.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
@@ -136,10 +145,9 @@ fn make_rounds(requests: &Receiver<Request>) {
             next_round = now + ROUND;
             records.retain(|record| record.shared.strong_count() > 0);
             for index in 0..records.len() {
-                complain(records[index].visit(now, &mut priorities));
+                complain(records[index].visit(now));
                 requests.try_iter().for_each(|request| serve(request, &mut records));
             }
-            priorities.end_round(|| requests.try_iter().for_each(|request| serve(request, &mut records)));
         }
     }
 }
@@ -158,28 +166,35 @@ fn complain(result: anyhow::Result<()>) {
 }
 
 impl Record {
-    fn visit(&mut self, round: Instant, priorities: &mut CpuPriorities) -> anyhow::Result<()> {
+    fn visit(&mut self, round: Instant) -> anyhow::Result<()> {
         let Some(shared) = self.shared.upgrade() else { return Ok(()) };
-        let deeper = |state| matches!(state, IDLE | DROWSY).then_some(state + 1);
-        let state = shared.state.fetch_update(Relaxed, Relaxed, deeper);
-        if state == Err(FROZEN) {
+        let state = shared.state.load(Relaxed);
+        let is_due = self.measured.is_none_or(|(then, _)| round >= then + MEASURE_EVERY);
+        if state == FROZEN || (state == BUSY && !is_due) {
             return Ok(());
         }
-        priorities.count(&shared.cgroup, f64::from(self.memory_mb) / MB_PER_CORE);
-        match state {
-            Ok(DROWSY) => shared.cgroup.set_frozen(true)?,
-            _ if self.measured.is_some_and(|(then, _)| round < then + MEASURE_EVERY) => return Ok(()),
-            _ => {}
+        let (now, used) = (Instant::now(), shared.cgroup.cpu_time()?);
+        if state == IDLE {
+            self.used_when_idle = used;
+        }
+        let next =
+            if used > self.used_when_idle || (self.is_template && state > IDLE) { FROZEN } else { state + 1 };
+        // The exchange fails if an invoke has come meanwhile.
+        if state != BUSY
+            && shared.state.compare_exchange(state, next, Relaxed, Relaxed).is_ok()
+            && next == FROZEN
+        {
+            shared.cgroup.set_frozen(true)?;
+        } else if !is_due {
+            return Ok(());
         }
 
         // Setting a quota walks every cgroup on the machine, so only a sandbox seen to need one gets it.
-        let (now, used) = (Instant::now(), shared.cgroup.cpu_time()?);
-        if let (Some(cores), Some((then, used_then))) = (self.cores, self.measured.replace((now, used)))
-            && used.saturating_sub(used_then) > (now - then).mul_f64(cores)
+        if let Some((then, used_then)) = self.measured.replace((now, used))
+            && used.saturating_sub(used_then) > (now - then).mul_f64(self.cores * CAP_TOLERANCE)
         {
             shared.cgroup.set_reusable(false);
-            shared.cgroup.limit_cpu(cores)?;
-            self.cores = None;
+            shared.cgroup.limit_cpu(Some(self.cores), CAP_PERIOD)?;
         }
         Ok(())
     }

@@ -289,9 +289,31 @@ def burn_cpu(processes):
     return cores
 
 
+def have_scheduled(request):
+    """Asks the test to pin or renice this process, which it can't do itself, and waits until that is done."""
+    file = Path(f"/tmp/schedule-{os.getpid()}")
+    file.write_text(f"{request}\n")
+    while file.exists():
+        time.sleep(0.01)
+
+
+def reschedule_self():
+    """Returns whether its priority and its cores have changed."""
+
+    def state():
+        return os.getpriority(os.PRIO_PROCESS, 0), read("/proc/self/status").split("Cpus_allowed:")[
+            1
+        ].split()[0]
+
+    before = state()
+    os.nice(19)
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    return [old != new for old, new in zip(before, state(), strict=True)]
+
+
 def compete_for(core, start, end):
     """Returns the CPU time that it got between two moments, or nothing if it came late."""
-    os.sched_setaffinity(0, [core])
+    have_scheduled(f"core {core}")
     if time.time() > start:
         return None
     time.sleep(max(0, start - time.time()))
@@ -332,7 +354,7 @@ def start_daemon(then):
 
 def die_slowly(seconds):
     """Leaves millions of mappings for the kernel to take apart, on one core."""
-    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    have_scheduled(f"core {max(os.sched_getaffinity(0))}")
     end, file = time.monotonic() + seconds, os.memfd_create("page")
     for _ in range(60_000):
         if time.monotonic() < end - seconds / 2:
@@ -401,17 +423,16 @@ def stall_in_a_write():
     file = os.memfd_create("holey")
     os.posix_fallocate(file, 0, size)
     page = mmap.mmap(file, 4096)
-    everywhere = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, [max(everywhere)])
+    have_scheduled(f"core {max(os.sched_getaffinity(0))}")
     for _ in range(30):
         os.fork() or spin()
     if not os.fork():
-        os.nice(19)
+        have_scheduled("nice 19")
         os._exit(libc.fallocate(file, punch_hole, ctypes.c_long(0), ctypes.c_long(size)))
     while os.fstat(file).st_blocks * 512 == size:
         time.sleep(0.001)
     # After a flood the worker reads at intervals, so it comes back without being woken.
-    os.sched_setaffinity(0, everywhere)
+    have_scheduled("core any")
     os.write(1, bytes(10 << 20))
     Path("/tmp/stalling").touch()
     os.write(1, page)

@@ -99,10 +99,6 @@ def serve():
             return enter_sandbox(socket.socket(fileno=init), cheat)
         os.close(init)
         os.close(pid_namespace)
-        if cheat == "moves itself in":
-            _, files, *_ = socket.recv_fds(mailbox, 1, 8)
-            join(files[-1:], then_close=files)
-            mailbox.send(b"!")
         if cheat == "kills a running clone's init":
             mailbox.recv(1)
             # Only our own processes are hidden from /proc. The first three pids are not the clone's.
@@ -114,6 +110,8 @@ def serve():
 def enter_sandbox(init, cheat):
     if cheat != "stays in the session":
         os.setsid()
+    if cheat == "leaves a thread outside":
+        threading.Thread(target=time.sleep, args=[600]).start()
     if cheat in ("claims to be init", "claims to be another"):
         pid = 1 if cheat == "claims to be init" else os.fork() or time.sleep(600)
         credentials = struct.pack("iII", pid, os.getuid(), os.getgid())
@@ -121,19 +119,10 @@ def enter_sandbox(init, cheat):
     else:
         init.send(b"?")
     _, (mounts, network, *files), *_ = socket.recv_fds(init, 1, 8)
-    if cheat == "hides a copy":
-        os.dup(files[0])
-    if cheat in ("hides a copy in a socket", "moves itself in", "stalls with a copy in a socket"):
-        socket.send_fds(postbox, [b"!"], files)
-    if cheat == "moves itself in":
-        postbox.recv(1)
-    if cheat in ("stalls", "stalls with a copy in a socket"):
-        time.sleep(600)
-    if cheat == "holds the cgroup lock":
+    if files:
         findings["cgroup files"] = len(files)
-        hold_cgroup_lock(files)
-    if cheat != "leaves a thread outside":
-        join({"joins no cgroup": [], "skips one cgroup": files[:-1]}.get(cheat, files), then_close=files)
+    if cheat == "stalls":
+        time.sleep(600)
     assert libc.setns(mounts, NEWNS) == 0
     if cheat != "stays in the network":
         assert libc.setns(network, NEWNET) == 0
@@ -141,45 +130,12 @@ def enter_sandbox(init, cheat):
         assert libc.capset(struct.pack("Ii", 0x20080522, 0), bytes(24)) == 0
 
     init.send(b"!")
-    if cheat == "leaves a thread outside":
-        # By then init has counted the threads, and the worker is still waiting for the files.
-        time.sleep(0.1)
-        threading.Thread(target=time.sleep, args=[600]).start()
-        join(files, then_close=files)
     log_stream, fds, *_ = socket.recv_fds(init, 100, 2)
     if not fds:
         os._exit(0)
     for fd, number in ((fds[0], 3), (fds[1], 1), (fds[1], 2)):
         os.dup2(fd, number)
     return log_stream.decode()
-
-
-def join(files, then_close):
-    for file in files:
-        os.write(file, b"0")
-    for file in then_close:
-        os.close(file)
-
-
-def hold_cgroup_lock(files):
-    """Takes the kernel's cgroup lock again and again, in a process that its own children starve of CPU."""
-    end, children = time.monotonic() + 1.5, []
-    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
-    for number in range(20 if files else 0):
-        if child := os.fork():
-            children.append(child)
-            continue
-        if number == 0:
-            os.nice(19)
-        while time.monotonic() < end:
-            if number == 0:
-                with contextlib.suppress(ProcessLookupError):
-                    os.write(files[0], b"99999")
-                time.sleep(0.03)
-        os._exit(0)
-    for child in children:
-        with contextlib.suppress(ChildProcessError):
-            os.waitpid(child, 0)
 
 
 def attack(pid_namespace):

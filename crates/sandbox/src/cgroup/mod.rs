@@ -6,7 +6,6 @@
 //! because a process frozen by version 1 can't be killed.
 
 mod janitor;
-mod loan;
 mod tree;
 
 use std::fs::{self, File};
@@ -15,12 +14,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-pub use loan::{Loan, lends_by_default};
 use serde::{Deserialize, Serialize};
 pub use tree::{Charge, OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
 
 /// What an empty cgroup may still be charged for, and be used again. It is mostly cached files, which can be dropped.
 const MOST_LEFT_BEHIND: u64 = 4 << 20;
+
+const V1_QUOTA_FILE: &str = "cpu.cfs_quota_us";
+const V1_PERIOD_FILE: &str = "cpu.cfs_period_us";
 
 /// One cgroup's directory in each hierarchy. Under pure version 2 they are all the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +49,32 @@ impl Cgroup {
 
     /// Moves the calling thread into the version 1 hierarchies, which has no such wait.
     pub fn join_legacy(&self) -> anyhow::Result<()> {
-        self.dirs().into_iter().skip(1).try_for_each(|dir| write(dir, "tasks", 0))
+        self.dirs().into_iter().filter(|dir| *dir != self.unified).try_for_each(|dir| write(dir, "tasks", 0))
+    }
+
+    /// One for each hierarchy, with the CPU controller's last. A process that has one thread is moved by writing its
+    /// pid to each. Whoever has these can hold the kernel's cgroup lock, so tenant code must never get them.
+    pub fn open_membership_files(&self) -> anyhow::Result<Vec<File>> {
+        let open = |dir: &Path| {
+            let path = dir.join(if dir == self.unified { "cgroup.procs" } else { "tasks" });
+            File::options().write(true).open(&path).with_context(|| format!("opening {}", path.display()))
+        };
+        self.dirs().into_iter().map(open).collect()
+    }
+
+    /// Whether exactly these processes are in it, in every hierarchy.
+    pub fn holds_only(&self, pids: &[u32]) -> anyhow::Result<bool> {
+        let mut expected: Vec<_> = pids.iter().map(u32::to_string).collect();
+        expected.sort_unstable();
+        for dir in self.dirs() {
+            let listing = read(dir, "cgroup.procs")?;
+            let mut members: Vec<_> = listing.lines().collect();
+            members.sort_unstable();
+            if members != expected {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub fn limit_memory(&self, bytes: u64) -> anyhow::Result<()> {
@@ -100,15 +126,23 @@ impl Cgroup {
         write(&self.cpu, file, (weight * default).ceil() as u64)
     }
 
-    /// No other cgroup of this worker has the same.
-    pub fn name(&self) -> &Path {
-        self.unified.file_name().unwrap_or_default().as_ref()
-    }
-
-    pub fn limit_cpu(&self, cores: f64) -> anyhow::Result<()> {
-        const DEFAULT_PERIOD_US: f64 = 100_000.0;
-        let file = if self.cpu == self.unified { "cpu.max" } else { "cpu.cfs_quota_us" };
-        write(&self.cpu, file, (cores * DEFAULT_PERIOD_US) as u64)
+    /// `None` lifts the limit. Version 1 allows no limit beneath a lower one, so there it lifts those that are in the way.
+    pub fn limit_cpu(&self, cores: Option<f64>, period: Duration) -> anyhow::Result<()> {
+        const MIN_QUOTA_US: u64 = 1000;
+        let period_us = period.as_micros() as u64;
+        let quota_us = cores.map(|cores| ((cores * period_us as f64) as u64).max(MIN_QUOTA_US));
+        if self.cpu == self.unified {
+            let quota_us = quota_us.map_or("max".into(), |quota_us| quota_us.to_string());
+            return write(&self.cpu, "cpu.max", format!("{quota_us} {period_us}"));
+        }
+        let Some(quota_us) = quota_us else { return write(&self.cpu, V1_QUOTA_FILE, -1) };
+        if read_number(&self.cpu, V1_PERIOD_FILE, "")? != period_us {
+            write(&self.cpu, V1_PERIOD_FILE, period_us)?;
+        }
+        write(&self.cpu, V1_QUOTA_FILE, quota_us).or_else(|_| {
+            lift_cpu_limits_beneath(&self.cpu, quota_us as f64 / period_us as f64)?;
+            write(&self.cpu, V1_QUOTA_FILE, quota_us)
+        })
     }
 
     pub fn set_frozen(&self, frozen: bool) -> anyhow::Result<()> {
@@ -199,19 +233,35 @@ impl Cgroup {
     }
 
     fn child(&self, name: &str) -> Self {
-        let [unified, cpu, memory, pids] = self.all().map(|dir| dir.join(name));
+        let [unified, cpu, memory, pids] =
+            [&self.unified, &self.cpu, &self.memory, &self.pids].map(|dir| dir.join(name));
         Self { unified, cpu, memory, pids }
     }
 
-    /// Each once, the unified one first.
+    /// Each once. The CPU controller's is last, because a process that has joined it can be kept from running while it
+    /// holds the kernel's cgroup lock.
     fn dirs(&self) -> Vec<&Path> {
-        let all = self.all();
-        (0..all.len()).filter(|&index| !all[..index].contains(&all[index])).map(|index| all[index]).collect()
+        let all = [&self.unified, &self.memory, &self.pids, &self.cpu].map(PathBuf::as_path);
+        (0..all.len())
+            .filter(|&index| !all[index + 1..].contains(&all[index]))
+            .map(|index| all[index])
+            .collect()
     }
+}
 
-    fn all(&self) -> [&Path; 4] {
-        [&self.unified, &self.cpu, &self.memory, &self.pids]
+/// Lifts those of version 1 that are above `cores`.
+fn lift_cpu_limits_beneath(dir: &Path, cores: f64) -> anyhow::Result<()> {
+    for entry in fs::read_dir(dir)?.flatten().filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir())) {
+        let child = entry.path();
+        // No limit reads as -1, which is not a number here.
+        match [V1_QUOTA_FILE, V1_PERIOD_FILE].map(|file| read_number(&child, file, "")) {
+            [Ok(quota), Ok(period)] if quota as f64 / period as f64 > cores => {
+                write(&child, V1_QUOTA_FILE, -1)?
+            }
+            _ => lift_cpu_limits_beneath(&child, cores)?,
+        }
     }
+    Ok(())
 }
 
 fn write(dir: &Path, file: &str, value: impl ToString) -> anyhow::Result<()> {

@@ -108,16 +108,15 @@ impl OwnedCgroup {
         Ok(family)
     }
 
-    pub fn add_sandbox(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
-        self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)
+    /// For our own processes that take the kernel's global locks on behalf of tenants. No tenant can keep them from running.
+    pub fn add_builders(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
+        let builders = self.create_child()?;
+        builders.raise_cpu_weight()?;
+        Ok(builders)
     }
 
-    /// The tenant's cgroup that this one is in, which is a child of the worker's.
-    pub fn tenant(self: &Arc<Self>) -> &Arc<Self> {
-        match &self.parent {
-            Some(parent) if parent.parent.is_some() => parent.tenant(),
-            _ => self,
-        }
+    pub fn add_sandbox(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
+        self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)
     }
 
     /// All the memory that exists because of it: what the kernel counts, and what the worker has charged to it.
@@ -159,7 +158,6 @@ impl OwnedCgroup {
     }
 
     fn new(cgroup: Cgroup, janitor: Arc<Janitor>, parent: Option<Arc<Self>>) -> Arc<Self> {
-        janitor.note_use();
         Arc::new(Self {
             cgroup,
             is_reusable: false.into(),

@@ -10,7 +10,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use rustix::process::{self, Pid, PidfdFlags};
 use rustix::thread::{CapabilitySet, UnshareFlags};
 
@@ -53,9 +53,9 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     sys::set_ignored(libc::SIGCHLD, false);
     let children = sys::child_signals()?;
     send_receipt_naming(Pid::INIT, channel)?;
-    let (_, mut cgroup_files) = message::receive_bytes(channel, &mut [0])?;
-    ensure!(!cgroup_files.is_empty(), "the worker sent no cgroup");
-    for file in &cgroup_files {
+    let (_, cgroup_files) = message::receive_bytes(channel, &mut [0])?;
+    let (cpu_file, other_files) = cgroup_files.split_last().context("the worker sent no cgroup")?;
+    for file in other_files {
         rustix::io::write(file, b"0").context("joining a cgroup")?;
     }
 
@@ -81,16 +81,15 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     let runtime = sys::receive_sender(&clone)?.context("the template did not fork")?;
     let runtime = Pid::from_raw(runtime).filter(|pid| !pid.is_init());
     let runtime = runtime.ok_or_else(|| anyhow!("{FAILED_CHECK}it is not in its own pid namespace"))?;
-    if !mould.setup.lends_cgroup_files {
-        for file in cgroup_files.drain(..) {
-            rustix::io::write(file, runtime.to_string().as_bytes())
-                .context("moving the clone into a cgroup")?;
-        }
+    // The worker can't do this safely. If the clone had been killed, its pid there could be a stranger's by now.
+    for file in &cgroup_files {
+        rustix::io::write(file, runtime.to_string().as_bytes()).context("moving the clone into a cgroup")?;
     }
-    send_receipt_naming(runtime, channel)?;
-    let lent = namespaces.iter().map(AsFd::as_fd).chain(cgroup_files.iter().map(AsFd::as_fd));
-    message::send_bytes(&clone, &[0], &lent.collect::<Vec<_>>())?;
+    // Nothing from here on takes a lock that other tenants need.
+    rustix::io::write(cpu_file, b"0").context("joining a cgroup")?;
     drop(cgroup_files);
+    send_receipt_naming(runtime, channel)?;
+    message::send_bytes(&clone, &[0], &namespaces.each_ref().map(AsFd::as_fd))?;
     sys::receive_sender(&clone)?.context("the clone ended as it started")?;
     if let Some(fault) = find_fault(runtime, &namespaces).context("inspecting the clone")? {
         return Err(anyhow!("{FAILED_CHECK}{fault}"));

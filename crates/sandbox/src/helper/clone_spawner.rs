@@ -2,6 +2,9 @@
 //!
 //! A template can fork only into a pid namespace beneath its own, and can enter only namespaces that belong to its
 //! user namespace. So this process lives in both, where it has every capability. It takes orders only from the worker.
+//!
+//! Building a clone takes the kernel's cgroup, mount and network locks, which other tenants' starts need. So this process
+//! is outside its tenant's CPU cgroup, where it could be kept from running while it held them.
 
 use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -15,17 +18,23 @@ use rustix::thread::{self, ThreadNameSpaceType, UnshareFlags};
 use super::clone_init::{self, Inheritance};
 use crate::{message, sys};
 
-/// Called by the template's init, while it is still privileged.
-pub(super) fn start(template: Pid, orders: OwnedFd, inheritance: &Inheritance) -> std::io::Result<()> {
+/// Called by the template's init, while it is still privileged. `builders` is the membership file of the CPU cgroup to join.
+pub(super) fn start(
+    template: Pid,
+    orders: OwnedFd,
+    builders: OwnedFd,
+    inheritance: &Inheritance,
+) -> std::io::Result<()> {
     let template = process::pidfd_open(template, PidfdFlags::empty())?;
-    let keep = [&inheritance.descriptors()[..], &[orders.as_raw_fd(), template.as_raw_fd()]].concat();
-    sys::fork(UnshareFlags::empty(), None, &keep, || take_orders(&orders, &template, inheritance)).map(drop)
+    let keep = [inheritance.descriptors(), [&orders, &template, &builders].map(AsRawFd::as_raw_fd)].concat();
+    sys::fork(UnshareFlags::empty(), None, &keep, || take_orders(&orders, &template, builders, inheritance))
+        .map(drop)
 }
 
 /// Each order is a clone's channel and output socket.
-fn take_orders(orders: &OwnedFd, template: &OwnedFd, inheritance: &Inheritance) {
+fn take_orders(orders: &OwnedFd, template: &OwnedFd, builders: OwnedFd, inheritance: &Inheritance) {
     sys::set_ignored(libc::SIGCHLD, true);
-    let prepared = prepare(template).context("preparing to clone");
+    let prepared = prepare(template, builders).context("preparing to clone");
     while let Ok((1, fds)) = message::receive_bytes(orders, &mut [0]) {
         let Ok([channel, output]) = <[OwnedFd; 2]>::try_from(fds) else { continue };
         let mut channel = UnixStream::from(channel);
@@ -44,7 +53,8 @@ fn take_orders(orders: &OwnedFd, template: &OwnedFd, inheritance: &Inheritance) 
 }
 
 /// Takes a copy of the template's mounts, without its `/tmp` and `/proc`, and enters its user namespace.
-fn prepare(template: &OwnedFd) -> std::io::Result<()> {
+fn prepare(template: &OwnedFd, builders: OwnedFd) -> std::io::Result<()> {
+    rustix::io::write(builders, b"0")?;
     sys::unshare(UnshareFlags::NEWNS)?;
     mount::unmount("/tmp", UnmountFlags::DETACH)?;
     mount::unmount("/proc", UnmountFlags::DETACH)?;

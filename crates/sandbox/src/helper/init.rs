@@ -110,7 +110,7 @@ fn build(
     message::send_bytes(channel, &[0], &[this.as_fd()])?;
 
     // The sandbox is now blank, and may wait here for a long time.
-    let clone_orders = template.as_ref().map(|_| message::receive::<(), 1>(channel)).transpose()?;
+    let clone_orders = template.as_ref().map(|_| message::receive::<(), 2>(channel)).transpose()?;
     let (launch, []) = message::receive::<Launch, 0>(channel)?;
     let network = Network::new(
         calls,
@@ -125,12 +125,13 @@ fn build(
     move_in(runtime, &launch)?;
     let calls = match clone_orders {
         None => Calls::Own,
-        Some(((), [orders])) => {
+        Some(((), [orders, builders])) => {
             let ((router, registry), (requests, far_requests)) = (Router::new()?, message::packet_pair()?);
             let (intercepted, registry, requests) =
                 (network.calls().0.as_fd(), registry.as_fd(), requests.as_fd());
             let inheritance = Inheritance { mould, launch: &launch, intercepted, registry, requests };
-            clone_spawner::start(runtime, orders, &inheritance).context("starting the clone spawner")?;
+            clone_spawner::start(runtime, orders, builders, &inheritance)
+                .context("starting the clone spawner")?;
             message::send(&jail, &(), &[far_requests.as_fd()])?;
             Calls::Routed(router)
         }

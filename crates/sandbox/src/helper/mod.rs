@@ -61,8 +61,6 @@ pub struct Setup {
     pub cgroup: Cgroup,
     pub egress: EgressPolicy,
     pub rootless: bool,
-    /// A clone moves itself into its cgroups. Otherwise its init moves it.
-    pub lends_cgroup_files: bool,
 }
 
 /// What every sandbox is made from.

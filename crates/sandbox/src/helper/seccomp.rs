@@ -101,6 +101,10 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         (SYS_socket, socket_kinds()),
         (SYS_socketpair, if_one_of(0, &[AF_UNIX], allow(), fail(EAFNOSUPPORT))),
         (SYS_prlimit64, if_one_of(0, &[0], allow(), fail(EPERM))),
+        // With these a tenant could keep one of its processes from running while that holds a kernel lock. They succeed
+        // and do nothing, as a hint may. Init is pid 1.
+        (SYS_setpriority, if_one_of(1, &[1], fail(EPERM), fail(0))),
+        (SYS_sched_setaffinity, if_one_of(0, &[1], fail(EPERM), fail(0))),
         // These would hand the worker pages of the tenant's choosing, and have had many bugs. On EINVAL libraries copy.
         (SYS_sendfile, fail(EINVAL)),
         (SYS_splice, fail(EINVAL)),

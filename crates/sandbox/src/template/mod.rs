@@ -34,8 +34,6 @@ use crate::{LogWriter, Monitor, Sandbox, StartError, message};
 
 /// A template forks one clone at a time. Until a clone has moved out, it counts towards the template's limit on pids.
 const MAX_CONCURRENT_HANDSHAKES: usize = 16;
-/// The template uses up to one core, and its newest clones run in its cgroup for a moment.
-const MIN_CPU_CAP_CORES: f64 = 2.0;
 
 /// Makes sandboxes of one function version. It is frozen while it is idle. Dropping it kills it, but not its clones.
 pub struct Template(Rc<Inner>);
@@ -85,7 +83,7 @@ impl Machine {
             rustix::io::ioctl_fionbio(&spawner, true)?;
             let (blank, cgroups) = self.prepare_template(version.tenant, far_spawner).await?;
             let family = Family::new(blank.init(), cgroups, version.memory_mb);
-            Ok((blank.launch(version, folders, log, MIN_CPU_CAP_CORES).await?, family, spawner))
+            Ok((blank.launch(version, folders, log).await?, family, spawner))
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
         on_init(process.monitor().in_family(Some(family.as_template())));
@@ -163,7 +161,7 @@ impl Template {
         // If the write fails the clone is dead, and the read will tell how it died.
         let _ =
             message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch, account.key), &[]);
-        let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, 1.0);
+        let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, false);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward, account)?;
         sandbox.set_membership(clone.membership);
         // Only a clone that imports the handler itself has a use for the cache.

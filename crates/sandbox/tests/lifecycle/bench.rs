@@ -26,6 +26,7 @@ pub struct Bench {
     pub dir: PathBuf,
     pub printed: Rc<RefCell<Vec<Line>>>,
     pub memory_mb: Cell<u32>,
+    pub tenant: Cell<model::TenantId>,
     /// One of [`VERSIONS`].
     pub versions: Cell<(&'static str, &'static str)>,
     /// If set, `start` makes a template and returns a clone of it.
@@ -36,12 +37,8 @@ pub struct Bench {
 
 impl Bench {
     pub fn run(test: impl AsyncFnOnce(&Bench)) {
-        Self::run_with(Settings::default(), test);
-    }
-
-    pub fn run_with(settings: Settings, test: impl AsyncFnOnce(&Bench)) {
         let dir = tempfile::tempdir().unwrap();
-        Self::run_in(dir.path(), settings, test);
+        Self::run_in(dir.path(), Settings::default(), test);
         sandbox::clean_up(dir.path()).unwrap();
     }
 
@@ -52,6 +49,7 @@ impl Bench {
             dir: dir.into(),
             printed: Rc::default(),
             memory_mb: 128.into(),
+            tenant: Cell::default(),
             versions: VERSIONS[0].into(),
             clones_with_snap_start: None.into(),
             other_files: RefCell::default(),
@@ -137,6 +135,7 @@ impl Bench {
             runtime,
             function_name,
             handler,
+            tenant: self.tenant.get(),
             memory_mb: self.memory_mb.get(),
             tmp_mb: 16,
             // Init may take this long too. The usual 10 s is not always enough for Node in an emulated machine.

@@ -9,23 +9,17 @@ use crate::bench::{Bench, PATIENCE, error_type, eventually, invoke, result};
 const SOURCE: &str = include_str!("../../../../tests/functions/hostile/template.py");
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
-    let mut trials = crate::trials![
-        lending_cgroup_files = true:
+    crate::trials![
         a_clone_that_cheats_is_refused_and_its_siblings_are_spared,
         a_clone_cannot_leave_a_thread_outside_its_cgroups,
         a_clone_that_stalls_does_not_interrupt_a_busy_sibling,
         a_template_that_never_forks_is_given_up,
-        a_family_that_keeps_a_cgroup_file_is_killed,
         a_templates_capabilities_reach_nothing_but_its_clones,
         a_template_cannot_keep_a_killed_clone_from_ending,
         memory_that_dead_clones_left_with_the_template_is_limited,
         a_dead_templates_memory_is_divided_among_its_clones,
-    ];
-    trials.extend(crate::trials![
-        lending_cgroup_files = false:
-        without_a_loan_a_clone_gets_no_cgroup_file_and_is_limited_all_the_same,
-    ]);
-    trials
+        a_clone_gets_no_cgroup_file_and_is_limited_all_the_same,
+    ]
 }
 
 async fn cheating(bench: &Bench, cheat: &str, honest_clones: u32) -> Template {
@@ -46,10 +40,6 @@ async fn a_clone_that_cheats_is_refused_and_its_siblings_are_spared(bench: &Benc
         ("stays in the network", "did not enter its namespaces"),
         ("claims to be init", "not in its own pid namespace"),
         ("claims to be another", "kept its capabilities"),
-        ("joins no cgroup", "not alone in its own cgroups"),
-        ("skips one cgroup", "not alone in its own cgroups"),
-        ("moves itself in", "not alone in its own cgroups"),
-        ("hides a copy", "kept the files of its cgroups open"),
     ] {
         let template = cheating(bench, cheat, 1).await;
         let mut sibling = bench.clone_of(&template).await;
@@ -81,17 +71,6 @@ async fn a_clone_that_stalls_does_not_interrupt_a_busy_sibling(bench: &Bench) {
 
 async fn a_template_that_never_forks_is_given_up(bench: &Bench) {
     assert_next_clone_fails(bench, &cheating(bench, "never forks", 0).await).await;
-}
-
-async fn a_family_that_keeps_a_cgroup_file_is_killed(bench: &Bench) {
-    // The sibling shares the socket, so the file stays open when the clone and the template are killed.
-    let attack = async |cheat| {
-        let template = cheating(bench, cheat, 1).await;
-        let mut sibling = bench.clone_of(&template).await;
-        assert_next_clone_fails(bench, &template).await;
-        eventually("the sibling is dead", || !sibling.is_usable()).await;
-    };
-    tokio::join!(attack("hides a copy in a socket"), attack("stalls with a copy in a socket"));
 }
 
 async fn a_templates_capabilities_reach_nothing_but_its_clones(bench: &Bench) {
@@ -146,10 +125,10 @@ async fn a_dead_templates_memory_is_divided_among_its_clones(bench: &Bench) {
     assert!(clones.iter().all(|clone| (50..75).contains(&share_mb(clone.monitor()))));
 }
 
-async fn without_a_loan_a_clone_gets_no_cgroup_file_and_is_limited_all_the_same(bench: &Bench) {
-    let template = cheating(bench, "holds the cgroup lock", 0).await;
+async fn a_clone_gets_no_cgroup_file_and_is_limited_all_the_same(bench: &Bench) {
+    let template = cheating(bench, "none", 0).await;
     let mut clone = bench.clone_of(&template).await;
-    assert_eq!(result(&invoke(&mut clone, json!({})).await)["cgroup files"], 0);
+    assert_eq!(result(&invoke(&mut clone, json!({})).await), json!({"type": "snap-start"}));
 
     result(&invoke(&mut clone, json!({"leave_mb": 50})).await);
     assert!(clone.monitor().memory_bytes() > 50 << 20 && template.monitor().memory_bytes() < 50 << 20);

@@ -19,6 +19,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_vacated_cgroup_is_used_again_thawed_and_with_its_new_limit,
         a_sandbox_is_not_blamed_for_the_memory_of_the_last,
         an_idle_sandbox_is_frozen_measured_and_woken,
+        an_idle_sandbox_is_frozen_only_once_it_uses_cpu,
         a_sandbox_that_dies_while_idle_is_noticed,
         a_sandboxs_memory_includes_its_sockets_and_what_the_worker_holds_for_it,
         a_sandboxs_memory_includes_a_reply_that_it_has_half_sent,
@@ -33,8 +34,11 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     ]
 }
 
-/// Starts a child that can be recognized from outside by the name in the event.
-const LEAVES_A_CHILD: &str = "import subprocess
+/// Starts a child that can be recognized from outside by the name in the event. It also keeps using CPU, so it gets frozen.
+const LEAVES_A_CHILD: &str = "import subprocess, threading, time
+def tick():
+    while True: time.sleep(0.05)
+threading.Thread(target=tick, daemon=True).start()
 def handler(name, context):
     subprocess.Popen([name, '600'], executable='sleep', start_new_session=True)";
 
@@ -113,6 +117,23 @@ async fn an_idle_sandbox_is_frozen_measured_and_woken(bench: &Bench) {
     assert!((1 << 20..128 << 20).contains(&sandbox.monitor().memory_bytes()));
     let memory = bench.machine.memory();
     assert!(memory.sandboxes > 1 << 20 && memory.available < memory.total, "{memory:?}");
+}
+
+async fn an_idle_sandbox_is_frozen_only_once_it_uses_cpu(bench: &Bench) {
+    let source = "import subprocess, time
+def handler(name, context):
+    child = subprocess.Popen([name, '600'], executable='sleep')
+    while open(f'/proc/{child.pid}/stat').read().split()[2] != 'S': time.sleep(0.01)";
+    let (mut quiet, name) = (bench.start("app.py", source).await, unique_name());
+    result(&invoke(&mut quiet, json!(name)).await);
+    let cgroup = cgroup_of(&name).await;
+    let (_restless, other_cgroup) = with_a_child(bench, &unique_name()).await;
+    eventually("one that became idle later is frozen", || is_frozen(&other_cgroup)).await;
+    assert!(!is_frozen(&cgroup));
+
+    let child = process_named(&name).unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap();
+    kill_process(Pid::from_raw(child).unwrap(), Signal::TERM).unwrap();
+    eventually("it is frozen", || is_frozen(&cgroup)).await;
 }
 
 async fn a_sandboxs_memory_includes_its_sockets_and_what_the_worker_holds_for_it(bench: &Bench) {

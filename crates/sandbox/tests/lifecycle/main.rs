@@ -2,6 +2,7 @@
 
 mod bench;
 mod config;
+mod cpu_shares;
 mod hostile_templates;
 mod machine;
 mod node;
@@ -33,13 +34,6 @@ macro_rules! trials {
             })
         ),*])
     };
-    (lending_cgroup_files = $lend:literal: $($test:path),* $(,)?) => {
-        vec![$(libtest_mimic::Trial::test(stringify!($test), || {
-            let settings = model::Settings { lend_cgroup_files: Some($lend), ..Default::default() };
-            $crate::bench::Bench::run_with(settings, $test);
-            Ok(())
-        })),*]
-    };
     ($($test:path),* $(,)?) => {
         vec![$(libtest_mimic::Trial::test(stringify!($test), || {
             $crate::bench::Bench::run($test);
@@ -55,6 +49,7 @@ fn main() {
     let trials = [
         runtimes::trials(),
         machine::trials(),
+        cpu_shares::trials(),
         node::trials(),
         templates::trials(),
         hostile_templates::trials(),

@@ -286,6 +286,7 @@ async fn an_idle_template_is_frozen_while_its_clones_still_connect(bench: &Bench
     assert!((1 << 20..128 << 20).contains(&template.monitor().memory_bytes()));
     let mut clone = bench.clone_of(&template).await;
     eval(&mut clone, &format!("leave_child({name:?})")).await;
+    eval(&mut clone, "subprocess.Popen('while sleep 0.1; do :; done', shell=True).pid").await;
     let family = cgroup_of(&name).await.parent().unwrap().to_owned();
     let children = || std::fs::read_dir(&family).unwrap().flatten().map(|child| child.path());
     let frozen = || children().filter(|child| child.is_dir() && is_frozen(child)).count();

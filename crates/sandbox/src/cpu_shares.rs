@@ -1,0 +1,199 @@
+//! Keeps a third of a machine's cores idle for its other tenants while some tenant uses more than its share.
+//!
+//! Equal weights already divide a saturated machine fairly among tenants, but everything on it is then slow. Each
+//! wake-up waits for a core, and each clone's move into its cgroups waits for every process that is forking or exiting,
+//! which waits for a core too. So a *borrower*, a tenant that is over its share, gets a CPU quota and idle priority.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use model::TenantId;
+use rustix::thread::{CpuSet, sched_getaffinity};
+
+use crate::cgroup::OwnedCgroup;
+
+const ROUND: Duration = Duration::from_millis(100);
+/// A worker with very many tenants waits this many times as long as a round took, so that its cost stays small.
+const PAUSE_PER_ROUND_TIME: u32 = 10;
+/// The weight of the last round in a moving average.
+const SMOOTHING: f64 = 0.25;
+/// The part of the cores that one borrower leaves idle. Two leave half as much, and so on.
+const HEADROOM: f64 = 1.0 / 3.0;
+/// The part of the cores that borrowers get however busy the machine is.
+const MIN_FOR_BORROWERS: f64 = 1.0 / 8.0;
+/// A borrower that uses less than this part of its quota has all that it wants, and is no longer one.
+const SATISFIED_BELOW: f64 = 0.8;
+/// Less than this is a tenant that has done nothing for about two seconds.
+const MIN_ACTIVE_CORES: f64 = 1e-5;
+/// With the usual 100 ms, a borrower would take every core for the first part of each period.
+const QUOTA_PERIOD: Duration = Duration::from_millis(5);
+
+pub type TenantCgroups = Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>;
+
+/// Rates are in cores. Several workers on one machine each count an equal part of its cores and of its idle time.
+struct CpuShares {
+    workers_on_machine: f64,
+    /// Those on which the worker and its sandboxes may run.
+    allowed: CpuSet,
+    cores: f64,
+    idle: Rate,
+    /// Empty while the machine has its headroom and nobody has a quota.
+    tenants: HashMap<TenantId, Tenant>,
+}
+
+struct Tenant {
+    cgroup: Arc<OwnedCgroup>,
+    usage: Rate,
+    quota: Option<f64>,
+}
+
+/// The moving average of how fast a total of time grows.
+#[derive(Default)]
+struct Rate {
+    cores: f64,
+    last: Option<(Instant, Duration)>,
+}
+
+/// Starts a thread that watches the tenants in the returned table, until that is dropped.
+pub fn start(workers_on_machine: usize) -> io::Result<Arc<TenantCgroups>> {
+    let cgroups = Arc::new(TenantCgroups::default());
+    let (watched, workers_on_machine) = (Arc::downgrade(&cgroups), workers_on_machine as f64);
+    let allowed = sched_getaffinity(None)?;
+    let cores = f64::from(allowed.count()) / workers_on_machine;
+    let mut shares =
+        CpuShares { workers_on_machine, allowed, cores, idle: Rate::default(), tenants: HashMap::new() };
+    thread::Builder::new().name("cpu-shares".into()).spawn(move || {
+        loop {
+            let began = Instant::now();
+            match watched.upgrade().map(|cgroups| shares.run_round(&cgroups)) {
+                None => return,
+                Some(Err(error)) => tracing::warn!("can't share the CPU among tenants: {error:#}"),
+                Some(Ok(())) => {}
+            }
+            thread::sleep(
+                (began.elapsed() * PAUSE_PER_ROUND_TIME).clamp(ROUND, ROUND * PAUSE_PER_ROUND_TIME),
+            );
+        }
+    })?;
+    Ok(cgroups)
+}
+
+impl CpuShares {
+    fn run_round(&mut self, cgroups: &TenantCgroups) -> anyhow::Result<()> {
+        let idle_now = self.idle.update(idle_time_of(&self.allowed)?.div_f64(self.workers_on_machine));
+        let has_headroom = idle_now.min(self.idle.cores) >= self.cores * HEADROOM;
+        self.tenants.retain(|_, tenant| tenant.quota.is_some() || Arc::strong_count(&tenant.cgroup) > 1);
+        if has_headroom && self.tenants.values().all(|tenant| tenant.quota.is_none()) {
+            self.tenants.clear();
+            return Ok(());
+        }
+        // Whoever has the table may be waiting for the kernel's cgroup lock. New tenants can wait for the next round.
+        for (id, cgroup) in cgroups.try_lock().iter().flat_map(|cgroups| cgroups.iter()) {
+            if let Some(cgroup) = cgroup.upgrade() {
+                self.tenants.entry(*id).or_insert(Tenant { cgroup, usage: Rate::default(), quota: None });
+            }
+        }
+        for tenant in self.tenants.values_mut() {
+            tenant.usage.update(tenant.cgroup.cpu_time()?);
+        }
+        let mut tenants: Vec<_> = self.tenants.values_mut().collect();
+        tenants.sort_by(|a, b| b.usage.cores.total_cmp(&a.usage.cores));
+        let usages: Vec<_> = tenants.iter().map(|tenant| (tenant.usage.cores, tenant.quota)).collect();
+        let quotas = choose_quotas(&usages, self.cores, self.idle.cores);
+        // One failure must not spare the other tenants.
+        let results: Vec<_> =
+            tenants.into_iter().zip(quotas).map(|(it, quota)| it.set_quota(quota)).collect();
+        results.into_iter().collect()
+    }
+}
+
+/// Takes each tenant's usage and present quota, the largest usage first, and returns each one's next quota.
+fn choose_quotas(tenants: &[(f64, Option<f64>)], cores: f64, idle: f64) -> Vec<Option<f64>> {
+    // The N largest are over their share if each uses more than it would get beside one more tenant like them.
+    let is_over = |rank: &usize| tenants[*rank].0 > cores / (*rank + 2) as f64;
+    let over = (0..tenants.len()).rfind(is_over).map_or(0, |rank| rank + 1);
+    let is_borrower = |rank: &usize| {
+        let (usage, quota) = tenants[*rank];
+        *rank < over || quota.is_some_and(|quota| usage >= quota * SATISFIED_BELOW)
+    };
+    let (borrowers, others): (Vec<_>, Vec<_>) = (0..tenants.len()).partition(is_borrower);
+    let mut quotas = vec![None; tenants.len()];
+    if others.iter().any(|rank| tenants[*rank].0 >= MIN_ACTIVE_CORES) {
+        let (count, used) =
+            (borrowers.len() as f64, borrowers.iter().map(|rank| tenants[*rank].0).sum::<f64>());
+        let for_all = (used + idle - cores * HEADROOM / count).max(cores * MIN_FOR_BORROWERS);
+        borrowers.into_iter().for_each(|rank| quotas[rank] = Some(for_all / count));
+    }
+    quotas
+}
+
+impl Tenant {
+    fn set_quota(&mut self, quota: Option<f64>) -> anyhow::Result<()> {
+        if quota.is_some() != self.quota.is_some() {
+            self.cgroup.set_idle_priority(quota.is_some())?;
+        }
+        if quota != std::mem::replace(&mut self.quota, quota) {
+            self.cgroup.limit_cpu(quota, QUOTA_PERIOD)?;
+        }
+        Ok(())
+    }
+}
+
+impl Rate {
+    /// Returns the rate since the last call alone.
+    fn update(&mut self, total: Duration) -> f64 {
+        let now = Instant::now();
+        let Some((then, total_then)) = self.last.replace((now, total)) else { return 0.0 };
+        let latest = total.saturating_sub(total_then).div_duration_f64(now - then);
+        self.cores += (latest - self.cores) * SMOOTHING;
+        latest
+    }
+}
+
+/// Waiting for disks included.
+fn idle_time_of(cores: &CpuSet) -> io::Result<Duration> {
+    const TICK_MS: u64 = 10;
+    let idle_ticks = |line: &str| {
+        let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
+        let ticks = times.split(' ').skip(3).take(2).flat_map(str::parse::<u64>);
+        core.parse()
+            .is_ok_and(|core| core < CpuSet::MAX_CPU && cores.is_set(core))
+            .then(|| ticks.sum::<u64>())
+    };
+    let ticks: u64 = fs::read_to_string("/proc/stat")?.lines().filter_map(idle_ticks).sum();
+    Ok(Duration::from_millis(ticks * TICK_MS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::choose_quotas;
+
+    /// On 24 cores, of which 8 are to stay idle.
+    fn quotas(tenants: &[(f64, Option<f64>)], idle: f64) -> Vec<Option<f64>> {
+        choose_quotas(tenants, 24.0, idle)
+    }
+
+    #[test]
+    fn a_tenant_that_is_alone_may_use_every_core() {
+        assert_eq!(quotas(&[(24.0, None), (0.0, None)], 0.0), [None, None]);
+    }
+
+    #[test]
+    fn only_the_tenant_over_its_share_makes_room() {
+        assert_eq!(quotas(&[(17.0, None), (6.0, None), (0.1, None)], 0.0), [Some(9.0), None, None]);
+        assert_eq!(quotas(&[(11.0, None), (3.0, Some(3.0))], 4.0), [None, Some(3.0)]);
+    }
+
+    #[test]
+    fn borrowers_get_equal_quotas() {
+        assert_eq!(quotas(&[(13.0, None), (9.0, None), (1.0, None)], 0.0), [Some(9.0), Some(9.0), None]);
+    }
+
+    #[test]
+    fn a_quota_grows_into_idle_cores_and_ends_when_it_is_not_used() {
+        assert_eq!(quotas(&[(3.0, Some(3.0)), (1.0, None)], 18.0), [Some(13.0), None]);
+        assert_eq!(quotas(&[(5.0, Some(13.0)), (1.0, None)], 16.0), [None, None]);
+    }
+}

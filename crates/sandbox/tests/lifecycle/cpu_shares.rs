@@ -1,0 +1,70 @@
+//! A tenant that takes every core makes room for another, whatever memory it has declared.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use model::TenantId;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde_json::json;
+
+use crate::bench::{Bench, eventually, invoke, result};
+use crate::machine::{cgroup_of, process_named, unique_name};
+
+pub fn trials() -> Vec<libtest_mimic::Trial> {
+    vec![libtest_mimic::Trial::test("a_tenant_over_its_share_is_limited_while_another_is_active", || {
+        // The worker inherits this thread's two cores, so the test can fill all that it has.
+        let on_two_cores = || {
+            let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+            (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).take(2).for_each(|core| two.set(core));
+            sched_setaffinity(None, &two).unwrap();
+            Bench::run(a_tenant_over_its_share_is_limited_while_another_is_active);
+        };
+        std::thread::spawn(on_two_cores).join().map_err(|_| "it panicked".into())
+    })]
+}
+
+const SPINS: &str = "import os, subprocess
+def handler(name, context):
+    subprocess.Popen([name, '600'], executable='sleep')
+    os.fork(), os.fork()
+    while True: pass";
+
+async fn a_tenant_over_its_share_is_limited_while_another_is_active(bench: &Bench) {
+    let mut modest = bench.start("app.py", "def handler(event, context): pass").await;
+    bench.memory_mb.set(10_240);
+    bench.tenant.set(TenantId(7));
+    let (mut greedy, name) = (bench.start("app.py", SPINS).await, unique_name());
+
+    let watch = async {
+        let cgroup = cpu_cgroup_of(&name).await;
+        let (tenant, worker) = (cgroup.parent().unwrap(), cgroup.ancestors().nth(2).unwrap());
+        // Other programs on a busy machine must not keep the tenant under its share.
+        let _ =
+            fs::write(worker.join("cpu.shares"), "100000").or(fs::write(worker.join("cpu.weight"), "10000"));
+        // Version 1 would refuse the tenant a quota that is lower than this.
+        let _ = fs::write(cgroup.join("cpu.cfs_quota_us"), "500000");
+        while !is_limited(tenant) {
+            result(&invoke(&mut modest, json!({})).await);
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        eventually("it may use every core again, now that it is alone", || !is_limited(tenant)).await;
+    };
+    tokio::select! {
+        outcome = invoke(&mut greedy, json!(name)) => panic!("it was never limited: {outcome:?}"),
+        () = watch => {}
+    }
+}
+
+async fn cpu_cgroup_of(name: &str) -> PathBuf {
+    let unified = cgroup_of(name).await;
+    let memberships = fs::read_to_string(process_named(name).unwrap().join("cgroup")).unwrap();
+    let legacy =
+        memberships.lines().find_map(|line| line.split_once(":cpu:/").or(line.split_once(":cpu,cpuacct:/")));
+    legacy.map_or(unified, |(_, path)| Path::new("/sys/fs/cgroup/cpu").join(path))
+}
+
+fn is_limited(cgroup: &Path) -> bool {
+    let read = |file| fs::read_to_string(cgroup.join(file));
+    let quota = read("cpu.max").or(read("cpu.cfs_quota_us")).unwrap();
+    quota.starts_with(|first: char| first.is_ascii_digit()) && read("cpu.idle").unwrap() == "1\n"
+}
