@@ -5,6 +5,7 @@
 //! which waits for a core too. So a *borrower*, a tenant that is over its share, gets a CPU quota and idle priority.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -132,6 +133,7 @@ fn choose_quotas(tenants: &[(f64, Option<f64>)], cores: f64, idle: f64) -> Vec<O
 impl Tenant {
     fn set_quota(&mut self, quota: Option<f64>) -> anyhow::Result<()> {
         if quota.is_some() != self.quota.is_some() {
+            self.cgroup.is_throttled.store(quota.is_some(), Ordering::Relaxed);
             self.cgroup.set_idle_priority(quota.is_some())?;
         }
         if quota != std::mem::replace(&mut self.quota, quota) {

@@ -6,7 +6,7 @@
 //! Permits limit how many starts use the CPU at once. A stampede then finishes its starts one after another instead of
 //! all at the end, and leaves cores for warm invokes. A tenant may borrow all of them. It can't make others wait by
 //! keeping them: a tenant below its fair share gets one anyway, and after [`MAX_PERMIT_TIME`] a permit counts only
-//! against the tenant that holds it.
+//! against the tenant that holds it. So does the permit of a tenant whose CPU is limited, from the beginning.
 
 use model::{TenantId, Version, VersionId};
 
@@ -84,13 +84,20 @@ impl Ledger {
         self.starts.entry(id).and_modify(|start| start.is_in_init = true);
     }
 
-    /// Returns when the start began, if it held a permit.
+    /// Returns when the start began, if its permit still counted against other tenants.
     pub fn release_permit(&mut self, id: SandboxId) -> Option<Time> {
         let start = self.starts.get_mut(&id).filter(|start| start.permit != Permit::Released)?;
-        self.permits_in_use -= usize::from(start.permit == Permit::InUse);
+        let was_in_use = std::mem::replace(&mut start.permit, Permit::Released) == Permit::InUse;
+        self.permits_in_use -= usize::from(was_in_use);
         self.permits_held.decrement(&self.processes[&id].tenant);
-        start.permit = Permit::Released;
-        Some(start.began)
+        was_in_use.then_some(start.began)
+    }
+
+    pub fn expire_permit(&mut self, id: SandboxId) {
+        if let Some(start) = self.starts.get_mut(&id).filter(|start| start.permit == Permit::InUse) {
+            start.permit = Permit::Overdue;
+            self.permits_in_use -= 1;
+        }
     }
 
     pub fn expire_permits(&mut self, now: Time) {

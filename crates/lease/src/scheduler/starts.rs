@@ -94,6 +94,12 @@ impl Scheduler {
         self.begin_starts(now, out);
     }
 
+    /// A start is slow because its tenant has a CPU quota. The quota protects the others, so they need not wait for it.
+    pub fn init_throttled(&mut self, id: SandboxId, now: Time, out: &mut Vec<WorkerEffect>) {
+        self.ledger.expire_permit(id);
+        self.begin_starts(now, out);
+    }
+
     /// A start has ended. On success, `result` is the new sandbox's or template's memory in bytes.
     pub fn started(
         &mut self,

@@ -76,6 +76,20 @@ fn an_init_keeps_its_permit_until_it_blocks() {
 }
 
 #[test]
+fn a_throttled_tenants_starts_leave_every_permit_to_others() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 0..10, 1, 1);
+    for throttled in rig.starts.clone() {
+        rig.step(|scheduler, now, out| scheduler.init_throttled(throttled.id, now, out));
+    }
+    assert_eq!(rig.starts.len(), PERMITS);
+
+    stampede(&mut rig, 10..20, 2, 2);
+
+    assert_eq!(rig.starts.len(), 2 * PERMITS);
+}
+
+#[test]
 fn inits_that_never_end_hold_up_only_their_own_tenant() {
     let mut rig = Rig::new();
     (0..5).for_each(|tenant| stampede(&mut rig, 10 * tenant..10 * tenant + 10, tenant.into(), tenant.into()));

@@ -34,6 +34,8 @@ pub struct OwnedCgroup {
     is_reusable: AtomicBool,
     /// The worker has killed its processes for a reason that is not the tenant's fault.
     pub killed_by_platform: AtomicBool,
+    /// It is a tenant's, and has a CPU quota.
+    pub is_throttled: AtomicBool,
     /// What the worker holds in its own memory for this cgroup and its descendants.
     charged_bytes: AtomicU64,
     janitor: Arc<Janitor>,
@@ -129,10 +131,12 @@ impl OwnedCgroup {
         Charge { cgroup: self.clone(), bytes }
     }
 
-    /// Its own, and those of its ancestors.
-    fn counters(&self) -> impl Iterator<Item = &AtomicU64> {
+    pub fn and_ancestors(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |cgroup| cgroup.parent.as_deref())
-            .map(|cgroup| &cgroup.charged_bytes)
+    }
+
+    fn counters(&self) -> impl Iterator<Item = &AtomicU64> {
+        self.and_ancestors().map(|cgroup| &cgroup.charged_bytes)
     }
 
     /// Whether another may have this cgroup afterwards. Until this is called, none may.
@@ -162,6 +166,7 @@ impl OwnedCgroup {
             cgroup,
             is_reusable: false.into(),
             killed_by_platform: false.into(),
+            is_throttled: false.into(),
             charged_bytes: 0.into(),
             janitor,
             parent,

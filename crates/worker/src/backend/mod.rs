@@ -123,6 +123,11 @@ pub trait Monitor: Clone + Send + 'static {
 
     fn cpu_time(&self) -> Duration;
 
+    /// Whether its tenant has a CPU quota at the moment, for using more than its share.
+    fn is_throttled(&self) -> bool {
+        false
+    }
+
     /// It may block.
     fn kill(&self);
 }

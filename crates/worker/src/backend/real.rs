@@ -332,6 +332,10 @@ impl Monitor for sandbox::Monitor {
         self.cpu_time()
     }
 
+    fn is_throttled(&self) -> bool {
+        self.is_throttled()
+    }
+
     fn kill(&self) {
         self.kill();
     }
