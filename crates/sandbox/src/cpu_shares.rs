@@ -1,4 +1,4 @@
-//! Keeps a third of a machine's cores idle for its other tenants while some tenant uses more than its share.
+//! Keeps some of a machine's cores idle for its other tenants while some tenant uses more than its share.
 //!
 //! Equal weights already divide a saturated machine fairly among tenants, but everything on it is then slow. Each
 //! wake-up waits for a core, and each clone's move into its cgroups waits for every process that is forking or exiting,
@@ -13,19 +13,21 @@ use std::{fs, io, thread};
 use model::TenantId;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
-use crate::cgroup::OwnedCgroup;
+use crate::cgroup::{OwnedCgroup, SANDBOXES_CPU_WEIGHT};
 
 const ROUND: Duration = Duration::from_millis(100);
 /// A worker with very many tenants waits this many times as long as a round took, so that its cost stays small.
 const PAUSE_PER_ROUND_TIME: u32 = 10;
 /// The weight of the last round in a moving average.
 const SMOOTHING: f64 = 0.25;
-/// The part of the cores that one borrower leaves idle. Two leave half as much, and so on.
+/// One borrower leaves this part of the cores idle, and as much again as the other tenants use. Two leave half of that.
 const HEADROOM: f64 = 1.0 / 3.0;
 /// The part of the cores that borrowers get however busy the machine is.
 const MIN_FOR_BORROWERS: f64 = 1.0 / 8.0;
 /// A borrower that uses less than this part of its quota has all that it wants, and is no longer one.
 const SATISFIED_BELOW: f64 = 0.8;
+/// The sandboxes' weight beside the platform's event loops while there is a borrower, as a part of the usual one.
+const WEIGHT_WHILE_BORROWING: f64 = 0.25;
 /// Less than this is a tenant that has done nothing for about two seconds.
 const MIN_ACTIVE_CORES: f64 = 1e-5;
 /// With the usual 100 ms, a borrower would take every core for the first part of each period.
@@ -35,6 +37,7 @@ pub type TenantCgroups = Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>;
 
 /// Rates are in cores. Several workers on one machine each count an equal part of its cores and of its idle time.
 struct CpuShares {
+    root: Arc<OwnedCgroup>,
     workers_on_machine: f64,
     /// Those on which the worker and its sandboxes may run.
     allowed: CpuSet,
@@ -58,13 +61,19 @@ struct Rate {
 }
 
 /// Starts a thread that watches the tenants in the returned table, until that is dropped.
-pub fn start(workers_on_machine: usize) -> io::Result<Arc<TenantCgroups>> {
+pub fn start(root: Arc<OwnedCgroup>, workers_on_machine: usize) -> io::Result<Arc<TenantCgroups>> {
     let cgroups = Arc::new(TenantCgroups::default());
     let (watched, workers_on_machine) = (Arc::downgrade(&cgroups), workers_on_machine as f64);
     let allowed = sched_getaffinity(None)?;
     let cores = f64::from(allowed.count()) / workers_on_machine;
-    let mut shares =
-        CpuShares { workers_on_machine, allowed, cores, idle: Rate::default(), tenants: HashMap::new() };
+    let mut shares = CpuShares {
+        root,
+        workers_on_machine,
+        allowed,
+        cores,
+        idle: Rate::default(),
+        tenants: HashMap::new(),
+    };
     thread::Builder::new().name("cpu-shares".into()).spawn(move || {
         loop {
             let began = Instant::now();
@@ -84,9 +93,10 @@ pub fn start(workers_on_machine: usize) -> io::Result<Arc<TenantCgroups>> {
 impl CpuShares {
     fn run_round(&mut self, cgroups: &TenantCgroups) -> anyhow::Result<()> {
         let idle_now = self.idle.update(idle_time_of(&self.allowed)?.div_f64(self.workers_on_machine));
+        let had_borrower = self.tenants.values().any(|tenant| tenant.quota.is_some());
         let has_headroom = idle_now.min(self.idle.cores) >= self.cores * HEADROOM;
         self.tenants.retain(|_, tenant| tenant.quota.is_some() || Arc::strong_count(&tenant.cgroup) > 1);
-        if has_headroom && self.tenants.values().all(|tenant| tenant.quota.is_none()) {
+        if has_headroom && !had_borrower {
             self.tenants.clear();
             return Ok(());
         }
@@ -103,6 +113,10 @@ impl CpuShares {
         tenants.sort_by(|a, b| b.usage.cores.total_cmp(&a.usage.cores));
         let usages: Vec<_> = tenants.iter().map(|tenant| (tenant.usage.cores, tenant.quota)).collect();
         let quotas = choose_quotas(&usages, self.cores, self.idle.cores);
+        if quotas.iter().any(Option::is_some) != had_borrower {
+            let weight = if had_borrower { 1.0 } else { WEIGHT_WHILE_BORROWING };
+            self.root.set_cpu_weight(weight * SANDBOXES_CPU_WEIGHT / self.workers_on_machine)?;
+        }
         // One failure must not spare the other tenants.
         let results: Vec<_> =
             tenants.into_iter().zip(quotas).map(|(it, quota)| it.set_quota(quota)).collect();
@@ -124,7 +138,8 @@ fn choose_quotas(tenants: &[(f64, Option<f64>)], cores: f64, idle: f64) -> Vec<O
     if others.iter().any(|rank| tenants[*rank].0 >= MIN_ACTIVE_CORES) {
         let (count, used) =
             (borrowers.len() as f64, borrowers.iter().map(|rank| tenants[*rank].0).sum::<f64>());
-        let for_all = (used + idle - cores * HEADROOM / count).max(cores * MIN_FOR_BORROWERS);
+        let headroom = cores * HEADROOM + others.iter().map(|rank| tenants[*rank].0).sum::<f64>();
+        let for_all = (used + idle - headroom / count).max(cores * MIN_FOR_BORROWERS);
         borrowers.into_iter().for_each(|rank| quotas[rank] = Some(for_all / count));
     }
     quotas
@@ -184,18 +199,18 @@ mod tests {
 
     #[test]
     fn only_the_tenant_over_its_share_makes_room() {
-        assert_eq!(quotas(&[(17.0, None), (6.0, None), (0.1, None)], 0.0), [Some(9.0), None, None]);
+        assert_eq!(quotas(&[(17.0, None), (4.0, None), (1.0, None)], 0.0), [Some(4.0), None, None]);
         assert_eq!(quotas(&[(11.0, None), (3.0, Some(3.0))], 4.0), [None, Some(3.0)]);
     }
 
     #[test]
     fn borrowers_get_equal_quotas() {
-        assert_eq!(quotas(&[(13.0, None), (9.0, None), (1.0, None)], 0.0), [Some(9.0), Some(9.0), None]);
+        assert_eq!(quotas(&[(13.0, None), (9.0, None), (1.0, None)], 0.0), [Some(8.75), Some(8.75), None]);
     }
 
     #[test]
     fn a_quota_grows_into_idle_cores_and_ends_when_it_is_not_used() {
-        assert_eq!(quotas(&[(3.0, Some(3.0)), (1.0, None)], 18.0), [Some(13.0), None]);
+        assert_eq!(quotas(&[(3.0, Some(3.0)), (1.0, None)], 18.0), [Some(12.0), None]);
         assert_eq!(quotas(&[(5.0, Some(13.0)), (1.0, None)], 16.0), [None, None]);
     }
 }

@@ -13,7 +13,6 @@ import signal
 import socket
 import struct
 import sys
-import threading
 import time
 from pathlib import Path
 
@@ -111,7 +110,9 @@ def enter_sandbox(init, cheat):
     if cheat != "stays in the session":
         os.setsid()
     if cheat == "leaves a thread outside":
-        threading.Thread(target=time.sleep, args=[600]).start()
+        # It has a working directory of its own, or the clone could not enter a mount namespace.
+        stack, vm_sighand_thread = ctypes.create_string_buffer(1 << 16), 0x10900
+        libc.clone(libc.pause, ctypes.byref(stack, len(stack)), vm_sighand_thread, None)
     if cheat in ("claims to be init", "claims to be another"):
         pid = 1 if cheat == "claims to be init" else os.fork() or time.sleep(600)
         credentials = struct.pack("iII", pid, os.getuid(), os.getgid())

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-pub use tree::{Charge, OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
+pub use tree::{Charge, OwnedCgroup, SANDBOXES_CPU_WEIGHT, in_own_cgroup, make_root, remove_recorded};
 
 /// What an empty cgroup may still be charged for, and be used again. It is mostly cached files, which can be dropped.
 const MOST_LEFT_BEHIND: u64 = 4 << 20;
@@ -120,7 +120,7 @@ impl Cgroup {
     }
 
     /// As a multiple of the kernel's default.
-    fn set_cpu_weight(&self, weight: f64) -> anyhow::Result<()> {
+    pub fn set_cpu_weight(&self, weight: f64) -> anyhow::Result<()> {
         let (file, default) =
             if self.cpu == self.unified { ("cpu.weight", 100.0) } else { ("cpu.shares", 1024.0) };
         write(&self.cpu, file, (weight * default).ceil() as u64)

@@ -18,7 +18,7 @@ use super::{Cgroup, is_busy, read, read_number, write};
 const PIDS_PER_SANDBOX: u64 = 256;
 /// The CPU weight of all sandboxes on a machine, where an ordinary process has 1. Every invoke waits for the platform's
 /// event loops several times, so several workers' sandboxes must not outweigh them. A lower weight makes invokes cost more.
-const SANDBOXES_CPU_WEIGHT: f64 = 1.0;
+pub const SANDBOXES_CPU_WEIGHT: f64 = 1.0;
 /// Names the cgroup in which a worker ran, since the next one may be started in another.
 const RECORD_FILE: &str = "cgroup.json";
 /// Version 2 gives controllers only to the children of a cgroup that has no processes, so they move here.
