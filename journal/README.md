@@ -25,6 +25,7 @@ gone from the tree; where it was built, its file names the commit.
 - [templates](templates.md): importing a handler once, and forking sandboxes from it.
 - [scheduler](scheduler.md): one pool for each version, and one eviction policy.
 - [one-budget](one-budget.md): sharing seats, memory and start permits by tenant, and who chooses what to evict.
+- [kernel-locks](kernel-locks.md): keeping cores idle beside a tenant that burns everything, and tenants off the cgroup lock.
 - [sale-bottlenecks](sale-bottlenecks.md): page faults, a hostile neighbour and cgroup removal, once starts are clones.
 - [bytecode](bytecode.md): compiling Python at upload, in a process that can only compute.
 - [runtime-images](runtime-images.md): pinned root file systems, and how a blank sandbox gets one.

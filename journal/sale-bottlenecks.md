@@ -3,7 +3,7 @@
 **The decisions.** A prewarmed clone prefetches the pages of its first invoke. Vacated cgroups are removed only in the gaps between starts. The platform's event loops
 outweigh all sandboxes, and a tenant that uses more CPU than it has bought runs at idle priority. An alias with traffic moves only after its next version has been prewarmed.
 On one machine, the sale is now limited by the CPU that copying a clone's pages takes. On many, it is limited by its first second, in which only two workers have a template.
-**A hostile neighbour is not solved.** [Performance](../docs/performance.md#the-sale) has the current figures.
+**A hostile neighbour was not solved,** and the rules for CPU priority and for removals [have since been replaced](kernel-locks.md). [Performance](../docs/performance.md#the-sale) has the current figures.
 
 Unless it says otherwise, a figure is from one run of `lanternfish-lab run onsale --checkout python --snapstart` on a 32-core AMD EPYC virtual machine.
 

@@ -6,13 +6,13 @@ the attacks that seemed possible, and keep them as tests. They ran on Linux 7.3 
 machine of `make test-vm` (Linux 6.1, cgroup v2). Kernel exploits and side channels were out of scope.
 
 Nothing got out of a family, and nothing read another tenant's memory, files or logs. One tenant could stall others, have
-them evicted in its place, and escape its CPU cap. **The first of these is still possible in one configuration.**
+them evicted in its place, and escape its CPU cap. The first of these stayed possible in one configuration, until [the loan was removed](kernel-locks.md).
 
 ## Found
 
 | Attack | What happened | Fix | Test |
 |---|---|---|---|
-| Write to a lent cgroup file from a process that its siblings starve of CPU, and then finish the handshake properly | It sleeps holding the kernel's cgroup lock. Other sandboxes' thaws went from 3 ms to as much as 870 ms, and every check passed | The clone's init moves the clone, and tenant code gets no file. [Not the default everywhere](#the-loan) | `without_a_loan_a_clone_gets_no_cgroup_file…` |
+| Write to a lent cgroup file from a process that its siblings starve of CPU, and then finish the handshake properly | It sleeps holding the kernel's cgroup lock. Other sandboxes' thaws went from 3 ms to as much as 870 ms, and every check passed | The clone's init moves the clone, and tenant code gets no file. [Not the default everywhere](#the-loan) | `a_clone_gets_no_cgroup_file…` |
 | Have a clone send the template a 300 MB memory file, and then be evicted | No live sandbox was charged for it, so a worker with a limit of 200 MB stayed over it for good. The tenant that seemed largest would be refused or killed instead. An evicted template's pages were lost from view in the same way, with no ill will | A family's whole memory is divided among its live members, and measured again at every shortage | `test_memory_that_a_template_keeps…`, `a_dead_templates_memory…` |
 | Start a thread after init has counted them, and only then join the cgroups | Cgroup v1 moves one thread and lists the whole process, so the check passed. The other thread was outside the clone's memory limit and CPU cap | The worker counts threads after the files have come back | `a_clone_cannot_leave_a_thread…` |
 | Without root, open a lent file again through `/proc/self/fd` | By reading: the tenant's user owns it, and the epoll set does not see the new file. Only systemd's `nsdelegate` would refuse the writes | Files are not lent without root | |
@@ -26,8 +26,8 @@ A clone was always lent its cgroups' files, because moving it from outside waits
 lock held: 17 to 52 ms in twelve lone moves on Linux 7.3, against 0.1 ms for a process that moves itself. The authors knew
 that a hostile clone could cause that wait too. They missed that it also chooses who else wants its core while it holds the lock.
 
-Twelve frozen sandboxes were each invoked once, while another function started clones one after another. The attack is
-`hold_cgroup_lock` in `tests/functions/hostile/template.py`. It uses only 19 of the 256 processes that it may have, and 1.5 s of the 2 s.
+Twelve frozen sandboxes were each invoked once, while another function started clones one after another. The attack went
+with the loan. It used only 19 of the 256 processes that it may have, and 1.5 s of the 2 s.
 We ran it only in the emulated machine, since it stalls everything else on the kernel.
 
 | The other function | Its cgroup files | Invokes, in ms: median and worst |
@@ -70,6 +70,5 @@ and warns, and `lend_cgroup_files=false` turns it off. We don't know which kerne
 - Since runtimes became images, `make test-vm` has passed only in parts. The sandbox crate's tests passed as both users, and so did the systemd units.
   `tests/hostile` passed whole as root before that change and before these fixes. Afterwards its clusters lost their etcd leader, on a host that was too busy.
   That happened again with six emulated machines on one host, in the test of `test_templates.py` that starts a second cluster. It has not been run alone on a quiet host.
-- The loan, where it is used.
 - A template's init is never frozen or capped. It is one thread, plus one for each of the template's own calls, and counts towards its tenant's share of the CPU.
 - A clone that is broken into can use up what the kernel counts for its family's user, and so make its siblings' timers or pipes fail.

@@ -66,8 +66,8 @@ has only one listener, so the template's init receives every clone's calls and f
 | Option | Result |
 |---|---|
 | `CLONE_INTO_CGROUP` | Never waits, but the filter can't read `clone3`'s flags, and cgroup v1 lacks it |
-| Its init moves it | A lone move waits 17 to 52 ms, holding the lock that thaws need. Used wherever the next is no quicker |
-| It is lent the files, and moves itself | 0.1 ms on Linux 7.3, and used there. [A hostile template can abuse it](template-review.md#the-loan) |
+| Its init moves it | A lone move waits 17 to 52 ms, holding the lock that thaws need. [Now always used](kernel-locks.md) |
+| It is lent the files, and moves itself | 0.1 ms on Linux 7.3, and used there at first. [A hostile template can abuse it](template-review.md#the-loan) |
 
 ## What a fork gets wrong
 

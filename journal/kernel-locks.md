@@ -1,0 +1,72 @@
+# A tenant that burns everything, and the kernel's locks
+
+**The decision.** A tenant that is over its share of a worker gets a CPU quota that keeps cores *idle*, and not just a low priority. Tenant code never gets a cgroup
+file: a clone's init moves the clone, from outside the tenant's CPU cgroup. An idle sandbox is frozen only when it uses CPU, so a warm invoke needs no cgroup lock.
+[Cold starts](../docs/cold-starts.md#who-goes-first-in-the-kernel) has the rules.
+
+Figures are from `lanternfish-lab run onsale --checkout python --snapstart --variant hostile --stretch 0.4`, on 32-core AMD EPYC virtual machines with Linux 6.18,
+cgroup v1 controllers, ten workers, and a build without LTO.
+
+## The problem
+
+The lab's hostile tenant now declares 10 GB, which escaped idle priority, and also takes [random legal actions](../docs/lab.md). Beside it nine buyers in ten were refused.
+Kernel stacks showed a lock convoy. Moving a process takes the cgroup mutex, and then write-locks a semaphore that every fork and exit read-locks. When the writer lets go, the
+kernel hands the read lock to all who waited, running or not. The next move waits until the slowest of them has had a core, and meanwhile more of them queue.
+Between 35 and 90 hostile processes were waiting there at any moment, and 10 to 35 of ours for the mutex. On cgroup v1 a clone needs four or five moves.
+
+So an ordinary fork bomb is enough, and priority is no cure: the processes that we wait for are the hostile tenant's.
+
+## Options
+
+One run each, so small differences mean nothing. Other tenants' quiet p99 was 5 to 6 ms. "Loan" means that clones moved themselves, which Linux 6.18 makes only partly cheaper.
+
+| The hostile tenant gets | Idle cores | Buyers who failed | Buyers' p99 in the ramp and the hold, ms | Others' warm p99, ms |
+|---|---|---|---|---|
+| Idle priority; loan | 1 | 87% | | 88 |
+| A quota that leaves a quarter of the cores to the platform, in periods of 100 ms | 1 | 90% | | 65 |
+| The same; loan | 1 | 89% | | 86 |
+| The same in periods of 20 ms, and idle priority; loan | 2 | 76% | | 193 |
+| A quota that leaves half to the platform, 20 ms | 6 | 5.9% | Failed, 1,271 | 68 |
+| 8 cores, 5 ms from here on | 8 | 0.7% | Failed, 1,364 | 76 |
+| 8 cores, idle priority | 7 | 1.1% | Failed, failed | 44 |
+| The same, sandboxes at a quarter of the weight; loan | 7 | 0.8% | Failed, 27 | 24 |
+| 4 cores | 11 | 2.2% | Failed, 16 | 20 |
+| 4 cores, idle priority, as a fresh machine's first run | 12 | 67% | | 22 |
+| From here on idle priority, and its starts take no permit from others. A quota that leaves a third idle | 8 | 0.06% | 1,239, 734 | 48 |
+| The same, as a fresh machine's first run | 5 | 29% | | 67 |
+| The same, sandboxes at a quarter of the weight | 9 | None | 979, 593 | 42 |
+| The same at a twentieth, with another seed | 8 | 0.9% | Failed, 32 | 26 |
+| A quota that leaves half idle | 10 | 0.5% | 2,042, 23 | 16 |
+| The same, sandboxes at a quarter of the weight | 12 | None | 291, 19 | 15 |
+
+Only idle cores helped. Leaving half of them idle at all times would waste too much beside a few small tenants, so a borrower leaves a third, and as many again as the others use.
+Beside a sale that comes to about half. **The price is throughput:** while any other tenant is active, one that could use the whole machine gets under two thirds of it, and beside busy
+neighbours as little as an eighth, which is less than its max-min share.
+
+A fresh virtual machine's first sale needs about twice the CPU, because [the host must back its pages](sale-bottlenecks.md#a-clones-first-invoke). In the run that lost 67%, the sale became a borrower too,
+and had the same 4 cores. So now the headroom shrinks with the number of borrowers.
+
+## Who moves a clone
+
+| Option | Verdict |
+|---|---|
+| The clone, with lent files | Quickest on Linux 7.3, but tenant code can hold the lock. Removed, and so a lone clone now waits for the kernel's RCU there too |
+| A thread of the worker's | Our plan, and unsafe. A move names a pid, and a pidfd does not keep that number from being reused. A template could kill its clone at the right moment, and have a stranger's process moved into its cgroup |
+| The clone, with `ptrace` checking each call | Needs no write lock on Linux 7.3. Not built: it would be a new security boundary, and would not help on 6.18 |
+| **The clone's init, which joins the tenant's CPU cgroup last** | Chosen. Its pids can name only the clone's own processes. It also takes the mount and network locks at the platform's priority |
+
+`favordynmods` should remove the convoy from Linux 6.18 on. It was not tested.
+
+**On a machine that other programs saturate, clones are now slow on Linux 7.3 too.** With compilers running beside an early version, which had the 100 ms quota, 97% of buyers failed,
+against 24% with the loan. No quota of ours makes idle cores there.
+
+## What went
+
+- The loan, the epoll set that watched it, its clean-up, the check of the kernel's version, and the setting `lend_cgroup_files`. With them went `MIN_KERNEL_FOR_LOANS`, `RETURN_TIMEOUT`,
+  `CLEANUP_TIMEOUT`, and the worker's second count of a clone's threads.
+- CPU that is bought with memory, and its token bucket: `MIN_ALLOWED_CORES` and `MAX_DEBT_TIME`. **Its replacement has more constants, not fewer:** nine.
+- The janitor's wait for a gap between starts and its count of sandboxes: `MIN_GAP_IN_STARTS`, `MIN_PAUSE` and `PAUSE_PER_SANDBOX`. It now pauses for twenty times as long as a removal took.
+  We did not reuse every cgroup. One that has been killed, capped or left with memory is still removed, and so is a family's. The new pacing has not been measured on full hosts.
+- A tenant's use of `nice` and `sched_setaffinity`, with which it could starve a process of its own inside a fork.
+
+Cgroup v1 refuses a quota that is lower than one beneath it. One capped sandbox would have made its tenant immune, so such caps are lifted.
