@@ -36,21 +36,27 @@ queued template was in the backlog. With one tenant's 10,000 `SnapStart` functio
 start 2.4 ms. Now only each tenant's first queued template is looked at, and they took 5 µs and 14 µs. Each figure is one run of the scheduler alone,
 on a busy AMD EPYC machine.
 
+With all of these changes, the first 20,000 seeds passed, with 43 million invokes and 2 million evictions. That took 16 minutes on 8 cores of a busy machine
+(`cargo run --release -p proof -- simulate --from 3000000000 --seeds 20000`).
+
+The new order may cost the owner more for a cold lease in a full partition of 12,000 seats, when everything has been idle for 15 s. Three alternating runs on
+that machine gave 6, 7 and 9 µs before, and 9, 13 and 21 µs after. With everything in use they gave 26 to 50 µs before, and 17 to 27 µs after.
+
 ## That it can fail
 
-`cargo test -p sabotage -- --nocapture` takes out one clause at a time. These are the bugs that people had found on real clusters, and a seed at which
-the adversary found each again, counted from its first.
+`cargo test -p sabotage -- --nocapture` takes out one clause at a time. These are the bugs that people had found on real clusters. The adversary
+found each of them again within its first 100 seeds.
 
-| The bug | The clause | Seed |
-|---|---|---|
-| Hung inits hold every seat | `evict-unclaimed-starts` | 1 |
-| Reservations take every seat | `headroom-is-by-tenant` | 1 |
-| Provisioned and running sandboxes fill a partition | `provisioned-runs-leave-headroom`, `evict-borrowed-provisioning` | 67, 5 |
-| A tenant that cycles through functions blocks another's provisioning | `prewarms-take-borrowed-seats` | 12 |
-| Template builds escape every limit on memory | `evict-template-builds` | 53 |
-| Provisioned sandboxes grow | `evict-outgrown-provisioning` | 16 |
-| A busy template is evicted first | `a-template-is-used-by-its-clones` | 16 |
-| Inits or template builds hold every permit | `permits-can-be-taken-back` | 1 |
+| The bug | The clause |
+|---|---|
+| Hung inits hold every seat | `evict-unclaimed-starts` |
+| Reservations take every seat | `headroom-is-by-tenant` |
+| Provisioned and running sandboxes fill a partition | `provisioned-runs-leave-headroom`, `evict-borrowed-provisioning` |
+| A tenant that cycles through functions blocks another's provisioning | `prewarms-take-borrowed-seats` |
+| Template builds escape every limit on memory | `evict-template-builds` |
+| Provisioned sandboxes grow | `evict-outgrown-provisioning` |
+| A busy template is evicted first | `a-template-is-used-by-its-clones` |
+| Inits or template builds hold every permit | `permits-can-be-taken-back` |
 
 ## What is not guaranteed
 
