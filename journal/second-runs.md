@@ -55,7 +55,7 @@ stop that from going on.
 | **Finagle's: a fifth of the first runs of the last ten seconds** | Chosen, as `tower`'s `TpsBudget`. A sale of one-second runs has saved up twice its concurrency |
 
 Each tenant has its own, or one tenant's long runs could spend another's. A run that finds no room asks again at each later ping. A second run that
-*replaces* a first, whose link has broken, needs no budget, since it does not add to the runs under way. The price is paid by a tenant with many runs of over ten seconds on
-a worker that freezes: most of them are repeated only when the link is given up, after 15 s.
+*replaces* a first, whose link has broken, needs no budget, since it does not add to the runs under way.
 
-In `tests/test_host_loss.py`, 40 runs are held on workers that are then frozen. All 40 were repeated before, and the budget allows 18 at once.
+Nor does it apply once the worker has sent nothing at all for half a second. We first thought that only runs of over ten seconds would ever be held back. But a burst from idle has saved
+nothing: of 100 such runs, 13 and 27 ended with an unknown outcome when a worker froze, where none had before there was a budget.

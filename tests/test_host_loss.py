@@ -90,7 +90,7 @@ def test_a_first_run_whose_worker_wakes_still_answers(checkout):
     assert buyer.answer().result["began"] < fault_at
 
 
-def test_a_silent_worker_gets_only_a_share_of_its_runs_repeated_and_a_lost_one_all(own_cluster):
+def test_a_silent_worker_gets_only_a_share_of_its_runs_repeated_at_first_and_then_all(own_cluster):
     runs = 40
     cluster = own_cluster("--partitions", 1, "--frontends", 1, "--set", "frontend_threads=1")
     tenant, workers = cluster.new_tenant(), cluster.nodes("worker")
@@ -105,13 +105,13 @@ def test_a_silent_worker_gets_only_a_share_of_its_runs_repeated_and_a_lost_one_a
             eventually(lambda number=number: hold.runs > number)
         for worker in workers:
             cluster.signal(worker, SIGSTOP)
-        eventually(lambda: count("second_runs") == runs or count("second_runs_deferred") > runs)
-        repeated = count("second_runs")
+        # The links are given up only after 15 s, which is longer than most timeouts.
+        eventually(lambda: count("second_runs") == runs, within=10)
         for worker in workers:
             cluster.signal(worker, SIGKILL)
-        eventually(lambda: count("second_runs") == runs)
 
-    assert 10 <= repeated < runs
+    # Each thread may begin ten, and one more for every five first runs.
+    assert count("second_runs_deferred") >= runs - (10 + runs // 5)
 
 
 def test_deploy_sets_and_clears_the_tag_and_a_misspelt_value_is_refused(tenant, tmp_path):

@@ -12,6 +12,8 @@ use tokio::time::timeout;
 
 use crate::{Invoker, StreamSender};
 
+const LOST_AFTER: Duration = Duration::from_millis(500);
+
 impl Invoker {
     pub(crate) async fn send_hedged(
         &self,
@@ -42,11 +44,12 @@ impl Invoker {
             timeout(time_left, worker.run_or_stream(grant, budget, time_left, invocation, stream)).fuse()
         );
         self.retry_budgets.count_first_run(target.tenant);
-        // A run that the budget has no room for asks again at each later ping. One that replaces a run which has
-        // ended needs no budget, since it does not add to the runs under way.
+        // A run that the budget has no room for asks again at each later ping. The budget protects workers that are
+        // only slow, so it does not apply once this one has said nothing at all for a while, or its link has broken.
         let silent = async {
             worker.falls_silent().await;
-            while !self.retry_budgets.try_second_run(target.tenant) {
+            while !worker.has_been_silent_for(LOST_AFTER) && !self.retry_budgets.try_second_run(target.tenant)
+            {
                 metrics::counter!("lanternfish_second_runs_deferred_total").increment(1);
                 worker.falls_silent().await;
             }

@@ -177,6 +177,10 @@ impl Worker {
         let _ = silences.changed().await;
     }
 
+    pub fn has_been_silent_for(&self, span: Duration) -> bool {
+        !self.state.borrow().reach.is_fresh(now().earlier_by(span))
+    }
+
     /// All runs that wait in [`falls_silent`](Self::falls_silent) share these pings, and a busy link needs none.
     async fn ping_while_watched(self: Rc<Self>) {
         loop {
