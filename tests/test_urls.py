@@ -6,7 +6,7 @@ import json
 
 import pytest
 import urllib3
-from harness import SAMPLE, browse, eventually, refused, zip_of
+from harness import SAMPLE, browse, eventually, refused, require, run, zip_of
 
 # Answers with the event, unless it is told what to return.
 MIRROR = zip_of(
@@ -151,6 +151,13 @@ done"""
 
     assert (response.status, response.data) == (201, body)
     assert (response.headers.getlist("X-Row"), response.headers["Set-Cookie"]) == (["1", "2"], "a=1")
+
+
+@pytest.mark.parametrize("path, status", [("", "200"), ("crash", "502")])
+def test_an_answer_to_head_has_no_body_over_http2(url, path, status):
+    require("curl")
+    head = ["curl", "-sSI", "--http2-prior-knowledge", "-o", "/dev/null", "-w", "%{http_code}", url + path]
+    assert run(*head).stdout == status
 
 
 def test_a_caller_cannot_forge_its_address(url):

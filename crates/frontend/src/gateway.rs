@@ -4,7 +4,7 @@ use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use http::{HeaderName, HeaderValue, Request, Response, Version};
+use http::{HeaderName, HeaderValue, Method, Request, Response, Version};
 use hyper::body::Incoming;
 use invoker::LinkThread;
 use ipnet::IpNet;
@@ -72,6 +72,8 @@ impl Gateway {
         request: Request<Incoming>,
     ) -> io::Result<Response<Download>> {
         let request_id = RequestId::random();
+        // The server leaves out the body of an answer to HEAD only with HTTP/1.1.
+        let drops_body = request.method() == Method::HEAD && request.version() == Version::HTTP_2;
         let mut charge = self.budget.open(connection.holder());
         let (received, stand_in) = self.receive(request, request_id, &connection, &mut charge).await?;
         let answer = match received {
@@ -94,6 +96,10 @@ impl Gateway {
             tracing::debug!(%request_id, peer = %connection.peer, ?error, "refused a request");
             error::refuse(error)
         });
+        if drops_body && !response.body().is_empty() {
+            let length = std::mem::take(response.body_mut()).len();
+            response.headers_mut().insert(http::header::CONTENT_LENGTH, length.into());
+        }
         let length = response.body().len();
         if charge.set(OVERHEAD_BYTES + length) == Standing::FarOver && length > OVERHEAD_BYTES {
             count_shed("answer");

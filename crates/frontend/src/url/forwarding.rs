@@ -7,10 +7,10 @@ use std::net::IpAddr;
 /// Proxies and CDNs name the client's address or scheme in headers whose names contain one of these, such as `x-forwarded-for`,
 /// `true-client-ip` and `cf-connecting-ip`. Libraries try a list of them, and believe the first that they find.
 #[rustfmt::skip]
-const FORWARDING_NAMES: [&str; 23] = [
+const FORWARDING_NAMES: [&str; 22] = [
     "forwarded", "client-ip", "clientip", "connecting-ip", "real-ip", "remote-ip", "remote-addr", "originating-ip",
     "appengine-user-ip", "proxyuser-ip", "azure-socketip", "cf-pseudo-ipv4", "envoy-external-address", "cloudfront-viewer-address",
-    "cf-visitor", "front-end-https", "x-url-scheme", "x-arr-ssl", "connection-ip", "x-scheme", "x-original-host", "x-original-url",
+    "cf-visitor", "front-end-https", "x-url-scheme", "x-arr-ssl", "connection-ip", "x-original-host", "x-original-url",
     "x-rewrite-url",
 ];
 
@@ -30,7 +30,8 @@ pub fn set_headers(headers: &mut BTreeMap<String, String>, peer: Peer, host: &st
         // A proxy sets only these, and may pass the others on from its client.
         let is_from_proxy = usual == *name && (name == "forwarded" || name.starts_with("x-forwarded-"));
         let is_misspelt_trace = usual == "x-amzn-trace-id" && usual != *name;
-        let is_forwarding = usual == "x-host" || FORWARDING_NAMES.iter().any(|part| usual.contains(part));
+        let is_forwarding = matches!(usual.as_str(), "x-host" | "x-scheme")
+            || FORWARDING_NAMES.iter().any(|part| usual.contains(part));
         !is_misspelt_trace && (!is_forwarding || peer.is_trusted_proxy && is_from_proxy)
     });
     let address = peer.address.to_string();
