@@ -1,4 +1,4 @@
-//! Follows the frames in an HTTP/2 client's bytes (RFC 9113, section 4.1), without decoding their payloads.
+//! Follows the frames in an HTTP/2 connection's bytes (RFC 9113, section 4.1), without decoding their payloads.
 //!
 //! That is enough to count requests before paying for them, and to drop whole streams at almost no cost.
 //! Validation is left to the HTTP/2 server, which reads these bytes next.
@@ -7,10 +7,18 @@ use super::tuning::{FRAME_COST, REQUEST_COST};
 
 const PREFACE_BYTES: usize = 24;
 const HEADER_BYTES: usize = 9;
+const DATA_FRAME: u8 = 0;
 const HEADERS_FRAME: u8 = 1;
+const PING_FRAME: u8 = 6;
+pub const GOAWAY_FRAME: u8 = 7;
+pub const WINDOW_UPDATE_FRAME: u8 = 8;
+const CONTINUATION_FRAME: u8 = 9;
+const ACK_FLAG: u8 = 1;
+const END_HEADERS_FLAG: u8 = 4;
+const MAX_WINDOW_INCREMENT: usize = (1 << 31) - 1;
 
 /// A position in a connection's bytes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Frames {
     header: [u8; HEADER_BYTES],
     /// How much of the next frame's header has come.
@@ -24,7 +32,7 @@ pub struct Frames {
 enum Part {
     Payload,
     IncompleteHeader,
-    Header { stream: u32, is_request: bool },
+    Header { stream: u32, kind: u8, flags: u8 },
 }
 
 impl Frames {
@@ -39,9 +47,9 @@ impl Frames {
             let (length, part) = self.step(&bytes[passed..]);
             passed += length;
             *cost += length;
-            if let Part::Header { stream, is_request } = part {
-                *cost += if is_request { REQUEST_COST } else { FRAME_COST };
-                self.note_stream(stream, is_request);
+            if let Part::Header { stream, kind, .. } = part {
+                *cost += if kind == HEADERS_FRAME { REQUEST_COST } else { FRAME_COST };
+                self.note_stream(stream, kind);
             }
         }
         passed
@@ -60,14 +68,14 @@ impl Frames {
         if self.header_bytes > 0 {
             return (length, Part::IncompleteHeader);
         }
-        let [high, middle, low, kind, _flags, stream @ ..] = self.header;
+        let [high, middle, low, kind, flags, stream @ ..] = self.header;
         self.payload_left = u32::from_be_bytes([0, high, middle, low]) as usize;
         let stream = u32::from_be_bytes(stream) & (u32::MAX >> 1);
-        (length, Part::Header { stream, is_request: kind == HEADERS_FRAME })
+        (length, Part::Header { stream, kind, flags })
     }
 
-    fn note_stream(&mut self, stream: u32, is_request: bool) {
-        if is_request {
+    fn note_stream(&mut self, stream: u32, kind: u8) {
+        if kind == HEADERS_FRAME {
             self.last_stream = self.last_stream.max(stream);
         }
     }
@@ -80,11 +88,27 @@ pub struct NewStreamFilter {
     /// The current frame began before the filter did, so it must be passed on whole.
     is_in_earlier_frame: bool,
     drops_payload: bool,
+    dropped_data_bytes: usize,
 }
 
 impl NewStreamFilter {
     pub fn starting_at(frames: Frames) -> Self {
-        Self { frames, is_in_earlier_frame: frames.header_bytes > 0, drops_payload: false }
+        Self {
+            frames,
+            is_in_earlier_frame: frames.header_bytes > 0,
+            drops_payload: false,
+            dropped_data_bytes: 0,
+        }
+    }
+
+    /// The highest stream that is passed on. It is unknown while the filter is within the header at which it started.
+    pub fn last_stream(&self) -> Option<u32> {
+        (!self.is_in_earlier_frame).then_some(self.frames.last_stream)
+    }
+
+    /// How much of the connection's flow-control window the dropped frames have used since the last call.
+    pub fn take_dropped_data_bytes(&mut self) -> u32 {
+        std::mem::take(&mut self.dropped_data_bytes).min(MAX_WINDOW_INCREMENT) as u32
     }
 
     pub fn apply(&mut self, mut bytes: &[u8]) -> Vec<u8> {
@@ -95,15 +119,17 @@ impl NewStreamFilter {
             match part {
                 Part::Payload if !self.drops_payload => kept.extend(passed),
                 Part::IncompleteHeader if self.is_in_earlier_frame => kept.extend(passed),
-                Part::Header { stream, is_request } if self.is_in_earlier_frame => {
+                Part::Header { stream, kind, .. } if self.is_in_earlier_frame => {
                     self.is_in_earlier_frame = false;
-                    self.frames.note_stream(stream, is_request);
+                    self.frames.note_stream(stream, kind);
                     kept.extend(passed);
                 }
-                Part::Header { stream, .. } => {
+                Part::Header { stream, kind, .. } => {
                     self.drops_payload = stream > self.frames.last_stream;
                     if !self.drops_payload {
                         kept.extend(self.frames.header);
+                    } else if kind == DATA_FRAME {
+                        self.dropped_data_bytes += self.frames.payload_left;
                     }
                 }
                 Part::Payload | Part::IncompleteHeader => {}
@@ -113,15 +139,52 @@ impl NewStreamFilter {
     }
 }
 
+/// A position in the bytes that the server writes.
+#[derive(Default)]
+pub struct ServerFrames {
+    frames: Frames,
+    /// False before the first frame, which must be the server's SETTINGS, and within a header block.
+    may_be_followed: bool,
+    goaways: u8,
+    is_goaway_pending: bool,
+}
+
+impl ServerFrames {
+    pub fn advance(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let (length, part) = self.frames.step(bytes);
+            bytes = &bytes[length..];
+            let Part::Header { kind, flags, .. } = part else { continue };
+            self.may_be_followed =
+                !matches!(kind, HEADERS_FRAME | CONTINUATION_FRAME) || flags & END_HEADERS_FLAG != 0;
+            if kind == GOAWAY_FRAME {
+                self.goaways = self.goaways.saturating_add(1);
+                self.is_goaway_pending = false;
+            } else if kind == PING_FRAME && flags & ACK_FLAG == 0 {
+                self.is_goaway_pending = self.goaways == 1;
+            }
+        }
+    }
+
+    /// Whether another frame may be written here.
+    pub fn allows_insertion(&self) -> bool {
+        self.may_be_followed && self.frames.header_bytes == 0 && self.frames.payload_left == 0
+    }
+
+    /// True once, between the ping of a graceful shutdown and its second GOAWAY. At any other time an added GOAWAY
+    /// could raise the last stream, or be raised by the server's, which RFC 9113 forbids (section 6.8).
+    pub fn take_pending_goaway(&mut self) -> bool {
+        std::mem::take(&mut self.is_goaway_pending)
+    }
+}
+
 #[cfg(test)]
 pub mod tests {
     use super::*;
 
     pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-    const DATA_FRAME: u8 = 0;
-    const PING_FRAME: u8 = 6;
 
-    fn frame(kind: u8, stream: u32, payload_bytes: u8) -> Vec<u8> {
+    pub fn frame(kind: u8, stream: u32, payload_bytes: u8) -> Vec<u8> {
         [&[0, 0, payload_bytes, kind, 0][..], &stream.to_be_bytes(), &vec![kind; payload_bytes.into()]]
             .concat()
     }

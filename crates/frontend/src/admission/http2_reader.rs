@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::connections::Connection;
+use super::frames::NewStreamFilter;
 use super::read_queue::ReadQueue;
 use super::tuning::*;
 use super::{Holder, count_shed};
@@ -63,7 +64,14 @@ impl Http2Reader {
     ) -> Poll<io::Result<()>> {
         let reads = &connection.reads;
         while self.granted_bytes == 0 {
-            if self.queue.is_empty() {
+            if !self.queue.is_empty() {
+                self.granted_bytes = ready!(self.poll_turn(socket, connection, cx))?;
+            } else if self.queue.drops_new_streams() {
+                // The server's buffer may have room for only a few bytes, and dropped bytes never make it grow.
+                if ready!(self.queue.poll_chunk(socket, cx))? == 0 {
+                    return Poll::Ready(Ok(()));
+                }
+            } else {
                 let start = buffer.filled().len();
                 ready!(self.queue.poll_socket(socket, cx, buffer))?;
                 let read = &buffer.filled()[start..];
@@ -73,8 +81,6 @@ impl Http2Reader {
                 }
                 self.queue.push(read);
                 buffer.set_filled(start);
-            } else {
-                self.granted_bytes = ready!(self.poll_turn(socket, connection, cx))?;
             }
         }
         // The last requests before a connection was shed may not have looked at their delay yet.
@@ -85,13 +91,17 @@ impl Http2Reader {
         Poll::Ready(Ok(()))
     }
 
+    /// Present once the connection has been shed.
+    pub fn filter(&mut self) -> Option<&mut NewStreamFilter> {
+        self.queue.filter.as_mut()
+    }
+
     /// The usual case, in which bytes pass without being queued.
     fn try_turn(&mut self, connection: &Connection, bytes: &[u8]) -> bool {
         let reads = &connection.reads;
         let mut frames = self.queue.frames;
         let mut cost = 0;
-        let passes = !self.queue.drops_new_streams()
-            && !self.queue.is_behind()
+        let passes = !self.queue.is_behind()
             && !reads.is_rate_limited()
             && frames.advance(bytes, &mut cost, max_turn_cost(connection)) == bytes.len()
             && reads.limits.scheduler.try_turn(cost);

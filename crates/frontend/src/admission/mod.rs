@@ -14,6 +14,7 @@ mod busy;
 pub mod connections;
 mod frames;
 mod http2_reader;
+mod http2_writer;
 pub mod memory;
 mod read_queue;
 pub mod reads;

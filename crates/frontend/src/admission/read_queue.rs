@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -28,7 +28,7 @@ pub struct ReadQueue {
     behind_since: Option<Instant>,
     /// The position of the first chunk in the connection's frames.
     pub frames: Frames,
-    filter: Option<NewStreamFilter>,
+    pub filter: Option<NewStreamFilter>,
 }
 
 impl ReadQueue {
@@ -68,19 +68,29 @@ impl ReadQueue {
         max_bytes: usize,
         cx: &mut Context,
     ) -> io::Result<()> {
-        let mut space = [MaybeUninit::uninit(); READ_CHUNK_BYTES];
         while self.bytes < max_bytes {
             if self.charge.hand_to(holder) != Standing::Fair {
                 self.behind_since.get_or_insert_with(Instant::now);
                 break;
             }
-            let mut chunk = ReadBuf::uninit(&mut space);
-            if self.poll_socket(socket, cx, &mut chunk)?.is_pending() || chunk.filled().is_empty() {
+            if matches!(self.poll_chunk(socket, cx)?, Poll::Pending | Poll::Ready(0)) {
                 break;
             }
-            self.push(chunk.filled());
         }
         Ok(())
+    }
+
+    /// Reads once into the queue, and returns how many bytes the socket gave.
+    pub fn poll_chunk(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        cx: &mut Context,
+    ) -> Poll<io::Result<usize>> {
+        let mut space = [MaybeUninit::uninit(); READ_CHUNK_BYTES];
+        let mut chunk = ReadBuf::uninit(&mut space);
+        ready!(self.poll_socket(socket, cx, &mut chunk))?;
+        self.push(chunk.filled());
+        Poll::Ready(Ok(chunk.filled().len()))
     }
 
     pub fn poll_socket(

@@ -23,6 +23,7 @@ use wire::FairScheduler;
 use super::Holder;
 use super::connections::Connection;
 use super::http2_reader::Http2Reader;
+use super::http2_writer::Http2Writer;
 use super::memory::Budget;
 use super::tuning::*;
 
@@ -110,7 +111,7 @@ enum Protocol {
     /// This many bytes have been read, and they are the start of HTTP/2's preface.
     Unknown(usize),
     Http1,
-    Http2(Box<Http2Reader>),
+    Http2(Box<Http2Reader>, Box<Http2Writer>),
 }
 
 impl<S> ScheduledSocket<S> {
@@ -123,7 +124,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ScheduledSocket<S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let Self { socket, connection, protocol } = self.get_mut();
         match protocol {
-            Protocol::Http2(reader) => reader.poll_read(socket, connection, cx, buffer),
+            Protocol::Http2(reader, _) => reader.poll_read(socket, connection, cx, buffer),
             Protocol::Http1 => Pin::new(socket).poll_read(cx, buffer),
             Protocol::Unknown(matched) => {
                 let start = buffer.filled().len();
@@ -135,7 +136,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ScheduledSocket<S> {
                     *matched += read.len();
                 } else {
                     let reader = Http2Reader::new(connection, &[&HTTP2_START[..*matched], read].concat());
-                    *protocol = Protocol::Http2(Box::new(reader));
+                    *protocol = Protocol::Http2(Box::new(reader), Box::default());
                 }
                 Poll::Ready(Ok(()))
             }
@@ -144,24 +145,40 @@ impl<S: AsyncRead + Unpin> AsyncRead for ScheduledSocket<S> {
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for ScheduledSocket<S> {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        match self.get_mut() {
+            Self { socket, protocol: Protocol::Http2(_, writer), .. } => {
+                writer.poll_write(socket, cx, &[IoSlice::new(bytes)])
+            }
+            Self { socket, .. } => Pin::new(socket).poll_write(cx, bytes),
+        }
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+        match self.get_mut() {
+            Self { socket, protocol: Protocol::Http2(_, writer), .. } => {
+                writer.poll_write(socket, cx, slices)
+            }
+            Self { socket, .. } => Pin::new(socket).poll_write_vectored(cx, slices),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
         self.socket.is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let Self { socket, protocol, .. } = self.get_mut();
+        if let Protocol::Http2(reader, writer) = protocol
+            && let Some(filter) = reader.filter()
+        {
+            ready!(writer.poll_add_frames(socket, filter, cx))?;
+        }
+        Pin::new(socket).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {

@@ -1,24 +1,32 @@
 //! The stages together, with a stand-in for the HTTP server.
 
 use std::cell::Cell;
+use std::future::pending;
+use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
 use futures::FutureExt;
-use http::{StatusCode, Version};
+use http::{Response, StatusCode, Version};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
 use model::{Principal, TenantId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::{spawn_local, unconstrained};
 use tokio::time::{Instant, advance, timeout};
+use tokio_util::io::InspectReader;
 
 use super::Holder;
 use super::connections::{Connection, Connections};
-use super::frames::tests::{PREFACE, ping, request};
+use super::frames::tests::{PREFACE, frame, ping, request};
 use super::reads::ScheduledSocket;
 use super::requests::RequestGuard;
 use super::tuning::*;
+use crate::cork::Corked;
 
 const ADDRESS: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -175,6 +183,94 @@ async fn a_new_http2_connection_is_shed_in_time_although_nobody_knows_whose_it_i
     client.write_all(&ping()).await.unwrap();
     tokio::time::sleep(Duration::from_millis(100)).await;
     assert!(before >= request(1).len() && read.get() >= before + ping().len(), "{before} {read:?}");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_shed_connection_is_drained_in_large_reads_however_little_room_the_server_has() {
+    let mut connections = Connections::new(10);
+    overload(&mut connections).await;
+    let connection = connections.admit(ADDRESS).unwrap();
+    let (socket, mut client) = duplex(1 << 20);
+    let socket_reads = Rc::new(Cell::new(0));
+    let counter = socket_reads.clone();
+    let socket = InspectReader::new(socket, move |_| counter.update(|count| count + 1));
+    let mut socket = ScheduledSocket::new(socket, connection.clone());
+    client.write_all(&[PREFACE, &requests(100)].concat()).await.unwrap();
+    let server = spawn_local(async move { while socket.read(&mut [0; 8]).await.unwrap() > 0 {} });
+    connection.asked_to_close().await;
+
+    socket_reads.set(0);
+    let refused = request(1001).repeat(1000);
+    client.write_all(&refused).await.unwrap();
+    drop(client);
+    server.await.unwrap();
+
+    assert!(socket_reads.get() < refused.len() / 4096, "{socket_reads:?}");
+}
+
+/// Sends a real HTTP/2 server more uploads than it has time for. The client never acknowledges a ping.
+/// Returns how many requests the server saw, and the type and the first four bytes of its frames on stream 0.
+async fn shed_uploads(count: u32, body_bytes: u8) -> (u32, Vec<(u8, u32)>) {
+    let mut connections = Connections::new(10);
+    overload(&mut connections).await;
+    let connection = connections.admit(ADDRESS).unwrap();
+    let (socket, mut client) = duplex(1 << 20);
+    // HEADERS with END_HEADERS, for `POST /` over `http`, and then DATA.
+    let upload = |stream: u32| {
+        [&[0, 0, 3, 1, 4][..], &stream.to_be_bytes(), &[0x83, 0x84, 0x86], &frame(0, stream, body_bytes)]
+            .concat()
+    };
+    let uploads: Vec<u8> = (0..count).flat_map(|number| upload(2 * number + 1)).collect();
+    client.write_all(&[PREFACE, &frame(4, 0, 0), &uploads].concat()).await.unwrap();
+
+    let taken = Rc::new(Cell::new(0));
+    let counter = taken.clone();
+    spawn_local(async move {
+        let service = service_fn(|request| {
+            counter.update(|count| count + 1);
+            async move {
+                let _unfinished = request;
+                pending::<io::Result<Response<String>>>().await
+            }
+        });
+        let socket = Corked::new(ScheduledSocket::new(socket, connection.clone()));
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http2().initial_connection_window_size(65_535);
+        let mut conversation = pin!(http.serve_connection(TokioIo::new(socket.clone()), service));
+        tokio::select! {
+            ended = socket.serving(conversation.as_mut()) => panic!("{ended:?}"),
+            () = connection.asked_to_close() => conversation.as_mut().graceful_shutdown(),
+        }
+        socket.serving(conversation).await
+    });
+
+    let mut heard = Vec::new();
+    _ = timeout(2 * MAX_QUEUE_DELAY, client.read_to_end(&mut heard)).await;
+    let (mut heard, mut frames) = (&heard[..], Vec::new());
+    while !heard.is_empty() {
+        let (length, kind, _flags, stream) =
+            (heard.get_uint(3), heard.get_u8(), heard.get_u8(), heard.get_u32());
+        let mut payload = heard.split_off(..length as usize).unwrap();
+        frames.extend(payload.try_get_u32().ok().filter(|_| stream == 0).map(|word| (kind, word)));
+    }
+    (taken.get(), frames)
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_shed_gives_back_the_window_that_refused_uploads_had_used() {
+    let (taken, frames) = shed_uploads(100, 200).await;
+
+    let credit: u32 = frames.iter().filter(|(kind, _)| *kind == 8).map(|(_, increment)| increment).sum();
+    assert!((1..100).contains(&taken), "{taken}");
+    assert_eq!(credit, (100 - taken) * 200);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_shed_names_the_refused_streams_without_waiting_for_the_client() {
+    let (taken, frames) = shed_uploads(100, 200).await;
+
+    let goaways: Vec<_> = frames.iter().filter(|(kind, _)| *kind == 7).map(|(_, last)| *last).collect();
+    assert_eq!(goaways, [u32::MAX >> 1, 2 * taken - 1]);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
