@@ -20,7 +20,7 @@ use tokio::task::{spawn_local, yield_now};
 
 use crate::admission::connections::{Connection, Connections};
 use crate::admission::reads::ScheduledSocket;
-use crate::admission::refusal::refuse;
+use crate::admission::refusal::{linger, refuse};
 use crate::admission::requests::RequestGuard;
 use crate::admission::timers::read_timeout;
 use crate::admission::tuning::{HANDSHAKE_TIMEOUT, MAX_QUEUE_DELAY};
@@ -48,19 +48,23 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
     let mut connections = Connections::new(max_connections);
     let open = metrics::gauge!("lanternfish_frontend_connections");
     let mut in_this_iteration = 0;
-    while let Some(Accepted { mut socket, peer, at, load }) = arrivals.recv().await {
-        if at.elapsed() > MAX_QUEUE_DELAY {
-            let Some(silent) = refuse(socket) else { continue };
-            socket = silent;
-        }
+    while let Some(Accepted { socket, peer, at, load }) = arrivals.recv().await {
+        let is_refused = at.elapsed() > MAX_QUEUE_DELAY && refuse(&socket);
         let Some(connection) = connections.admit(peer) else { continue };
         let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());
         spawn_local(async move {
             open.increment(1);
+            let served = async {
+                if is_refused {
+                    linger(socket).await
+                } else {
+                    greet(socket, &http, &gateway, &connection).await
+                }
+            };
             tokio::select! {
                 biased;
                 () = connection.evicted() => {}
-                ended = greet(socket, &http, &gateway, &connection) => {
+                ended = served => {
                     tracing::debug!(peer = %connection.peer, ?ended, "a connection ended");
                 }
             }
@@ -68,7 +72,7 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
             open.decrement(1);
             drop(load);
         });
-        in_this_iteration += 1;
+        in_this_iteration += usize::from(!is_refused);
         if in_this_iteration >= connections.max_new_per_iteration() {
             in_this_iteration = 0;
             yield_now().await;

@@ -16,6 +16,9 @@ pub const MIN_PROGRESS_BYTES: usize = 32 << 10;
 /// Closing a connection between requests races with the next one. So when the node stops, a busy client is told
 /// in an answer, and a connection is closed without one only if it stays quiet for this long.
 pub const DRAIN_NOTICE: Duration = Duration::from_secs(1);
+/// How long a connection that was refused unread may go on sending, and how much. The largest invoke is less.
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+pub const MAX_LINGER_BYTES: u64 = 8 << 20;
 
 // The scheduler. Cost is counted in bytes read, plus a fixed amount for each thing that takes more than its bytes.
 
