@@ -27,6 +27,7 @@ mod timing;
 mod tls;
 pub mod url;
 
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -107,28 +108,34 @@ struct Thread {
 /// Gives each connection to the thread that has fewest. The kernel's `SO_REUSEPORT` would go by a hash,
 /// which is uneven when a few HTTP/2 connections carry all the load.
 async fn deal(listener: TcpListener, threads: Vec<Thread>, until: impl Future) -> anyhow::Result<()> {
-    let mut until = std::pin::pin!(until);
-    loop {
-        let accepted = tokio::select! {
-            // The backlog first: closing the listener resets what is in it.
-            biased;
-            accepted = listener.accept() => accepted,
-            _ = &mut until => return Ok(()),
-        };
-        let (socket, peer) = match accepted {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "can't accept connections");
-                tokio::time::sleep(Duration::from_millis(20)).await;
-                continue;
-            }
-        };
-        let Ok(socket) = socket.into_std() else { continue };
+    let hand_over = async |socket, peer: SocketAddr| {
         let thread = threads.iter().min_by_key(|thread| Arc::strong_count(&thread.load));
         let thread = thread.context("there is no serving thread")?;
         let accepted = Accepted { socket, peer: peer.ip(), at: Instant::now(), load: thread.load.clone() };
-        thread.handover.send(accepted).await.map_err(|_| anyhow!("a serving thread has died"))?;
+        thread.handover.send(accepted).await.map_err(|_| anyhow!("a serving thread has died"))
+    };
+    let mut until = std::pin::pin!(until);
+    loop {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            _ = &mut until => break,
+        };
+        match accepted.and_then(|(socket, peer)| Ok((socket.into_std()?, peer))) {
+            Ok((socket, peer)) => hand_over(socket, peer).await?,
+            Err(error) => {
+                tracing::warn!(%error, "can't accept connections");
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
     }
+    // Closing the listener resets its backlog. Only the kernel knows whether that is empty: after a pause, the event
+    // loop may see the signal before it sees the connections.
+    let listener = listener.into_std()?;
+    while let Ok((socket, peer)) = listener.accept() {
+        socket.set_nonblocking(true)?;
+        hand_over(socket, peer).await?;
+    }
+    Ok(())
 }
 
 /// Clients may have all the descriptors that the node's own links will never need.
@@ -139,4 +146,23 @@ fn connections_per_thread(config: &NodeConfig, threads: usize) -> usize {
     let spare = (descriptors.saturating_sub(64) / threads).saturating_sub(links + SPARE_DESCRIPTORS);
     (spare / (CONNECTIONS_PER_WAITING + 1) * CONNECTIONS_PER_WAITING)
         .clamp(1, config.settings.frontend_thread_connections.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn connections_that_the_event_loop_has_not_noticed_are_still_accepted_on_stopping() {
+        let listener = wire::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let (handover, arrivals) = mpsc::channel(10);
+        let mut clients = Vec::new();
+        let connect_and_stop =
+            async { clients.extend([address; 3].map(|it| std::net::TcpStream::connect(it).unwrap())) };
+
+        deal(listener, vec![Thread { handover, load: Arc::default() }], connect_and_stop).await.unwrap();
+
+        assert_eq!(arrivals.len(), 3);
+    }
 }
