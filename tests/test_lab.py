@@ -180,3 +180,4 @@ def test_region():
     assert metrics["failed_share"] == metrics["deploys_failed_share"] == 0
     assert metrics["resident"] > 0.9 * 400 * metrics["hosts"] and metrics["deploys"] > 0
     assert metrics["workers_restart_ms"] < NEVER
+    assert metrics["generator_late_p99_ms"] < NEVER

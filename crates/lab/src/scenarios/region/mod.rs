@@ -171,7 +171,9 @@ impl Region {
         let successes = per_s * (held.end - held.start);
         let theirs = invokes.due(held);
         let waits = stats::added_ms(theirs.clone().filter(|entry| !entry.was_cold()));
+        let late = Sample::of(theirs.clone().map(|entry| f64::from(entry.sent_after_us) / 1e3));
         lab.report("invokes_per_s", per_s);
+        lab.report("generator_late_p99_ms", late.percentile(99.0));
         lab.report("resident", total(lab, |host| host.resident).await?);
         lab.report("cpu_us", cost.cluster_us / successes);
         lab.report("generator_cpu_us", cost.lab_us / successes);
@@ -210,7 +212,7 @@ impl Region {
         lab.report("lease_p50_us", cost.leases.percentile(50.0) * 1e6);
         lab.report("lease_p99_us", cost.leases.percentile(99.0) * 1e6);
         lab.report("lease_p90_us", cost.leases.percentile(90.0) * 1e6);
-        lab.report("generator_late_p99_ms", late.percentile(99.0));
+        lab.report("cell_generator_late_p99_ms", late.percentile(99.0));
         lab.report("added_p50_ms", waits.percentile(50.0));
         lab.report("added_p99_ms", waits.percentile(99.0));
 
