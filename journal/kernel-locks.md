@@ -46,6 +46,28 @@ neighbours as little as an eighth, which is less than its max-min share.
 A fresh virtual machine's first sale needs about twice the CPU, because [the host must back its pages](sale-bottlenecks.md#a-clones-first-invoke). In the run that lost 67%, the sale became a borrower too,
 and had the same 4 cores. So now the headroom shrinks with the number of borrowers.
 
+## Results
+
+Before and after, alternately, with the seeds 1, 2 and 3. Every run is here. The first plain sale before the change was the machine's first run.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Beside the hostile tenant: buyers who failed | 95%, 94%, 95% | 0.3%, 2.1%, 1.4% | None: **missed** |
+| Their p99 in the ramp, ms | Failed | 1,686, failed, failed | 100: **missed** |
+| Their p99 in the hold, ms | Failed | 387, 17, 84 | |
+| Others' warm p99, ms. None failed | 979, 868, 1,100 | 122, 12, 28 | |
+| As a multiple of quiet | 181, 164, 204 | 26, 2.4, 4.0 | 3: **met once** |
+| A plain sale: buyers' p99, ms | 240, 21, 17 | 23, 14, 17 | |
+| Others' warm p99, as a multiple of quiet | 3.9, 4.5, 3.1 | 3.3, 1.7, 1.8 | 1.5: **missed** |
+| Without `SnapStart`: the same | Not run | 1.8, 1.5, 1.7 | 2: met |
+| Buyers who failed then | Not run | 76%, 64%, 75% | |
+
+In the first round after the change, the machine's cores waited 73 s for their host's, against 3 and 9 s in the others.
+
+**What is left is the opening.** The slowest buyers spend 1.6 to 2 s in the queue of starts, and the first five seconds are the worst in every run. The likely cause is that the hostile tenant begins at
+the same moment and has no quota yet, while eight of the ten workers must still build a template, with two start permits each. Templates that exist before the sale are the next thing to try.
+Linux 7.3 has not been measured on a quiet machine. On one that other programs overloaded, a plain sale lost 24% of its buyers after the change and 1.3% before, in one run each.
+
 ## Who moves a clone
 
 | Option | Verdict |
