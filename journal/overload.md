@@ -33,6 +33,24 @@ Goodput was 51 to 67% in the front-end's HTTP/2 cases and `owner_http2`, and oth
 **What remains.** The lab sends a request that a GOAWAY refused to the next front-end, and the checker adds up the waits. When the generator and four front-ends shared five
 cores, `owner_http2` had 58,000 and 176,000 violations, against 60,000 and 193,000 before. (That was before new connections were refused.) We take them to be
 sums of up to four refusals, each of which was in time, but did not check that in those runs. No limit that we tried prevents this and also spares a thread with hundreds of connections.
+In `region` [we did check](region.md#the-violations-were-late-answers), and the largest cause was another.
+
+### After a connection is shed
+
+The HTTP/2 server never sees the frames that a shed drops, and we had missed three consequences.
+
+| What went wrong | How we knew | Now |
+|---|---|---|
+| The dropped bytes were read into the server's buffer, which they never made grow. Its spare room was sometimes 8 to 15 bytes, so megabytes were drained that many at a time | In a starved `region`, the three slowest connections had that little room, and their last GOAWAY came 15 to 19 s after the shed. Up to 8,192 requests waited on each | A shed connection is read 16 KiB at a time |
+| The server names the last stream only when the client has acknowledged a ping, and that acknowledgement is behind the flood | With the first fix alone, that still took up to 9 s | We write that GOAWAY ourselves, straight after the ping |
+| Dropped DATA frames used up the connection's flow-control window for good, so uploads that had been taken could not finish | With 3 MB invokes, two connections of three ended with a window of 0, and none of their taken invokes was answered | We write a WINDOW_UPDATE for the dropped bytes |
+
+We first tried handing the server a forged acknowledgement. It then closed while the client was still sending, and three requests ended in a broken pipe. It also
+depended on the private payload of `h2`'s ping. With [a GOAWAY of our own](../crates/frontend/src/admission/http2_writer.rs), the server still waits for the real one before it closes.
+Letting the server see the dropped DATA would not do either: DATA on a stream that was never opened is an error of the whole connection.
+
+Two resets were fixed with these, since a reset leaves a client not knowing whether its invokes ran. A connection that was refused unread was closed at once, and one client saw a reset in place of the GOAWAY;
+it now lingers for up to 2 s. And a front-end that got SIGTERM during a pause could see the signal before its backlog, and reset all of that; it now accepts until the kernel has no more.
 
 ## Five times capacity
 

@@ -227,8 +227,23 @@ That is about ten times what two cores served. Other work shared those cores, wi
 | Two for the cluster, and three for the generator | New | Old | 0, 4,973, 9,979, 162,413 |
 | | New | New | 1, 44,308 |
 
-The last two runs of the old cluster were made at the same time as the two of the new. **So it is better, and not cured.** In the worst run a thread had a small
-fraction of a core, and we have not found where its requests waited.
+The last two runs of the old cluster were made at the same time as the two of the new. So it was better, and not cured.
+
+**The rest waited on connections that had been shed.** We logged each connection's events at both ends. Its last GOAWAY came up to 19 s after the shed, because
+[it was drained a few bytes at a time](overload.md#after-a-connection-is-shed). These runs have the same command, with the cluster on two cores that it shares with
+four busy loops, and the generator on three. Other work shared all five, and the rows were not run alternately.
+
+| Front-end | Violations |
+|---|---|
+| Before | 8,192; 21,396; 8,525; 30,779; 24,041 |
+| Draining in reads of 16 KiB | 1; 2,401; 0; 26 |
+| And a trial that acknowledged the server's ping itself | 154; 0 |
+| **Draining, and a GOAWAY that names the last stream at once** | **3,512; 136; 10; 904,** and with the generator's log 1,324; 0 |
+
+The last row is no better than the second. Its first four runs had a load average of up to 103, and the generator's own p99 lateness was 2 to 5 s in all six; the case now reports that as `generator_late_p99_ms`.
+In the logged run with 1,324, over 99% of a sample of the late invokes had been refused by one front-end and sent to another, and neither try alone was late. The generator's loop stalled
+for up to 2.7 s there. In the three invokes that we read closely, it took 1.4 to 2.4 s from reading a GOAWAY to sending again, and 3 to 5 s more until it had a connection.
+**So this command still reports violations on a starved machine.** Most are such sums. We did not explain the sample's three that were late on a single try.
 
 ## What limits us now
 
