@@ -104,8 +104,9 @@ send the start of a long reply and exit, so that init's report is read as part o
 
 Closing each of these would have left the next one open, so the default was turned round. A death is the function's error unless the worker
 has its own evidence: it killed that sandbox to save the machine, or the keeper has died. The keeper holds one end of a pipe, and the kernel closes a
-process's descriptors before it kills the rest of its pid namespace, so the worker always sees the hang-up first. The price is that an init which an operator kills
-by hand now counts as the function's crash, as a runtime that is killed by hand always did.
+process's descriptors before it kills the rest of its pid namespace, so the worker always sees the hang-up first. That alone broke a fault test, in which an event's sandbox is killed
+from outside and must use up no attempt. So the kernel's word counts too: from Linux 6.15 a pidfd tells that init died of `SIGKILL`, which nothing in an ordinary sandbox can send it. A clone's
+init that an operator kills by hand still counts as the function's crash, because its template could have done that.
 
 A function could also renice its init, or pin it to a busy core, because the two share a user ID. A filter can't refuse that, since it can't tell init's threads from the
 function's own by their numbers. But the kernel refuses when the target has a capability that the caller lacks, so init now keeps one that it can't use.

@@ -471,6 +471,17 @@ impl Init {
         // This fails only while the runtime shuts down.
         let _ = self.pidfd.readable().await;
     }
+
+    /// Returns when it has ended, with whether that was by `SIGKILL`. It is false if the kernel can't tell.
+    pub async fn was_killed(&self) -> bool {
+        self.ended().await;
+        loop {
+            match sys::wait_status(self) {
+                Ok(None) => tokio::time::sleep(Duration::from_millis(1)).await,
+                status => return matches!(status, Ok(Some(libc::SIGKILL))),
+            }
+        }
+    }
 }
 
 impl AsFd for Init {

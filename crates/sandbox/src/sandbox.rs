@@ -339,6 +339,9 @@ impl Sandbox {
             (Failure::Exited(_), _) if self.was_killed_by_platform() => {
                 return Outcome::unknown("The sandbox was killed");
             }
+            (Failure::Exited(None), Some(_)) if self.was_killed_from_outside().await => {
+                return Outcome::unknown("The sandbox was killed");
+            }
             (Failure::Exited(status), _) => ("Runtime.ExitError", exit_message(status)),
         };
         let prefix = request.map(|id| format!("RequestId: {id} Error: ")).unwrap_or_default();
@@ -348,6 +351,11 @@ impl Sandbox {
     /// A tenant can make its sandbox's end look like anything, so only the platform's own records count as evidence.
     fn was_killed_by_platform(&self) -> bool {
         self.init.keeper.has_died() || self.ward.cgroup().killed_by_platform.load(Ordering::SeqCst)
+    }
+
+    /// Nothing inside a pid namespace can kill its init. A clone's can be killed by its template, though.
+    async fn was_killed_from_outside(&self) -> bool {
+        self.membership.is_none() && timeout(CLOSED_CHANNEL_TIMEOUT, self.init.was_killed()).await == Ok(true)
     }
 
     /// Logs the end of a run, and returns its tail if it asked for one.

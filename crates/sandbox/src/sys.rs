@@ -310,6 +310,18 @@ pub fn socket_option(socket: impl AsFd, level: i32, name: i32, length: usize) ->
     Ok(value)
 }
 
+/// The wait status of a process that need not be our child, once it has been reaped. It fails before Linux 6.15.
+pub fn wait_status(pidfd: impl AsFd) -> io::Result<Option<i32>> {
+    // SAFETY: the structure holds only integers.
+    let mut info: libc::pidfd_info = unsafe { std::mem::zeroed() };
+    info.mask = libc::PIDFD_INFO_EXIT.into();
+    // SAFETY: the request's number includes the size of the structure, and the kernel writes no more than that.
+    if unsafe { libc::ioctl(pidfd.as_fd().as_raw_fd(), libc::PIDFD_GET_INFO, &mut info) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok((info.mask & u64::from(libc::PIDFD_INFO_EXIT) != 0).then_some(info.exit_code))
+}
+
 /// Whether a Unix socket has written bytes that are still waiting at its other end.
 pub fn has_unread_writes(socket: impl AsFd) -> bool {
     let mut bytes: libc::c_int = 0;
