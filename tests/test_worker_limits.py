@@ -71,15 +71,18 @@ def test_payloads_that_wait_for_a_hung_init_count_as_their_tenants_memory(own_cl
         file = f"/tmp/{hold.event['hold']}"
         hangs = zip_of({"bootstrap": f"#!/bin/sh\n: >{file}; while [ -e {file} ]; do sleep 0.2; done"})
         hog.deploy(runtime="provided.al2023", code=hangs, Timeout=100)
+        sent = []
         for count in range(invokes):
             # It may be refused already.
-            invoke = pool.submit(hog.invoke, event={"padding": "x" * (5 << 20)})
+            sent.append(invoke := pool.submit(hog.invoke, event={"padding": "x" * (5 << 20)}))
             eventually(lambda count=count, invoke=invoke: hold.runs > count or invoke.done())
             if invoke.done():
                 break
 
         assert eventually(lambda: error_of_a_cold_start(hog)) == "OutOfCapacityException"
         assert neighbour.is_warm() and neighbour.can_start_another_function()
+        # Starts that were still queued begin as the others end.
+        eventually(lambda: hold.release() or all(invoke.done() for invoke in sent), within=120)
 
 
 def test_a_tenant_that_cycles_through_many_functions_evicts_only_its_own_sandboxes(own_cluster):
