@@ -52,6 +52,16 @@ Letting the server see the dropped DATA would not do either: DATA on a stream th
 Two resets were fixed with these, since a reset leaves a client not knowing whether its invokes ran. A connection that was refused unread was closed at once, and one client saw a reset in place of the GOAWAY;
 it now lingers for up to 2 s. And a front-end that got SIGTERM during a pause could see the signal before its backlog, and reset all of that; it now accepts until the kernel has no more.
 
+**This did not cure `owner_http2` on a starved machine.** With these changes, `run overload` on 8 shared cores, at a load average of up to 163, had 23,801 violations in that case, 208 in
+`owner_even_http2`, and none in the others. We then ran `--cases owner_http2` alternately with the front-end before and after them, while the load fell. The new code was better in one pair and worse in two, and the load varied too much to tell a gain from a loss.
+
+| Load average | Violations before | After |
+|---|---|---|
+| 149, 130 | 289,862 | 92,439 |
+| 94, 86 | 30 | 391 |
+| 85, 79 | 33 | 3,711 |
+| 56, 44 | 0 | 0 |
+
 ## Five times capacity
 
 **The problem.** [The first design](#the-first-design-refusing-what-had-queued) refused what had waited too long. A refusal costs a
