@@ -6,6 +6,7 @@ import json
 import os
 import sys
 import threading
+import time
 import uuid
 from pathlib import Path
 
@@ -103,8 +104,13 @@ class Function:
             request.unlink()
 
         def watch():
+            pids, next_search = [], 0
             while not done.wait(0.02):
-                for pid in self.pids():
+                # On a slow machine, searching all of /proc each time would take longer than an attack can wait.
+                if (began := time.monotonic()) >= next_search:
+                    pids = self.pids()
+                    next_search = began + 10 * (time.monotonic() - began)
+                for pid in pids:
                     with contextlib.suppress(OSError, ValueError):
                         serve(pid)
 
