@@ -91,9 +91,38 @@ No test or limit was changed. The load was lower, 15 to 60, so these runs don't 
 **Nor did we see the 19 minutes again,** and the handshakes don't wholly explain them: pytest should have given up after five.
 The run now names each test as it starts and lets the kernel report its stalls, so another silence will say where it is.
 
-Two things were left alone. etcd's members are also dialled afresh each second while none answers, which may feed on itself
-in the same way. And the guest distrusts its TSC, so each reading of the clock goes to an emulated HPET; `tsc=reliable` might
-make it faster, but a slow machine is what found this.
+etcd's members are also dialled afresh each second while none answers, which may feed on itself in the same way. That was left alone.
+
+### Why the emulated runs kept failing
+
+These runs were on 32 cores at a load of 30 to 150, with QEMU 7.2. No test's limits or timing were changed.
+
+| What failed | The cause | The fix |
+|---|---|---|
+| A machine fell silent for five minutes | The emulator. Two CPUs stood at a jump label that the kernel had just patched, and the others were in its breakpoint handler. When we flushed QEMU's translations from a debugger, the machine went on. By reading, the label is the one that the first CPU quota turns on. The 19 minutes above look the same | The machine keeps one quota for its whole life |
+| Opening 512 connections to the API took over 30 s | The worker made a TLS connection to a front-end for each, though none carried a request | It connects when the first byte arrives. The test now takes 19 s there |
+| Seven sandboxes were never all pinned to a core within a second | The harness searched all of `/proc` for each request, which takes 0.47 s there | It searches for a tenth of the time |
+
+**An idle cluster uses over three of the machine's six cores,** mostly for the stores, so a busy host can starve it. We gave the emulators a cgroup with twelve times
+the usual CPU weight, and no run then lost etcd. `nice` is not enough where the kernel groups processes by session. Do the same on a shared machine.
+
+`tsc=reliable` halved the cost of reading the clock. With `norandmaps` and three other options, 200 runs of `/bin/true` took 4 s instead of 10. With those two and four threads
+instead of two, the crate's tests take 8 minutes instead of 17. One Go thread for each store saved too little to keep, and with BMI2 and other newer instructions QEMU computed wrong results.
+
+**No run has yet passed from end to end.** The crate's 197 tests passed as both users, and the systemd units work. As an ordinary user, 201 hostile tests passed in 23 minutes and
+three failed: the two that pin sandboxes, and one whose attack was rewritten afterwards. Those three have since passed, but only as root. As root the hostile suite was run only in parts.
+One machine of about fifteen hung while it booted, and flushing its translations had not revived it half a minute later. We don't know why.
+
+### favordynmods
+
+In the same machine we moved a sleeping process between two cgroups 30 times, 150 ms apart, and wrote to a third cgroup's `cgroup.freeze` 3 ms into each move.
+These are the medians of three alternating runs, in ms. The emulator makes all work slow, so only the waits carry over to real hardware.
+
+| | Without | With |
+|---|---|---|
+| A move | 27, 23, 23 | 2.1, 3.2, 1.7 |
+| A freeze or thaw meanwhile | 19, 20, 18 | 0.6, 0.8, 0.5 |
+| Forking Python and waiting for the child | 27, 28, 16 | 32, 37, 29 |
 
 ## Whose failure a death is
 

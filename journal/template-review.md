@@ -67,8 +67,6 @@ and warns, and `lend_cgroup_files=false` turns it off. We don't know which kerne
 
 ## Still open
 
-- Since runtimes became images, `make test-vm` has passed only in parts. The sandbox crate's tests passed as both users, and so did the systemd units.
-  `tests/hostile` passed whole as root before that change and before these fixes. Afterwards its clusters lost their etcd leader, on a host that was too busy.
-  That happened again with six emulated machines on one host, in the test of `test_templates.py` that starts a second cluster. It has not been run alone on a quiet host.
+- Since runtimes became images, `make test-vm` has [passed only in parts](sandbox-processes.md#why-the-emulated-runs-kept-failing).
 - A template's init is never frozen or capped. It is one thread, plus one for each of the template's own calls, and counts towards its tenant's share of the CPU.
 - A clone that is broken into can use up what the kernel counts for its family's user, and so make its siblings' timers or pipes fail.
