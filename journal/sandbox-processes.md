@@ -111,7 +111,7 @@ instead of two, the crate's tests take 8 minutes instead of 17. One Go thread fo
 
 **No run has yet passed from end to end.** The crate's 197 tests passed as both users, and the systemd units work. As an ordinary user, 201 hostile tests passed in 23 minutes and
 three failed: the two that pin sandboxes, and one whose attack was rewritten afterwards. Those three have since passed, but only as root. As root the hostile suite was run only in parts.
-One machine of about fifteen hung while it booted, and flushing its translations had not revived it half a minute later. We don't know why.
+One machine of about fifteen hung while it booted, and was running programs after its translations were flushed. So the kernel's patching at boot probably hits the same fault, which the quota can't prevent.
 
 ### favordynmods
 
