@@ -24,7 +24,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_sandboxs_memory_includes_its_sockets_and_what_the_worker_holds_for_it,
         a_sandboxs_memory_includes_a_reply_that_it_has_half_sent,
         the_switch_kills_all_and_then_lets_more_start,
-        only_a_run_that_the_platform_kills_is_the_platforms_failure,
+        a_killed_run_is_the_platforms_failure_unless_its_tenant_could_have_killed_it,
         the_switch_works_while_the_worker_is_stopped,
         the_switch_works_while_its_guard_is_stopped_too,
         a_killed_worker_takes_its_sandboxes_and_cgroups_with_it,
@@ -82,12 +82,15 @@ async fn destroying_a_sandbox_kills_its_children_and_removes_its_cgroup(bench: &
 
 async fn a_vacated_cgroup_is_used_again_thawed_and_with_its_new_limit(bench: &Bench) {
     let hungry = format!("HOARD = b'x' * (150 << 20)\n{LEAVES_A_CHILD}");
-    // The janitor may get there first.
+    // The janitor may get there first. Those that missed are kept, or their cgroups would be the next to be reused.
+    let mut missed = Vec::new();
     for _ in 0..100 {
         bench.memory_mb.set(128);
         let (small, cgroup) = with_a_child(bench, &unique_name()).await;
         eventually("it is frozen", || is_frozen(&cgroup)).await;
         small.destroy().await;
+        let events = || fs::read_to_string(cgroup.join("cgroup.events")).unwrap_or_default();
+        eventually("it is empty", || !events().contains("populated 1")).await;
 
         bench.memory_mb.set(256);
         let (mut large, name) = (bench.start("app.py", &hungry).await, unique_name());
@@ -95,6 +98,7 @@ async fn a_vacated_cgroup_is_used_again_thawed_and_with_its_new_limit(bench: &Be
         if cgroup_of(&name).await == cgroup {
             return;
         }
+        missed.push(large);
     }
     panic!("no cgroup was used again");
 }
@@ -196,13 +200,27 @@ async fn the_switch_kills_all_and_then_lets_more_start(bench: &Bench) {
     with_a_child(bench, &name).await;
 }
 
-async fn only_a_run_that_the_platform_kills_is_the_platforms_failure(bench: &Bench) {
+/// From Linux 6.15 on, a pidfd tells how its process ended.
+fn kernel_reports_exit_status() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let numbers = release.split(|c: char| !c.is_ascii_digit()).map_while(|it| it.parse().ok());
+    numbers.take(2).collect::<Vec<u32>>() >= vec![6, 15]
+}
+
+async fn a_killed_run_is_the_platforms_failure_unless_its_tenant_could_have_killed_it(bench: &Bench) {
     let source = format!("{LEAVES_A_CHILD}.wait()");
-    for (killer, ending) in [
-        ("guard", Ending::PlatformError),
-        ("worker", Ending::PlatformError),
-        ("other", Ending::FunctionError),
+    let if_provable =
+        if kernel_reports_exit_status() { Ending::PlatformError } else { Ending::FunctionError };
+    for (is_clone, killer, ending) in [
+        (false, "guard", Ending::PlatformError),
+        (false, "worker", Ending::PlatformError),
+        (false, "other", if_provable),
+        (true, "guard", Ending::PlatformError),
+        (true, "worker", Ending::PlatformError),
+        // Its template could have done that.
+        (true, "other", Ending::FunctionError),
     ] {
+        bench.clones_with_snap_start.set(is_clone.then_some(false));
         let (mut sandbox, name) = (bench.start("app.py", &source).await, unique_name());
         let monitor = sandbox.monitor();
         let kill = async {
@@ -214,7 +232,7 @@ async fn only_a_run_that_the_platform_kills_is_the_platforms_failure(bench: &Ben
             }
         };
         let (outcome, ()) = tokio::join!(invoke(&mut sandbox, json!(name)), kill);
-        assert_eq!(outcome.ending, ending, "killed by the {killer}");
+        assert_eq!(outcome.ending, ending, "killed by the {killer}; a clone: {is_clone}");
     }
 }
 
