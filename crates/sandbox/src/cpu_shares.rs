@@ -3,6 +3,9 @@
 //! Equal weights already divide a saturated machine fairly among tenants, but everything on it is then slow. Each
 //! wake-up waits for a core, and each clone's move into its cgroups waits for every process that is forking or exiting,
 //! which waits for a core too. So a *borrower*, a tenant that is over its share, gets a CPU quota and idle priority.
+//!
+//! A tenant is never limited to less than a small part of a core for each of its runs. A sale has many runs that mostly
+//! wait, so that protects it when something else fills the machine. Declared memory counts for nothing, since it reserves nothing.
 
 use std::collections::HashMap;
 use std::sync::atomic::Ordering;
@@ -24,6 +27,8 @@ const SMOOTHING: f64 = 0.25;
 const HEADROOM: f64 = 1.0 / 3.0;
 /// The part of the cores that borrowers get however busy the machine is.
 const MIN_FOR_BORROWERS: f64 = 1.0 / 8.0;
+/// Enough for a handler that mostly waits. It is small because a hostile tenant can have many runs that only sleep.
+const CORES_PER_RUN: f64 = 0.01;
 /// A borrower that uses less than this part of its quota has all that it wants, and is no longer one.
 const SATISFIED_BELOW: f64 = 0.8;
 /// The sandboxes' weight beside the platform's event loops while there is a borrower, as a part of the usual one.
@@ -50,6 +55,14 @@ struct CpuShares {
 struct Tenant {
     cgroup: Arc<OwnedCgroup>,
     usage: Rate,
+    quota: Option<f64>,
+}
+
+#[derive(Clone, Copy)]
+struct Usage {
+    cores: f64,
+    /// What its runs entitle it to.
+    guaranteed: f64,
     quota: Option<f64>,
 }
 
@@ -111,7 +124,7 @@ impl CpuShares {
         }
         let mut tenants: Vec<_> = self.tenants.values_mut().collect();
         tenants.sort_by(|a, b| b.usage.cores.total_cmp(&a.usage.cores));
-        let usages: Vec<_> = tenants.iter().map(|tenant| (tenant.usage.cores, tenant.quota)).collect();
+        let usages: Vec<_> = tenants.iter().map(|tenant| tenant.usage()).collect();
         let quotas = choose_quotas(&usages, self.cores, self.idle.cores);
         if quotas.iter().any(Option::is_some) != had_borrower {
             let weight = if had_borrower { 1.0 } else { WEIGHT_WHILE_BORROWING };
@@ -124,28 +137,36 @@ impl CpuShares {
     }
 }
 
-/// Takes each tenant's usage and present quota, the largest usage first, and returns each one's next quota.
-fn choose_quotas(tenants: &[(f64, Option<f64>)], cores: f64, idle: f64) -> Vec<Option<f64>> {
+/// Takes the tenants' usage, the largest first, and returns each one's next quota.
+fn choose_quotas(tenants: &[Usage], cores: f64, idle: f64) -> Vec<Option<f64>> {
     // The N largest are over their share if each uses more than it would get beside one more tenant like them.
-    let is_over = |rank: &usize| tenants[*rank].0 > cores / (*rank + 2) as f64;
+    let is_over = |rank: &usize| tenants[*rank].cores > cores / (*rank + 2) as f64;
     let over = (0..tenants.len()).rfind(is_over).map_or(0, |rank| rank + 1);
     let is_borrower = |rank: &usize| {
-        let (usage, quota) = tenants[*rank];
-        *rank < over || quota.is_some_and(|quota| usage >= quota * SATISFIED_BELOW)
+        let Usage { cores, guaranteed, quota } = tenants[*rank];
+        *rank < over && cores > guaranteed || quota.is_some_and(|quota| cores >= quota * SATISFIED_BELOW)
     };
     let (borrowers, others): (Vec<_>, Vec<_>) = (0..tenants.len()).partition(is_borrower);
+    let others = others.iter().map(|rank| tenants[*rank]);
     let mut quotas = vec![None; tenants.len()];
-    if others.iter().any(|rank| tenants[*rank].0 >= MIN_ACTIVE_CORES) {
+    if others.clone().any(|other| other.cores >= MIN_ACTIVE_CORES) {
         let (count, used) =
-            (borrowers.len() as f64, borrowers.iter().map(|rank| tenants[*rank].0).sum::<f64>());
-        let headroom = cores * HEADROOM + others.iter().map(|rank| tenants[*rank].0).sum::<f64>();
+            (borrowers.len() as f64, borrowers.iter().map(|rank| tenants[*rank].cores).sum::<f64>());
+        let headroom = cores * HEADROOM + others.clone().map(|other| other.cores).sum::<f64>();
         let for_all = (used + idle - headroom / count).max(cores * MIN_FOR_BORROWERS);
-        borrowers.into_iter().for_each(|rank| quotas[rank] = Some(for_all / count));
+        // Otherwise a tenant could stay just under its share, and hold a busier one to far less than it has itself.
+        let least = others.map(|other| other.cores - other.guaranteed).fold(for_all / count, f64::max);
+        borrowers.into_iter().for_each(|rank| quotas[rank] = Some(least.max(tenants[rank].guaranteed)));
     }
     quotas
 }
 
 impl Tenant {
+    fn usage(&self) -> Usage {
+        let guaranteed = f64::from(self.cgroup.runs.load(Ordering::Relaxed)) * CORES_PER_RUN;
+        Usage { cores: self.usage.cores, guaranteed, quota: self.quota }
+    }
+
     fn set_quota(&mut self, quota: Option<f64>) -> anyhow::Result<()> {
         if quota.is_some() != self.quota.is_some() {
             self.cgroup.is_throttled.store(quota.is_some(), Ordering::Relaxed);
@@ -185,11 +206,20 @@ fn idle_time_of(cores: &CpuSet) -> io::Result<Duration> {
 
 #[cfg(test)]
 mod tests {
-    use super::choose_quotas;
+    use super::*;
 
-    /// On 24 cores, of which 8 are to stay idle.
+    /// On 24 cores, of which 8 are to stay idle. Each tenant's runs entitle it to nothing.
     fn quotas(tenants: &[(f64, Option<f64>)], idle: f64) -> Vec<Option<f64>> {
-        choose_quotas(tenants, 24.0, idle)
+        let tenants: Vec<_> =
+            tenants.iter().map(|&(cores, quota)| Usage { cores, guaranteed: 0.0, quota }).collect();
+        choose_quotas(&tenants, 24.0, idle)
+    }
+
+    #[test]
+    fn a_sale_is_never_limited_and_a_tenant_that_burns_the_rest_is() {
+        let usage = |cores, runs| Usage { cores, guaranteed: runs * CORES_PER_RUN, quota: None };
+        assert_eq!(choose_quotas(&[usage(20.0, 2000.0), usage(1.0, 1.0)], 24.0, 0.0), [None, None]);
+        assert_eq!(choose_quotas(&[usage(13.0, 2000.0), usage(11.0, 10.0)], 24.0, 0.0), [None, Some(3.0)]);
     }
 
     #[test]
@@ -200,7 +230,7 @@ mod tests {
     #[test]
     fn only_the_tenant_over_its_share_makes_room() {
         assert_eq!(quotas(&[(17.0, None), (4.0, None), (1.0, None)], 0.0), [Some(4.0), None, None]);
-        assert_eq!(quotas(&[(11.0, None), (3.0, Some(3.0))], 4.0), [None, Some(3.0)]);
+        assert_eq!(quotas(&[(11.0, None), (3.0, Some(3.0))], 4.0), [None, Some(11.0)]);
     }
 
     #[test]

@@ -99,6 +99,7 @@ impl Sandbox {
         };
         self.in_step = false;
         self.ward.wake();
+        let _running = self.ward.cgroup().count_run();
         if let Some(recorder) = self.recorder.take() {
             recorder.first_invoke_began();
         }

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -36,6 +36,8 @@ pub struct OwnedCgroup {
     pub killed_by_platform: AtomicBool,
     /// It is a tenant's, and has a CPU quota.
     pub is_throttled: AtomicBool,
+    /// It is a tenant's, and this many invokes are running beneath it.
+    pub runs: AtomicU32,
     /// What the worker holds in its own memory for this cgroup and its descendants.
     charged_bytes: AtomicU64,
     janitor: Arc<Janitor>,
@@ -51,6 +53,15 @@ pub struct Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.cgroup.counters().for_each(|counter| _ = counter.fetch_sub(self.bytes, Ordering::Relaxed));
+    }
+}
+
+/// One invoke, which counts as running until this is dropped.
+pub struct Running(Arc<OwnedCgroup>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.tenant().runs.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -131,6 +142,16 @@ impl OwnedCgroup {
         Charge { cgroup: self.clone(), bytes }
     }
 
+    pub fn count_run(self: &Arc<Self>) -> Running {
+        self.tenant().runs.fetch_add(1, Ordering::Relaxed);
+        Running(self.clone())
+    }
+
+    /// The one just beneath the worker's root.
+    fn tenant(&self) -> &Self {
+        self.and_ancestors().filter(|cgroup| cgroup.parent.is_some()).last().unwrap_or(self)
+    }
+
     pub fn and_ancestors(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |cgroup| cgroup.parent.as_deref())
     }
@@ -167,6 +188,7 @@ impl OwnedCgroup {
             is_reusable: false.into(),
             killed_by_platform: false.into(),
             is_throttled: false.into(),
+            runs: 0.into(),
             charged_bytes: 0.into(),
             janitor,
             parent,
