@@ -76,7 +76,8 @@ pub fn rank(item: Reclaimable, requester_holds: u64, shares: Shares, now: Time) 
     let is_borrowed = tenant_keeps >= shares.fair.max(1);
     let (class, is_allowed) = if is_provisioned {
         // The owner replaces it at once, so two tenants of nearly equal size would otherwise take turns for ever.
-        (Class::BorrowedInUse, is_borrowed && requester_holds < tenant_keeps)
+        // Its share is not rounded up here, or one huge sandbox could never be evicted.
+        (Class::BorrowedInUse, tenant_holds > shares.fair.max(1) && requester_holds + 1 < tenant_holds)
     } else if item.is_in_use(now) {
         let class = if is_borrowed { Class::BorrowedInUse } else { Class::InUse };
         (class, requester_holds < tenant_holds.max(shares.equal))

@@ -231,7 +231,7 @@ pub const CLAUSES: &[Clause] = &[
     clause("prewarms-take-borrowed-seats", ADVERSARY, "lease/src/owner/eviction.rs",
         "«version != wanted.id»", "version != wanted.id && (cause == Cause::Invoke || !item.is_in_use(now))"),
     clause("evict-borrowed-provisioning", ADVERSARY, "lease/src/budget.rs",
-        "«is_borrowed && requester_holds < tenant_keeps»", "false"),
+        "«tenant_holds > shares.fair.max(1) && requester_holds + 1 < tenant_holds»", "false"),
     clause("max-min-share", ADVERSARY, "lease/src/budget.rs",
         "«max_min_share(holdings.chain([u64::MAX]), capacity)»", "equal"),
 

@@ -46,7 +46,7 @@ impl<B: Backend> Worker<B> {
             let Some(mut reading) = self.backend.memory(payload_bytes) else { return };
             let is_short = reading.free < 0;
             if reading.is_tight() {
-                let dying = self.measure_sandboxes().await;
+                let dying = self.measure_sandboxes(is_short).await;
                 reading.free = reading.free.saturating_add_unsigned(dying).min(reading.free.max(0));
                 reading.critical_shortfall = reading.critical_shortfall.saturating_sub(dying);
             }
@@ -62,12 +62,13 @@ impl<B: Backend> Worker<B> {
         }
     }
 
-    /// Measures, off the event loop, those that may have grown. Returns what the dying still hold.
-    async fn measure_sandboxes(&self) -> u64 {
+    /// Measures, off the event loop, those that have run since they were last measured. An idle one can grow too, until it
+    /// is frozen, so all are measured before anything is evicted. Returns what the dying still hold.
+    async fn measure_sandboxes(&self, is_short: bool) -> u64 {
         let (mut living, mut dying) = (Vec::new(), Vec::new());
         {
             let state = &mut *self.state.borrow_mut();
-            for (&id, entry) in state.entries.iter_mut().filter(|(_, entry)| !entry.is_measured) {
+            for (&id, entry) in state.entries.iter_mut().filter(|(_, entry)| is_short || !entry.is_measured) {
                 living.extend(entry.monitor.clone().map(|monitor| (id, monitor)));
                 entry.is_measured = matches!(entry.body, Body::Idle(_) | Body::Template(_));
             }

@@ -95,7 +95,7 @@ impl Backend for Fake {
     fn memory(&self, _: u64) -> Option<MemoryReading> {
         let shortfall = self.shortfall.take();
         let free = if shortfall > 0 { -shortfall } else { 1000 };
-        Some(MemoryReading { budget: 1000, free, critical_shortfall: 0 })
+        Some(MemoryReading { budget: 1000, used: 0, free, critical_shortfall: 0 })
     }
 }
 

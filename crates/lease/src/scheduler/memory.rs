@@ -23,7 +23,9 @@ use crate::tuning::UNUSED_AFTER;
 pub struct MemoryReading {
     /// What this worker's sandboxes may use.
     pub budget: u64,
-    /// What is left of it. It is negative when sandboxes must give memory up.
+    /// What they use. It includes what is in no tenant's account, such as the memory of processes that are dying.
+    pub used: u64,
+    /// What is left of the budget. It is negative when sandboxes must give memory up.
     pub free: i64,
     /// What must be freed at any cost, because the machine is about to run out.
     pub critical_shortfall: u64,
@@ -96,7 +98,9 @@ impl Scheduler {
     /// Acts on a new reading. If it [is tight](MemoryReading::is_tight), measure the processes first.
     pub fn review_memory(&mut self, reading: MemoryReading, now: Time, out: &mut Vec<WorkerEffect>) {
         let held = self.ledger.bytes_by_tenant();
+        // Memory that is in no account must not shrink the shares, or small tenants would be blamed for it.
         let capacity = held.values().sum::<u64>().saturating_add_signed(reading.free);
+        let capacity = capacity.max(reading.used.saturating_add_signed(reading.free).min(reading.budget));
         let shares = Shares::new(held.values().copied(), capacity);
         let shortfall = reading.free.min(0).unsigned_abs();
         let freed = if shortfall > 0 { self.evict(shortfall, shares, now, out) } else { 0 };

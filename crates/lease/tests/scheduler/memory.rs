@@ -2,7 +2,7 @@
 
 use lease::message::{News, Order, Refusal, SeatState};
 use lease::tuning::{IN_USE_FOR, UNUSED_AFTER};
-use lease::{Failure, RunEnd};
+use lease::{Failure, MemoryReading, RunEnd};
 
 use crate::rig::*;
 
@@ -41,16 +41,42 @@ fn a_provisioned_sandbox_within_its_tenants_share_is_not_evicted() {
     let (mut rig, provisioned) = (Rig::new(), version(1, 1));
     rig.prewarm(0, &provisioned, true);
     rig.end_start(0, Ok(100 * MB));
+    rig.run(9, &version(2, 2), 950 * MB);
     rig.wait(UNUSED_AFTER);
 
     rig.read_memory(-50, 0);
-    rig.prewarm(1, &provisioned, true);
-    assert!(rig.destroyed.is_empty() && rig.starts.is_empty());
-    assert!(rig.news.contains(&News::StartFailed(provisioned.id)));
+    assert!(rig.destroyed.is_empty());
 
     rig.order(Order::Pin(Vec::new()));
     rig.read_memory(-50, 0);
     assert_eq!(rig.destroyed.len(), 1);
+}
+
+#[test]
+fn one_provisioned_sandbox_that_is_larger_than_the_budget_is_evicted_and_not_replaced() {
+    let (mut rig, provisioned) = (Rig::new(), version(1, 1));
+    rig.prewarm(0, &provisioned, true);
+    let huge = rig.end_start(0, Ok(1050 * MB));
+
+    rig.read_memory(-50, 0);
+    rig.prewarm(1, &provisioned, true);
+
+    assert!(rig.destroyed.contains(&huge) && rig.starts.is_empty());
+    assert!(rig.news.contains(&News::StartFailed(provisioned.id)));
+}
+
+#[test]
+fn memory_that_is_in_no_account_costs_a_small_tenant_nothing_that_it_uses() {
+    let (mut rig, small) = (Rig::new(), version(1, 1));
+    rig.run(0, &small, 5 * MB);
+    rig.run_and_finish(1, &small, 5 * MB);
+
+    let free = -200 * MB as i64;
+    let reading = MemoryReading { budget: 1000 * MB, used: 1200 * MB, free, critical_shortfall: 0 };
+    rig.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
+
+    rig.run(2, &version(1, 2), 5 * MB);
+    assert!(rig.destroyed.is_empty());
 }
 
 #[test]

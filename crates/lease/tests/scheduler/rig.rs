@@ -181,7 +181,8 @@ impl Rig {
     }
 
     pub fn read_memory(&mut self, free_mb: i64, critical_shortfall: u64) {
-        let reading = MemoryReading { budget: 1000 * MB, free: free_mb * MB as i64, critical_shortfall };
+        let reading =
+            MemoryReading { budget: 1000 * MB, used: 0, free: free_mb * MB as i64, critical_shortfall };
         self.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
     }
 

@@ -241,6 +241,7 @@ impl Backend for Real {
         let is_to_blame = sandboxes > share / 2;
         Some(MemoryReading {
             budget: self.memory_limit.map_or(share, |limit| limit.min(share)),
+            used: sandboxes,
             free: under_the_limit.min(available as i64 - reserve as i64),
             critical_shortfall: if is_to_blame { (reserve / 2).saturating_sub(available) } else { 0 },
         })
