@@ -66,7 +66,26 @@ In the first round after the change, the machine's cores waited 73 s for their h
 
 **What is left is the opening.** The slowest buyers spend 1.6 to 2 s in the queue of starts, and the first five seconds are the worst in every run. The likely cause is that the hostile tenant begins at
 the same moment and has no quota yet, while eight of the ten workers must still build a template, with two start permits each. Templates that exist before the sale are the next thing to try.
-Linux 7.3 has not been measured on a quiet machine. On one that other programs overloaded, a plain sale lost 24% of its buyers after the change and 1.3% before, in one run each.
+
+## The quota throttled the sale
+
+We had assumed that only a hostile tenant would use half of a machine. But where other programs slow every core, a sale does too. On such a machine with Linux 7.3, at `--stretch 0.3`,
+14% of buyers failed and the rest waited for seconds, where 7415300 failed none and had a p99 of 58 ms. A reviewer also showed that a tenant could stay just under half, and hold a busier one to an eighth.
+
+So each running invoke now entitles its tenant to a little CPU, and no quota is lower than what an unlimited neighbour uses beyond its own entitlement.
+These runs are from a quiet 32-core virtual machine with Linux 7.3, all with the seed 1.
+
+| Cores for each run | Beside the hostile tenant: buyers who failed | Their p99 in the hold, ms | Others' warm p99, ms (quiet: 6 to 7) |
+|---|---|---|---|
+| None | 0.14% | 44 | 15 |
+| 0.072, which is what Lambda gives its smallest function | 19%, 8.4% | Failed, failed | 18, 20 |
+| **0.01** | 0.95% | 16 | 13 |
+
+**Our wrong guess was the principled number.** The hostile tenant floods with invokes that only hang, and a few hundred of them paid for all of its burning. The weakness remains at 0.01: a hundred sleeping runs buy a core,
+so a tenant with the default limit of 1,000 can keep ten. Counting only what each run really uses would close it, but needs a reading of every busy sandbox in every round.
+We have not repeated the run on a busy machine with the entitlement, and one run can't tell 0.14% from 0.95%.
+
+**On Linux 7.3 the hostile case has become worse for buyers.** With the loan, [none failed](../docs/performance.md#harder-sales), and their p99 was over a second.
 
 ## Who moves a clone
 

@@ -71,6 +71,16 @@ In `lanternfish-lab run overload --cases real_worker_http2`, one tenant offers f
 
 The flood had leased all of its own seats, so each small tenant that needed a second sandbox evicted another's only one. The first two changes did not cure that, and we have not measured their absence since.
 
+## What a reviewer found, and what is still open
+
+A reviewer attacked a running cluster after the adversary had passed. The simulation had missed these because it assumes that all memory has an owner.
+
+- **Memory that was in no account shrank everybody's share,** so that small tenants looked like borrowers and lost what they were using. Shares now come from the budget and what is really used.
+- An idle sandbox that grew was not measured again, one huge provisioned sandbox could never be evicted, and a tenant with a full code cache could not replace its own code. These are fixed.
+  While memory is short, every sandbox is now measured at every reading, which we have not timed with thousands of them.
+- **Still open:** [the kernel resources that no account has](../docs/security.md#templates-and-clones); standby templates, which are rebuilt by version and not by tenant; and a sandbox that is
+  invoked twice a second, which is never frozen in between.
+
 ## Wrong guesses
 
 - **That a sample could end early only when it found something cheap.** Where every seat was in use, the first version ranked eight whole hosts, and a cold lease took 220 µs.
