@@ -76,8 +76,9 @@ The flood had leased all of its own seats, so each small tenant that needed a se
 A reviewer attacked a running cluster after the adversary had passed. The simulation had missed these because it assumes that all memory has an owner.
 
 - **Memory that was in no account shrank everybody's share,** so that small tenants looked like borrowers and lost what they were using. Shares now come from the budget and what is really used.
-- An idle sandbox that grew was not measured again, one huge provisioned sandbox could never be evicted, and a tenant with a full code cache could not replace its own code. These are fixed.
+- An idle sandbox that grew was not measured again, and one huge provisioned sandbox could never be evicted. Both are fixed.
   While memory is short, every sandbox is now measured at every reading, which we have not timed with thousands of them.
+- A tenant that is using all of its share of the code cache can't replace its own code at once. We let it (7b4211a), and took that back: a hoarder was then never refused, and could keep a worker unpacking for ever.
 - **Still open:** [the kernel resources that no account has](../docs/security.md#templates-and-clones); standby templates, which are rebuilt by version and not by tenant; and a sandbox that is
   invoked twice a second, which is never frozen in between.
 

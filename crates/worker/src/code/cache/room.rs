@@ -77,9 +77,7 @@ impl<S: Source> Cache<S> {
             let (size, idle_since) = (entry.bytes, time(entry.idle_since()));
             let item = Reclaimable { size, tenant_holds: *held, idle_since, is_provisioned: false };
             *held -= size;
-            // A tenant can always give up some of its own code for other code.
-            let rank =
-                budget::rank(item, if name.tenant == requester { 0 } else { requester_holds }, shares, now)?;
+            let rank = budget::rank(item, requester_holds, shares, now)?;
             // Within a class, code that no sandbox has goes first, because evicting it costs no cold start.
             Some((rank.class, entry.has_sandboxes(), rank, name, size))
         });
