@@ -9,7 +9,8 @@ use std::cmp::Reverse;
 use crate::Time;
 use crate::tuning::{IN_USE_FOR, MAX_HELD_PER_AVAILABLE, UNUSED_AFTER};
 
-/// In seats or bytes. Both allow for one more tenant than hold any now, so a tenant that is alone borrows too.
+/// Two measures of one tenant's share of a resource, in seats or bytes. Both leave room for a tenant that has not arrived
+/// yet, so even a tenant that is alone can be over its share.
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Shares {
     /// An equal part for each tenant.
@@ -71,12 +72,12 @@ impl Reclaimable {
 /// `None` if `item` may not be evicted for a tenant that holds `requester_holds`.
 pub fn rank(item: Reclaimable, requester_holds: u64, shares: Shares, now: Time) -> Option<Rank> {
     let Reclaimable { tenant_holds, idle_since, is_provisioned, .. } = item;
-    // A share is rounded up to a whole item, so a tenant's only sandbox or template is never borrowed.
+    // A share is rounded up to a whole item, so a tenant's only sandbox or template is not borrowed, unless it is provisioned.
     let tenant_keeps = tenant_holds - item.size;
     let is_borrowed = tenant_keeps >= shares.fair.max(1);
     let (class, is_allowed) = if is_provisioned {
-        // The owner replaces it at once, so two tenants of nearly equal size would otherwise take turns for ever.
-        // Its share is not rounded up here, or one huge sandbox could never be evicted.
+        // An evicted provisioned sandbox is started again at once. So the requester must hold clearly less, or two tenants of
+        // similar size would evict each other for ever. The share is not rounded up, so that one huge sandbox can be evicted.
         (Class::BorrowedInUse, tenant_holds > shares.fair.max(1) && requester_holds + 1 < tenant_holds)
     } else if item.is_in_use(now) {
         let class = if is_borrowed { Class::BorrowedInUse } else { Class::InUse };

@@ -190,7 +190,7 @@ impl Rate {
     }
 }
 
-/// Waiting for disks included.
+/// The total time for which these cores have been idle since boot, including `iowait`.
 fn idle_time_of(cores: &CpuSet) -> io::Result<Duration> {
     const TICK_MS: u64 = 10;
     let idle_ticks = |line: &str| {
@@ -216,7 +216,7 @@ mod tests {
     }
 
     #[test]
-    fn a_sale_is_never_limited_and_a_tenant_that_burns_the_rest_is() {
+    fn a_tenant_within_its_runs_entitlement_gets_no_quota_and_one_beyond_it_does() {
         let usage = |cores, runs| Usage { cores, guaranteed: runs * CORES_PER_RUN, quota: None };
         assert_eq!(choose_quotas(&[usage(20.0, 2000.0), usage(1.0, 1.0)], 24.0, 0.0), [None, None]);
         assert_eq!(choose_quotas(&[usage(13.0, 2000.0), usage(11.0, 10.0)], 24.0, 0.0), [None, Some(3.0)]);

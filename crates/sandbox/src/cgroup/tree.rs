@@ -34,9 +34,9 @@ pub struct OwnedCgroup {
     is_reusable: AtomicBool,
     /// The worker has killed its processes for a reason that is not the tenant's fault.
     pub killed_by_platform: AtomicBool,
-    /// It is a tenant's, and has a CPU quota.
+    /// Whether the tenant has a CPU quota now. It is set only on a tenant's own cgroup.
     pub is_throttled: AtomicBool,
-    /// It is a tenant's, and this many invokes are running beneath it.
+    /// How many of the tenant's invokes are running. It is counted only on a tenant's own cgroup.
     pub runs: AtomicU32,
     /// What the worker holds in its own memory for this cgroup and its descendants.
     charged_bytes: AtomicU64,
@@ -147,7 +147,7 @@ impl OwnedCgroup {
         Running(self.clone())
     }
 
-    /// The one just beneath the worker's root.
+    /// The tenant's cgroup that this one is in, which is a child of the worker's.
     fn tenant(&self) -> &Self {
         self.and_ancestors().filter(|cgroup| cgroup.parent.is_some()).last().unwrap_or(self)
     }
