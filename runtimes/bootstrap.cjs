@@ -64,13 +64,28 @@ async function main() {
   };
 
   const { handler, compileCache = "" } = await initialize();
+  serveEvents(handler, compileCache);
+}
+
+/** Reports `ready`, and runs invokes. `onEndOfPriming` is called at the event that has no token. */
+function serveEvents(handler, readyBody, onEndOfPriming) {
   // The loop gets a turn before each reply, so that a stray rejection fails the invoke that caused it.
   const replyAndGoOn = (kind, body) =>
     setImmediate(() => {
       reply(kind, body);
-      invoke(handler, readEvent(), replyAndGoOn);
+      const event = readEvent();
+      if (event.token) invoke(handler, event, replyAndGoOn);
+      else onEndOfPriming();
     });
-  replyAndGoOn(READY, compileCache);
+  replyAndGoOn(READY, readyBody);
+}
+
+async function prime(handler) {
+  const outsideInvokes = current;
+  process.env.LANTERNFISH_PRIMING = "1";
+  await new Promise((resolve) => serveEvents(handler, "", resolve));
+  delete process.env.LANTERNFISH_PRIMING;
+  current = outsideInvokes;
 }
 
 /** Loads the handler. In a template, this resolves once in each clone. */
@@ -80,10 +95,11 @@ async function initialize() {
   const isBeforeImport = templateMode === "before-import";
   const template = templateMode && loadTemplateSupport(isBeforeImport);
 
-  if (templateMode === "after-import") {
+  if (template && !isBeforeImport) {
     const snapshot = template.emulateStartupSnapshot();
     template.recordRandomDraws();
     const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
+    if (templateMode === "after-priming") await prime(handler);
     await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");
     // Libraries reset their state after the function's hooks have used them, and restore it before those use them again.
     await runHooks(snapshot.serialize, "BeforeSnapshotError");

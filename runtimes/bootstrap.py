@@ -33,9 +33,14 @@ def main():
     read = open(CHANNEL, "rb", closefd=False).read
     name = os.environ["_HANDLER"]
     try:
-        if template_mode == "after-import":
+        if template_mode in ("after-import", "after-priming"):
             template.randomness.record()
             handler = load_handler(name)
+            if template_mode == "after-priming":
+                os.environ["LANTERNFISH_PRIMING"] = "1"
+                serve_events(handler, channel, read)
+                os.environ.pop("LANTERNFISH_PRIMING", None)
+                running.request_id = ""
             run_hooks("BeforeSnapshotError", template.before_snapshot_hooks())
             become_clone(template)
             run_hooks("AfterRestoreError", template.after_restore_hooks())
@@ -46,10 +51,16 @@ def main():
             handler = load_handler(name)
     except Exception as error:
         return reply(FATAL, report(error, ""), NO_TOKEN)
-    reply(READY, b"", NO_TOKEN)
+    serve_events(handler, channel, read)
 
+
+def serve_events(handler, channel, read):
+    """Reports `ready`, and runs invokes until the channel is closed or priming is over."""
+    reply(READY, b"", NO_TOKEN)
     while channel.poll() and (header := read(EVENT_HEADER.size)):
         extras_length, payload_length, token, deadline_ms, request_id = EVENT_HEADER.unpack(header)
+        if token == NO_TOKEN:
+            return
         extras, payload = extras_length and read(extras_length), read(payload_length)
         request_id = running.request_id = request_id.decode()
         try:

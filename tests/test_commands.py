@@ -53,6 +53,21 @@ def write_wheel(folder, name, source="", requires=(), version=1):
     return wheel
 
 
+def test_deploy_packs_the_priming_event_and_says_what_is_wrong_with_it(tenant, cli, folder):
+    cli("init")
+    settings, event = folder / "lanternfish.toml", folder / "priming-event.json"
+    run("sh", "-c", re.search("# +(echo .*)", settings.read_text())[1], cwd=folder)
+    assert cli("deploy")["state_reason"] is None
+    eventually(lambda: "greeting nobody" in tenant.cli("logs", cwd=folder).stdout)
+
+    event.write_text("[]")
+    assert "call 1, which failed (AttributeError" in tenant.cli("deploy", cwd=folder).stderr
+    event.write_text("{name: 1}")
+    assert "priming-event.json is not JSON" in tenant.cli("deploy", cwd=folder, check=False).stderr
+    settings.write_text(settings.read_text().replace("snap_start = true", ""))
+    assert "has no effect without `snap_start" in tenant.cli("deploy", cwd=folder).stderr
+
+
 def test_deploy_packs_python_dependencies_and_leaves_secrets_out(cli, folder, tmp_path):
     cli("init")
     wheel = write_wheel(tmp_path, "prices", "SEAT = 90")

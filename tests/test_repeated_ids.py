@@ -16,7 +16,7 @@ for (const file of process.env.MODULES.split(" ")) modules.push(await import(`./
 
 export async function handler(event, context) {
   const ids = Object.assign({}, ...modules.map(({ draw }) => draw()));
-  await new Promise((resolve) => setTimeout(resolve, 300));
+  await new Promise((resolve) => setTimeout(resolve, event.priming ? 0 : 300));
   return { ids, sandbox: context.logStreamName, kind: process.env.AWS_LAMBDA_INITIALIZATION_TYPE };
 }
 """
@@ -29,7 +29,7 @@ def cluster(module_cluster):
 
 
 @functools.cache
-def code(is_bundled):
+def code(is_bundled, is_primed):
     """The modules with their packages, or else a minified bundle of each, in which no package has a path."""
     require("npm")
     install = "npm ci --ignore-scripts --no-audit --no-fund"
@@ -42,10 +42,14 @@ def code(is_bundled):
         for path, content in build("ids", "ids", install.split(), bundle.split()).items()
         if path.startswith("bundled/") == is_bundled and not path.endswith(unused)
     }
-    return zip_of(files | {"index.mjs": HANDLER})
+    if not is_primed:
+        return zip_of(files | {"index.mjs": HANDLER})
+    # The modules' hooks are ignored, so that only priming draws.
+    without_hooks = "globalThis.lanternfish.registerBeforeSnapshot = () => {};" + HANDLER
+    return zip_of(files | {"index.mjs": without_hooks, "priming-event.json": '{"priming": true}'})
 
 
-def deploy(tenant, runtime, modules):
+def deploy(tenant, runtime, modules, is_primed=False):
     """Returns the version's configuration once its template has been built, or has fallen back."""
     variables = {
         "MODULES": modules,
@@ -53,7 +57,8 @@ def deploy(tenant, runtime, modules):
         "DD_INSTRUMENTATION_TELEMETRY_ENABLED": "false",
     }
     settings = {"MemorySize": 512, "Timeout": 60, "Environment": {"Variables": variables}}
-    tenant.deploy_with_snap_start(runtime=runtime, code=code(modules.startswith("bundled/")), **settings)
+    package = code(modules.startswith("bundled/"), is_primed)
+    tenant.deploy_with_snap_start(runtime=runtime, code=package, **settings)
     return tenant.client.get_function_configuration(**SAMPLE, Qualifier="1")
 
 
@@ -88,6 +93,23 @@ def test_a_library_whose_state_cannot_be_renewed_is_not_cloned_and_is_named(tena
 
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"on-demand"}
     assert "it used " + re.search("hyperid|nanoid|uuid", module)[0] in version["StateReason"]
+
+
+@pytest.mark.parametrize("modules", ["traced.mjs pools.mjs", "bundled/pools.js"])
+def test_pools_that_priming_filled_give_distinct_ids(tenant, modules):
+    version = deploy(tenant, NODES[-1], modules, is_primed=True)
+
+    assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"snap-start"}
+    assert "StateReason" not in version
+    eventually(lambda: "Primed with" in tenant.cli("logs", SAMPLE["FunctionName"]).stdout)
+
+
+@pytest.mark.parametrize("library", ["nanoid", "uuid"])
+def test_priming_that_leaves_state_which_cannot_be_renewed_is_left_out(tenant, library):
+    version = deploy(tenant, NODES[-1], f"bundled/{library}.js", is_primed=True)
+
+    assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"snap-start"}
+    assert f"priming would have prevented cloning: it used {library}" in version["StateReason"]
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,7 @@ PRICES_CENTS = {"floor": 12000, "stands": 7500}
 FEE_PERCENT = 8
 MOST_TICKETS = 6
 
-# This runs once for each sandbox, and not for each buyer.
+# This runs once for each template, and not for each sandbox or buyer.
 PAGE = Path(__file__).with_name("page.html").read_text()
 TICKET_KEY = os.environ["TICKET_KEY"].encode()
 
@@ -47,6 +47,8 @@ def sell(body, context):
 
 def charge(order_id, card, cents, context):
     """A buyer may click twice, and an invoke runs again if its host is lost: hence the idempotency key."""
+    if "LANTERNFISH_PRIMING" in os.environ:
+        return True  # The order is the one in priming-event.json, and its answer is discarded.
     if "PAYMENTS_URL" not in os.environ:
         time.sleep(0.2)
         return card != "declined"

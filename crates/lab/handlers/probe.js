@@ -13,8 +13,11 @@ exports.handler = (event) => exports.run(event);
 /** Awaits `work`, sleeps as asked, and returns the evidence together with the fields that `work` returned. */
 exports.run = async ({ token, sleep_us, echo, pad }, work) => {
   const start_us = now();
-  // A name drawn at import would be the same in all clones of a template.
-  sandbox ??= Math.floor(Math.random() * 2 ** 53);
+  if (sandbox === undefined && !process.env.LANTERNFISH_PRIMING) {
+    // A name drawn at import or during priming would be the same in all clones of a template.
+    sandbox = Math.floor(Math.random() * 2 ** 53);
+    runs = 0;
+  }
   const run = ++runs;
   const previous = latest;
   latest = token;

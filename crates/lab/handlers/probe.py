@@ -21,9 +21,9 @@ def run(event, work):
     """Calls `work`, sleeps as asked, and returns the evidence together with the fields that `work` returned."""
     global sandbox, runs, latest
     start_us = time.monotonic_ns() // 1000
-    if sandbox is None:
-        # A name drawn at import would be the same in all clones of a template.
-        sandbox = int.from_bytes(os.urandom(8), "big") >> 11
+    if sandbox is None and "LANTERNFISH_PRIMING" not in os.environ:
+        # A name drawn at import or during priming would be the same in all clones of a template.
+        sandbox, runs = int.from_bytes(os.urandom(8), "big") >> 11, 0
     number = runs = runs + 1
     previous, latest = latest, event["token"]
     results = work()

@@ -34,7 +34,7 @@ pub struct Spec {
     pub aliased: bool,
     /// Whether its published versions start as clones of a template.
     pub snap_start: bool,
-    /// Whether a checkout makes one made-up purchase in a before-snapshot hook.
+    /// Whether a checkout has a priming event, which is an order that costs nothing.
     pub primed: bool,
     /// Whether an invoke may run again if its host is lost.
     pub retry_on_host_loss: bool,
@@ -87,8 +87,7 @@ impl Spec {
     pub fn environment(&self, stamp: u32) -> Value {
         let mut variables = json!({ STAMP_VARIABLE: stamp.to_string() });
         if self.handler == Handler::Checkout {
-            let prime = (self.primed && self.snap_start).then_some(("PRIME", "1"));
-            for (name, value) in [order::ACCESS_KEY_ID, order::SECRET_ACCESS_KEY].into_iter().chain(prime) {
+            for (name, value) in [order::ACCESS_KEY_ID, order::SECRET_ACCESS_KEY] {
                 variables[name] = value.into();
             }
         }
@@ -312,14 +311,15 @@ impl Lab {
 
     /// A new stamp, and a zip that bears it.
     pub async fn package(&self, spec: &Spec) -> Result<(u32, Vec<u8>)> {
-        let (stamp, Spec { runtime, handler, zip_bytes, .. }) =
+        let (stamp, Spec { runtime, handler, primed, zip_bytes, .. }) =
             (self.rng().random_range(1..=u32::MAX), *spec);
         let packages = match handler {
             Handler::Checkout => Some(self.options.packages.zip(runtime).await?),
             Handler::Probe | Handler::Hostile | Handler::Streaming => None,
         };
-        let zip =
-            tokio::task::spawn_blocking(move || runtime.zip(handler, packages.as_deref(), stamp, zip_bytes));
+        let zip = tokio::task::spawn_blocking(move || {
+            runtime.zip(handler, primed, packages.as_deref(), stamp, zip_bytes)
+        });
         Ok((stamp, zip.await??))
     }
 }

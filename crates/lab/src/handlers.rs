@@ -82,7 +82,14 @@ impl Runtime {
 
     /// Code that no cache has seen. It has the contents of the zip at `packages`, and about `bytes` of generated
     /// libraries, of which it imports a few.
-    pub fn zip(self, handler: Handler, packages: Option<&Path>, stamp: u32, bytes: usize) -> Result<Vec<u8>> {
+    pub fn zip(
+        self,
+        handler: Handler,
+        primed: bool,
+        packages: Option<&Path>,
+        stamp: u32,
+        bytes: usize,
+    ) -> Result<Vec<u8>> {
         let mut zip = match packages {
             Some(path) => ZipWriter::new_append(Cursor::new(std::fs::read(path)?))?,
             None => ZipWriter::new(Cursor::new(Vec::new())),
@@ -94,6 +101,9 @@ impl Runtime {
         add("stamp", stamp.to_string().as_bytes())?;
         if let Some((name, source)) = handler.source(self) {
             add(name, source.as_bytes())?;
+        }
+        if primed {
+            add(model::PRIMING_EVENT_FILE, include_bytes!("../handlers/checkout/priming-event.json"))?;
         }
 
         let libraries = bytes / LIBRARY_BYTES;

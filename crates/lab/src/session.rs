@@ -68,7 +68,7 @@ pub struct Options {
     /// For `warm`: measure only Python and nginx.
     #[arg(long)]
     pub brief: bool,
-    /// With SnapStart, a real checkout makes one made-up purchase in a before-snapshot hook.
+    /// With SnapStart, a real checkout has a priming event: a made-up order that costs nothing.
     #[arg(long)]
     pub prime: bool,
     #[command(flatten)]

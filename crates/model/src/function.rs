@@ -12,6 +12,9 @@ use crate::{
     TenantId, VersionId,
 };
 
+/// At the root of a package, this file holds the event with which a `SnapStart` template is primed.
+pub const PRIMING_EVENT_FILE: &str = "priming-event.json";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Function {
     pub id: FunctionId,

@@ -8,6 +8,8 @@ use model::{Invocation, Outcome, limits};
 
 const EVENT_HEADER_BYTES: usize = 60;
 pub(crate) const REPLY_HEADER_BYTES: usize = 8;
+/// An empty event, which the runtime recognizes by [`Token::NONE`].
+pub(crate) const END_OF_PRIMING: [u8; EVENT_HEADER_BYTES] = [0; EVENT_HEADER_BYTES];
 
 /// A reply counts only if it ends with its event's token. So it can't be sent early, or twice, or be completed
 /// by whatever follows when its sender dies halfway.

@@ -100,9 +100,14 @@ impl Launch {
     }
 
     /// Tells the runtime to become a template. `runtimes/README.md` has the protocol.
-    pub fn make_template(&mut self, version: &Version) {
+    pub fn make_template(&mut self, version: &Version, is_primed: bool) {
         let mut set = |name: &str, value: &str| self.environment.insert(name.into(), value.into());
-        set(TEMPLATE_VARIABLE, if version.snap_start { "after-import" } else { "before-import" });
+        let mode = match (version.snap_start, is_primed) {
+            (false, _) => "before-import",
+            (true, false) => "after-import",
+            (true, true) => "after-priming",
+        };
+        set(TEMPLATE_VARIABLE, mode);
         if version.snap_start {
             set("AWS_LAMBDA_INITIALIZATION_TYPE", "snap-start");
         }

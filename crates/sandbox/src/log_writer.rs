@@ -1,14 +1,16 @@
 //! One sandbox's log stream: it attributes output to requests, adds the platform's reports, and keeps the tail
 //! that an invoke may ask for.
 
+use std::rc::Rc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use model::{LogContent, LogEntry, LogLevel, LogStream, RequestId, RunReport, RunStatus, Version, limits};
 
+#[derive(Clone)]
 pub struct LogWriter {
     /// Called on the worker's loop, so it must not block.
-    store: Box<dyn Fn(LogEntry)>,
+    store: Rc<dyn Fn(LogEntry)>,
     stream: LogStream,
     reports_every_run: bool,
     /// The latest request to have begun, or else the one that caused the start.
@@ -23,7 +25,7 @@ impl LogWriter {
     /// `cause` is the request that waits for this sandbox. What init prints is filed under it.
     pub fn new(version: &Version, cause: Option<RequestId>, store: impl Fn(LogEntry) + 'static) -> Self {
         Self {
-            store: Box::new(store),
+            store: Rc::new(store),
             stream: LogStream::new(version, unix_ms()),
             reports_every_run: version.json_logging.is_none_or(|json| json.system_level <= LogLevel::Info),
             request_id: cause,
@@ -37,6 +39,17 @@ impl LogWriter {
             self.write_at(began_ms, LogContent::Start);
         }
         self.write_at(unix_ms(), content);
+    }
+
+    /// A writer to the same stream that stores only the entries that `keep` accepts.
+    pub(crate) fn filtered(&self, keep: impl Fn(&LogContent) -> bool + 'static) -> Self {
+        let store = self.store.clone();
+        let store = move |entry: LogEntry| {
+            if keep(&entry.content) {
+                store(entry);
+            }
+        };
+        Self { store: Rc::new(store), ..self.clone() }
     }
 
     pub(crate) fn stream(&self) -> LogStream {

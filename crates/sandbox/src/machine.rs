@@ -413,7 +413,7 @@ impl Blank {
         // An extension that answers the invokes itself would not read the cache.
         let has_extensions = find_extensions(version, folders).is_some();
         let machine = self.machine.clone();
-        let mut sandbox = self.launch(version, folders, log).await?;
+        let mut sandbox = self.launch(version, folders, log, false).await?;
         let compile_cache = machine.compile_caches().get(version).filter(|_| !has_extensions);
         if let Some(offered) = sandbox.await_init(compile_cache).await.map_err(StartError::Init)? {
             sandbox.keep_compile_cache(machine.compile_caches(), version, offered);
@@ -425,12 +425,13 @@ impl Blank {
         self.init.clone()
     }
 
-    /// Starts the runtime, and does not wait for it.
+    /// Starts the runtime, and does not wait for it. Only a template can be primed.
     pub(crate) async fn launch(
         mut self,
         version: &Version,
         folders: Folders<'_>,
         log: LogWriter,
+        is_primed: bool,
     ) -> anyhow::Result<Sandbox> {
         assert_eq!(version.tenant, self.tenant, "a blank sandbox belongs to one tenant");
         let machine = &self.machine.0;
@@ -441,7 +442,7 @@ impl Blank {
         let mut launch = Launch::new(version, folders, &runtime, &machine.region, access)?;
         launch.log_to(log.stream(), version);
         if self.is_template {
-            launch.make_template(version);
+            launch.make_template(version, is_primed);
         }
         self.channel.write_all(&message::encode(&launch)).await.context("the blank sandbox is dead")?;
         receipt(&self.channel).await?;

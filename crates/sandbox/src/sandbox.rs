@@ -1,5 +1,6 @@
 //! One initialized sandbox, as the worker sees it. Nothing that comes out of it is trusted.
 
+use std::cell::RefMut;
 use std::io::ErrorKind;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
@@ -26,7 +27,7 @@ use crate::warden::Ward;
 use crate::{LogWriter, Monitor, ResponseSink};
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
-/// A template's reason why it can't be cloned, or its list of what drew random values, is cut to this length.
+/// Text from a template that goes into a warning or an error is cut to this length.
 const MAX_REASON_BYTES: usize = 300;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
 /// It must be well under the 45 ms that a caller waits for the answer of a run that timed out.
@@ -52,7 +53,7 @@ pub struct Sandbox {
     compile_cache: Option<KeptCache>,
     /// Its last reply was in order, and it has not been sent anything since.
     pub(crate) in_step: bool,
-    timeout_s: u32,
+    pub(crate) timeout_s: u32,
     memory_mb: u32,
 }
 
@@ -201,6 +202,18 @@ impl Sandbox {
         &self.ward
     }
 
+    pub(crate) fn log_writer(&self) -> RefMut<'_, LogWriter> {
+        self.log.writer()
+    }
+
+    /// Tells a template that has been primed to go on with its init.
+    pub(crate) async fn resume_init(&mut self) {
+        self.in_step = false;
+        self.ward.wake();
+        // If the write fails the sandbox is dead, and the next read will tell how it died.
+        let _ = self.channel.write_all(&channel::END_OF_PRIMING, &[]).await;
+    }
+
     /// A runtime that uses a compile cache is sent it first. If that is empty, this returns what it offers instead.
     pub(crate) async fn await_init(
         &mut self,
@@ -220,14 +233,11 @@ impl Sandbox {
 
     /// Returns the template's warning, if it has one.
     pub(crate) async fn await_template_init(&mut self) -> Result<Option<String>, TemplateError> {
-        let phrase = |text: &[u8]| {
-            String::from_utf8_lossy(&text[..text.len().min(MAX_REASON_BYTES)]).replace(char::is_control, " ")
-        };
         let began = crate::now();
         match self.read_first_reply(None).await {
-            Ok((Kind::NotCloneable, reason)) => Err(TemplateError::NotCloneable(phrase(&reason))),
+            Ok((Kind::NotCloneable, reason)) => Err(TemplateError::NotCloneable(tenant_phrase(&reason))),
             reply => {
-                let sources = reply.as_ref().map(|(_, body)| phrase(body)).unwrap_or_default();
+                let sources = reply.as_ref().map(|(_, body)| tenant_phrase(body)).unwrap_or_default();
                 self.end_init(reply, began).await.map_err(StartError::Init)?;
                 if sources.is_empty() {
                     return Ok(None);
@@ -394,6 +404,11 @@ impl Drop for Sandbox {
             membership.unread_channel = self.channel.copy_if_unread();
         }
     }
+}
+
+/// Makes text that tenant code wrote fit to be part of one line of a message.
+pub(crate) fn tenant_phrase(text: &[u8]) -> String {
+    String::from_utf8_lossy(&text[..text.len().min(MAX_REASON_BYTES)]).replace(char::is_control, " ")
 }
 
 fn reported_error(payload: Bytes) -> Outcome {

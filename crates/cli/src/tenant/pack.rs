@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use ignore::WalkBuilder;
 use indicatif::ProgressBar;
-use model::{Language, Runtime, limits};
+use model::{Language, PRIMING_EVENT_FILE, Runtime, limits};
 use serde_json::Value;
 use zip::write::SimpleFileOptions;
 use zip::{DateTime, ZipWriter};
@@ -46,6 +46,7 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
             install_node(stage, progress)?;
         }
     }
+    check_priming_event(stage, project, progress)?;
     progress.set_message("Packing");
     let zip = zip(stage)?;
     let (size, most) = (zip.len() >> 20, limits::ZIP_BYTES >> 20);
@@ -65,6 +66,17 @@ fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &Progr
         let names = names.join(", ");
         progress
             .suspend(|| note!("Left out what git ignores: {names}. `!NAME` in {IGNORE_FILE} includes one."));
+    }
+    Ok(())
+}
+
+fn check_priming_event(stage: &Path, project: &Project, progress: &ProgressBar) -> Result<()> {
+    let Ok(event) = fs::read(stage.join(PRIMING_EVENT_FILE)) else { return Ok(()) };
+    if project.snap_start {
+        serde_json::from_slice::<Value>(&event)
+            .with_context(|| format!("{PRIMING_EVENT_FILE} is not JSON"))?;
+    } else {
+        progress.suspend(|| note!("{PRIMING_EVENT_FILE} has no effect without `snap_start = true`."));
     }
     Ok(())
 }

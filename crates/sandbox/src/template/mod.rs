@@ -10,6 +10,7 @@
 
 mod family;
 mod handshake;
+mod priming;
 mod working_set;
 
 use std::cell::{Cell, RefCell};
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use family::Family;
 pub(crate) use family::{Cgroups, FamilyMember, Membership};
 use handshake::Destination;
-use model::Version;
+use model::{LogContent, Version};
 use tokio::sync::Semaphore;
 pub(crate) use working_set::Recorder;
 use working_set::WorkingSet;
@@ -64,13 +65,14 @@ pub enum TemplateError {
 
 impl Machine {
     /// With `SnapStart` the template imports the handler. Without, it runs no tenant code, and each clone imports it.
-    /// Dropping the future kills the template.
+    /// If priming loses the template, a second one is built without it, and `on_init` is called for each. Dropping the
+    /// future kills the template.
     pub async fn build_template(
         &self,
         version: &Version,
         folders: Folders<'_>,
         log: LogWriter,
-        on_init: impl FnOnce(Monitor),
+        on_init: impl Fn(Monitor),
     ) -> Result<Template, TemplateError> {
         if !version.runtime.supports_snap_start() {
             return Err(TemplateError::NotCloneable(format!("{} has no templates", version.runtime.name())));
@@ -78,12 +80,39 @@ impl Machine {
         if crate::launch::find_extensions(version, folders).is_some() {
             return Err(TemplateError::NotCloneable("it has an extension or a wrapper script".into()));
         }
+        let event = if version.snap_start { priming::read_event(folders.code).await } else { Ok(None) };
+        let why_unprimed = match event {
+            Ok(Some(event)) => {
+                let mut primed = self.init_template(version, folders, log.clone(), true, &on_init).await?;
+                match primed.prime(event).await {
+                    Ok(()) => return Ok(Template(primed.into())),
+                    Err(error) => Some(priming::explain(error)?),
+                }
+            }
+            other => other.err(),
+        };
+        let mut template = self.init_template(version, folders, log, false, &on_init).await?;
+        if let Some(reason) = why_unprimed {
+            template.warn(format!("The template is not primed, because {reason}."));
+        }
+        Ok(Template(template.into()))
+    }
+
+    /// Returns at the runtime's first `ready`. If it is to be primed, it has only imported the handler by then.
+    async fn init_template(
+        &self,
+        version: &Version,
+        folders: Folders<'_>,
+        log: LogWriter,
+        is_primed: bool,
+        on_init: impl FnOnce(Monitor),
+    ) -> Result<Inner, TemplateError> {
         let launch = async {
             let (spawner, far_spawner) = message::packet_pair()?;
             rustix::io::ioctl_fionbio(&spawner, true)?;
             let (blank, cgroups) = self.prepare_template(version.tenant, far_spawner).await?;
             let family = Family::new(blank.init(), cgroups, version.memory_mb);
-            Ok((blank.launch(version, folders, log).await?, family, spawner))
+            Ok((blank.launch(version, folders, log, is_primed).await?, family, spawner))
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
         on_init(process.monitor().in_family(Some(family.as_template())));
@@ -91,7 +120,7 @@ impl Machine {
         if !version.snap_start {
             process.keep_compile_cache(self.compile_caches(), version, Bytes::new());
         }
-        Ok(Template(Rc::new(Inner {
+        Ok(Inner {
             machine: self.clone(),
             version: version.clone(),
             process: process.into(),
@@ -102,7 +131,7 @@ impl Machine {
             handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES).into(),
             has_failed: false.into(),
             failed_check: None.into(),
-        })))
+        })
     }
 }
 
@@ -184,7 +213,8 @@ impl Template {
         !self.0.has_failed.get() && self.0.process.borrow_mut().is_usable()
     }
 
-    /// Names the code that drew random values during init, which every clone inherits. It is in the function's log too.
+    /// Names the code that drew random values during init, and says what went wrong with priming. It is in the
+    /// function's log too.
     pub fn warning(&self) -> Option<String> {
         self.0.warning.clone()
     }
@@ -201,6 +231,21 @@ impl Template {
 }
 
 impl Inner {
+    async fn prime(&mut self, event: Bytes) -> Result<(), TemplateError> {
+        let warning = priming::prime(self.process.get_mut(), event).await?;
+        self.warning = self.process.get_mut().await_template_init().await?;
+        if self.warning.is_some() {
+            self.warn("Priming counts as init. A value that the handler does not keep is harmless.".into());
+        }
+        warning.into_iter().for_each(|warning| self.warn(warning));
+        Ok(())
+    }
+
+    fn warn(&mut self, text: String) {
+        self.process.get_mut().log_writer().write(LogContent::notice(&text));
+        self.warning = Some(self.warning.take().map_or(text.clone(), |earlier| format!("{earlier} {text}")));
+    }
+
     fn retire(&self, error: &anyhow::Error) {
         self.has_failed.set(true);
         self.family.kill_template();

@@ -6,6 +6,7 @@ mod cpu_shares;
 mod hostile_templates;
 mod machine;
 mod node;
+mod priming;
 mod runtimes;
 mod templates;
 
@@ -51,6 +52,7 @@ fn main() {
         machine::trials(),
         cpu_shares::trials(),
         node::trials(),
+        priming::trials(),
         templates::trials(),
         hostile_templates::trials(),
     ];

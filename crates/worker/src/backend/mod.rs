@@ -40,7 +40,7 @@ pub trait Backend: 'static {
         version: &Arc<Version>,
         code: Self::Code,
         cause: Option<RequestId>,
-        on_init: impl FnOnce(Self::Monitor),
+        on_init: impl Fn(Self::Monitor),
     ) -> Result<Self::Template, StartError>;
 
     /// How many cores its sandboxes can count on.

@@ -164,7 +164,7 @@ impl Backend for Real {
         version: &Arc<Version>,
         code: Code,
         cause: Option<RequestId>,
-        on_init: impl FnOnce(Self::Monitor),
+        on_init: impl Fn(Self::Monitor),
     ) -> Result<TemplateProcess, StartError> {
         match self
             .machine

@@ -63,8 +63,3 @@ function cpuTime() {
   const { user, system } = process.cpuUsage();
   return user + system;
 }
-
-if (process.env.PRIME) {
-  const seats = [{ row: "A", number: 1, price_cents: 0 }];
-  globalThis.lanternfish.registerBeforeSnapshot(() => buy({ id: "priming", email: "nobody@example.com", seats }));
-}

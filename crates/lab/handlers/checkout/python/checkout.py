@@ -81,17 +81,3 @@ def handler(event, context):
         event = json.loads(event["body"])
     answer = probe.run(event, lambda: {"purchase": buy(event["order"])} if "order" in event else {})
     return {**answer, "cpu_before_us": cpu_before_us, "cpu_after_us": time.process_time_ns() // 1000}
-
-
-if os.environ.get("PRIME"):
-    from snapshot_restore_py import register_before_snapshot
-
-    @register_before_snapshot
-    def prime():
-        buy(
-            {
-                "id": "priming",
-                "email": "nobody@example.com",
-                "seats": [{"row": "A", "number": 1, "price_cents": 0}],
-            }
-        )

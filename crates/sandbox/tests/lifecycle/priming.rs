@@ -1,0 +1,187 @@
+//! A package's priming event is run in its `SnapStart` template, and can't cost the version its clones.
+
+use std::collections::HashSet;
+
+use model::{PRIMING_EVENT_FILE, Version};
+use sandbox::{Folders, LogWriter, Template};
+use serde_json::{Value, json};
+
+use crate::bench::{Bench, invoke, result};
+
+pub fn trials() -> Vec<libtest_mimic::Trial> {
+    let in_every_version: Vec<_> = crate::trials![in_every_version:
+        every_style_of_handler_is_primed_before_the_hooks_and_can_tell,
+        a_handler_that_throws_or_ruins_its_template_is_still_cloned,
+        what_priming_drew_is_renewed_or_named_as_for_init,
+    ];
+    let others = crate::trials![
+        only_snap_start_templates_are_primed,
+        a_slow_handler_is_called_once_and_one_that_hangs_is_not_primed,
+        an_event_that_is_not_json_or_is_a_link_is_not_used,
+        only_the_first_call_is_logged_and_not_as_an_invoke,
+    ];
+    in_every_version.into_iter().chain(others).collect()
+}
+
+/// Each handler answers with the events that it was primed with, how many it had seen when its hook ran, and whether it is
+/// being primed now.
+const PYTHON_STATE: &str = "import os, snapshot_restore_py
+seen, at_hook = [], []
+snapshot_restore_py.register_before_snapshot(lambda: at_hook.append(len(seen)))
+def answer(event):
+    if is_priming := 'LANTERNFISH_PRIMING' in os.environ: seen.append(event)
+    return [seen, at_hook, is_priming]
+";
+const NODE_STATE: &str = "const [seen, atHook] = [[], []];
+lanternfish.registerBeforeSnapshot(() => atHook.push(seen.length));
+function answer(event) {
+  const isPriming = 'LANTERNFISH_PRIMING' in process.env;
+  if (isPriming) seen.push(event);
+  return [seen, atHook, isPriming];
+}
+";
+
+fn python_handler(while_priming: &str) -> String {
+    format!(
+        "{PYTHON_STATE}def handler(event, context):
+    if answer(event)[2]: {while_priming}
+    return answer(event)"
+    )
+}
+
+fn node_handler(while_priming: &str) -> String {
+    format!(
+        "{NODE_STATE}exports.handler = async (event) => {{ if (answer(event)[2]) {{ {while_priming} }} return answer(event) }}"
+    )
+}
+
+async fn primed(bench: &Bench, file: &str, source: &str) -> Template {
+    bench.other_files.replace(vec![(PRIMING_EVENT_FILE, r#""warm up""#)]);
+    bench.snap_start(file, source).await.expect(source)
+}
+
+async fn first_answer(bench: &Bench, template: &Template) -> Value {
+    result(&invoke(&mut bench.clone_of(template).await, json!("real")).await)
+}
+
+async fn every_style_of_handler_is_primed_before_the_hooks_and_can_tell(bench: &Bench) {
+    for (file, handler) in [
+        ("app.py", "def handler(event, context): return answer(event)"),
+        (
+            "app.py",
+            "import asyncio\nasync def handler(event, _): return await asyncio.sleep(0.001, answer(event))",
+        ),
+        ("app.js", "exports.handler = async (event) => answer(event)"),
+        (
+            "app.js",
+            "exports.handler = (event, _, done) => void setTimeout(() => done(null, answer(event)), 1)",
+        ),
+        (
+            "app.js",
+            "exports.handler = awslambda.streamifyResponse(async (event, out) => { out.write(answer(event)); out.end() })",
+        ),
+    ] {
+        let state = if file == "app.py" { PYTHON_STATE } else { NODE_STATE };
+        let template = primed(bench, file, &format!("{state}{handler}")).await;
+
+        let answer = first_answer(bench, &template).await;
+        let calls = answer[0].as_array().unwrap().len();
+        assert!(calls > 0, "{handler}");
+        assert_eq!(answer, json!([vec!["warm up"; calls], [calls], false]), "{handler}");
+        assert_eq!(template.warning(), None);
+    }
+}
+
+async fn only_snap_start_templates_are_primed(bench: &Bench) {
+    bench.other_files.replace(vec![(PRIMING_EVENT_FILE, "{}")]);
+    for (file, source) in [("app.py", python_handler("pass")), ("app.js", node_handler(""))] {
+        let template = bench.template(file, &source, false).await.unwrap();
+        assert_eq!(first_answer(bench, &template).await[0], json!([]));
+        assert_eq!(result(&invoke(&mut bench.start(file, &source).await, json!(1)).await)[0], json!([]));
+    }
+}
+
+async fn a_handler_that_throws_or_ruins_its_template_is_still_cloned(bench: &Bench) {
+    let child = "priming would have prevented cloning: it started a process";
+    for (file, while_priming, calls_kept, warning) in [
+        ("app.py", "raise ValueError('sold out')", 1, "call 1, which failed (ValueError: sold out)"),
+        ("app.py", "os._exit(3)", 0, "not primed, because priming failed (Runtime.ExitError"),
+        ("app.py", "len(seen) > 1 or __import__('subprocess').Popen(['sleep', '600'])", 0, child),
+        ("app.js", "throw new RangeError('sold out')", 1, "call 1, which failed (RangeError: sold out)"),
+        ("app.js", "Promise.reject('stray')", 0, "priming failed (Runtime.UnhandledPromiseRejection: stray)"),
+        ("app.js", "seen.length > 1 || require('child_process').spawn('sleep', ['600'])", 0, child),
+    ] {
+        let source =
+            if file == "app.py" { python_handler(while_priming) } else { node_handler(while_priming) };
+        let template = primed(bench, file, &source).await;
+
+        assert_eq!(first_answer(bench, &template).await[1], json!([calls_kept]), "{while_priming}");
+        assert!(template.warning().unwrap().contains(warning), "{:?}", template.warning());
+        assert!(bench.printed.take().iter().any(|(_, line)| line.contains(warning)));
+    }
+}
+
+async fn a_slow_handler_is_called_once_and_one_that_hangs_is_not_primed(bench: &Bench) {
+    let slow = python_handler("__import__('time').sleep(1.1); return");
+    let template = primed(bench, "app.py", &slow).await;
+    assert_eq!((&first_answer(bench, &template).await[1], template.warning()), (&json!([1]), None));
+
+    let (version, code) = bench.deploy("app.py", &python_handler("__import__('time').sleep(600)"));
+    let version = Version { snap_start: true, timeout_s: 1, ..version };
+    let folders = Folders { code: &code, layers: None };
+    let template = bench.machine.build_template(&version, folders, bench.sink(), drop).await.unwrap();
+    assert_eq!(first_answer(bench, &template).await[1], json!([0]));
+    assert!(template.warning().unwrap().contains("timed out after 1.00 seconds"));
+}
+
+async fn an_event_that_is_not_json_or_is_a_link_is_not_used(bench: &Bench) {
+    let secret = bench.dir.join("secret.json");
+    std::fs::write(&secret, r#""a file of the worker's""#).unwrap();
+    for is_link in [false, true] {
+        let (version, code) = bench.deploy("app.py", &python_handler("pass"));
+        let path = code.join(PRIMING_EVENT_FILE);
+        if is_link { std::os::unix::fs::symlink(&secret, path) } else { std::fs::write(path, "{'a': 1}") }
+            .unwrap();
+        let (version, folders) =
+            (Version { snap_start: true, ..version }, Folders { code: &code, layers: None });
+        let template = bench.machine.build_template(&version, folders, bench.sink(), drop).await.unwrap();
+
+        assert_eq!(first_answer(bench, &template).await[0], json!([]));
+        assert!(template.warning().unwrap().contains("priming-event.json can't be read as JSON"));
+    }
+}
+
+async fn only_the_first_call_is_logged_and_not_as_an_invoke(bench: &Bench) {
+    bench.other_files.replace(vec![(PRIMING_EVENT_FILE, "{}")]);
+    let (version, code) = bench.deploy("app.py", "print('imported')\ndef handler(*_): print('called')");
+    let (version, folders) = (Version { snap_start: true, ..version }, Folders { code: &code, layers: None });
+    let (waiting_request, (sender, entries)) = (model::RequestId::random(), std::sync::mpsc::channel());
+    let log = LogWriter::new(&version, Some(waiting_request), move |entry| drop(sender.send(entry)));
+
+    let _template = bench.machine.build_template(&version, folders, log, drop).await.unwrap();
+
+    let lines: Vec<_> = entries.try_iter().flat_map(model::LogEntry::into_lines).collect();
+    let [imported, called, notice] = &lines[..] else { panic!("{lines:?}") };
+    assert_eq!((imported.message.as_str(), called.message.as_str()), ("imported", "called"));
+    assert_ne!(called.request_id, Some(waiting_request));
+    assert!(notice.message.contains("Primed with priming-event.json"), "{notice:?}");
+}
+
+async fn what_priming_drew_is_renewed_or_named_as_for_init(bench: &Bench) {
+    let python = "import random, secrets, uuid
+def handler(event, context):
+    return [random.random(), secrets.token_hex(), uuid.uuid4().hex, uuid.uuid1().node]";
+    let node = "const crypto = require('crypto');
+// The handler is on line 3.
+exports.handler = async () => [Math.random(), crypto.randomUUID(), crypto.randomInt(2 ** 47), crypto.randomBytes(9)]";
+    for (file, source) in [("app.py", python), ("app.js", node)] {
+        let template = primed(bench, file, source).await;
+
+        let mut values = HashSet::new();
+        for _ in 0..3 {
+            values.extend(first_answer(bench, &template).await.as_array().unwrap().iter().cloned());
+        }
+        assert_eq!(values.len(), 3 * 4, "{values:?}");
+        assert!(template.warning().unwrap().contains(&format!("during init: {file}:3. ")));
+    }
+}
