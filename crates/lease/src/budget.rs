@@ -27,6 +27,8 @@ pub struct Reclaimable {
     pub tenant_holds: u64,
     pub idle_since: Time,
     pub is_provisioned: bool,
+    /// It is kept for traffic that has not come yet, as a `SnapStart` template is, so being idle does not show that it is unused.
+    pub is_standby: bool,
 }
 
 /// The lowest is evicted first: by class, then from the tenant that holds the most, then least recently used (LRU).
@@ -67,6 +69,10 @@ impl Reclaimable {
     pub fn is_in_use(&self, now: Time) -> bool {
         self.is_provisioned || now - self.idle_since < IN_USE_FOR
     }
+
+    pub fn is_unused(&self, now: Time) -> bool {
+        !self.is_provisioned && !self.is_standby && now - self.idle_since >= UNUSED_AFTER
+    }
 }
 
 /// `None` if `item` may not be evicted for a tenant that holds `requester_holds`.
@@ -82,7 +88,7 @@ pub fn rank(item: Reclaimable, requester_holds: u64, shares: Shares, now: Time) 
     } else if item.is_in_use(now) {
         let class = if is_borrowed { Class::BorrowedInUse } else { Class::InUse };
         (class, requester_holds < tenant_holds.max(shares.equal))
-    } else if now - idle_since < UNUSED_AFTER {
+    } else if !item.is_unused(now) {
         (if is_borrowed { Class::Borrowed } else { Class::Idle }, true)
     } else {
         (Class::Unused, true)
@@ -122,7 +128,7 @@ mod tests {
 
     fn idle(tenant_holds: u64, seconds: u64) -> Reclaimable {
         let idle_since = NOW.earlier_by(Duration::from_secs(seconds));
-        Reclaimable { size: 1, tenant_holds, idle_since, is_provisioned: false }
+        Reclaimable { size: 1, tenant_holds, idle_since, is_provisioned: false, is_standby: false }
     }
 
     fn provisioned(tenant_holds: u64) -> Reclaimable {

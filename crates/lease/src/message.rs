@@ -278,6 +278,8 @@ pub struct Capacity {
     /// How late the worker's event loop has lately been, which shows a machine that is short of CPU.
     pub delay: Duration,
     pub used_memory_percent: u8,
+    /// More processes would evict something that has been used in the last minute, or a standby template.
+    pub is_short_of_memory: bool,
     /// Memory is short and little is left to evict, so the largest tenants' starts are refused.
     pub is_out_of_memory: bool,
 }

@@ -72,18 +72,20 @@ pub const MAX_PROVISIONED_PERCENT: u64 = 75;
 
 // Templates.
 
-/// How many workers keep a template for a `SnapStart` version that has no traffic.
-pub const TEMPLATE_COPIES: usize = 2;
-/// A rising version gets one more template for each this many concurrent runs, until every worker has one.
-pub const RUNS_PER_TEMPLATE: u32 = 4;
+/// At least this many workers keep a template for a `SnapStart` version that has no traffic.
+pub const MIN_STANDBY_TEMPLATES: usize = 2;
+/// It keeps one for each this much of its concurrency limit, so the default limit of 1,000 gets the minimum.
+pub const LIMIT_PER_STANDBY_TEMPLATE: u64 = 500;
+/// This many versions that share a limit each keep that many. More versions divide the same total among them.
+pub const MAX_FULL_STANDBY_VERSIONS: u32 = 4;
+/// A rising version has a template for each this many runs that it is expected to have a second later.
+pub const RUNS_PER_TEMPLATE: u32 = 8;
 /// Further templates are dropped after this long without a start, or after the keep-alive if that is shorter. A
 /// template that failed on a worker, or was evicted and has no traffic, is not built again for this long either.
 pub const TEMPLATE_IDLE_TIMEOUT: Duration = ms(60_000);
 /// The wait before another template is ordered doubles with each that fails or is lost, up to this. A version with
 /// traffic waits no longer than `TEMPLATE_IDLE_TIMEOUT` after a failure, and `START_BACKOFF` after a loss.
 pub const MAX_TEMPLATE_BACKOFF: Duration = ms(900_000);
-/// A lost template that no traffic needs is replaced only on a worker that uses less of its memory than this.
-pub const MAX_MEMORY_PERCENT_FOR_STANDBY: u8 = 90;
 
 // An overloaded owner.
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use imbl::ordmap::DiffItem;
 use model::*;
 
+use super::standby::{self, Standby};
 use crate::Time;
 use crate::message::{Claim, Pool};
 use crate::table::Table;
@@ -19,9 +20,8 @@ pub struct Accounts {
     in_force: Table<TenantId, Terms>,
     versions: Table<VersionId, TenantId>,
     pub provisions: Table<VersionId, Provision>,
-    /// The `SnapStart` versions that keep templates without any traffic: each function's newest, and those that an
-    /// alias points at or can be rolled back to.
-    pub templated: BTreeMap<VersionId, Startable>,
+    /// The versions that keep templates without any traffic, sorted by ID. Tenants that have none are left out.
+    pub standby: BTreeMap<TenantId, Vec<Standby>>,
     /// Those of them that have appeared since this owner took over, and have not had a template ordered yet.
     pub newly_templated: BTreeSet<VersionId>,
     /// Tenants whose record must grow, with the last revision at which we were up to date with them.
@@ -93,7 +93,7 @@ impl Accounts {
             in_force: Table::default(),
             versions: Table::default(),
             provisions: Table::default(),
-            templated: BTreeMap::new(),
+            standby: BTreeMap::new(),
             newly_templated: BTreeSet::new(),
             unrecorded: BTreeMap::new(),
             pending_versions: Table::default(),
@@ -130,6 +130,10 @@ impl Accounts {
     /// Obsolete versions all get the default, which is no tenant's ID.
     pub fn tenant_of(&self, version: VersionId) -> TenantId {
         self.versions.get(&version).copied().unwrap_or_default()
+    }
+
+    pub fn standby_of(&self, version: VersionId) -> Option<&Standby> {
+        find(self.standby.get(&self.tenant_of(version))?, version)
     }
 
     pub fn tenants(&self) -> usize {
@@ -209,9 +213,8 @@ impl Accounts {
 
     fn put_in_force(&mut self, tenant: TenantId, terms: Option<Terms>) {
         self.pending_versions.remove(&tenant);
-        let mut were_templated = BTreeSet::new();
+        let previous = self.standby.remove(&tenant).unwrap_or_default();
         for version in self.in_force.remove(&tenant).iter().flat_map(|terms| version_ids(&terms.account)) {
-            were_templated.extend(self.templated.remove(&version).map(|_| version));
             self.versions.remove(&version);
             self.provisions.remove(&version);
         }
@@ -220,12 +223,12 @@ impl Accounts {
             for function in terms.account.functions.values().filter(|_| !terms.account.tenant.is_suspended) {
                 self.versions.extend(function.versions().map(|version| (version.id, tenant)));
                 self.note_provisions(&terms, function);
-                for version in templated_versions(function) {
-                    if !were_templated.contains(&version.id) {
-                        self.newly_templated.insert(version.id);
-                    }
-                    self.templated.insert(version.id, terms.startable(function, version));
-                }
+            }
+            let planned = standby::plan(&terms);
+            if !planned.is_empty() && !terms.account.tenant.is_suspended {
+                let ids = planned.iter().map(|it| it.of.version.id);
+                self.newly_templated.extend(ids.filter(|&id| find(&previous, id).is_none()));
+                self.standby.insert(tenant, planned);
             }
             self.in_force.insert(tenant, terms);
         }
@@ -242,17 +245,12 @@ impl Accounts {
     }
 }
 
-fn version_ids(account: &Account) -> impl Iterator<Item = VersionId> {
-    account.functions.values().flat_map(|function| function.versions()).map(|version| version.id)
+fn find(sorted: &[Standby], version: VersionId) -> Option<&Standby> {
+    sorted.binary_search_by_key(&version, |it| it.of.version.id).ok().map(|index| &sorted[index])
 }
 
-fn templated_versions(function: &Function) -> impl Iterator<Item = &Arc<Version>> {
-    let targets = |alias: &Alias| {
-        [Some(alias.version), alias.canary.map(|it| it.version), alias.history.last().copied()]
-    };
-    let aliased =
-        function.aliases.values().flat_map(targets).flatten().filter_map(|number| function.version(number));
-    aliased.chain(function.published.values().next_back()).filter(|version| version.snap_start)
+fn version_ids(account: &Account) -> impl Iterator<Item = VersionId> {
+    account.functions.values().flat_map(|function| function.versions()).map(|version| version.id)
 }
 
 /// The smallest record that covers an account, when no older run is left.

@@ -68,8 +68,13 @@ impl Owner {
             };
             let is_provisioned = self.must_keep(version);
             let idle_since = if self.obsolete.contains(&version) { Time(0) } else { since };
-            let item =
-                Reclaimable { size: 1, tenant_holds: self.seats.held_by(tenant), idle_since, is_provisioned };
+            let item = Reclaimable {
+                size: 1,
+                tenant_holds: self.seats.held_by(tenant),
+                idle_since,
+                is_provisioned,
+                is_standby: false,
+            };
             // A refusal is worse than a cold start, so an invoke may have a small burst beyond what its tenant holds.
             // Idle sandboxes count only against a borrower, and never keep a tenant from evicting its own.
             let requester_holds = match cause {

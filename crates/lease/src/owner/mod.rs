@@ -25,6 +25,7 @@ mod provisioning;
 mod recording;
 mod recount;
 mod seats;
+mod standby;
 mod status;
 mod suspicion;
 mod sweep;

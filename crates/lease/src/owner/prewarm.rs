@@ -58,8 +58,8 @@ impl Prewarmer {
         self.next_host
     }
 
-    /// How many spares a version should have, if `running` is a new peak.
-    fn spares_at(&mut self, version: VersionId, running: u32, cold: bool, now: Time) -> Option<u32> {
+    /// If `running` is a new peak, returns how much the version's concurrency rose in about the last [`PREWARM_LEAD`].
+    fn note_peak(&mut self, version: VersionId, running: u32, cold: bool, now: Time) -> Option<u32> {
         if cold && running > MIN_RAMP {
             self.ramps.entry(version).or_insert(Ramp { peak: running, peak_at: now, recent_rise: 1000 });
         }
@@ -68,8 +68,7 @@ impl Prewarmer {
         let decayed =
             u128::from(ramp.recent_rise) * PREWARM_LEAD.as_micros() / (PREWARM_LEAD + elapsed).as_micros();
         *ramp = Ramp { peak: running, peak_at: now, recent_rise: decayed as u64 + 1000 };
-        // Spares are capped at a third of the concurrency, because a single burst looks like a steep ramp.
-        Some(((ramp.recent_rise / 1000) as u32).min(running / 3 + MIN_RAMP))
+        Some((ramp.recent_rise / 1000) as u32)
     }
 }
 
@@ -84,11 +83,14 @@ impl Owner {
             return;
         }
         let stock = self.seats.stock(version);
-        let Some(spares) = self.prewarmer.spares_at(version, stock.running, cold, turn.now) else { return };
+        let Some(rise) = self.prewarmer.note_peak(version, stock.running, cold, turn.now) else { return };
         let Ok(startable) = self.resolve(acquire).map(|wish| wish.startable()) else { return };
         if stock.running.is_multiple_of(RUNS_PER_TEMPLATE) {
-            self.scale_out_templates(&startable, stock.running, turn);
+            // A template takes about twice as long to build as the rise is measured over.
+            self.scale_out_templates(&startable, stock.running + 2 * rise, turn);
         }
+        // Spares are capped at a third of the concurrency, because a single burst looks like a steep ramp.
+        let spares = rise.min(stock.running / 3 + MIN_RAMP);
         let lacking = (stock.running + spares).min(startable.limit).saturating_sub(stock.total());
         self.prewarm(&startable, lacking.min(MAX_PREWARMS_PER_PEAK), Purpose::Ramp, turn);
     }

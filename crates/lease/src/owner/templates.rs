@@ -1,15 +1,17 @@
 //! Which workers hold templates of which versions.
 //!
-//! A `SnapStart` version that may be invoked at any moment keeps [`TEMPLATE_COPIES`] of them, so that scaling from
-//! zero is one clone. More are ordered as its traffic rises, and dropped when no start has needed them for a while.
+//! A `SnapStart` version that may be invoked at any moment keeps some on [`standby`](super::standby), so that scaling
+//! from zero is one clone. More are ordered as its traffic rises, and dropped when no start has needed them for a while.
 //! Templates are a cache, and this is soft state: hosts report theirs again to a new owner.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::{Version, VersionId};
+use model::{TenantId, Version, VersionId};
+use rustc_hash::FxHashSet;
 
 use super::Owner;
 use super::accounts::Startable;
@@ -22,14 +24,15 @@ use crate::tuning::*;
 
 /// How many versions are checked in one tick, so that no tick takes long.
 const VERSIONS_PER_TICK: usize = 16;
-/// Each order takes a search of all hosts, so a rising version gets no more than this many in one step.
-const MAX_ORDERED_AT_ONCE: usize = 8;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Templates {
     versions: BTreeMap<VersionId, Copies>,
-    /// The last version that was checked for missing copies, and the last that was checked for surplus ones.
-    replenished_up_to: VersionId,
+    /// The last tenant that was checked for missing copies.
+    replenished_up_to: TenantId,
+    /// Each round over the tenants checks one version of each, so a tenant with thousands delays only itself.
+    round: usize,
+    /// The last version that was checked for surplus copies.
     trimmed_up_to: VersionId,
 }
 
@@ -140,24 +143,30 @@ impl Owner {
         if !self.is_serving(turn.now) {
             return;
         }
-        // A version that has just been published may evict other templates. One whose copies were lost may not, or
+        // A version that has just been published may evict anything for its first copies. Other copies may not, or
         // templates that don't all fit would evict one another for ever.
-        let new: Vec<_> = self.accounts.newly_templated.iter().copied().take(VERSIONS_PER_TICK).collect();
-        for version in new {
-            self.accounts.newly_templated.remove(&version);
+        for _ in 0..VERSIONS_PER_TICK {
+            let Some(version) = self.accounts.newly_templated.pop_first() else { break };
             self.replenish_templates(version, |_| true, turn);
         }
-        for version in next_keys(&self.accounts.templated, &mut self.templates.replenished_up_to) {
+        for _ in 0..VERSIONS_PER_TICK.min(self.accounts.standby.len()) {
+            let Some(version) = self.next_standby() else { break };
             let now = turn.now;
-            self.replenish_templates(
-                version,
-                |it| has_spare_memory(it) && now >= it.next_standby_build,
-                turn,
-            );
+            let fit = |it: &Member| !it.capacity.is_short_of_memory && now >= it.next_standby_build;
+            self.replenish_templates(version, fit, turn);
         }
         for version in next_keys(&self.templates.versions, &mut self.templates.trimmed_up_to) {
             self.trim_templates(version, turn);
         }
+    }
+
+    fn next_standby(&mut self) -> Option<VersionId> {
+        let (standby, templates) = (&self.accounts.standby, &mut self.templates);
+        let next = standby.range((Excluded(templates.replenished_up_to), Unbounded)).next();
+        let (&tenant, versions) = next.or(standby.first_key_value())?;
+        templates.round += usize::from(next.is_none());
+        templates.replenished_up_to = tenant;
+        Some(versions[templates.round % versions.len()].of.version.id)
     }
 
     /// A sandbox is about to be started on this host. Its worker gets a template, if it should have one.
@@ -179,14 +188,12 @@ impl Owner {
         }
     }
 
-    /// Orders some of the templates that a version needs for this many concurrent runs.
+    /// Orders the templates that a version needs for the concurrent runs that it is expected to have.
     pub(super) fn scale_out_templates(&mut self, startable: &Startable, runs: u32, turn: &mut Turn) {
         if startable.version.snap_start
             && self.templates.may_order(startable.version.id, Need::Traffic, turn.now)
         {
-            let wanted = TEMPLATE_COPIES + (runs / RUNS_PER_TEMPLATE) as usize;
-            let next_step = self.template_copies(startable.version.id).count() + MAX_ORDERED_AT_ONCE;
-            self.order_templates(startable, wanted.min(next_step), |_| true, turn);
+            self.order_templates(startable, (runs / RUNS_PER_TEMPLATE) as usize, |_| true, turn);
         }
     }
 
@@ -227,10 +234,12 @@ impl Owner {
     }
 
     fn replenish_templates(&mut self, version: VersionId, fit: impl Fn(&Member) -> bool, turn: &mut Turn) {
-        if self.templates.may_order(version, Need::Standby, turn.now)
-            && let Some(startable) = self.accounts.templated.get(&version).filter(|it| it.limit > 0).cloned()
-        {
-            self.order_templates(&startable, TEMPLATE_COPIES, fit, turn);
+        let Some(standby) = self.accounts.standby_of(version) else { return };
+        // An init that fails or hangs should not do so on every worker.
+        let has_been_built = self.template_copies(version).any(|copy| copy.is_ready);
+        let wanted = if has_been_built { standby.copies } else { MIN_STANDBY_TEMPLATES };
+        if self.templates.may_order(version, Need::Standby, turn.now) {
+            self.order_templates(&standby.of.clone(), wanted, fit, turn);
         }
     }
 
@@ -242,25 +251,25 @@ impl Owner {
         turn: &mut Turn,
     ) {
         let version = &startable.version;
-        let mut holders: Vec<_> =
+        let mut holders: FxHashSet<_> =
             self.template_copies(version.id).filter_map(|copy| self.members[copy.member].worker).collect();
         while holders.len() < wanted {
+            let machines: FxHashSet<_> = holders.iter().map(SocketAddr::ip).collect();
             // Hashing the version spreads different versions' templates over different hosts.
             let hosts = self.hosts_in(self.spread_of(startable), version.id.0 as u32);
             let candidates = hosts.filter_map(|index| {
                 let member = &self.members[index];
                 let worker = member.worker.filter(|worker| !holders.contains(worker))?;
-                let shares_a_machine = holders.iter().any(|holder| holder.ip() == worker.ip());
                 let rank = (
                     member.capacity.is_out_of_memory,
-                    shares_a_machine,
+                    machines.contains(&worker.ip()),
                     member.is_slow,
-                    !has_spare_memory(member),
+                    member.capacity.is_short_of_memory,
                 );
                 (member.takes_new_work() && fit(member)).then_some((rank, index, worker))
             });
             let Some((_, index, worker)) = candidates.min_by_key(|&(rank, ..)| rank) else { return };
-            holders.push(worker);
+            holders.insert(worker);
             self.order_template(version, index, turn);
         }
     }
@@ -277,13 +286,13 @@ impl Owner {
 
     fn trim_templates(&mut self, version: VersionId, turn: &mut Turn) {
         let is_obsolete = self.accounts.is_obsolete(version);
-        let is_templated = self.accounts.templated.contains_key(&version);
+        let standby = self.accounts.standby_of(version).map_or(0, |it| it.copies);
         let Some(entry) = self.templates.versions.get_mut(&version) else { return };
         let is_idle = turn.now - entry.last_start >= TEMPLATE_IDLE_TIMEOUT.min(self.keep_alive);
-        let to_keep = match (is_obsolete, is_idle, is_templated) {
-            (true, ..) | (false, true, false) => 0,
-            (false, true, true) => TEMPLATE_COPIES,
-            (false, false, _) => usize::MAX,
+        let to_keep = match (is_obsolete, is_idle) {
+            (true, _) => 0,
+            (false, true) => standby,
+            (false, false) => usize::MAX,
         };
         entry.copies.retain(|copy| self.members[copy.member].call == copy.call);
         let (mut kept, mut dropped) = (Vec::new(), Vec::new());
@@ -299,10 +308,6 @@ impl Owner {
             self.order(copy.member, Order::DropTemplate(version), turn);
         }
     }
-}
-
-fn has_spare_memory(member: &Member) -> bool {
-    member.capacity.used_memory_percent < MAX_MEMORY_PERCENT_FOR_STANDBY
 }
 
 /// The next few keys after `cursor`, which starts again from the first when it has reached the last.

@@ -118,6 +118,8 @@ impl Scheduler {
         self.memory.overprovisioned.retain(|_, &mut (size, at)| free < size && now - at < UNUSED_AFTER);
         self.memory.capacity = Capacity {
             used_memory_percent: 100 - (free * 100 / reading.budget.max(1)).min(100) as u8,
+            is_short_of_memory: reading.is_tight()
+                && !budget::leaves_headroom(reading.budget, free + self.unused_bytes(now)),
             is_out_of_memory: !self.memory.refused.is_empty(),
             ..Capacity::default()
         };
@@ -162,6 +164,11 @@ impl Scheduler {
         committed.keys().copied().collect()
     }
 
+    fn unused_bytes(&self, now: Time) -> u64 {
+        let items = self.eviction_candidates().into_iter().map(|it| it.item);
+        items.filter(|item| item.is_unused(now)).map(|item| item.size).sum()
+    }
+
     /// Each is ranked by what its tenant would hold once that tenant's earlier candidates were gone.
     fn eviction_candidates(&self) -> Vec<Candidate> {
         let pinned = self.memory.pinned_by_version();
@@ -184,7 +191,8 @@ impl Scheduler {
     fn add_candidates(&self, pool: &SandboxPool, pinned: usize, candidates: &mut Vec<Candidate>) {
         let candidate = |(id, idle_since), is_provisioned| {
             let size = self.ledger.processes()[&id].bytes;
-            let item = Reclaimable { size, tenant_holds: size, idle_since, is_provisioned };
+            let item =
+                Reclaimable { size, tenant_holds: size, idle_since, is_provisioned, is_standby: false };
             Candidate { id, tenant: pool.version.tenant, item }
         };
         let since_it_began = |&id: &SandboxId| Some((id, self.ledger.start(id)?.began));
@@ -199,7 +207,9 @@ impl Scheduler {
         // Clones share their template's pages, so it goes after them, and not while an invoke needs one.
         if let Some(id) = pool.template.ready().filter(|_| pool.busy + pool.waiters.len() == 0) {
             let last_used = sandboxes.iter().map(|&(_, since)| since).fold(pool.last_used, Time::max);
-            candidates.push(candidate((id, last_used), pinned > 0));
+            let mut template = candidate((id, last_used), pinned > 0);
+            template.item.is_standby = pool.version.snap_start;
+            candidates.push(template);
         }
     }
 

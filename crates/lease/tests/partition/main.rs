@@ -1,5 +1,6 @@
-//! An owner and a worker together, without faults.
+//! An owner and its workers together, without faults.
 
 mod keep_alive;
 mod rig;
 mod seats;
+mod standby;

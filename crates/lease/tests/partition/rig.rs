@@ -1,4 +1,4 @@
-//! One placement node and one worker, with etcd and the links between them answering at once.
+//! One placement node and its workers, with etcd and the links between them answering at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,13 +17,16 @@ pub struct Rig {
     now: Time,
     catalog: Catalog,
     placement: Placement,
-    worker: Scheduler,
+    /// Hosts are dealt to them in turn.
+    workers: Vec<Scheduler>,
     hosts: Vec<HostId>,
     /// Each function has one version, whose ID stands for both.
     tenants: BTreeMap<VersionId, TenantId>,
     /// Starts of any other version end at once.
     pub hanging_inits: Vec<VersionId>,
-    starting: Vec<(SandboxId, VersionId)>,
+    starting: Vec<(usize, SandboxId, VersionId)>,
+    /// The templates that have been begun and not destroyed, by worker and ID.
+    templates: BTreeMap<(usize, SandboxId), VersionId>,
     assigned: Option<SandboxId>,
     dice: u32,
     answer: Option<Result<Grant, Denial>>,
@@ -31,14 +34,18 @@ pub struct Rig {
 
 impl Rig {
     pub fn with_hosts(hosts: u32, seats_per_host: u16, keep_alive: Duration) -> Self {
+        Self::new(1, hosts, seats_per_host, keep_alive)
+    }
+
+    pub fn new(workers: usize, hosts: u32, seats_per_host: u16, keep_alive: Duration) -> Self {
         let (now, catalog) = (Duration::from_secs(1000).into(), Catalog::default());
         let hosts: Vec<_> = (0..hosts).map(HostId).collect();
         let config = PlacementConfig { id: NODE, bid: 1, placements: 1, partitions: 1, keep_alive };
         let placement = Placement::new(config, Arc::new(catalog.clone()), now);
-        let config = SchedulerConfig {
-            address: ([127, 0, 0, 1], 1).into(),
+        let config = |worker: usize| SchedulerConfig {
+            address: ([127, 0, 0, 1], 1 + worker as u16).into(),
             incarnation: Incarnation(1),
-            hosts: hosts.clone(),
+            hosts: hosts.iter().copied().skip(worker).step_by(workers).collect(),
             seats_per_host,
             start_permits: 100,
             cloned_languages: Vec::new(),
@@ -47,11 +54,12 @@ impl Rig {
             now,
             catalog,
             placement,
-            worker: Scheduler::new(config, now),
+            workers: (0..workers).map(|worker| Scheduler::new(config(worker), now)).collect(),
             hosts,
             tenants: BTreeMap::new(),
             hanging_inits: Vec::new(),
             starting: Vec::new(),
+            templates: BTreeMap::new(),
             assigned: None,
             dice: 0,
             answer: None,
@@ -79,21 +87,46 @@ impl Rig {
         ids
     }
 
+    /// Makes each function's one version a published one with `SnapStart`.
+    pub fn publish_with_snap_start(&mut self, versions: &[VersionId]) {
+        for &id in versions {
+            self.edit(id, |function| {
+                let published = Version {
+                    number: VersionNumber::Published(1),
+                    snap_start: true,
+                    ..(*function.latest).clone()
+                };
+                function.latest =
+                    Arc::new(Version { id: VersionId(u64::MAX - id.0), ..(*function.latest).clone() });
+                function.published.insert(1, Arc::new(published));
+            });
+        }
+    }
+
+    pub fn templates_of(&self, version: VersionId) -> usize {
+        self.templates.values().filter(|&&other| other == version).count()
+    }
+
     pub fn seats_of(&self, version: VersionId) -> usize {
-        let seats = self.hosts.iter().flat_map(|&host| self.worker.seats(host));
+        let seats = self.hosts.iter().flat_map(|&host| self.workers[self.worker_of(host)].seats(host));
         seats.filter(|seat| seat.state.version() == Some(version)).count()
     }
 
     pub fn runs_by_host(&self) -> Vec<usize> {
         let is_running = |seat: &&SeatReport| matches!(seat.state, SeatState::Running { .. });
-        self.hosts.iter().map(|&host| self.worker.seats(host).iter().filter(is_running).count()).collect()
+        self.hosts
+            .iter()
+            .map(|&host| self.workers[self.worker_of(host)].seats(host).iter().filter(is_running).count())
+            .collect()
     }
 
     pub fn wait(&mut self, span: Duration) {
         let end = self.now + span;
         while self.now < end {
             self.now = self.now + OWNER_TICK;
-            self.at_host(|worker, now, out| worker.tick(Duration::ZERO, now, out));
+            for index in 0..self.workers.len() {
+                self.at_worker(index, |worker, now, out| worker.tick(Duration::ZERO, now, out));
+            }
             self.at_placement(Placement::tick);
             self.end_starts();
         }
@@ -110,7 +143,9 @@ impl Rig {
     pub fn begin_run(&mut self, version: VersionId) -> Result<(Lease, SandboxId), Denial> {
         let run = run_of(self.acquire(version)?);
         let mut idle = None;
-        self.at_host(|worker, now, out| idle = worker.admit(&run, now, out).expect("the lease is sound"));
+        self.at_host(run.lease.host, |worker, now, out| {
+            idle = worker.admit(&run, now, out).expect("the lease is sound")
+        });
         self.end_starts();
         Ok((run.lease, self.assigned.take().or(idle).expect("it has a sandbox")))
     }
@@ -118,13 +153,17 @@ impl Rig {
     #[track_caller]
     pub fn invoke(&mut self, version: VersionId) {
         let (lease, sandbox) = self.begin_run(version).expect("a lease is granted");
-        self.at_host(|worker, now, out| worker.finish(&lease, sandbox, RunEnd::Reusable, now, out));
+        self.at_host(lease.host, |worker, now, out| {
+            worker.finish(&lease, sandbox, RunEnd::Reusable, now, out)
+        });
     }
 
     /// Takes a cold lease to the worker without the version that it would need to start a sandbox.
     pub fn invoke_and_be_refused(&mut self, version: VersionId) {
         let run = Run { start: None, ..run_of(self.acquire(version).expect("a lease is granted")) };
-        self.at_host(|worker, now, out| assert_eq!(worker.admit(&run, now, out), Err(Refusal::Gone)));
+        self.at_host(run.lease.host, |worker, now, out| {
+            assert_eq!(worker.admit(&run, now, out), Err(Refusal::Gone))
+        });
     }
 
     pub fn give_back(&mut self, lease: Lease) {
@@ -154,10 +193,10 @@ impl Rig {
 
     fn end_starts(&mut self) {
         while let Some(index) =
-            self.starting.iter().position(|(_, version)| !self.hanging_inits.contains(version))
+            self.starting.iter().position(|(.., version)| !self.hanging_inits.contains(version))
         {
-            let (id, _) = self.starting.remove(index);
-            self.at_host(|worker, now, out| worker.started(id, Ok(0), now, out));
+            let (worker, id, _) = self.starting.remove(index);
+            self.at_worker(worker, |worker, now, out| worker.started(id, Ok(0), now, out));
         }
     }
 
@@ -165,10 +204,18 @@ impl Rig {
         self.at_placement(|placement, now, out| placement.request(CALLER, request, now, out));
     }
 
-    fn at_host(&mut self, step: impl FnOnce(&mut Scheduler, Time, &mut Vec<WorkerEffect>)) {
+    fn worker_of(&self, host: HostId) -> usize {
+        host.0 as usize % self.workers.len()
+    }
+
+    fn at_host(&mut self, host: HostId, step: impl FnOnce(&mut Scheduler, Time, &mut Vec<WorkerEffect>)) {
+        self.at_worker(self.worker_of(host), step);
+    }
+
+    fn at_worker(&mut self, index: usize, step: impl FnOnce(&mut Scheduler, Time, &mut Vec<WorkerEffect>)) {
         let mut effects = Vec::new();
-        step(&mut self.worker, self.now, &mut effects);
-        effects.into_iter().for_each(|effect| self.obey_host(effect));
+        step(&mut self.workers[index], self.now, &mut effects);
+        effects.into_iter().for_each(|effect| self.obey_worker(index, effect));
     }
 
     fn at_placement(&mut self, step: impl FnOnce(&mut Placement, Time, &mut Vec<Effect>)) {
@@ -177,15 +224,20 @@ impl Rig {
         effects.into_iter().for_each(|effect| self.obey_placement(effect));
     }
 
-    fn obey_host(&mut self, effect: WorkerEffect) {
+    fn obey_worker(&mut self, index: usize, effect: WorkerEffect) {
         match effect {
             WorkerEffect::Send(_, news) | WorkerEffect::Broadcast(news) => {
                 self.at_placement(|placement, now, out| placement.hear(PARTITION, news, now, out))
             }
             WorkerEffect::Fetch(version) => {
-                self.at_host(|worker, now, out| worker.fetched(version.id, Ok(()), now, out))
+                self.at_worker(index, |worker, now, out| worker.fetched(version.id, Ok(()), now, out))
             }
-            WorkerEffect::Start { id, version, .. } => self.starting.push((id, version.id)),
+            WorkerEffect::Start { id, version, .. } => self.starting.push((index, id, version.id)),
+            WorkerEffect::BuildTemplate { id, version } => {
+                self.starting.push((index, id, version.id));
+                self.templates.insert((index, id), version.id);
+            }
+            WorkerEffect::Destroy(id, _) => _ = self.templates.remove(&(index, id)),
             WorkerEffect::Assign(_, id, _) => self.assigned = Some(id),
             _ => {}
         }
@@ -193,7 +245,9 @@ impl Rig {
 
     fn obey_placement(&mut self, effect: Effect) {
         match effect {
-            Effect::ToHost(order) => self.at_host(|worker, now, out| worker.handle(NODE, order, now, out)),
+            Effect::ToHost(order) => {
+                self.at_host(order.host, |worker, now, out| worker.handle(NODE, order, now, out))
+            }
             Effect::Respond(_, Response::Granted(_, _, grant)) => self.answer = Some(Ok(grant)),
             Effect::Respond(_, Response::Denied(_, denial)) => self.answer = Some(Err(denial)),
             Effect::Respond(..) | Effect::Announce(_) => {}

@@ -222,3 +222,21 @@ fn memory_that_an_init_takes_counts_too() {
 
     assert_eq!(rig.killed, [starting].into());
 }
+
+#[test]
+fn a_standby_template_outlasts_unused_sandboxes_and_those_leave_room_for_another() {
+    let mut rig = Rig::new();
+    rig.order(Order::BuildTemplate(python(1, 1, true)));
+    let template = rig.end_start(0, Ok(100 * MB));
+    rig.wait(ms(100));
+    let unused = [2, 3].map(|tenant| rig.run_and_finish(tenant as u16, &version(tenant, tenant), 450 * MB));
+
+    rig.read_memory(0, 0);
+    assert!(rig.capacity().is_short_of_memory);
+
+    rig.wait(UNUSED_AFTER);
+    rig.read_memory(0, 0);
+    assert!(!rig.capacity().is_short_of_memory);
+    rig.read_memory(-500, 0);
+    assert!(unused.iter().all(|id| rig.destroyed.contains(id)) && !rig.destroyed.contains(&template));
+}

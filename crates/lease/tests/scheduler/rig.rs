@@ -186,6 +186,14 @@ impl Rig {
         self.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
     }
 
+    /// As the next heartbeat reports it.
+    pub fn capacity(&mut self) -> Capacity {
+        self.wait(HEARTBEAT);
+        let of_heartbeat =
+            |news: &News| if let News::Heartbeat(it) = news { Some(it.capacity) } else { None };
+        self.news.iter().rev().find_map(of_heartbeat).expect("a heartbeat has been sent")
+    }
+
     pub fn seat(&self, seat: SeatNumber) -> SeatState {
         self.scheduler.seats(HOST)[usize::from(seat)].state
     }
@@ -200,8 +208,7 @@ impl Rig {
 
     fn obey(&mut self, effect: WorkerEffect) {
         match effect {
-            WorkerEffect::Send(_, message) => self.news.push(message.news),
-            WorkerEffect::Broadcast(_) => {}
+            WorkerEffect::Send(_, message) | WorkerEffect::Broadcast(message) => self.news.push(message.news),
             WorkerEffect::Fetch(_) if self.store_is_down => {}
             WorkerEffect::Fetch(version) => {
                 self.step(|scheduler, now, out| scheduler.fetched(version.id, Ok(()), now, out))

@@ -30,6 +30,8 @@ const PEAK_CONCURRENCY: usize = 20_000;
 const HOSTS: usize = 300;
 const BYSTANDERS: usize = 500;
 const BYSTANDER_INVOKES_PER_S: usize = 5_000;
+/// Other tenants' checkouts, which have the same code and limit as the one on sale, and `SnapStart`, but no buyers.
+const IDLE_CHECKOUTS: usize = 100;
 const BUSY_BYSTANDERS: usize = 4_000;
 const BUSY_INVOKES_PER_S: usize = 100_000;
 
@@ -73,13 +75,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
     // A TLS handshake costs the generator several times as much as an invoke.
     let lab = Lab::open(options, shape, if checkout.url { 6 } else { 2 }).await?;
 
-    let (runtimes, count) = match options.sale.has(Variant::BusyPartition) {
-        true => (&[Runtime::Native][..], BUSY_BYSTANDERS),
-        false => (&Runtime::ALL[..], BYSTANDERS),
-    };
-    let runtimes = runtimes.iter().copied().cycle().skip(1).take(scaled(count, scale, 3));
-    let bystanders = runtimes.map(|runtime| Spec { limit: Limit::Tenant(5000), ..in_partition(runtime) });
-    let bystanders = lab.deploy_all(bystanders).await?;
+    let bystanders = lab.deploy_all(bystander_specs(&options.sale, scale)).await?;
+    let idle = Spec { snap_start: checkout.runtime != Runtime::Native, url: false, ..checkout };
+    lab.deploy_all(vec![idle; scaled(IDLE_CHECKOUTS, scale, 1)]).await?;
     variants::prepare_cluster(&lab).await?;
     for number in 1..=options.sale.sales {
         let caches = CodeCaches::read(&lab).await?;
@@ -118,6 +116,20 @@ fn checkout_spec(options: &Options, peak: usize) -> Result<Spec> {
         retry_on_host_loss: sale.retry_on_host_loss,
         url: sale.has(Variant::Url),
         ..spec
+    })
+}
+
+/// Every fourth has `SnapStart`, so that its templates compete with the checkout's.
+fn bystander_specs(options: &SaleOptions, scale: f64) -> impl Iterator<Item = Spec> {
+    let (runtimes, count) = match options.has(Variant::BusyPartition) {
+        true => (&[Runtime::Native][..], BUSY_BYSTANDERS),
+        false => (&Runtime::ALL[..], BYSTANDERS),
+    };
+    let runtimes = runtimes.iter().copied().cycle().skip(1).take(scaled(count, scale, 3));
+    runtimes.enumerate().map(|(index, runtime)| {
+        let snap_start = index % 4 == 3;
+        let runtime = if snap_start && runtime == Runtime::Native { Runtime::Python } else { runtime };
+        Spec { limit: Limit::Tenant(5000), snap_start, aliased: snap_start, ..in_partition(runtime) }
     })
 }
 

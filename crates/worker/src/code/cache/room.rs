@@ -75,7 +75,10 @@ impl<S: Source> Cache<S> {
         let ranked = candidates.into_iter().filter_map(|(&name, entry)| {
             let held = &mut holdings.get_mut(&name.tenant)?.cached;
             let (size, idle_since) = (entry.bytes, time(entry.idle_since()));
-            let item = Reclaimable { size, tenant_holds: *held, idle_since, is_provisioned: false };
+            // A template has the code as a sandbox does, and is lost with it.
+            let is_standby = entry.has_sandboxes();
+            let item =
+                Reclaimable { size, tenant_holds: *held, idle_since, is_provisioned: false, is_standby };
             *held -= size;
             let rank = budget::rank(item, requester_holds, shares, now)?;
             // Within a class, code that no sandbox has goes first, because evicting it costs no cold start.

@@ -1,0 +1,72 @@
+//! How many templates a `SnapStart` version keeps while it has no traffic.
+
+use std::time::Duration;
+
+use lease::tuning::TEMPLATE_IDLE_TIMEOUT;
+use model::{TenantId, VersionId};
+
+use crate::rig::Rig;
+
+const WORKERS: usize = 12;
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_version_keeps_templates_in_proportion_to_its_limit() {
+    let mut rig = partition();
+    let small = snap_start_functions(&mut rig, 1, 1000, 1)[0];
+    let large = snap_start_functions(&mut rig, 2, 4000, 1)[0];
+    let huge = snap_start_functions(&mut rig, 3, 20_000, 1)[0];
+
+    rig.wait(2 * TEMPLATE_IDLE_TIMEOUT);
+
+    assert_eq!([small, large, huge].map(|version| rig.templates_of(version)), [2, 8, WORKERS]);
+}
+
+#[test]
+fn a_reservation_takes_the_place_of_the_tenants_limit() {
+    let mut rig = partition();
+    let checkout = snap_start_functions(&mut rig, 1, 20_000, 1)[0];
+    rig.wait(SECOND);
+
+    rig.reserve(checkout, 1500);
+    rig.wait(TEMPLATE_IDLE_TIMEOUT + SECOND);
+    assert_eq!(rig.templates_of(checkout), 3);
+
+    rig.reserve(checkout, 0);
+    rig.wait(SECOND);
+    assert_eq!(rig.templates_of(checkout), 0);
+}
+
+#[test]
+fn many_versions_that_share_a_limit_share_its_templates() {
+    let mut rig = partition();
+    let versions = snap_start_functions(&mut rig, 1, 6000, 16);
+
+    rig.wait(2 * TEMPLATE_IDLE_TIMEOUT);
+
+    assert!(versions.iter().all(|&version| rig.templates_of(version) == 3));
+}
+
+#[test]
+fn an_init_that_hangs_does_so_on_two_workers_only() {
+    let mut rig = partition();
+    rig.hanging_inits.push(VersionId(1));
+    let checkout = snap_start_functions(&mut rig, 1, 20_000, 1)[0];
+
+    rig.wait(SECOND);
+    assert_eq!(rig.templates_of(checkout), 2);
+
+    rig.end_hanging_inits();
+    rig.wait(SECOND);
+    assert_eq!(rig.templates_of(checkout), WORKERS);
+}
+
+fn partition() -> Rig {
+    Rig::new(WORKERS, 2 * WORKERS as u32, 10, Duration::from_secs(600))
+}
+
+fn snap_start_functions(rig: &mut Rig, tenant: u64, concurrency: u32, count: usize) -> Vec<VersionId> {
+    let versions = rig.add_tenant(TenantId(tenant), concurrency).add_functions(TenantId(tenant), count);
+    rig.publish_with_snap_start(&versions);
+    versions
+}
