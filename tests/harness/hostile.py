@@ -74,15 +74,20 @@ class Function:
 
         eventually(lambda: len(pids := self.pids()) <= 1 and all(map(is_fresh, pids)))
 
-    @contextlib.contextmanager
-    def tenant_out_of_pids(self):
-        """Lowers its tenant's limit to one pid, because the real limit is half of this machine's pids."""
+    def tenants_pid_limit(self):
+        """The cgroup file."""
         lines = Path(f"/proc/{self.pids()[0]}/cgroup").read_text().splitlines()
         paths = dict(line.split(":")[1:] for line in lines)
         sandbox = Path("/sys/fs/cgroup" + ("/pids" + paths["pids"] if "pids" in paths else paths[""]))
         # The cgroups between the sandbox's and its tenant's have no limit.
         files = (folder / "pids.max" for folder in sandbox.parents)
-        file = next(file for file in files if (limit := file.read_text()) != "max\n")
+        return next(file for file in files if file.read_text() != "max\n")
+
+    @contextlib.contextmanager
+    def tenant_out_of_pids(self):
+        """Lowers its tenant's limit to one pid, because the real limit is a large part of this machine's."""
+        file = self.tenants_pid_limit()
+        limit = file.read_text()
         file.write_text("1")
         try:
             yield

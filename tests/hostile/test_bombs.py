@@ -40,6 +40,18 @@ def test_a_start_that_fails_because_its_tenant_has_used_all_of_its_pids_is_a_fun
     assert "got" in another.tenant.invoke(another.name, event, Qualifier=another.qualifier).result
 
 
+def test_a_tenant_at_its_limit_holds_at_most_half_of_the_machines_pid_numbers(fresh):
+    """Reaching the limit would starve other tests, so this measures what a few processes hold."""
+    function = fresh()
+    function.got("outlive_leaders", 10)
+
+    pids = function.pids()
+    numbers = {number for pid in pids for number in (pid, os.getpgid(pid), os.getsid(pid))}
+    assert len(pids) > 10 and len(numbers) > 2 * len(pids)
+    held_at_the_limit = len(numbers) / len(pids) * int(function.tenants_pid_limit().read_text())
+    assert held_at_the_limit <= int(Path("/proc/sys/kernel/pid_max").read_text()) / 2
+
+
 def test_a_fork_bomb_dies_with_its_invoke(fresh):
     function = fresh(Timeout=5, MemorySize=512)
     function.mark_sandbox()

@@ -217,6 +217,21 @@ def fork_bomb():
     time.sleep(600)
 
 
+def outlive_leaders(count):
+    """Leaves processes whose group's leader and session's leader have both ended."""
+    for _ in range(count):
+        if not (leader := os.fork()):
+            os.setsid()
+            if not (group_leader := os.fork()):
+                os.setpgid(0, 0)
+                if not os.fork():
+                    signal.pause()
+                os._exit(0)
+            os.waitpid(group_leader, 0)
+            os._exit(0)
+        os.waitpid(leader, 0)
+
+
 def start_threads():
     return until_refused(lambda: threading.Thread(target=time.sleep, args=[600]).start())
 

@@ -16,6 +16,8 @@ use super::{Cgroup, is_busy, read, read_number, write};
 
 /// Processes and threads together.
 const PIDS_PER_SANDBOX: u64 = 256;
+/// A process also keeps the numbers of its group and its session in use after their leaders have died. No cgroup counts those.
+const PID_NUMBERS_PER_PROCESS: u64 = 3;
 /// The CPU weight of all sandboxes on a machine, where an ordinary process has 1. Every invoke waits for the platform's
 /// event loops several times, so several workers' sandboxes must not outweigh them. A lower weight makes invokes cost more.
 pub const SANDBOXES_CPU_WEIGHT: f64 = 1.0;
@@ -95,7 +97,7 @@ pub fn make_root(state_dir: &Path, workers_on_machine: usize) -> anyhow::Result<
     root.create().context(DELEGATION_ADVICE)?;
     root.delegate()?;
     root.set_cpu_weight(SANDBOXES_CPU_WEIGHT / workers_on_machine as f64)?;
-    write(&root.pids, "pids.max", machine_pids()? * 3 / 4)?;
+    write(&root.pids, "pids.max", max_processes(workers_on_machine as u64)? * 3 / 4)?;
     Ok(root)
 }
 
@@ -108,7 +110,8 @@ pub fn remove_recorded(state_dir: &Path) -> anyhow::Result<()> {
 
 impl OwnedCgroup {
     pub fn add_tenant(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
-        let tenant = self.add_child(machine_pids()? / 2, Cgroup::ensure_empty)?;
+        let (_, limit_for_all) = self.pids()?;
+        let tenant = self.add_child(limit_for_all * 2 / 3, Cgroup::ensure_empty)?;
         tenant.delegate()?;
         tenant.set_reusable(true);
         Ok(tenant)
@@ -315,9 +318,11 @@ fn root_prefix(state_dir: &Path) -> String {
     format!("lanternfish-{:016x}-", hasher.finish())
 }
 
-fn machine_pids() -> anyhow::Result<u64> {
-    let kernel = Path::new("/proc/sys/kernel");
-    Ok(read_number(kernel, "pid_max", "")?.min(read_number(kernel, "threads-max", "")?))
+/// How many processes and threads the kernel has room for, in one worker's part of the machine. `pid_max` is not divided
+/// among the workers, because a small one would leave them too little. `lanternfish doctor` asks for a large one.
+fn max_processes(workers_on_machine: u64) -> anyhow::Result<u64> {
+    let limit = |name| read_number(Path::new("/proc/sys/kernel"), name, "");
+    Ok((limit("pid_max")? / PID_NUMBERS_PER_PROCESS).min(limit("threads-max")? / workers_on_machine))
 }
 
 #[cfg(test)]
