@@ -85,6 +85,27 @@ def test_payloads_that_wait_for_a_hung_init_count_as_their_tenants_memory(own_cl
         eventually(lambda: hold.release() or all(invoke.done() for invoke in sent), within=120)
 
 
+def test_names_that_a_dead_sandbox_left_in_the_kernels_cache_take_no_room_from_a_neighbour(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--set", "worker_memory_mb=200")
+    hog, neighbour = cluster.new_tenant(), cluster.new_tenant()
+    looks_up_missing_files = """import os
+def handler(*_):
+    for number in range(400_000): os.access(f"/var/task/{number:0240}", os.F_OK)
+    os._exit(0)"""
+    hog.deploy(code=zip_of({"index.py": looks_up_missing_files}), MemorySize=512, Timeout=100)
+    neighbour.deploy(code=hoarding(110), MemorySize=256, Timeout=100)
+
+    assert hog.invoke().error["errorType"] == "Runtime.ExitError"
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        pool.submit(neighbour.invoke, event=hold.event)
+        eventually(lambda: hold.runs)
+        # It is over its fair share now, so it may start more only while there is room. This spans several readings.
+        for _ in range(3):
+            time.sleep(0.2)
+            eventually(lambda: error_of_a_cold_start(neighbour) is None, within=10)
+
+
 def test_a_tenant_that_cycles_through_many_functions_evicts_only_its_own_sandboxes(own_cluster):
     cluster = own_cluster(*ONE_HOST, "--seats", 8)
     hog, names = cluster.new_tenant(), [f"f{number}" for number in range(20)]

@@ -292,8 +292,18 @@ impl Machine {
 
     /// Reads a few small files in `/proc` and `/sys`.
     pub fn memory(&self) -> Memory {
-        let (total, available) = self.0.cgroup.memory_around();
+        let (total, available) = self.0.cgroup.memory_around(0);
         Memory { total, available, sandboxes: self.0.cgroup.total_memory_bytes() }
+    }
+
+    /// The same, without the kernel's caches that dead sandboxes have left, such as the names that they looked up. No eviction
+    /// frees those, and the kernel drops them at need. `accounted` is what the other sandboxes were just measured to use.
+    pub fn memory_without_leftovers(&self, accounted: u64) -> Memory {
+        let used = self.0.cgroup.total_memory_bytes();
+        let unaccounted = used.saturating_sub(accounted + self.cached_file_bytes());
+        let leftovers = unaccounted.min(self.0.cgroup.kernel_cache_bytes());
+        let (total, available) = self.0.cgroup.memory_around(leftovers);
+        Memory { total, available, sandboxes: used - leftovers }
     }
 
     /// How much of the sandboxes' memory is files that they read, which stay charged after they have gone.

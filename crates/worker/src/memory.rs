@@ -17,22 +17,22 @@ const READING_INTERVAL: Duration = Duration::from_millis(100);
 /// The kernel has normally freed a killed sandbox's memory after this long.
 const TEARDOWN_TIME: Duration = Duration::from_secs(1);
 
-/// Sandboxes that were destroyed while memory was short. What they still hold counts as free, or others would be
+/// Sandboxes that were destroyed while memory was tight. What they still hold counts as free, or others would be
 /// evicted for the same shortfall.
 pub struct Dying<M> {
-    is_memory_short: bool,
+    is_memory_tight: bool,
     monitors: VecDeque<(Time, M)>,
 }
 
 impl<M> Default for Dying<M> {
     fn default() -> Self {
-        Self { is_memory_short: false, monitors: VecDeque::new() }
+        Self { is_memory_tight: false, monitors: VecDeque::new() }
     }
 }
 
 impl<M> Dying<M> {
     pub fn extend(&mut self, monitor: Option<M>) {
-        if self.is_memory_short {
+        if self.is_memory_tight {
             self.monitors.extend(monitor.map(|monitor| (now(), monitor)));
         }
     }
@@ -43,15 +43,17 @@ impl<B: Backend> Worker<B> {
         loop {
             let payloads = self.payloads.bytes_by_tenant();
             let payload_bytes = payloads.iter().map(|(_, bytes)| bytes).sum();
-            let Some(mut reading) = self.backend.memory(payload_bytes) else { return };
-            let is_short = reading.free < 0;
-            if reading.is_tight() {
-                let dying = self.measure_sandboxes(is_short).await;
+            let Some(mut reading) = self.backend.memory(payload_bytes, None) else { return };
+            let is_tight = reading.is_tight();
+            if is_tight {
+                let dying = self.measure_sandboxes(reading.free < 0).await;
+                let accounted = self.state.borrow().scheduler.measured_bytes() + dying;
+                reading = self.backend.memory(payload_bytes, Some(accounted)).unwrap_or(reading);
                 reading.free = reading.free.saturating_add_unsigned(dying).min(reading.free.max(0));
                 reading.critical_shortfall = reading.critical_shortfall.saturating_sub(dying);
             }
             self.step(|state, out| {
-                state.dying.is_memory_short = is_short;
+                state.dying.is_memory_tight = is_tight;
                 while state.dying.monitors.pop_front_if(|(since, _)| now() - *since > TEARDOWN_TIME).is_some()
                 {
                 }
@@ -75,11 +77,10 @@ impl<B: Backend> Worker<B> {
             dying.extend(state.dying.monitors.iter().map(|(_, monitor)| monitor.clone()));
         }
         let measure = move || {
-            let dying: u64 = dying.iter().map(Monitor::memory_bytes).sum();
             let living = living
                 .iter()
                 .map(|(id, monitor)| (*id, monitor.memory_bytes(), monitor.family_share_bytes()));
-            (living.collect::<Vec<_>>(), dying)
+            (living.collect::<Vec<_>>(), dying.iter().map(Monitor::memory_bytes).sum())
         };
         let (living, dying) = spawn_blocking(measure).await.unwrap_or_default();
         let state = &mut *self.state.borrow_mut();

@@ -27,7 +27,7 @@ struct Fake {
     init_ends: Semaphore,
     starts: Cell<u64>,
     kill_all_at: Cell<Option<Time>>,
-    /// Reported once.
+    /// Reported until the sandboxes have been measured.
     shortfall: Cell<i64>,
     /// The sandboxes numbered up to this have died.
     dead_up_to: Arc<AtomicU64>,
@@ -92,10 +92,11 @@ impl Backend for Fake {
         self.kill_all_at.set(time);
     }
 
-    fn memory(&self, _: u64) -> Option<MemoryReading> {
-        let shortfall = self.shortfall.take();
+    fn memory(&self, _: u64, accounted: Option<u64>) -> Option<MemoryReading> {
+        let shortfall = if accounted.is_some() { self.shortfall.take() } else { self.shortfall.get() };
         let free = if shortfall > 0 { -shortfall } else { 1000 };
-        Some(MemoryReading { budget: 1000, used: 0, free, critical_shortfall: 0 })
+        let capacity = accounted.unwrap_or(0).saturating_add_signed(free);
+        Some(MemoryReading { budget: 1000, capacity, free, critical_shortfall: 0 })
     }
 }
 

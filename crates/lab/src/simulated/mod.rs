@@ -103,7 +103,7 @@ impl Backend for Simulated {
     /// Timers stop when their process does, and a run that wakes after its end has timed out.
     fn kill_all_at(&self, _: Option<Time>) {}
 
-    fn memory(&self, _: u64) -> Option<MemoryReading> {
+    fn memory(&self, _: u64, _: Option<u64>) -> Option<MemoryReading> {
         None
     }
 }

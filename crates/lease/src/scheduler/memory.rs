@@ -23,8 +23,9 @@ use crate::tuning::UNUSED_AFTER;
 pub struct MemoryReading {
     /// What this worker's sandboxes may use.
     pub budget: u64,
-    /// What they use. It includes what is in no tenant's account, such as the memory of processes that are dying.
-    pub used: u64,
+    /// What tenants' shares are divided from. It is less than the budget when other programs have the machine's memory.
+    /// Memory that is in no tenant's account does not lower it, or small tenants would be blamed for that memory.
+    pub capacity: u64,
     /// What is left of the budget. It is negative when sandboxes must give memory up.
     pub free: i64,
     /// What must be freed at any cost, because the machine is about to run out.
@@ -90,6 +91,11 @@ impl Scheduler {
         self.ledger.measure(id, bytes);
     }
 
+    /// The sum of the last figures of all sandboxes and templates.
+    pub fn measured_bytes(&self) -> u64 {
+        self.ledger.processes().values().map(|process| process.bytes).sum()
+    }
+
     /// Replaces the last figures for the events and results that the worker holds for each tenant.
     pub fn measured_payloads(&mut self, bytes_by_tenant: Vec<(TenantId, u64)>) {
         self.ledger.measure_payloads(bytes_by_tenant);
@@ -97,11 +103,7 @@ impl Scheduler {
 
     /// Acts on a new reading. If it [is tight](MemoryReading::is_tight), measure the processes first.
     pub fn review_memory(&mut self, reading: MemoryReading, now: Time, out: &mut Vec<WorkerEffect>) {
-        let held = self.ledger.bytes_by_tenant();
-        // Memory that is in no account must not shrink the shares, or small tenants would be blamed for it.
-        let capacity = held.values().sum::<u64>().saturating_add_signed(reading.free);
-        let capacity = capacity.max(reading.used.saturating_add_signed(reading.free).min(reading.budget));
-        let shares = Shares::new(held.values().copied(), capacity);
+        let shares = Shares::new(self.ledger.bytes_by_tenant().values().copied(), reading.capacity);
         let shortfall = reading.free.min(0).unsigned_abs();
         let freed = if shortfall > 0 { self.evict(shortfall, shares, now, out) } else { 0 };
         let free = reading.free.saturating_add_unsigned(freed);

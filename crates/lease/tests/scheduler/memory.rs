@@ -72,7 +72,7 @@ fn memory_that_is_in_no_account_costs_a_small_tenant_nothing_that_it_uses() {
     rig.run_and_finish(1, &small, 5 * MB);
 
     let free = -200 * MB as i64;
-    let reading = MemoryReading { budget: 1000 * MB, used: 1200 * MB, free, critical_shortfall: 0 };
+    let reading = MemoryReading { budget: 1000 * MB, capacity: 1000 * MB, free, critical_shortfall: 0 };
     rig.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
 
     rig.run(2, &version(1, 2), 5 * MB);

@@ -181,8 +181,9 @@ impl Rig {
     }
 
     pub fn read_memory(&mut self, free_mb: i64, critical_shortfall: u64) {
-        let reading =
-            MemoryReading { budget: 1000 * MB, used: 0, free: free_mb * MB as i64, critical_shortfall };
+        let free = free_mb * MB as i64;
+        let capacity = self.scheduler.measured_bytes().saturating_add_signed(free);
+        let reading = MemoryReading { budget: 1000 * MB, capacity, free, critical_shortfall };
         self.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
     }
 

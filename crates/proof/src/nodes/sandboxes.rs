@@ -142,7 +142,8 @@ impl World {
     }
 
     fn review_memory(&mut self, node: Node, free: i64) {
-        let reading = MemoryReading { budget: MEMORY_BUDGET, used: 0, free, critical_shortfall: 0 };
+        let capacity = self.worker(node).scheduler.measured_bytes().saturating_add_signed(free);
+        let reading = MemoryReading { budget: MEMORY_BUDGET, capacity, free, critical_shortfall: 0 };
         self.schedule(node, |scheduler, now, out| scheduler.review_memory(reading, now, out));
     }
 }

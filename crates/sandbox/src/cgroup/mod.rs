@@ -179,8 +179,18 @@ impl Cgroup {
         list("active_file") + list("inactive_file")
     }
 
+    /// An upper bound on the kernel's caches of names and inodes. Version 1 has only the figure for all kernel memory.
+    pub fn kernel_cache_bytes(&self) -> u64 {
+        let (file, label) = match self.memory == self.unified {
+            true => ("memory.stat", "slab_reclaimable "),
+            false => ("memory.kmem.usage_in_bytes", ""),
+        };
+        read_number(&self.memory, file, label).unwrap_or(0)
+    }
+
     /// The total and the available memory of the machine, or of a cgroup around this one if that is tighter.
-    pub fn memory_around(&self) -> (u64, u64) {
+    /// `kernel_caches` count as available in such a cgroup, as they do in the machine's own figure.
+    pub fn memory_around(&self, kernel_caches: u64) -> (u64, u64) {
         let machine =
             |label| read_number(Path::new("/proc"), "meminfo", label).map_or(u64::MAX, |kb| kb << 10);
         let (mut total, mut available) = (machine("MemTotal:"), machine("MemAvailable:"));
@@ -194,7 +204,8 @@ impl Cgroup {
             };
             let [used, reclaimable] = [(used, ""), ("memory.stat", reclaimable)]
                 .map(|(file, label)| read_number(dir, file, label).unwrap_or(0));
-            (total, available) = (limit, available.min((limit + reclaimable).saturating_sub(used)));
+            (total, available) =
+                (limit, available.min((limit + reclaimable + kernel_caches).saturating_sub(used)));
         }
         (total, available)
     }

@@ -66,8 +66,9 @@ pub trait Backend: 'static {
     /// Has every sandbox killed at this time, even if this process is stopped. Replaces the last call.
     fn kill_all_at(&self, time: Option<Time>);
 
-    /// `None` if sandboxes take no memory. The worker's `payload_bytes` count as theirs.
-    fn memory(&self, payload_bytes: u64) -> Option<MemoryReading>;
+    /// `None` if sandboxes take no memory. The worker's `payload_bytes` count as theirs. `accounted` is the sum of all
+    /// sandboxes' figures, if they were just measured. It tells their memory from the caches that dead ones have left.
+    fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading>;
 }
 
 /// Dropping one leaves its clones alive.

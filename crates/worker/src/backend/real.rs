@@ -225,10 +225,12 @@ impl Backend for Real {
         self.machine.kill_all_at(time.map(Into::into));
     }
 
-    fn memory(&self, payload_bytes: u64) -> Option<MemoryReading> {
-        let sandbox::Memory { total, available, sandboxes } = self.machine.memory();
+    fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading> {
+        let sandbox::Memory { total, available, sandboxes } = match accounted {
+            Some(accounted) => self.machine.memory_without_leftovers(accounted),
+            None => self.machine.memory(),
+        };
         let sandboxes = sandboxes + payload_bytes;
-        metrics::gauge!("lanternfish_sandbox_memory_bytes").set(sandboxes as f64);
         // The reserve is for what running sandboxes may allocate before the next reading.
         let reserve = total / 10;
         let share = (total - reserve) / self.workers_on_machine;
@@ -239,12 +241,19 @@ impl Backend for Real {
         };
         // A worker that holds little is not the cause of its machine's trouble, so it kills nothing.
         let is_to_blame = sandboxes > share / 2;
-        Some(MemoryReading {
-            budget: self.memory_limit.map_or(share, |limit| limit.min(share)),
-            used: sandboxes,
-            free: under_the_limit.min(available as i64 - reserve as i64),
+        let budget = self.memory_limit.map_or(share, |limit| limit.min(share));
+        let free = under_the_limit.min(available as i64 - reserve as i64);
+        let reading = MemoryReading {
+            budget,
+            capacity: sandboxes.saturating_add_signed(free).min(budget),
+            free,
             critical_shortfall: if is_to_blame { (reserve / 2).saturating_sub(available) } else { 0 },
-        })
+        };
+        // A tight reading is followed by a more exact one.
+        if accounted.is_some() || !reading.is_tight() {
+            metrics::gauge!("lanternfish_sandbox_memory_bytes").set(sandboxes as f64);
+        }
+        Some(reading)
     }
 }
 
