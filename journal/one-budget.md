@@ -79,8 +79,19 @@ A reviewer attacked a running cluster after the adversary had passed. The simula
 - An idle sandbox that grew was not measured again, and one huge provisioned sandbox could never be evicted. Both are fixed.
   While memory is short, every sandbox is now measured at every reading, which we have not timed with thousands of them.
 - A tenant that is using all of its share of the code cache can't replace its own code at once. We let it (7b4211a), and took that back: a hoarder was then never refused, and could keep a worker unpacking for ever.
-- **Still open:** [the kernel resources that no account has](../docs/security.md#templates-and-clones); standby templates, which are rebuilt by version and not by tenant; and a sandbox that is
-  invoked twice a second, which is never frozen in between.
+- **Still open:** [what no account covers](../docs/security.md#what-no-account-covers), and standby templates, which are rebuilt by version and not by tenant.
+
+## What the kernel does not count
+
+| What | Seen as | What we did | What we rejected |
+|---|---|---|---|
+| Pid numbers of dead session and group leaders | 201 processes held 602 numbers | The limits assume three numbers for each process | Refusing `setsid` and `setpgid`, which `subprocess` and `timeout` need |
+| Names that a dead sandbox looked up | One invoke left 780 MB, and the worker was short of memory from then on | When memory is tight, kernel caches that no live sandbox accounts for count as free, as cached files do | Having the kernel drop them. On cgroup v1 that also drops the runtimes' cached files, and it took 1.4 s |
+| Byte-range locks | 900 MB in 5 s | Documented | Failing them breaks SQLite, and ignoring them corrupts its data. A filter can count the calls but not the locks, and would slow every transaction |
+| `tcp_mem` | 400 MB of loopback buffers counted against it | `doctor` asks the operator to raise it | A limit for each tenant, which only cgroup v1 has |
+| CPU between invokes | Five cores at a concurrency limit of 1 | Documented | Freezing after every answer. A tenant's invokes would then take the cgroup lock thousands of times a second, which would harm neighbours where this does not |
+
+The rejected remedies were reasoned about, and not built.
 
 ## Wrong guesses
 

@@ -43,6 +43,7 @@ pub async fn run(dir: &Path) -> Result<()> {
         report.need("sandboxes", isolation(&machine, worker, scratch.path()));
         report.want("runtimes", runtimes());
         report.want("open files", open_files(worker, machine.settings.sandboxes_per_host));
+        report.want("kernel limits", kernel_limits());
         report.want("root", root());
     }
     if first(Role::Control).is_some() {
@@ -155,6 +156,23 @@ fn open_files(worker: &Node, seats: u16) -> Result<String> {
     let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
     ensure!(limit >= needed, "a full worker needs {needed}, and `ulimit -Hn` allows {limit}");
     Ok(format!("{limit} allowed, {needed} needed"))
+}
+
+/// The kernel shares these among all tenants without regard to cgroups, so the worker's own limits must be reached first.
+fn kernel_limits() -> Result<String> {
+    const HIGHEST_PID_MAX: u64 = 1 << 22;
+    let read = |name: &str| {
+        let text = std::fs::read_to_string(Path::new("/proc/sys").join(name.replace('.', "/"))).ok()?;
+        text.split_whitespace().next()?.parse::<u64>().ok()
+    };
+    let machine = rustix::system::sysinfo();
+    let pages = machine.totalram * u64::from(machine.mem_unit) / rustix::param::page_size() as u64;
+    let wanted =
+        [("kernel.pid_max", HIGHEST_PID_MAX), ("net.ipv4.tcp_mem", pages), ("net.ipv4.udp_mem", pages)];
+    let too_low = wanted.into_iter().filter(|&(name, least)| read(name).is_some_and(|value| value < least));
+    let too_low = too_low.map(|(name, _)| name).collect::<Vec<_>>().join(", ");
+    ensure!(too_low.is_empty(), "one tenant could use up {too_low}; see \"Sizing\" in docs/operations.md");
+    Ok("pid numbers and socket memory are not scarce".into())
 }
 
 fn root() -> Result<String> {
