@@ -25,3 +25,22 @@ The price is a second import, and at most 10 s for a call that hangs. Invokes ge
 
 Random values are [recorded](repeated-ids.md) from before the import until the template is cloned, so priming needed no rule of its own. A handler that makes
 an ID for each request is therefore named in the warning, though that is harmless. We can't tell it from one that keeps the ID for its next request.
+
+## A lone clone waited for RCU
+
+With priming, a version's first invoke still took 46 ms, and `Server-Timing` gave about 32 of them to the start, in which the clone used 3 ms of CPU.
+The rest is [the kernel's RCU grace period](template-review.md#the-loan), which a move into a cgroup waits for unless another has just ended. In a sale the moves follow one another
+closely, so only a lone start pays.
+
+| Option | Why not |
+|---|---|
+| Fork straight into the cgroup, or let the clone move itself | Tenant code would hold the cgroup's file, and [could stall the machine](template-review.md#the-loan) |
+| Run the first invoke during the move | The checks that keep a clone within its limits must come before it has threads |
+| Mount cgroups with `favordynmods` | It is the operator's choice, for the whole machine |
+| **Do the move ahead** | Chosen. A template keeps one spare clone that has passed its checks, as a worker keeps blank sandboxes |
+
+A start takes the spare, and orders another once it is ready. During a burst none is ordered, so the sale makes as many clones as before.
+A spare costs its template one idle clone, with two processes, and it takes no seat. A second start within some 30 ms of the first still waits.
+
+The tests of this found an older fault. A clone is forked by a short-lived process in the clone's own pid namespace. If a start was abandoned and that process had not yet
+been given a core to leave `fork`, it was killed with libc's locks held, and the template had to end. A clone now waits for it to exit.

@@ -106,8 +106,16 @@ static void receive(int socket, struct message *message) {
 static __attribute__((noinline)) bool fork_orphan(pid_t (*fork_process)(void)) {
   static volatile bool is_forking;
   if (vfork() == 0) {
+    int has_exited[2];
+    MUST(!pipe(has_exited));
     is_forking = true;
-    if (fork_process() == 0) return true;
+    if (fork_process() == 0) {
+      // That process dies with the clone's sandbox, so the clone must not be ready until it has left fork.
+      close(has_exited[1]);
+      MUST(read(has_exited[0], &(char){0}, 1) == 0);
+      close(has_exited[0]);
+      return true;
+    }
     is_forking = false;
     _exit(0);
   }

@@ -46,6 +46,8 @@ pub(super) struct Family {
     memory_bytes: u64,
     has_template: AtomicBool,
     clones: AtomicU64,
+    /// Those of the clones that starts have taken, which leaves out the spare.
+    sharing_clones: AtomicU64,
     /// For how many clones the limits of the template and its helpers have room.
     room_for_clones: AtomicU64,
     raising: Mutex<()>,
@@ -60,6 +62,7 @@ impl Family {
             memory_bytes,
             has_template: true.into(),
             clones: 0.into(),
+            sharing_clones: 0.into(),
             room_for_clones: 0.into(),
             raising: Mutex::default(),
         })
@@ -134,7 +137,8 @@ impl FamilyMember {
     /// The shares add up to the family's memory. A live template has its own cgroup's, and the clones divide the rest.
     pub fn share_bytes(&self) -> u64 {
         let Some(family) = self.family.upgrade() else { return 0 };
-        let (total, clones) = (family.cgroups.family.total_memory_bytes(), family.clones.load(Relaxed));
+        let (total, clones) =
+            (family.cgroups.family.total_memory_bytes(), family.sharing_clones.load(Relaxed));
         let template =
             if family.has_template.load(Relaxed) { family.cgroups.template.total_memory_bytes() } else { 0 };
         match (self.is_template, clones) {
@@ -149,6 +153,7 @@ impl FamilyMember {
 pub(crate) struct Membership {
     family: Arc<Family>,
     init: Arc<Init>,
+    is_sharing: bool,
     /// Set as the clone is dropped, if it has not read all that the worker sent it.
     pub unread_channel: Option<OwnedFd>,
 }
@@ -156,7 +161,13 @@ pub(crate) struct Membership {
 impl Membership {
     pub(super) fn new(family: Arc<Family>, init: Arc<Init>) -> Self {
         family.clones.fetch_add(1, Relaxed);
-        Self { family, init, unread_channel: None }
+        Self { family, init, is_sharing: false, unread_channel: None }
+    }
+
+    /// Gives this clone a share of the family's memory. A spare has none, because nobody would measure it.
+    pub(super) fn begin_sharing(&mut self) {
+        self.is_sharing = true;
+        self.family.sharing_clones.fetch_add(1, Relaxed);
     }
 
     pub fn member(&self) -> FamilyMember {
@@ -168,6 +179,7 @@ impl Drop for Membership {
     fn drop(&mut self) {
         self.init.kill();
         let (family, init, channel) = (self.family.clone(), self.init.clone(), self.unread_channel.take());
+        let is_sharing = self.is_sharing;
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         runtime.spawn(async move {
             // A pid namespace ends only when all of its processes have been reaped, even the template's children.
@@ -176,6 +188,7 @@ impl Drop for Membership {
                 init.ended().await;
             }
             family.clones.fetch_sub(1, Relaxed);
+            family.sharing_clones.fetch_sub(is_sharing.into(), Relaxed);
             spawn_blocking(move || {
                 // Those bytes are charged to the worker, so no limit would cover them if the family kept the channel.
                 if channel.is_some_and(crate::sys::has_unread_writes) {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use rustix::event::{PollFd, PollFlags, poll};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
@@ -46,6 +47,13 @@ pub(super) struct Checked {
     pub channel: UnixStream,
     pub output: BlockingStream,
     pub cgroup: Arc<OwnedCgroup>,
+}
+
+impl Checked {
+    /// A spare waits for long enough to be killed, by the kernel or by an operator.
+    pub fn has_ended(&self) -> bool {
+        poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&Default::default())) == Ok(1)
+    }
 }
 
 /// After a failure the caller must kill the template.

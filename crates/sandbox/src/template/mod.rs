@@ -7,6 +7,9 @@
 //!    └─ clone's init   pid 1 of one clone; builds its namespaces, makes its connections
 //!       └─ clone       a fork of the template
 //! ```
+//!
+//! Moving a lone clone into its cgroup waits 15 to 50 ms for the kernel's RCU, several times as long as all else. So a template
+//! keeps one *spare*: a clone that has been moved and checked, and that waits for a start to take it.
 
 mod family;
 mod handshake;
@@ -18,19 +21,22 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use family::Family;
 pub(crate) use family::{Cgroups, FamilyMember, Membership};
-use handshake::Destination;
+use handshake::{Checked, Destination};
 use model::{LogContent, Version};
 use tokio::sync::Semaphore;
+use tokio::task::{JoinHandle, spawn_local};
 pub(crate) use working_set::Recorder;
 use working_set::WorkingSet;
 
+use crate::cgroup::OwnedCgroup;
 use crate::helper::FAILED_CHECK;
 use crate::launch::Folders;
 use crate::machine::Machine;
+use crate::warden::Ward;
 use crate::{LogWriter, Monitor, Sandbox, StartError, message};
 
 /// A template forks one clone at a time. Until a clone has moved out, it counts towards the template's limit on pids.
@@ -49,9 +55,16 @@ struct Inner {
     /// The clone spawner's socket. It never blocks.
     spawner: OwnedFd,
     handshakes: Arc<Semaphore>,
+    spare: RefCell<Option<PendingClone>>,
     /// A handshake has failed, so the template can't be trusted with another.
     has_failed: Cell<bool>,
     failed_check: RefCell<Option<String>>,
+}
+
+/// A clone whose handshake has begun. If this is dropped, the clone is killed when the handshake ends.
+struct PendingClone {
+    cgroup: Arc<OwnedCgroup>,
+    handshake: JoinHandle<anyhow::Result<(Checked, Ward)>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -85,7 +98,7 @@ impl Machine {
             Ok(Some(event)) => {
                 let mut primed = self.init_template(version, folders, log.clone(), true, &on_init).await?;
                 match primed.prime(event).await {
-                    Ok(()) => return Ok(Template(primed.into())),
+                    Ok(()) => return Ok(Template::with_spare(primed).await),
                     Err(error) => Some(priming::explain(error)?),
                 }
             }
@@ -95,7 +108,7 @@ impl Machine {
         if let Some(reason) = why_unprimed {
             template.warn(format!("The template is not primed, because {reason}."));
         }
-        Ok(Template(template.into()))
+        Ok(Template::with_spare(template).await)
     }
 
     /// Returns at the runtime's first `ready`. If it is to be primed, it has only imported the handler by then.
@@ -129,6 +142,7 @@ impl Machine {
             working_set: WorkingSet::new(version.memory_mb),
             spawner,
             handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES).into(),
+            spare: None.into(),
             has_failed: false.into(),
             failed_check: None.into(),
         })
@@ -136,13 +150,19 @@ impl Machine {
 }
 
 impl Template {
+    async fn with_spare(inner: Inner) -> Self {
+        let template = Self(Rc::new(inner));
+        template.0.clone().add_spare().await;
+        template
+    }
+
     /// Returns once the clone is ready for an invoke. Many may be under way, and dropping the future kills that clone.
     /// After [`StartError::Platform`], an ordinary start may still succeed. `on_init` is called before the template
-    /// is asked to fork, because from then on the tenant's code decides how long the start takes.
+    /// is waited for, because from then on the tenant's code decides how long the start takes.
     pub async fn start_clone(
         &self,
         log: LogWriter,
-        on_init: impl FnOnce(Monitor),
+        on_init: impl Fn(Monitor),
     ) -> Result<Sandbox, StartError> {
         self.start_with(Vec::new(), log, on_init).await
     }
@@ -151,7 +171,7 @@ impl Template {
     pub async fn prewarm_clone(
         &self,
         log: LogWriter,
-        on_init: impl FnOnce(Monitor),
+        on_init: impl Fn(Monitor),
     ) -> Result<Sandbox, StartError> {
         self.start_with(self.0.working_set.to_bytes(), log, on_init).await
     }
@@ -160,37 +180,21 @@ impl Template {
         &self,
         pages_to_prefetch: Vec<u8>,
         log: LogWriter,
-        on_init: impl FnOnce(Monitor),
+        on_init: impl Fn(Monitor),
     ) -> Result<Sandbox, StartError> {
         let began = crate::now();
-        let family = self.0.family.clone();
-        let destination = self.0.machine.build_cgroups(move || Destination::create(&family)).await?;
-        on_init(Monitor::new(destination.cgroup.clone()).in_family(Some(self.0.family.as_clone())));
-        let permit = self.0.handshakes.clone().acquire_owned().await.expect("it is never closed");
-        if !self.is_usable() {
-            return Err(anyhow!("the template has ended").into());
-        }
-        let inner = self.0.clone();
-        let handshake = tokio::task::spawn_local(async move {
-            inner.process.borrow().ward().wake();
-            let checked = handshake::make_clone(&inner.family, &inner.spawner, destination).await;
-            if let Err(error) = &checked {
-                inner.retire(error);
-            }
-            drop(permit);
-            if inner.handshakes.available_permits() == MAX_CONCURRENT_HANDSHAKES {
-                inner.process.borrow().ward().rest();
-            }
-            checked
-        });
-        let clone = handshake.await.context("the worker is stopping")??;
+        let spare = self.0.spare.take();
+        let (mut clone, ward) = self.0.finish_clone(spare, on_init).await.inspect_err(|_| {
+            self.0.spare.take();
+        })?;
+        clone.membership.begin_sharing();
+        ward.wake();
 
         let version = &self.0.version;
         let account = self.0.machine.accounts().open(version, clone.cgroup.clone());
         // If the write fails the clone is dead, and the read will tell how it died.
         let _ =
             message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch, account.key), &[]);
-        let ward = self.0.machine.warden().admit(clone.cgroup, version.memory_mb, false);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward, account)?;
         sandbox.set_membership(clone.membership);
         // Only a clone that imports the handler itself has a use for the cache.
@@ -205,12 +209,14 @@ impl Template {
             sandbox.set_restore_duration(crate::now() - began);
             sandbox.set_recorder(self.0.working_set.recorder(clone.pidfd));
         }
+        spawn_local(self.0.clone().add_spare());
         Ok(sandbox)
     }
 
-    /// False once it has died, or has failed to make a clone.
+    /// False once it has died, or has failed to make a clone. If its spare has failed a check, it stays true until a start
+    /// has received that error, so that the tenant is told.
     pub fn is_usable(&self) -> bool {
-        !self.0.has_failed.get() && self.0.process.borrow_mut().is_usable()
+        self.0.can_fork() || (self.0.failed_check.borrow().is_some() && self.0.spare.borrow().is_some())
     }
 
     /// Names the code that drew random values during init, and says what went wrong with priming. It is in the
@@ -231,6 +237,65 @@ impl Template {
 }
 
 impl Inner {
+    fn can_fork(&self) -> bool {
+        !self.has_failed.get() && self.process.borrow_mut().is_usable()
+    }
+
+    /// During a burst it does nothing, because the moves then follow one another closely and don't wait for RCU.
+    async fn add_spare(self: Rc<Self>) {
+        if self.spare.borrow().is_none()
+            && self.handshakes.available_permits() == MAX_CONCURRENT_HANDSHAKES
+            && let Ok(destination) = self.add_destination().await
+            && let Ok(clone) = self.begin_handshake(destination).await
+        {
+            self.spare.borrow_mut().get_or_insert(clone);
+        }
+    }
+
+    /// Returns a clone that has passed its checks: the spare, or else a new one.
+    async fn finish_clone(
+        self: &Rc<Self>,
+        spare: Option<PendingClone>,
+        on_init: impl Fn(Monitor),
+    ) -> anyhow::Result<(Checked, Ward)> {
+        let announce = |cgroup| on_init(Monitor::new(cgroup).in_family(Some(self.family.as_clone())));
+        if let Some(PendingClone { cgroup, handshake }) = spare {
+            announce(cgroup);
+            let (clone, ward) = handshake.await.context("the worker is stopping")??;
+            if !clone.has_ended() {
+                return Ok((clone, ward));
+            }
+        }
+        let destination = self.add_destination().await?;
+        announce(destination.cgroup.clone());
+        self.begin_handshake(destination).await?.handshake.await.context("the worker is stopping")?
+    }
+
+    async fn add_destination(&self) -> anyhow::Result<Destination> {
+        let family = self.family.clone();
+        self.machine.build_cgroups(move || Destination::create(&family)).await
+    }
+
+    async fn begin_handshake(self: &Rc<Self>, destination: Destination) -> anyhow::Result<PendingClone> {
+        let permit = self.handshakes.clone().acquire_owned().await.expect("it is never closed");
+        ensure!(self.can_fork(), "the template has ended");
+        let (inner, cgroup) = (self.clone(), destination.cgroup.clone());
+        let handshake = spawn_local(async move {
+            inner.process.borrow().ward().wake();
+            let checked = handshake::make_clone(&inner.family, &inner.spawner, destination).await;
+            drop(permit);
+            if inner.handshakes.available_permits() == MAX_CONCURRENT_HANDSHAKES {
+                inner.process.borrow().ward().rest();
+            }
+            let clone = checked.inspect_err(|error| inner.retire(error))?;
+            // A hostile template's spare may not be waiting, so it is frozen like any idle sandbox that uses CPU.
+            let ward = inner.machine.warden().admit(clone.cgroup.clone(), inner.version.memory_mb, false);
+            ward.rest();
+            Ok((clone, ward))
+        });
+        Ok(PendingClone { cgroup, handshake })
+    }
+
     async fn prime(&mut self, event: Bytes) -> Result<(), TemplateError> {
         let warning = priming::prime(self.process.get_mut(), event).await?;
         self.warning = self.process.get_mut().await_template_init().await?;
@@ -255,8 +320,8 @@ impl Inner {
     }
 }
 
-impl Drop for Inner {
+impl Drop for Template {
     fn drop(&mut self) {
-        self.family.kill_template();
+        self.0.family.kill_template();
     }
 }

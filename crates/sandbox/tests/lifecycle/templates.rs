@@ -1,6 +1,7 @@
 //! Clones share what their template had at the start, and nothing afterwards.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use model::Invocation;
@@ -25,6 +26,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_template_that_cannot_be_cloned_says_why,
         clones_outlive_their_template_and_then_nothing_is_left,
         an_idle_template_is_frozen_while_its_clones_still_connect,
+        a_start_takes_a_clone_that_was_made_ahead,
         a_start_that_is_abandoned_does_no_harm,
         a_small_template_has_hundreds_of_clones,
     ]
@@ -272,7 +274,7 @@ async fn clones_outlive_their_template_and_then_nothing_is_left(bench: &Bench) {
             std::fs::read_dir(&family).unwrap().flatten().map(|child| child.path().join("cgroup.events"));
         events.flat_map(std::fs::read_to_string).filter(|events| events.contains("populated 1")).count()
     };
-    assert_eq!(populated(), 3);
+    eventually("the helpers, the template, the clone and a spare run", || populated() == 4).await;
 
     drop(template);
     eventually("the template is dead", || populated() == 2).await;
@@ -297,6 +299,26 @@ async fn an_idle_template_is_frozen_while_its_clones_still_connect(bench: &Bench
 
     bench.machine.kill_all_at(Some(sandbox::now()));
     eventually("both are dead", || !template.is_usable() && !clone.is_usable()).await;
+}
+
+async fn a_start_takes_a_clone_that_was_made_ahead(bench: &Bench) {
+    let (template, name) = (bench.snap_start("app.py", &evaluating(CONNECTS)).await.unwrap(), unique_name());
+    let mut clones = vec![bench.clone_of(&template).await];
+    eval(&mut clones[0], &format!("leave_child({name:?})")).await;
+    let family = cgroup_of(&name).await.parent().unwrap().to_owned();
+    let occupied = || -> HashSet<_> {
+        let has_two = |path: &PathBuf| {
+            std::fs::read_to_string(path.join("cgroup.procs")).is_ok_and(|pids| pids.lines().count() > 1)
+        };
+        std::fs::read_dir(&family).unwrap().flatten().map(|child| child.path()).filter(has_two).collect()
+    };
+    eventually("the helpers, the clone and a spare have moved in", || occupied().len() == 3).await;
+    let before = occupied();
+
+    clones.push(bench.clone_of(&template).await);
+    let name = unique_name();
+    eval(&mut clones[1], &format!("leave_child({name:?})")).await;
+    assert!(before.contains(&cgroup_of(&name).await));
 }
 
 async fn a_start_that_is_abandoned_does_no_harm(bench: &Bench) {

@@ -31,7 +31,7 @@ pub trait Backend: 'static {
         code: Self::Code,
         template: Option<&Self::Template>,
         cause: Option<RequestId>,
-        on_init: impl FnOnce(Self::Monitor),
+        on_init: impl Fn(Self::Monitor),
     ) -> Result<Self::Sandbox, StartError>;
 
     /// Makes a template, which has imported the handler only if the version has `snap_start`.

@@ -126,7 +126,7 @@ impl Backend for Real {
         code: Code,
         template: Option<&TemplateProcess>,
         cause: Option<RequestId>,
-        on_init: impl FnOnce(Self::Monitor),
+        on_init: impl Fn(Self::Monitor),
     ) -> Result<Process, StartError> {
         // A clone has its template's mounts, whatever has been fetched since.
         if let Some(TemplateProcess { template, code }) = template {
