@@ -10,6 +10,7 @@ gone from the tree; where it was built, its file names the commit.
 - [offers](offers.md): send a run at once, or ask the worker first?
 - [leases-ahead](leases-ahead.md): leases fetched before their invokes. Exact, and not worth it.
 - [moves](moves.md): moving a tenant or a host to another partition, under load.
+- [hand-overs](hand-overs.md): moving a partition off a starved owner, and evening out the placement nodes.
 - [failover](failover.md): how overload deposed owners, and takeovers at full size.
 - [second-runs](second-runs.md): running an idempotent invoke again when its host is lost.
 

@@ -106,5 +106,5 @@ These are the next things to try:
 
 - Order templates by how fast concurrency rises, and not by its level. Ordering one for every run would make a burst of twenty cost more than twenty ordinary starts.
 - Let a template fork itself, so that one worker can make several clones at once.
-- Hand a partition over when its owner's leases are slow. An owner that had lost half its CPU kept its partition, and refused 43% of a sale.
+- Hand a partition over when its owner's leases are slow. An owner that had lost half its CPU kept its partition, and refused 43% of a sale. That is [now built](hand-overs.md).
 - Compare victims across hosts. Eviction is fair within a host, so on a host whose other sandboxes are all running, a small tenant loses its only one.

@@ -35,7 +35,7 @@ def callers(cluster, tmp_path):
     ("role", "expected"),
     [
         ("control", {"frontend"}),
-        ("placement", {"frontend", "control", "worker"}),
+        ("placement", {"frontend", "control", "worker", "placement"}),
         ("worker", {"frontend", "worker"}),
     ],
 )

@@ -4,6 +4,7 @@
 //! [`Scheduler`] has the last word. Time comes in as an argument and effects go out as values, so production, the simulator
 //! and the model checker run the same code. Comments cite the rules of `docs/protocol.md` by number.
 
+pub mod balance;
 pub mod budget;
 mod call;
 mod candidate;

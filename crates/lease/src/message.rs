@@ -6,6 +6,7 @@
 //! | caller to worker | [`Errand`] | [`Reply`] |
 //! | worker to placement | [`FromWorker`] | [`ToHost`] |
 //! | control to placement | [`Query`] | [`Answer`] |
+//! | placement to placement | [`NodeReport`] | |
 //!
 //! The payload of a run, and that of its outcome, travel beside the message as the link's cargo.
 
@@ -434,6 +435,37 @@ pub enum Query {
         partition: PartitionId,
         node: PlacementId,
     },
+}
+
+/// What a placement node tells the others, for [planned hand-overs](crate::balance).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub partitions: u16,
+    pub links: LinkCounts,
+    pub proposal: Option<HandOver>,
+}
+
+/// How many are linked to a placement node. One that has fewer than the owner may be cut off from some.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkCounts {
+    pub hosts: u32,
+    pub callers: u32,
+}
+
+/// The owner of this epoch would like another node to take the partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandOver {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    pub reason: HandOverReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HandOverReason {
+    /// The owner's thread has lately been denied a CPU for this share of the time.
+    Starved { stalled_percent: u8 },
+    /// The owner has at least two partitions more than another node.
+    Surplus,
 }
 
 /// A change to an alias that is about to be committed.

@@ -11,6 +11,7 @@ use model::{
 };
 
 use crate::Time;
+use crate::balance::Owned;
 use crate::candidate::Candidate;
 use crate::message::*;
 use crate::overload::{AcquireQueue, QueuedAcquire};
@@ -299,6 +300,14 @@ impl Placement {
 
     pub fn status(&self, now: Time) -> Vec<PartitionStatus> {
         self.owners().map(|owner| owner.status(now)).collect()
+    }
+
+    pub fn owned(&self, now: Time) -> Vec<Owned> {
+        self.owners().map(|owner| owner.summary(now)).collect()
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
     }
 
     fn serving_owner(&self, partition: PartitionId, now: Time) -> Option<&Owner> {

@@ -1,5 +1,5 @@
-//! The constants that govern cold starts and overload. None affects safety. `docs/cold-starts.md` and
-//! `docs/overload.md` show where each applies.
+//! The constants that govern cold starts, overload and planned hand-overs. None affects safety. `docs/cold-starts.md`,
+//! `docs/overload.md` and `docs/operations.md` show where each applies.
 
 use std::time::Duration;
 
@@ -101,7 +101,32 @@ pub const MIN_RATE_SAMPLE: Duration = ms(200);
 /// After this many searches have found no seat for a version, the owner does not search again until its next tick.
 pub const MAX_FAILED_SEARCHES: u32 = 2;
 
+// Planned hand-overs.
+
+/// A placement node measures its stalls over this long, and reports to the others as often.
+pub const STALL_SAMPLE: Duration = ms(250);
+/// A node is starved if it was behind, and stalled for this share of the time, in so many of its last samples.
+pub const STARVED_PERCENT: u8 = 15;
+pub const MIN_STARVED_SAMPLES: usize = 6;
+pub const STARVATION_WINDOW: usize = 8;
+/// Another node's report is ignored once it is this old.
+pub const NODE_REPORT_LIFE: Duration = ms(1500);
+/// A node must have had two partitions more than another for this long, so that one that keeps restarting gets none.
+pub const REBALANCE_AFTER: Duration = ms(10_000);
+/// A node waits this long for each partition that it owns before a trial, so that the least loaded bids first.
+pub const WAIT_PER_OWNED_PARTITION: Duration = ms(1000);
+/// A trial lasts for this many samples, and each of them must pass.
+pub const TRIAL_SAMPLES: usize = 3;
+/// The time between the beginnings of a node's trials doubles within these bounds, until it gains a partition.
+pub const MIN_TRIAL_BACKOFF: Duration = ms(2000);
+pub const MAX_TRIAL_BACKOFF: Duration = ms(30_000);
+/// A node that loses a partition, other than a surplus one, accepts no hand-over for a time that doubles within these bounds.
+pub const MIN_HOLD_DOWN: Duration = ms(30_000);
+pub const MAX_HOLD_DOWN: Duration = ms(600_000);
+
 const _: () = {
+    // A node with fewer partitions must finish its trial before the next begins one.
+    assert!(TRIAL_SAMPLES as u128 * STALL_SAMPLE.as_millis() < WAIT_PER_OWNED_PARTITION.as_millis());
     assert!(MIN_QUEUE_TIMEOUT.as_millis() <= MAX_QUEUE_TIMEOUT.as_millis());
     // A clone on a full host must be preferred to building a template on one that has room.
     assert!(EVICTION_COST.as_millis() < TEMPLATE_BUILD_TIME.as_millis());

@@ -3,6 +3,7 @@
 //! One thread does it all, and nothing here waits while it holds the state. To use more cores, run more
 //! nodes: they spread the partitions among themselves.
 
+mod balancing;
 mod gauges;
 mod node;
 mod sessions;
@@ -11,6 +12,7 @@ mod watches;
 use std::rc::Rc;
 
 use anyhow::Context;
+use balancing::Balancing;
 use lease::time::OWNER_TICK;
 use model::{NodeConfig, READY_GAUGE, Role};
 use node::Node;
@@ -28,6 +30,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     spawn_local(gauges::publish(node.clone(), config.topology.partitions));
     spawn_local(node.clone().serve_queued());
     spawn_local(watches::keep(node.clone()));
+    let balancing = Balancing::start(node.clone(), &config.topology, &identity);
     metrics::gauge!(READY_GAUGE).set(1);
 
     let _requests_may_always_come = node.poller.expect_message();
@@ -36,7 +39,10 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-            _ = ticks.tick() => node.tick(topology.partitions).await,
+            _ = ticks.tick() => {
+                balancing.tick();
+                node.tick(topology.partitions).await;
+            }
             changed = changes.changed() => {
                 changed.context("the mirror of etcd stopped")?;
                 let catalog = changes.borrow_and_update().clone();
@@ -46,7 +52,8 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
                 Role::Worker => _ = spawn_local(sessions::worker(node.clone(), topology.clone(), stream)),
                 Role::Frontend | Role::Dispatcher => _ = spawn_local(sessions::caller(node.clone(), stream)),
                 Role::Control => _ = spawn_local(sessions::control(node.clone(), stream)),
-                Role::Placement | Role::Etcd | Role::Nats => {}
+                Role::Placement => _ = spawn_local(balancing.clone().listen(topology.clone(), stream)),
+                Role::Etcd | Role::Nats => {}
             },
         }
     }

@@ -32,6 +32,7 @@ const MAX_TICK_SLICE: Duration = Duration::from_micros(20);
 const MOST_QUERIES: usize = 4096;
 
 pub struct Node {
+    pub id: PlacementId,
     placement: RefCell<Placement>,
     effects: RefCell<Vec<Effect>>,
     pub links: RefCell<Links>,
@@ -83,6 +84,7 @@ impl Node {
         let placement = RefCell::new(Placement::new(config, catalog, now()));
         let (effects, links, watches) = Default::default();
         Ok(Rc::new(Self {
+            id: config.id,
             placement,
             effects,
             links,

@@ -28,7 +28,7 @@ pub(crate) fn may_call(caller: Role, callee: Role) -> bool {
         (Frontend, Control)
             | (Worker, Frontend)
             | (Etcd, Etcd)
-            | (Frontend | Dispatcher | Control | Worker, Placement)
+            | (Frontend | Dispatcher | Control | Worker | Placement, Placement)
             | (Frontend | Dispatcher | Worker, Worker)
     )
 }

@@ -23,7 +23,7 @@ mod tasks;
 
 pub use batching::mean_write_interval;
 pub use busy_poll::{BusyPoller, Expectation};
-pub use clock::{Alarm, end_of_second, now, unix_ms, unix_s};
+pub use clock::{Alarm, end_of_second, now, thread_cpu_time, unix_ms, unix_s};
 pub use cork::Cork;
 pub use credentials::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, KEY_FILE, node_hostname, role_hostname};
 pub use event_loop::event_loop;

@@ -50,6 +50,8 @@ enum Case {
     WithEtcdLeader,
     /// Every placement node is short of CPU, so that no takeover can help.
     Starved,
+    /// Only the owner is. It runs only when named, since a node that has just lost a partition accepts no hand-over.
+    OwnerStarved,
 }
 
 pub async fn run(options: &Options) -> Result<Lab> {
@@ -98,7 +100,10 @@ async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
     let roomy = Spec { limit: Limit::Tenant(50_000), ..spec };
     let (checkout, others) =
         (lab.deploy(roomy).await?, lab.deploy_all(vec![roomy; scaled(OTHERS, scale, 5)]).await?);
-    let cases: Vec<Case> = CASES.into_iter().filter(|case| lab.wants(case.name())).collect();
+    let mut cases: Vec<Case> = CASES.into_iter().filter(|case| lab.wants(case.name())).collect();
+    if lab.was_named(Case::OwnerStarved.name()) {
+        cases.insert(0, Case::OwnerStarved);
+    }
     let fault_s = |index: usize| CASE_S * (index + 1) as f64;
     let rising = |per_s: usize| {
         let per_s = scaled(per_s, scale, 50) as f64;
@@ -127,7 +132,7 @@ async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
                 start.at(fault_s(index)).await;
                 let faults = lab.inject_all(faults).await?;
                 struck.push((case, moment(&faults), fault_s(index)));
-                clock::sleep(FAULT_S).await;
+                clock::sleep(if matches!(case, Case::OwnerStarved) { 2.0 * FAULT_S } else { FAULT_S }).await;
                 lab.heal_all(faults).await?;
                 start.at(fault_s(index + 1) - 1.0).await;
                 lab.cluster.until_serving().await?;
@@ -142,6 +147,13 @@ async fn lose_owners(lab: &Lab, spec: Spec, scale: f64) -> Result<()> {
     for (case, moment, at_s) in struck {
         match case {
             Case::Starved => {}
+            Case::OwnerStarved => {
+                for second in 0..(2.0 * FAULT_S) as u32 {
+                    let from_s = at_s + f64::from(second);
+                    let p99_ms = stats::added_ms(invokes.due(from_s..from_s + 1.0)).percentile(99.0);
+                    lab.report(&format!("owner_starved_second_{second}_p99_ms"), p99_ms);
+                }
+            }
             Case::WithEtcdLeader => lab.report("with_etcd_leader_gap_ms", gap_ms(&invokes, moment)),
             _ => lab.report_case(case.name(), "gap_ms", gap_ms(&invokes, moment)),
         }
@@ -231,6 +243,7 @@ impl Case {
             Self::Deaf => "deaf",
             Self::WithEtcdLeader => "with_etcd_leader",
             Self::Starved => "starved",
+            Self::OwnerStarved => "owner_starved",
         }
     }
 
@@ -244,6 +257,7 @@ impl Case {
             Self::Deaf => vec![Fault::cut_one_way(&everyone, &[owner])],
             Self::WithEtcdLeader => vec![Fault::Pause(owner), Fault::Pause(etcd_leader(lab).await?)],
             Self::Starved => vec![Fault::Starve(lab.cluster.names(&[Role::Placement])?)],
+            Self::OwnerStarved => vec![Fault::Starve(vec![owner])],
         })
     }
 }

@@ -7,6 +7,7 @@ use model::TenantId;
 use super::Owner;
 use super::member::Member;
 use crate::Time;
+use crate::balance::Owned;
 use crate::message::{Claim, Condition, HostStatus, PartitionStatus};
 
 const BUSIEST_TENANTS: usize = 8;
@@ -38,6 +39,15 @@ impl Owner {
             as_of: now,
             busiest,
             hosts,
+        }
+    }
+
+    pub fn summary(&self, now: Time) -> Owned {
+        Owned {
+            partition: self.partition,
+            running: self.ring.iter().map(|&index| self.seats.load(index).leased).sum(),
+            is_settled: self.is_serving(now) && self.authority.alone_for(now).is_some(),
+            has_silent_host: self.ring.iter().any(|&index| !self.members[index].is_heard()),
         }
     }
 

@@ -1,0 +1,200 @@
+//! Planned hand-overs: a partition leaves a node that is starved of CPU, or that owns two more than another node.
+//!
+//! Placement nodes send one another a [`NodeReport`] several times a second. An owner only *proposes* a hand-over, and
+//! serves until another node's bid has been committed. That bid is an ordinary takeover (rule 3), so nothing
+//! here matters to safety, and nothing happens while etcd is down.
+//!
+//! An idle node can't tell whether it would get CPU when it needed it. So before it bids it runs a *trial*, in which
+//! it keeps its thread busy and measures its own [stalls](StallMeter) as the owner does.
+
+mod stalls;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use model::{Catalog, PartitionId, PlacementId};
+pub use stalls::{Sample, StallMeter, ThreadReading};
+
+use crate::Time;
+use crate::message::{HandOver, HandOverReason, LinkCounts, NodeReport};
+use crate::tuning::*;
+
+pub struct Balancer {
+    /// Newest first.
+    samples: VecDeque<Sample>,
+    owned: BTreeSet<PartitionId>,
+    proposal: Option<HandOver>,
+    peers: BTreeMap<PlacementId, (NodeReport, Time)>,
+    /// Since when there has been a proposal that this node might accept.
+    proposed_since: Option<Time>,
+    /// The stalled percentage of each sample of the trial so far.
+    trial: Option<Vec<u8>>,
+    next_trial: Backoff,
+    /// A node that has lost a partition takes none for a while, which is what prevents flapping.
+    hold_down: Backoff,
+}
+
+/// A partition that this node owns.
+#[derive(Clone, Copy, Debug)]
+pub struct Owned {
+    pub partition: PartitionId,
+    pub running: u32,
+    /// It is serving, and its last takeover is complete.
+    pub is_settled: bool,
+    /// A successor would have to count a silent host as full (rule 4), and might refuse invokes that this owner grants.
+    pub has_silent_host: bool,
+}
+
+impl Default for Balancer {
+    fn default() -> Self {
+        Self {
+            samples: VecDeque::new(),
+            owned: BTreeSet::new(),
+            proposal: None,
+            peers: BTreeMap::new(),
+            proposed_since: None,
+            trial: None,
+            next_trial: Backoff::new(MIN_TRIAL_BACKOFF, MAX_TRIAL_BACKOFF),
+            hold_down: Backoff::new(MIN_HOLD_DOWN, MAX_HOLD_DOWN),
+        }
+    }
+}
+
+impl Balancer {
+    pub fn hear(&mut self, peer: PlacementId, report: NodeReport, now: Time) {
+        self.peers.insert(peer, (report, now));
+    }
+
+    /// While this is true, the node must not let its thread sleep.
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some()
+    }
+
+    /// Returns the report to send to the other nodes, and the proposal to bid for, if any.
+    pub fn step(
+        &mut self,
+        sample: Sample,
+        owned: &[Owned],
+        links: LinkCounts,
+        catalog: &Catalog,
+        now: Time,
+    ) -> (NodeReport, Option<HandOver>) {
+        self.samples.push_front(sample);
+        self.samples.truncate(STARVATION_WINDOW);
+        self.peers.retain(|_, (_, heard_at)| now - *heard_at < NODE_REPORT_LIFE);
+        self.note_changes(owned, now);
+        self.proposal = self.choose_proposal(owned, catalog);
+        let report = NodeReport { partitions: owned.len() as u16, links, proposal: self.proposal };
+        (report, self.consider_proposals(links, catalog, now))
+    }
+
+    fn note_changes(&mut self, owned: &[Owned], now: Time) {
+        let before = std::mem::replace(&mut self.owned, owned.iter().map(|it| it.partition).collect());
+        let surplus = self.proposal.filter(|proposal| proposal.reason == HandOverReason::Surplus);
+        let is_surplus = |partition| surplus.is_some_and(|proposal| proposal.partition == partition);
+        if before.difference(&self.owned).any(|&lost| !is_surplus(lost)) && self.hold_down.is_over(now) {
+            self.hold_down.begin(now);
+        }
+        if !self.owned.is_subset(&before) {
+            self.next_trial = Backoff::new(MIN_TRIAL_BACKOFF, MAX_TRIAL_BACKOFF);
+        }
+    }
+
+    /// The mean stalled percentage, if this node is starved. One long pause is a single sample, so it is not enough.
+    fn starvation(&self) -> Option<u8> {
+        let is_starved = |sample: &&Sample| sample.was_behind && sample.stalled_percent >= STARVED_PERCENT;
+        let is_current = self.samples.iter().take(2).any(|sample| is_starved(&sample));
+        let total: usize = self.samples.iter().map(|sample| usize::from(sample.stalled_percent)).sum();
+        (is_current && self.samples.iter().filter(is_starved).count() >= MIN_STARVED_SAMPLES)
+            .then(|| (total / self.samples.len()) as u8)
+    }
+
+    /// A starved node gives up its busiest partition, which suffers most. Otherwise the quietest is the cheapest to move.
+    fn choose_proposal(&self, owned: &[Owned], catalog: &Catalog) -> Option<HandOver> {
+        let settled = owned.iter().filter(|it| it.is_settled);
+        let (chosen, reason) = if let Some(stalled_percent) = self.starvation() {
+            (settled.max_by_key(|it| it.running)?, HandOverReason::Starved { stalled_percent })
+        } else if self.peers.values().any(|(peer, _)| usize::from(peer.partitions) + 2 <= owned.len()) {
+            (settled.filter(|it| !it.has_silent_host).min_by_key(|it| it.running)?, HandOverReason::Surplus)
+        } else {
+            return None;
+        };
+        Some(HandOver {
+            partition: chosen.partition,
+            epoch: catalog.cell(chosen.partition).cell.epoch,
+            reason,
+        })
+    }
+
+    fn consider_proposals(&mut self, links: LinkCounts, catalog: &Catalog, now: Time) -> Option<HandOver> {
+        let Some(proposal) = self.best_proposal(links, catalog, now) else {
+            (self.proposed_since, self.trial) = (None, None);
+            return None;
+        };
+        let (wait, max_stalled_percent) = match proposal.reason {
+            HandOverReason::Starved { stalled_percent } => {
+                (Duration::ZERO, (stalled_percent / 3).max(STARVED_PERCENT / 2))
+            }
+            HandOverReason::Surplus => (REBALANCE_AFTER, STARVED_PERCENT - 1),
+        };
+        let Some(trial) = &mut self.trial else {
+            let wait = wait + WAIT_PER_OWNED_PARTITION * self.owned.len() as u32;
+            if now - *self.proposed_since.get_or_insert(now) >= wait && self.next_trial.is_over(now) {
+                self.next_trial.begin(now);
+                self.trial = Some(Vec::new());
+            }
+            return None;
+        };
+        trial.push(self.samples[0].stalled_percent);
+        if trial.len() < TRIAL_SAMPLES {
+            return None;
+        }
+        let has_passed = self.trial.take()?.into_iter().all(|stalled| stalled <= max_stalled_percent);
+        if has_passed {
+            self.proposed_since = None;
+        }
+        has_passed.then_some(proposal)
+    }
+
+    /// A starved owner's proposal comes first, and then that of the node with the most partitions.
+    fn best_proposal(&self, links: LinkCounts, catalog: &Catalog, now: Time) -> Option<HandOver> {
+        let is_overloaded = self.samples.iter().filter(|it| it.was_behind).count() >= MIN_STARVED_SAMPLES;
+        if is_overloaded || !self.hold_down.is_over(now) {
+            return None;
+        }
+        let acceptable = self.peers.values().filter_map(|(peer, _)| {
+            let proposal = peer
+                .proposal
+                .filter(|proposal| proposal.epoch == catalog.cell(proposal.partition).cell.epoch)?;
+            let is_starved = proposal.reason != HandOverReason::Surplus;
+            let is_as_connected = links.hosts >= peer.links.hosts && links.callers >= peer.links.callers;
+            let helps = is_starved || self.owned.len() + 2 <= usize::from(peer.partitions);
+            (is_as_connected && helps).then_some(((is_starved, peer.partitions), proposal))
+        });
+        acceptable.max_by_key(|&(urgency, _)| urgency).map(|(_, proposal)| proposal)
+    }
+}
+
+/// A wait that doubles each time it is begun, and is reset once it has been over for as long as its maximum.
+struct Backoff {
+    min: Duration,
+    max: Duration,
+    last: Duration,
+    until: Time,
+}
+
+impl Backoff {
+    fn new(min: Duration, max: Duration) -> Self {
+        Self { min, max, last: Duration::ZERO, until: Time(0) }
+    }
+
+    fn begin(&mut self, now: Time) {
+        self.last =
+            if now - self.until > self.max { self.min } else { (2 * self.last).clamp(self.min, self.max) };
+        self.until = now + self.last;
+    }
+
+    fn is_over(&self, now: Time) -> bool {
+        now >= self.until
+    }
+}

@@ -1,0 +1,102 @@
+//! Links to the other placement nodes, and the thread's clocks, around [`Balancer`].
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use lease::balance::{Balancer, Sample, StallMeter, ThreadReading};
+use lease::message::{HandOver, HandOverReason, LinkCounts, NodeReport};
+use lease::time::PLACEMENT_LINK_SILENCE;
+use metrics::{counter, gauge};
+use model::{PlacementId, Role, Topology};
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::task::{spawn_local, yield_now};
+use wire::{Identity, Limits, Receiver, Sender, Stream};
+
+use crate::node::Node;
+
+const LIMITS: Limits = Limits { max_buffered_bytes: 64 << 10, silence: PLACEMENT_LINK_SILENCE };
+
+pub struct Balancing {
+    node: Rc<Node>,
+    meter: RefCell<StallMeter>,
+    balancer: RefCell<Balancer>,
+    peers: RefCell<FxHashMap<PlacementId, Sender<NodeReport>>>,
+}
+
+impl Balancing {
+    pub fn start(node: Rc<Node>, topology: &Topology, identity: &Identity) -> Rc<Self> {
+        let meter = RefCell::new(StallMeter::new(read_thread()));
+        let this = Rc::new(Self { node, meter, balancer: RefCell::default(), peers: RefCell::default() });
+        let nodes = (0..).map(PlacementId).zip(topology.addresses(Role::Placement));
+        for (peer, address) in nodes.filter(|&(id, _)| id != this.node.id) {
+            let (this, identity) = (this.clone(), identity.clone());
+            spawn_local(async move {
+                let session = async |sender, mut receiver: Receiver<()>| {
+                    this.peers.borrow_mut().insert(peer, sender);
+                    _ = receiver.recv().await;
+                    this.peers.borrow_mut().remove(&peer);
+                };
+                wire::keep_linked(&identity, address, LIMITS, session).await
+            });
+        }
+        for reason in ["starved", "surplus"] {
+            counter!("lanternfish_hand_over_bids_total", "reason" => reason).increment(0);
+        }
+        this
+    }
+
+    /// Receives another node's reports.
+    pub async fn listen(self: Rc<Self>, topology: Rc<Topology>, stream: Stream) {
+        let mut nodes = (0..).map(PlacementId).zip(topology.with_role(Role::Placement));
+        let Some((peer, _)) = nodes.find(|(_, node)| node.name == stream.peer().name) else { return };
+        let (_sender, mut receiver) = wire::link::<(), NodeReport>(stream, LIMITS);
+        while let Ok(report) = receiver.recv().await {
+            self.balancer.borrow_mut().hear(peer, report, wire::now());
+        }
+    }
+
+    pub fn tick(self: &Rc<Self>) {
+        let has_queued = self.node.step(|placement, _, _| placement.has_queued());
+        if let Some(sample) = self.meter.borrow_mut().tick(read_thread(), has_queued) {
+            gauge!("lanternfish_placement_stalled_ratio").set(f64::from(sample.stalled_percent) / 100.0);
+            self.step(sample);
+        }
+    }
+
+    fn step(self: &Rc<Self>, sample: Sample) {
+        let links = {
+            let links = self.node.links.borrow();
+            LinkCounts { hosts: links.hosts.len() as u32, callers: links.callers.len() as u32 }
+        };
+        let mut balancer = self.balancer.borrow_mut();
+        let was_on_trial = balancer.is_on_trial();
+        self.node.step(|placement, now, out| {
+            let (report, bid) = balancer.step(sample, &placement.owned(now), links, placement.catalog(), now);
+            self.peers.borrow().values().for_each(|peer| peer.send(&report));
+            if let Some(HandOver { partition, reason, .. }) = bid {
+                tracing::info!(%partition, ?reason, "bidding for a partition that its owner wants to hand over");
+                let reason = if reason == HandOverReason::Surplus { "surplus" } else { "starved" };
+                counter!("lanternfish_hand_over_bids_total", "reason" => reason).increment(1);
+                placement.take_over(partition, self.node.id, now, out);
+            } else if was_on_trial && !balancer.is_on_trial() {
+                tracing::info!(sample.stalled_percent, "a trial for a hand-over ended without a bid");
+            }
+        });
+        if balancer.is_on_trial() && !was_on_trial {
+            spawn_local(self.clone().keep_busy());
+        }
+    }
+
+    /// The node's other tasks run between the yields, so a trial delays no lease.
+    async fn keep_busy(self: Rc<Self>) {
+        while self.balancer.borrow().is_on_trial() {
+            yield_now().await;
+        }
+    }
+}
+
+fn read_thread() -> ThreadReading {
+    let sleeps = Handle::current().metrics().worker_park_count(0);
+    ThreadReading { now: wire::now(), cpu_time: wire::thread_cpu_time(), sleeps }
+}

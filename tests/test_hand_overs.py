@@ -1,0 +1,88 @@
+"""A partition leaves an owner that is starved of CPU, or that has more than its share, and no invoke fails."""
+
+import contextlib
+import os
+import threading
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from harness import Load, eventually
+
+
+def test_a_starved_owner_keeps_serving_while_etcd_is_down_and_then_hands_its_partition_over(own_cluster):
+    cluster = own_cluster("--partitions", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    tenant.invoke()
+    favour_placement(cluster)
+    [owner] = owners(cluster)
+    with Load(tenant) as load, contextlib.ExitStack() as starvation:
+        with paused(cluster, cluster.nodes("etcd")):
+            starvation.enter_context(starved(cluster, cluster.node(owner)))
+            eventually(lambda: bids(cluster))
+            load.goes_on()
+        eventually(lambda: owners(cluster) not in ([owner], [None]))
+        load.goes_on()
+
+
+def test_a_node_that_returns_gets_a_partition_back(own_cluster):
+    cluster = own_cluster("--partitions", 2)
+    tenants = [cluster.new_tenant(), cluster.new_tenant()]
+    for partition, tenant in enumerate(tenants):
+        cluster.cli("partition", "take", partition, "--tenant", tenant.name)
+        tenant.deploy()
+    cluster.signal(cluster.node("placement-0"), SIGKILL)
+    eventually(lambda: owners(cluster) == ["placement-1"] * 2)
+
+    with Load(tenants[0], clients=3) as one, Load(tenants[1], clients=3) as other:
+        cluster.cli("node", "restart", "placement-0")
+        favour_placement(cluster)
+        eventually(lambda: set(owners(cluster)) == {"placement-0", "placement-1"})
+        one.goes_on()
+        other.goes_on()
+    assert bids(cluster)
+
+
+def owners(cluster):
+    return [row["owner"] if row["serving"] else None for row in cluster.status()["partitions"]]
+
+
+def bids(cluster):
+    return cluster.metric("placement", "lanternfish_hand_over_bids_total")
+
+
+def favour_placement(cluster):
+    """On a busy machine every node is starved, and none would pass its trial."""
+    for node in cluster.nodes("placement"):
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, node["pid"], -20)
+
+
+@contextlib.contextmanager
+def paused(cluster, nodes):
+    for node in nodes:
+        cluster.signal(node, SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            cluster.signal(node, SIGCONT)
+
+
+@contextlib.contextmanager
+def starved(cluster, node):
+    """Lets the node run for a fifth of the time, in pauses that are too short for its hosts to complain."""
+    done = threading.Event()
+
+    def stutter():
+        while not done.wait(0.015):
+            with paused(cluster, [node]):
+                time.sleep(0.06)
+
+    thread = threading.Thread(target=stutter)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
