@@ -70,7 +70,8 @@ impl Owner {
             let idle_since = if self.obsolete.contains(&version) { Time(0) } else { since };
             let item = Reclaimable {
                 size: 1,
-                tenant_holds: self.seats.held_by(tenant),
+                // The seats of a host that has just come back are not counted yet.
+                tenant_holds: self.seats.held_by(tenant).max(1),
                 idle_since,
                 is_provisioned,
                 is_standby: false,

@@ -1,6 +1,7 @@
 //! What an owner knows of one host, apart from its seats.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use model::{HostId, HostOrder};
 
@@ -10,6 +11,8 @@ use crate::message::{Capacity, Heartbeat, Incarnation};
 use crate::placement::Turn;
 
 pub type MemberIndex = usize;
+
+const STRANDED_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Hash)]
 pub struct Member {
@@ -95,6 +98,11 @@ impl Member {
 
     pub fn takes_leases(&self) -> bool {
         self.is_heard() && self.order.is_none() && !self.leaving && !self.stopping
+    }
+
+    /// Whether its seats will be of no use for a while. Its provisioned sandboxes are then replaced elsewhere.
+    pub fn is_stranded(&self, turn: &Turn) -> bool {
+        self.order.is_some() || turn.awake - self.heard_at >= STRANDED_AFTER
     }
 
     /// Whether it is a good place for work that no invoke is waiting for.

@@ -3,8 +3,6 @@
 //! None of it is durable. A successor counts what the hosts report, and makes up the difference. A tenant's limit
 //! may be larger than its partition, so provisioning gets only a share of the seats, divided by max-min fairness.
 
-use std::time::Duration;
-
 use model::{TenantId, VersionId};
 
 use super::Owner;
@@ -16,9 +14,6 @@ use crate::placement::Turn;
 use crate::table::Table;
 use crate::tuning::{MAX_PROVISIONED_PERCENT, MAX_STARTS_PER_HOST, PROVISION_INTERVAL};
 use crate::{Time, budget};
-
-/// Provisioned sandboxes on a host that has been silent this long are replaced.
-const STRANDED_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Provisioning {
@@ -96,7 +91,7 @@ impl Owner {
     fn count_stranded(&self, turn: &Turn) -> Table<VersionId, u32> {
         let mut stranded = Table::default();
         for (index, member) in self.members.iter().enumerate() {
-            if member.order.is_some() || turn.awake - member.heard_at >= STRANDED_AFTER {
+            if member.is_stranded(turn) {
                 self.provisioned_versions_on(index).for_each(|version| stranded.increment(version));
             }
         }
@@ -120,12 +115,16 @@ fn caps(provisions: &Table<VersionId, Provision>, seats: u64) -> Table<VersionId
     let room = (seats * MAX_PROVISIONED_PERCENT).div_ceil(100);
     let share = budget::max_min_share(asked.values().copied(), room);
 
-    let mut caps = Table::default();
-    for (&id, Provision { of, sandboxes }) in provisions.iter() {
-        let asked = asked[&of.version.tenant];
-        if asked > share {
-            caps.insert(id, (u64::from(*sandboxes) * share / asked) as u32);
-        }
+    let mut capped: Vec<_> =
+        provisions.iter().filter(|(_, it)| asked[&it.of.version.tenant] > share).collect();
+    capped.sort_unstable_by_key(|&(&id, _)| id);
+    // Rounding a running total, and not each version's part, gives a tenant all of its share.
+    let (mut caps, mut totals) = (Table::default(), Table::<TenantId, u64>::default());
+    for (&id, Provision { of, sandboxes }) in capped {
+        let granted = |total: u64| total * share / asked[&of.version.tenant];
+        let total = totals.entry(of.version.tenant).or_default();
+        let before = std::mem::replace(total, *total + u64::from(*sandboxes));
+        caps.insert(id, (granted(*total) - granted(before)) as u32);
     }
     caps
 }

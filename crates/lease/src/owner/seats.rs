@@ -19,11 +19,13 @@ const SHARE_UPDATES_PER_TURNOVER: usize = 64;
 pub struct Seats {
     hosts: Vec<HostSeats>,
     total: usize,
+    /// Of those, the seats of hosts that are not stranded.
+    usable: usize,
     empty: usize,
     shares: Shares,
     /// Since the shares were worked out.
     changes_of_tenant: usize,
-    /// How many seats each tenant holds.
+    /// How many seats each tenant holds, on hosts that are not stranded.
     tenants: Table<TenantId, u32>,
     /// Of those, the leases and unclaimed starts.
     under_way: Table<TenantId, u32>,
@@ -37,6 +39,8 @@ pub struct Seats {
 struct HostSeats {
     seats: Vec<Seat>,
     resident: u32,
+    /// Nobody can use its seats for now, so they count neither in the shares nor against the tenants that hold them.
+    is_stranded: bool,
     load: Load,
     /// The same for each tenant that has a seat here which is counted.
     by_tenant: Table<TenantId, Load>,
@@ -240,7 +244,7 @@ impl Seats {
     }
 
     fn update_shares(&mut self) {
-        self.shares = Shares::new(self.tenants.values().map(|&held| held.into()), self.total as u64);
+        self.shares = Shares::new(self.tenants.values().map(|&held| held.into()), self.usable as u64);
         self.changes_of_tenant = 0;
     }
 
@@ -336,7 +340,24 @@ impl Seats {
         }
         self.total = self.total - self.of(member).len() + seats;
         self.empty = self.empty - self.of(member).len() + seats;
+        self.set_stranded(member, true);
         self.hosts[member].seats = vec![Seat::default(); seats];
+        self.set_stranded(member, false);
+    }
+
+    pub fn set_stranded(&mut self, member: MemberIndex, is_stranded: bool) {
+        let host = &mut self.hosts[member];
+        if std::mem::replace(&mut host.is_stranded, is_stranded) == is_stranded {
+            return;
+        }
+        let tenants = host.seats.iter().filter_map(|seat| seat.state.tenant());
+        if is_stranded {
+            self.usable -= host.seats.len();
+            tenants.for_each(|tenant| self.tenants.decrement(&tenant));
+        } else {
+            self.usable += host.seats.len();
+            tenants.for_each(|tenant| self.tenants.increment(tenant));
+        }
         self.update_shares();
     }
 
@@ -360,7 +381,7 @@ impl Seats {
         let host = &mut self.hosts[id.member()];
         host.adjust(state, 1);
         host.adjust(previous, -1);
-        if previous.tenant() != state.tenant() {
+        if previous.tenant() != state.tenant() && !host.is_stranded {
             previous.tenant().inspect(|tenant| self.tenants.decrement(tenant));
             state.tenant().inspect(|&tenant| self.tenants.increment(tenant));
             self.changes_of_tenant += 1;

@@ -28,6 +28,7 @@ impl Owner {
             self.obsolete = self.seats.versions().filter(|&it| self.accounts.is_obsolete(it)).collect();
         }
         for index in (self.sweep_progress..self.members.len()).step_by(TICKS_PER_ROUND) {
+            self.seats.set_stranded(index, self.members[index].is_stranded(turn));
             self.sweep_host(index, turn);
             self.pin_provisioned(index, turn);
         }

@@ -24,6 +24,8 @@ pub struct Rig {
     tenants: BTreeMap<VersionId, TenantId>,
     /// Starts of any other version end at once.
     pub hanging_inits: Vec<VersionId>,
+    /// These workers do and say nothing.
+    pub dead_workers: Vec<usize>,
     starting: Vec<(usize, SandboxId, VersionId)>,
     /// The templates that have been begun and not destroyed, by worker and ID.
     templates: BTreeMap<(usize, SandboxId), VersionId>,
@@ -58,6 +60,7 @@ impl Rig {
             hosts,
             tenants: BTreeMap::new(),
             hanging_inits: Vec::new(),
+            dead_workers: Vec::new(),
             starting: Vec::new(),
             templates: BTreeMap::new(),
             assigned: None,
@@ -213,6 +216,9 @@ impl Rig {
     }
 
     fn at_worker(&mut self, index: usize, step: impl FnOnce(&mut Scheduler, Time, &mut Vec<WorkerEffect>)) {
+        if self.dead_workers.contains(&index) {
+            return;
+        }
         let mut effects = Vec::new();
         step(&mut self.workers[index], self.now, &mut effects);
         effects.into_iter().for_each(|effect| self.obey_worker(index, effect));

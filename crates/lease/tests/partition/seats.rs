@@ -95,6 +95,34 @@ fn provisioned_sandboxes_beyond_a_fair_share_go_before_a_small_tenants() {
 }
 
 #[test]
+fn while_a_host_is_down_shares_are_of_the_seats_that_are_left() {
+    let mut rig = Rig::new(2, 2, 32, 10 * UNUSED_AFTER);
+    rig.add_tenant(HOG, 100).add_tenant(NEIGHBOUR, 100);
+    let (hogs, neighbours) = (rig.add_functions(HOG, 1), rig.add_functions(NEIGHBOUR, 8));
+    rig.dead_workers.push(1);
+    rig.wait(5 * SECOND);
+    rig.provision(hogs[0], 32);
+    rig.wait(5 * SECOND);
+
+    neighbours.iter().for_each(|&function| rig.invoke(function));
+    rig.wait(5 * SECOND);
+
+    assert!(neighbours.iter().all(|&function| rig.seats_of(function) == 1));
+}
+
+#[test]
+fn a_tenant_that_provisions_one_sandbox_for_each_function_keeps_its_whole_share() {
+    let mut rig = rig(1, 32, 100);
+    let (hogs, neighbours) = (rig.add_functions(HOG, 1), rig.add_functions(NEIGHBOUR, 13));
+    rig.provision(hogs[0], 13);
+
+    neighbours.iter().for_each(|&function| rig.provision(function, 1));
+    rig.wait(5 * SECOND);
+
+    assert!(neighbours.iter().map(|&function| rig.seats_of(function)).sum::<usize>() >= 12);
+}
+
+#[test]
 fn a_tenant_that_keeps_every_seat_in_use_gives_way_to_a_neighbours_provisioning() {
     let mut rig = rig(2, 20, 2);
     let (hogs, neighbours) = (rig.add_functions(HOG, 40), rig.add_functions(NEIGHBOUR, 1));
