@@ -17,6 +17,9 @@ pub const MAX_SEATS_EXAMINED: usize = 256;
 pub const TEMPLATE_BUILD_TIME: Duration = ms(500);
 /// What the owner expects any other version's start to lose there.
 pub const RUNTIME_START_TIME: Duration = ms(12);
+/// A worker assumes no slower starts than this when it refuses an invoke for the length of a queue. Any tenant can raise the
+/// measured mean with slow inits, though those don't delay other tenants.
+pub const MAX_EXPECTED_START_TIME: Duration = ms(50);
 /// What the owner adds for a host that must evict, since that is a likely cold start for somebody else.
 pub const EVICTION_COST: Duration = ms(250);
 /// A worker whose scheduling delay exceeds twice the median by this much is chosen last for warm invokes.

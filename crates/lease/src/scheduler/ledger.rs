@@ -100,11 +100,13 @@ impl Ledger {
         }
     }
 
+    /// A slow template build gives its permit up, so that its tenant's invokes can have it. Builds have their own limit.
     pub fn expire_permits(&mut self, now: Time) {
-        for start in self.starts.values_mut() {
-            if start.permit == Permit::InUse && now - start.began >= MAX_PERMIT_TIME {
-                start.permit = Permit::Overdue;
-                self.permits_in_use -= 1;
+        let overdue = self.starts.iter().filter(|(_, start)| now - start.began >= MAX_PERMIT_TIME);
+        for (id, job) in overdue.map(|(&id, start)| (id, start.job)).collect::<Vec<_>>() {
+            match job {
+                Job::Sandbox => self.expire_permit(id),
+                Job::Template => _ = self.release_permit(id),
             }
         }
     }

@@ -14,7 +14,7 @@ use super::{Failure, SandboxId, Scheduler, StopReason, WorkerEffect};
 use crate::Time;
 use crate::message::{News, Refusal};
 use crate::table::Table;
-use crate::tuning::TEMPLATE_BUILD_TIME;
+use crate::tuning::{MAX_EXPECTED_START_TIME, TEMPLATE_BUILD_TIME};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Starts {
@@ -193,7 +193,8 @@ impl Scheduler {
             }
         }
         let others: u32 = starts_by_tenant.values().map(|&starts| starts.min(own_versions)).sum();
-        self.time_for_starts(own_versions + others)
+        self.starts.mean_duration.min(MAX_EXPECTED_START_TIME) * (own_versions + others)
+            / self.ledger.permits() as u32
     }
 
     /// How long a start at the very back of the queue would wait.
@@ -201,7 +202,8 @@ impl Scheduler {
         if self.ledger.has_free_permit() {
             return Duration::ZERO;
         }
-        self.time_for_starts(1 + self.backlogged_pools().map(|pool| pool.queued.len() as u32).sum::<u32>())
+        let starts = 1 + self.backlogged_pools().map(|pool| pool.queued.len() as u32).sum::<u32>();
+        self.starts.mean_duration * starts / self.ledger.permits() as u32
     }
 
     fn release_permit(&mut self, id: SandboxId, now: Time) {
@@ -210,10 +212,6 @@ impl Scheduler {
             self.starts.mean_duration =
                 (self.starts.mean_duration * 7 + (now - began).min(TEMPLATE_BUILD_TIME)) / 8;
         }
-    }
-
-    fn time_for_starts(&self, starts: u32) -> Duration {
-        self.starts.mean_duration * starts / self.ledger.permits() as u32
     }
 
     fn backlogged_pools(&self) -> impl Iterator<Item = &SandboxPool> {

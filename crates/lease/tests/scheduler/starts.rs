@@ -196,3 +196,25 @@ fn one_tenants_many_versions_do_not_get_a_neighbours_start_refused() {
 
     assert!((600..603).all(|seat| !rig.failed.contains_key(&seat)));
 }
+
+#[test]
+fn one_tenants_slow_inits_do_not_get_a_neighbours_starts_refused() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 0..60, 1, 1);
+    (0..8).for_each(|_| rig.end_starts_after(ms(450)));
+
+    (60..80).for_each(|seat| rig.invoke(seat, &version(2, seat.into())));
+
+    assert!((60..80).all(|seat| !rig.failed.contains_key(&seat)));
+}
+
+#[test]
+fn a_tenants_slow_template_builds_do_not_keep_its_permits_from_its_invokes() {
+    let mut rig = Rig::new();
+    (0..4).for_each(|id| rig.order(Order::BuildTemplate(python(1, id, true))));
+
+    rig.invoke(0, &version(1, 99));
+    rig.wait(MAX_PERMIT_TIME);
+
+    assert!(is_starting(&rig, 99));
+}
