@@ -157,6 +157,24 @@ def test_a_clone_keeps_its_files_when_other_tenants_fill_the_code_cache(own_clus
     assert shop.invoke(Qualifier="1").result == 1
 
 
+def test_provisioned_sandboxes_keep_their_code_when_others_fill_the_code_cache(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--set", "code_cache_mb=50")
+    shop, others = cluster.new_tenant(), [cluster.new_tenant() for _ in range(16)]
+    shop.deploy(code=with_assets(1, (SAMPLES / "python/index.py").read_text()), Publish=True)
+    config = {**SAMPLE, "Qualifier": "1"}
+    shop.client.put_provisioned_concurrency_config(**config, ProvisionedConcurrentExecutions=1)
+    eventually(lambda: shop.client.get_provisioned_concurrency_config(**config)["Status"] == "READY")
+    sandbox, idle_since = shop.invoke(Qualifier="1").result["sandbox"], time.monotonic()
+    for other in others:
+        other.deploy(code=with_assets(2, "handler = lambda *_: 1"))
+    # After ten seconds its code no longer counts as in use.
+    eventually(lambda: time.monotonic() > idle_since + 10)
+
+    assert all(other.invoke().result for other in others)
+
+    assert shop.invoke(Qualifier="1").result["sandbox"] == sandbox
+
+
 def test_a_busy_function_keeps_its_sandbox_when_smaller_tenants_fill_the_code_cache(own_cluster):
     cluster = own_cluster(*ONE_HOST, "--set", "code_cache_mb=50")
     shop = cluster.new_tenant()

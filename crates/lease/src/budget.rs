@@ -6,6 +6,8 @@
 
 use std::cmp::Reverse;
 
+use model::TenantId;
+
 use crate::Time;
 use crate::tuning::{IN_USE_FOR, MAX_HELD_PER_AVAILABLE, UNUSED_AFTER};
 
@@ -29,6 +31,12 @@ pub struct Reclaimable {
     pub is_provisioned: bool,
     /// It is kept for traffic that has not come yet, as a `SnapStart` template is, so being idle does not show that it is unused.
     pub is_standby: bool,
+}
+
+pub struct Candidate<Id> {
+    pub id: Id,
+    pub tenant: TenantId,
+    pub item: Reclaimable,
 }
 
 /// The lowest is evicted first: by class, then from the tenant that holds the most, then least recently used (LRU).
@@ -94,6 +102,19 @@ pub fn rank(item: Reclaimable, requester_holds: u64, shares: Shares, now: Time) 
         (Class::Unused, true)
     };
     is_allowed.then_some(Rank { class, tenant_keeps: Reverse(tenant_keeps), is_provisioned, idle_since })
+}
+
+/// Prepares for evicting several at once. It puts each tenant's candidates in the order in which they would go, and sets each
+/// one's `tenant_holds` to what would be left by its turn. So a tenant counts as a borrower only for what it has borrowed.
+pub fn line_up<Id>(candidates: &mut [Candidate<Id>], holds: impl Fn(TenantId) -> u64) {
+    candidates.sort_by_key(|it| (it.tenant, it.item.is_provisioned, it.item.idle_since));
+    for own in candidates.chunk_by_mut(|one, other| one.tenant == other.tenant) {
+        let mut held = holds(own[0].tenant);
+        for Candidate { item, .. } in own {
+            item.tenant_holds = held;
+            held -= item.size;
+        }
+    }
 }
 
 /// The most that any tenant may have, if what the smaller ones leave over is divided among the rest.

@@ -21,10 +21,10 @@ const BYTES_PER_THREAD: u64 = 2 << 20;
 const BATCH_FILES: usize = 16;
 
 impl Package {
-    /// About how much disk [`Self::unpack`] takes.
+    /// About how much disk [`Self::unpack`] takes. An empty file counts as one block, since inodes are limited too.
     pub fn unpacked_bytes(&self) -> u64 {
         const BLOCK: u64 = 4096;
-        let files: u64 = self.files.iter().map(|file| file.bytes.next_multiple_of(BLOCK)).sum();
+        let files: u64 = self.files.iter().map(|file| file.bytes.max(1).next_multiple_of(BLOCK)).sum();
         files + BLOCK * (1 + self.folders.len() as u64)
     }
 

@@ -129,6 +129,12 @@ fn damage_anywhere_is_an_error_or_harmless_but_never_a_panic() {
 }
 
 #[test]
+fn an_empty_file_counts_as_taking_room_on_the_disk() {
+    let size = |files: &[(&str, &[u8])]| Package::open(zip_of(files).into()).unwrap().unpacked_bytes();
+    assert_eq!(size(&[("a", b""), ("b", b"")]), size(&[("a", b"1"), ("b", b"2")]));
+}
+
+#[test]
 fn an_empty_zip_is_refused() {
     assert!(matches!(check(zip_of(&[])), Err(PackageError::Empty)));
 }

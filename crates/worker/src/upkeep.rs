@@ -43,6 +43,7 @@ impl<B: Backend> Worker<B> {
 
     async fn sweep(self: Rc<Self>) {
         loop {
+            self.backend.set_provisioned(&self.state.borrow().scheduler.provisioned_versions());
             let ids: Vec<_> = self.state.borrow().entries.keys().copied().collect();
             let steps = ids.chunks(SWEPT_PER_STEP);
             let pause = (SWEEP_INTERVAL / (steps.len() as u32 + 1)).max(MIN_SWEEP_PAUSE);

@@ -7,8 +7,9 @@
 //!    kernel picks somebody else's.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
-use model::{HostId, TenantId, VersionId};
+use model::{HostId, TenantId, Version, VersionId};
 
 use super::pool::SandboxPool;
 use super::{SandboxId, Scheduler, StopReason, WorkerEffect};
@@ -53,11 +54,7 @@ pub struct Memory {
 }
 
 /// A process that no invoke is using or waiting for.
-struct Candidate {
-    id: SandboxId,
-    tenant: TenantId,
-    item: Reclaimable,
-}
+type Candidate = budget::Candidate<SandboxId>;
 
 impl Memory {
     pub fn admits(&self, tenant: TenantId) -> bool {
@@ -91,6 +88,12 @@ impl Scheduler {
         self.ledger.measure(id, bytes);
     }
 
+    /// The versions that have provisioned sandboxes here.
+    pub fn provisioned_versions(&self) -> Vec<Arc<Version>> {
+        let pinned = self.memory.pinned_by_version();
+        pinned.keys().filter_map(|version| Some(self.pools.get(version)?.version.clone())).collect()
+    }
+
     /// The sum of the last figures of all sandboxes and templates.
     pub fn measured_bytes(&self) -> u64 {
         self.ledger.processes().values().map(|process| process.bytes).sum()
@@ -108,11 +111,8 @@ impl Scheduler {
         let freed = if shortfall > 0 { self.evict(shortfall, shares, now, out) } else { 0 };
         let free = reading.free.saturating_add_unsigned(freed);
 
-        self.memory.refused = if reading.is_tight() {
-            self.tenants_without_headroom(free, shares.fair, now)
-        } else {
-            Vec::new()
-        };
+        self.memory.refused =
+            if reading.is_tight() { self.tenants_without_headroom(free, shares, now) } else { Vec::new() };
         if freed < reading.critical_shortfall {
             self.kill_largest(reading.critical_shortfall - freed, out);
         }
@@ -151,18 +151,20 @@ impl Scheduler {
     }
 
     /// A tenant within its fair share is never refused, since room can be made for it at the cost of larger ones.
-    fn tenants_without_headroom(&self, free: i64, fair_share: u64, now: Time) -> Vec<TenantId> {
+    fn tenants_without_headroom(&self, free: i64, shares: Shares, now: Time) -> Vec<TenantId> {
         let (mut committed, mut available) = (self.ledger.bytes_by_tenant().clone(), free);
         for Candidate { tenant, item, .. } in self.eviction_candidates() {
-            if !item.is_provisioned {
-                committed.entry(tenant).and_modify(|bytes| *bytes -= item.size);
+            if item.is_provisioned {
+                continue;
             }
-            if !item.is_in_use(now) {
+            committed.entry(tenant).and_modify(|bytes| *bytes -= item.size);
+            // This is what a shortfall would evict.
+            if budget::rank(item, shares.fair, shares, now).is_some() {
                 available = available.saturating_add_unsigned(item.size);
             }
         }
         let available = available.max(0).unsigned_abs();
-        committed.retain(|_, &mut bytes| bytes > fair_share && !budget::leaves_headroom(bytes, available));
+        committed.retain(|_, &mut bytes| bytes > shares.fair && !budget::leaves_headroom(bytes, available));
         committed.keys().copied().collect()
     }
 
@@ -171,7 +173,6 @@ impl Scheduler {
         items.filter(|item| item.is_unused(now)).map(|item| item.size).sum()
     }
 
-    /// Each is ranked by what its tenant would hold once that tenant's earlier candidates were gone.
     fn eviction_candidates(&self) -> Vec<Candidate> {
         let pinned = self.memory.pinned_by_version();
         let mut candidates = Vec::new();
@@ -179,14 +180,9 @@ impl Scheduler {
             self.add_candidates(pool, pinned.count(version) as usize, &mut candidates);
         }
         // The sort is stable, so a template stays behind its sandboxes.
-        candidates.sort_by_key(|it| (it.tenant, it.item.is_provisioned, it.item.idle_since));
-        for own in candidates.chunk_by_mut(|one, other| one.tenant == other.tenant) {
-            let mut held = self.ledger.bytes_by_tenant().get(&own[0].tenant).copied().unwrap_or(0);
-            for Candidate { item, .. } in own {
-                item.tenant_holds = held;
-                held -= item.size;
-            }
-        }
+        budget::line_up(&mut candidates, |tenant| {
+            self.ledger.bytes_by_tenant().get(&tenant).copied().unwrap_or(0)
+        });
         candidates
     }
 

@@ -240,3 +240,15 @@ fn a_standby_template_outlasts_unused_sandboxes_and_those_leave_room_for_another
     rig.read_memory(-500, 0);
     assert!(unused.iter().all(|id| rig.destroyed.contains(id)) && !rig.destroyed.contains(&template));
 }
+
+#[test]
+fn a_tenant_is_not_refused_for_memory_that_its_own_idle_sandboxes_hold() {
+    let mut rig = Rig::new();
+    (0..2).for_each(|id| _ = rig.run_and_finish(id, &version(1, id.into()), 150 * MB));
+    rig.run(2, &version(1, 2), 690 * MB);
+
+    rig.read_memory(10, 0);
+    rig.invoke(3, &version(1, 2));
+
+    assert!(rig.failed.is_empty());
+}

@@ -22,6 +22,9 @@ pub trait Backend: 'static {
     /// is here already.
     async fn fetch(&self, version: &Arc<Version>) -> Result<Self::Code, Refusal>;
 
+    /// Names all the versions that have provisioned sandboxes here, whose code is to be kept. Replaces the last call.
+    fn set_provisioned(&self, _: &[Arc<Version>]) {}
+
     /// Makes a sandbox, as a clone if there is a template. `on_init` is called when the function's own code begins
     /// to run. Dropping the future destroys the sandbox. [`StartError::NotCloneable`] condemns the template.
     /// `cause` is the request that waits for it, if one does.

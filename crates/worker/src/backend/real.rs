@@ -120,6 +120,10 @@ impl Backend for Real {
         Ok(Code { function, layers, runtime })
     }
 
+    fn set_provisioned(&self, versions: &[Arc<Version>]) {
+        self.code.set_provisioned(versions);
+    }
+
     async fn start(
         &self,
         version: &Arc<Version>,

@@ -1,55 +1,51 @@
-//! The memory for zips that are on their way to the disk.
+//! Admission for zips that are on their way to the disk, which take memory and threads.
 //!
-//! It has two halves. In the first each tenant may have one load, waiting or under way. The second takes any
-//! load, in the order of arrival. So however long the backlogs of others, a tenant waits for one load of each.
+//! A tenant's loads first queue for an allowance of its own, and only then for the memory that all share. So however
+//! long the backlogs of others, a tenant waits for, and shares the CPU with, only a few loads of each.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::TenantId;
-use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-const HALF_KB: u32 = 256 << 10;
+const MEMORY_KB: u32 = 512 << 10;
+const ALLOWANCE_KB: u32 = MEMORY_KB / 4;
+const MAX_LOADS_PER_TENANT: u32 = 4;
 
 pub struct LoadingRoom {
-    one_each: Semaphore,
-    backlogs: Semaphore,
-    /// Each tenant's right to a place in `one_each`.
-    passes: RefCell<HashMap<TenantId, Arc<Mutex<()>>>>,
+    memory: Semaphore,
+    allowances: RefCell<HashMap<TenantId, Arc<Semaphore>>>,
 }
 
-/// Dropping it frees the memory for the next.
+/// Dropping it admits the next load.
 pub struct Place<'a> {
     _memory: SemaphorePermit<'a>,
-    _pass: Option<OwnedMutexGuard<()>>,
+    _allowance: OwnedSemaphorePermit,
 }
 
 impl Default for LoadingRoom {
     fn default() -> Self {
-        let half = || Semaphore::new(HALF_KB as usize);
-        Self { one_each: half(), backlogs: half(), passes: RefCell::default() }
+        Self { memory: Semaphore::new(MEMORY_KB as usize), allowances: RefCell::default() }
     }
 }
 
 impl LoadingRoom {
     pub async fn enter(&self, tenant: TenantId, zip_bytes: u64) -> Place<'_> {
-        let kilobytes = HALF_KB.min((zip_bytes >> 10) as u32 + 1024);
-        let with_pass = async {
-            let pass = self.pass_of(tenant).lock_owned().await;
-            (self.one_each.acquire_many(kilobytes).await, Some(pass))
-        };
-        let (memory, pass) = tokio::select! {
-            biased;
-            place = with_pass => place,
-            memory = self.backlogs.acquire_many(kilobytes) => (memory, None),
-        };
-        Place { _memory: memory.expect("neither half is ever closed"), _pass: pass }
+        let kilobytes = MEMORY_KB.min((zip_bytes >> 10) as u32 + 1024);
+        let of_allowance = kilobytes.clamp(ALLOWANCE_KB / MAX_LOADS_PER_TENANT, ALLOWANCE_KB);
+        let allowance = self.allowance_of(tenant).acquire_many_owned(of_allowance).await;
+        let memory = self.memory.acquire_many(kilobytes).await;
+        Place {
+            _memory: memory.expect("it is never closed"),
+            _allowance: allowance.expect("it is never closed"),
+        }
     }
 
-    fn pass_of(&self, tenant: TenantId) -> Arc<Mutex<()>> {
-        let mut passes = self.passes.borrow_mut();
-        passes.retain(|_, pass| Arc::strong_count(pass) > 1);
-        passes.entry(tenant).or_default().clone()
+    fn allowance_of(&self, tenant: TenantId) -> Arc<Semaphore> {
+        let mut allowances = self.allowances.borrow_mut();
+        allowances.retain(|_, allowance| Arc::strong_count(allowance) > 1);
+        allowances.entry(tenant).or_insert_with(|| Semaphore::new(ALLOWANCE_KB as usize).into()).clone()
     }
 }

@@ -5,10 +5,11 @@ mod name;
 mod room;
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -35,6 +36,8 @@ pub struct Cache<S> {
     entries: RefCell<HashMap<Name, Entry>>,
     used_bytes: Cell<u64>,
     recalled: RefCell<Vec<Recalled>>,
+    /// The code of provisioned sandboxes. Evicting it would destroy them.
+    provisioned: RefCell<HashSet<Name>>,
     loading: LoadingRoom,
     opened: Instant,
 }
@@ -139,6 +142,7 @@ impl<S: Source> Cache<S> {
             used_bytes: entries.values().map(|entry| entry.bytes).sum::<u64>().into(),
             entries: entries.into(),
             recalled: RefCell::default(),
+            provisioned: RefCell::default(),
             loading: LoadingRoom::default(),
             opened: Instant::now(),
         }))
@@ -156,6 +160,14 @@ impl<S: Source> Cache<S> {
             }
         }
         self.get(version.tenant, upload).await
+    }
+
+    pub fn set_provisioned(&self, versions: &[Arc<Version>]) {
+        let names = versions.iter().flat_map(|version| {
+            let zips = version.uploads().chain(version.compiled.iter().filter_map(|compiled| compiled.zip));
+            zips.map(|zip| Name::new(version.tenant, Parcel::of(zip)))
+        });
+        self.provisioned.replace(names.collect());
     }
 
     fn is_ready(&self, tenant: TenantId, code: Code) -> bool {

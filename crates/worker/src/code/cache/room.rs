@@ -7,11 +7,11 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use lease::Time;
-use lease::budget::{self, Reclaimable, Shares};
+use lease::budget::{self, Candidate, Reclaimable, Shares};
 use model::TenantId;
 use tokio::time::Instant;
 
-use super::{Cache, Name, Recalled, Source, State, remove_later};
+use super::{Cache, Entry, Name, Recalled, Source, State, remove_later};
 
 #[derive(Debug, thiserror::Error)]
 #[error("the cache has no room for more of this tenant's code; raise code_cache_mb")]
@@ -42,8 +42,9 @@ impl<S: Source> Cache<S> {
 
         let committed: u64 = holdings.values().map(Holding::committed).sum();
         let available = self.limit_bytes.saturating_sub(committed + bytes);
-        // A tenant below its share may always load one zip, whatever others have committed.
-        let is_guaranteed = own.committed() == 0 && own.cached < fair_share;
+        // Whatever others have committed, a tenant may load what fits in its share, or one zip while it is below that.
+        let is_guaranteed = own.cached + own.recalled + bytes <= fair_share
+            || own.committed() == 0 && own.cached < fair_share;
         if !is_guaranteed && !budget::leaves_headroom(own.committed() + bytes, available) {
             return Err(NoRoom);
         }
@@ -62,27 +63,33 @@ impl<S: Source> Cache<S> {
         &self,
         mut shortfall: u64,
         requester: TenantId,
-        mut holdings: HashMap<TenantId, Holding>,
+        holdings: HashMap<TenantId, Holding>,
     ) -> Option<Vec<Name>> {
         let time = |instant: Instant| Time::from(instant - self.opened);
         let (now, requester_holds) = (time(Instant::now()), holdings[&requester].cached);
         let shares = Shares::new(holdings.values().map(|holding| holding.cached), self.limit_bytes);
         let entries = self.entries.borrow();
-        let mut candidates: Vec<_> =
-            entries.iter().filter(|(_, entry)| !matches!(entry.state, State::Loading(_))).collect();
-        candidates.sort_unstable_by_key(|(_, entry)| entry.idle_since());
-        // Each is ranked by what its tenant would hold once that tenant's older code was gone.
-        let ranked = candidates.into_iter().filter_map(|(&name, entry)| {
-            let held = &mut holdings.get_mut(&name.tenant)?.cached;
-            let (size, idle_since) = (entry.bytes, time(entry.idle_since()));
-            // A template has the code as a sandbox does, and is lost with it.
-            let is_standby = entry.has_sandboxes();
-            let item =
-                Reclaimable { size, tenant_holds: *held, idle_since, is_provisioned: false, is_standby };
-            *held -= size;
-            let rank = budget::rank(item, requester_holds, shares, now)?;
+        let provisioned = self.provisioned.borrow();
+        let loaded = entries.iter().filter(|(_, entry)| !matches!(entry.state, State::Loading(_)));
+        let candidate = |(&id, entry): (&Name, &Entry)| {
+            let item = Reclaimable {
+                size: entry.bytes,
+                tenant_holds: entry.bytes,
+                idle_since: time(entry.idle_since()),
+                is_provisioned: entry.has_sandboxes() && provisioned.contains(&id),
+                // A template has the code as a sandbox does, and is lost with it.
+                is_standby: entry.has_sandboxes(),
+            };
+            Candidate { id, tenant: id.tenant, item }
+        };
+        let mut candidates: Vec<_> = loaded.map(candidate).collect();
+        budget::line_up(&mut candidates, |tenant| holdings[&tenant].cached);
+        let ranked = candidates.into_iter().filter_map(|Candidate { id, tenant, item }| {
+            // As with seats, what a tenant holds never keeps it from evicting its own.
+            let is_own = tenant == requester && !item.is_provisioned;
+            let rank = budget::rank(item, if is_own { 0 } else { requester_holds }, shares, now)?;
             // Within a class, code that no sandbox has goes first, because evicting it costs no cold start.
-            Some((rank.class, entry.has_sandboxes(), rank, name, size))
+            Some((rank.class, entries[&id].has_sandboxes(), rank, id, item.size))
         });
         let mut ranked: Vec<_> = ranked.collect();
         ranked.sort_unstable();

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
-use lease::tuning::UNUSED_AFTER;
+use lease::tuning::{IN_USE_FOR, UNUSED_AFTER};
 use model::{Compiled, Runtime, Tenant};
 use store::parcel;
 use tempfile::TempDir;
@@ -202,8 +202,9 @@ async fn the_hoards_of_many_tenants_make_way_for_a_newcomer_and_spare_a_running_
         let sweep = |hoards: &mut Vec<Rc<Unpacked>>| hoards.retain(|code| !code.is_recalled());
         let mut versions = (1000..).map(|number| worker.store.upload(&number.to_string()));
         for hoarder in (10..20).map(TenantId) {
-            while let Ok(code) = cache.get(hoarder, versions.next().unwrap()).await {
-                hoards.push(code);
+            // Each asks for more than the whole cache.
+            for code in versions.by_ref().take(60) {
+                hoards.extend(cache.get(hoarder, code).await);
                 sale.note_run();
                 sweep(&mut hoards);
             }
@@ -236,6 +237,54 @@ async fn several_tenants_backlogs_of_fetches_do_not_hold_up_anothers() {
         let theirs = timeout(Duration::from_secs(30), cache.get(TENANT, worker.store.upload("checkout")));
 
         assert_eq!(content(&theirs.await.expect("it waits behind the backlog").unwrap()), "checkout");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_tenant_that_cycles_through_more_code_than_fits_replaces_its_own() {
+    with_worker(async |worker| {
+        let cache = worker.start(100_000);
+        let neighbours = cache.get(TenantId(2), worker.store.upload("checkout")).await.unwrap();
+        let_time_pass(IN_USE_FOR).await;
+
+        for number in 0..30 {
+            cache.get(TENANT, worker.store.upload(&number.to_string())).await.unwrap();
+        }
+
+        assert!(!neighbours.is_recalled());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_tenant_has_only_a_few_zips_loading_at_once() {
+    with_worker(async |worker| {
+        let cache = worker.start(ROOMY);
+        for number in 0..100 {
+            assert!(cache.get(STALLED, worker.store.upload(&number.to_string())).now_or_never().is_none());
+        }
+
+        cache.get(TENANT, worker.store.upload("checkout")).await.unwrap();
+
+        assert!(worker.store.fetches.get() <= 5);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_tenant_within_its_share_loads_several_zips_at_once_whatever_others_runs_keep() {
+    with_worker(async |worker| {
+        let (cache, mut hoard) = (worker.start(100_000), Vec::new());
+        while let Ok(code) = cache.get(TENANT, worker.store.upload(&hoard.len().to_string())).await {
+            hoard.push(code);
+            let_time_pass(UNUSED_AFTER).await;
+        }
+
+        let zips = ["code", "layers", "more"].map(|content| worker.store.upload(content));
+        let loaded = join_all(zips.map(|zip| cache.get(TenantId(2), zip))).await;
+
+        assert!(loaded.iter().all(Result::is_ok));
     })
     .await;
 }
