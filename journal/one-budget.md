@@ -78,8 +78,31 @@ A reviewer attacked a running cluster after the adversary had passed. The simula
 - **Memory that was in no account shrank everybody's share,** so that small tenants looked like borrowers and lost what they were using. Shares now come from the budget and what is really used.
 - An idle sandbox that grew was not measured again, and one huge provisioned sandbox could never be evicted. Both are fixed.
   While memory is short, every sandbox is now measured at every reading, which we have not timed with thousands of them.
-- A tenant that is using all of its share of the code cache can't replace its own code at once. We let it (7b4211a), and took that back: a hoarder was then never refused, and could keep a worker unpacking for ever.
+- A tenant that was using all of its share of the code cache could not replace its own code. We let it, took that back because a hoarder could then keep a worker unpacking for ever, and let it again.
+  The refusal made the hoarder evict everybody else's code first, and it is now the limit of four loads at once that bounds its unpacking.
 - **Still open:** [what no account covers](../docs/security.md#what-no-account-covers), and standby templates, which are rebuilt by version and not by tenant.
+
+## The second review
+
+Another reviewer attacked for half an hour, and confirmed twelve faults on a running cluster. Most are a figure for the whole worker or partition that one tenant could move.
+
+| The fault | Seen as | Now |
+|---|---|---|
+| Invokes were refused by the worker's mean start time, which slow inits raise | 29 of a neighbour's 48 cold invokes refused, on an idle machine | The estimate is capped at 50 ms. A mean for each tenant failed the test of 500 new tenants at once, which have none |
+| Shares counted the seats of dead hosts | One tenant provisioned every live seat | They count only usable hosts |
+| The code cache did not know what was provisioned | A neighbour fell from 3 provisioned sandboxes to none | The scheduler tells it |
+| Each version's part of a share for provisioning was rounded down | 13 functions with one each got none | A running total is rounded |
+| Empty files were free | A worker's disk ran out of inodes | Each counts as a block |
+| Unpacking was shared by zip | 228 threads, and a neighbour's cold start failed | Four loads for each tenant, in place of the two halves of the loading room. 27 threads |
+| Slow template builds kept their tenant's permits | Its other functions got 503 | They give them back after a second |
+| Admission ignored idle memory that eviction would take | 3 of 26 runs refused after a deploy | Both ask the same ranking |
+| Only one zip was guaranteed room | Every function with a layer was refused | All that fits in the share is |
+
+We left three as they are, and [the documents](../docs/cold-starts.md#eviction) say so.
+
+- **A small tenant that grows gets a large one's run killed.** Killing whoever grew would let a tenant that holds most of the memory get every other tenant's runs killed.
+- **One huge run evicts other tenants' templates.** If templates within a share never went, many small tenants' templates would keep that memory from a sale.
+- **With several workers on a machine, a hog on one holds a borrower on another to an eighth of its cores.** A higher floor would also go to the hostile tenant beside a sale, and we have not measured that.
 
 ## What the kernel does not count
 
