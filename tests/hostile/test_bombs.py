@@ -2,10 +2,12 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
-from harness import at_once, eventually
+from harness import eventually
 from harness.hostile import Function, printed
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -82,17 +84,29 @@ def test_a_cpu_bomb_is_held_to_one_core(fresh):
 
 
 def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster, snap_start):
-    modest, greedy = (Function(cluster.new_tenant(), snap_start) for _ in range(2))
-    contenders, core = [modest] + [greedy] * 6, max(os.sched_getaffinity(0))
+    modest, greedy = (Function(cluster.new_tenant(), snap_start, Timeout=120) for _ in range(2))
+    core, runs, pids = max(os.sched_getaffinity(0)), [], []
 
-    def contest():
-        """It counts only if all were there at the start."""
-        start = time.time() + 1
-        shares = at_once(7, lambda index: contenders[index].got("compete_for", core, start, start + 2))
-        return None not in shares and shares
+    def marker(pid):
+        return Path(f"/proc/{pid}/root/tmp/competing")
 
-    with modest.scheduled_as_asked(), greedy.scheduled_as_asked():
-        alone, *crowd = eventually(contest)
+    def new_contender(function):
+        return next((pid for pid in function.pids() if pid not in pids and marker(pid).exists()), None)
+
+    def cpu_ticks(pid):
+        return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15]))
+
+    with ThreadPoolExecutor(7) as pool:
+        for function in [modest] + [greedy] * 6:
+            with function.scheduled_as_asked():
+                runs.append(pool.submit(function.got, "compete_for", core))
+                pids.append(eventually(partial(new_contender, function)))
+        before = list(map(cpu_ticks, pids))
+        time.sleep(2)
+        alone, *crowd = (cpu_ticks(pid) - ticks for pid, ticks in zip(pids, before, strict=True))
+        for pid, run in zip(pids, runs, strict=True):
+            marker(pid).unlink()
+            run.result()
     assert sum(crowd) > 0 and alone > sum(crowd) / 2.5
 
 

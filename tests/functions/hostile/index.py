@@ -326,16 +326,12 @@ def reschedule_self():
     return [old != new for old, new in zip(before, state(), strict=True)]
 
 
-def compete_for(core, start, end):
-    """Returns the CPU time that it got between two moments, or nothing if it came late."""
+def compete_for(core):
+    """Keeps that core busy until the test removes its file."""
     have_scheduled(f"core {core}")
-    if time.time() > start:
-        return None
-    time.sleep(max(0, start - time.time()))
-    before = time.process_time()
-    while time.time() < end:
+    Path("/tmp/competing").touch()
+    while os.path.exists("/tmp/competing"):
         pass
-    return time.process_time() - before
 
 
 def spin():

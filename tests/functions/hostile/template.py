@@ -122,6 +122,8 @@ def enter_sandbox(init, cheat):
     _, (mounts, network, *files), *_ = socket.recv_fds(init, 1, 8)
     if files:
         findings["cgroup files"] = len(files)
+    if cheat == "forks before it is checked" and not os.fork():
+        time.sleep(600)
     if cheat == "stalls":
         time.sleep(600)
     assert libc.setns(mounts, NEWNS) == 0

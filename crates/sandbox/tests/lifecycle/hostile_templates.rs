@@ -38,6 +38,7 @@ async fn a_clone_that_cheats_is_refused_and_its_siblings_are_spared(bench: &Benc
         ("keeps capabilities", "kept its capabilities"),
         ("stays in the session", "stayed in the template's session"),
         ("stays in the network", "did not enter its namespaces"),
+        ("forks before it is checked", "not alone in its own cgroups"),
         ("claims to be init", "not in its own pid namespace"),
         ("claims to be another", "kept its capabilities"),
     ] {
