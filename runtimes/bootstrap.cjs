@@ -97,7 +97,7 @@ async function initialize() {
 
   if (template && !isBeforeImport) {
     const snapshot = template.emulateStartupSnapshot();
-    template.recordRandomDraws();
+    template.recordInit();
     const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
     if (templateMode === "after-priming") await prime(handler);
     await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");

@@ -34,7 +34,7 @@ def main():
     name = os.environ["_HANDLER"]
     try:
         if template_mode in ("after-import", "after-priming"):
-            template.randomness.record()
+            template.record_init()
             handler = load_handler(name)
             if template_mode == "after-priming":
                 os.environ["LANTERNFISH_PRIMING"] = "1"
@@ -153,10 +153,11 @@ def run_hooks(fault_name, hooks):
 
 def become_clone(template):
     """Makes this process a template, and returns in each of its clones."""
-    if reason := template.prepare(flush_output):
-        reply(NOT_CLONEABLE, reason, NO_TOKEN)
+    outcome = template.serve(flush_output)
+    if isinstance(outcome, bytes):
+        reply(NOT_CLONEABLE, outcome, NO_TOKEN)
         os._exit(0)
-    os.environ["AWS_LAMBDA_LOG_STREAM_NAME"] = LambdaContext.log_stream_name = template.serve()
+    os.environ["AWS_LAMBDA_LOG_STREAM_NAME"] = LambdaContext.log_stream_name = outcome
 
 
 def decode(payload):

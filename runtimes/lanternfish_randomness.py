@@ -7,7 +7,7 @@ import sys
 # What these draw during init is used at once, or is drawn again after a fork.
 SAFE_PACKAGES = frozenset(
     """tempfile botocore boto3 s3transfer aws_lambda_powertools urllib3 stripe bson pymongo redis opentelemetry
-    sentry_sdk""".split()
+    sentry_sdk ddtrace aws_xray_sdk psycopg_pool""".split()
 )
 
 # The first line at which each package drew. It is None except between `record` and `finish`.

@@ -1,13 +1,14 @@
 """Python's part in making clones. README.md has the protocol, and native/ the part that all runtimes share."""
 
-import _thread
 import gc
 import os
 import sys
 from _frozen_importlib_external import SourceFileLoader
 
 import _lanternfish_template as native
+import lanternfish_connections as connections
 import lanternfish_randomness as randomness
+import lanternfish_threads as threads
 
 # Common modules whose import does nothing that a function could want to differ between sandboxes, or to come after
 # its own code. `ssl` is left out because gevent must patch it before it is imported.
@@ -15,6 +16,18 @@ PRELOADABLE = frozenset(
     """base64 collections contextlib copy csv dataclasses datetime decimal enum functools gzip hashlib hmac itertools
     json logging math pathlib random re secrets string struct tempfile traceback typing urllib.parse uuid""".split()
 )
+# Leaves room in the body of `ready` for the second list.
+MAX_LIST_BYTES = 512
+HOOK_ADVICE = (
+    ". Close it in a hook, as in `snapshot_restore_py.register_before_snapshot(client.close)`,"
+    " and make a new one in a hook of `register_after_restore`"
+)
+
+
+def record_init():
+    """Starts to note what the function's code does that matters to clones."""
+    randomness.record()
+    connections.record()
 
 
 def preload_standard_modules(handler_name):
@@ -43,31 +56,56 @@ def after_restore_hooks():
     return hooks.get_after_restore() if hooks else ()
 
 
-def prepare(flush_output):
-    """Returns None if this process is ready to be cloned, or else the reason why it can't be, as bytes."""
-    if _thread._count():
-        threading = sys.modules.get("threading")
-        names = ", ".join(thread.name for thread in threading.enumerate()[1:]) if threading else ""
-        return f"it started a thread that is still running ({names})".encode(errors="replace")
-    native.before_fork()
-    flush_output()
-    if native.inspect():
-        # What is open may be garbage. A collection is slow, so it is made only in that case.
+def serve(flush_output):
+    """Returns in each clone with the name of its log stream, or else once with the reason why not, as bytes."""
+    has_threads = threads.exist()
+    reason, closed_by_fork_handlers = threads.review() if has_threads else (None, ())
+    if reason:
+        return with_advice(reason)
+
+    def allow_closing():
+        for fd in connections.closable(closed_by_fork_handlers):
+            native.allow_closing(fd)
+
+    if has_threads:
+        # The inspection comes after the fork, when it is too late to collect what is open but garbage.
         gc.collect()
-        if reason := native.inspect():
-            return reason
+    else:
+        native.before_fork()
+        allow_closing()
+        if native.inspect():
+            # What is open may be garbage. A collection is slow, so it is made only in that case.
+            gc.collect()
+            allow_closing()
+            if reason := native.inspect():
+                return with_advice(reason.decode(errors="replace"))
     # A collection writes to every object that it visits, which would make each clone copy most of the heap.
     gc.freeze()
 
-
-def serve():
-    """Returns in each clone, with the name of its log stream.
-
-    `random` reseeds itself after a fork. OpenSSL and `tempfile` do so when they see that the pid has changed.
-    """
     event_loop = current_event_loop()
-    native.set_suspects(randomness.finish())
-    log_stream = native.serve()
+    if has_threads and (reason := threads.wait_until_idle()):
+        return with_advice(reason)
+    native.set_suspects(randomness.finish()[:MAX_LIST_BYTES] + b"\n" + connections.finish())
+    flush_output()
+    if has_threads:
+        allow_closing()
+    log_stream = native.serve_without_threads(os.fsencode(sys.executable)) if has_threads else native.serve()
+    if isinstance(log_stream, bytes):
+        return with_advice(log_stream.decode(errors="replace"))
+    renew(event_loop)
+    return log_stream
+
+
+def with_advice(reason):
+    if reason.startswith("it has a connection open"):
+        reason += connections.culprits() + HOOK_ADVICE
+    elif "started a thread" in reason:
+        reason += HOOK_ADVICE
+    return reason.encode(errors="replace")
+
+
+def renew(event_loop):
+    """`random` reseeds itself after a fork. OpenSSL and `tempfile` do so when they see that the pid has changed."""
     # asyncio forgets its loop at a fork, because it would share descriptors with the parent's. A clone has new ones.
     if event_loop:
         sys.modules["asyncio"].set_event_loop(event_loop)
@@ -76,7 +114,6 @@ def serve():
     if uuid := sys.modules.get("uuid"):
         # `uuid1` would otherwise keep the template's random node ID, and libuuid its clock sequence.
         uuid._node = uuid._generate_time_safe = None
-    return log_stream
 
 
 def current_event_loop():

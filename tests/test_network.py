@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import ROOT, at_once, run, sample_code, skip_unless, zip_of
-from harness.netns import in_new_network
+from harness.netns import bring_up, in_new_network
 
 pytestmark = pytest.mark.xdist_group("network")
 
@@ -24,13 +24,6 @@ EMBEDDING = [CONFIGURED_NAT64, DISCOVERED_NAT64, ISATAP]
 EMBEDDED = ["169.254.169.254", "10.9.0.5", MACHINE]
 FIRST_PORT, PORTS = 40_000, 4096
 CALLER = zip_of({"index.py": (ROOT / "tests/functions/caller/index.py").read_bytes()})
-
-
-def bring_up(link, addresses):
-    commands = ["link set lo up", f"link set {link} up"]
-    commands += [f"address add {address} dev {link} {'nodad' * (':' in address)}" for address in addresses]
-    commands += [f"route add {everywhere} dev {link}" for everywhere in ("0.0.0.0/0", "::/0")]
-    run("ip", "-batch", "-", input="\n".join(commands))
 
 
 @pytest.fixture(scope="module")

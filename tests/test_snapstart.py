@@ -195,13 +195,13 @@ def test_clones_do_not_repeat_one_anothers_random_values(tenant):
             "import threading, time; threading.Thread(target=time.sleep, args=[600], name='poller').start()",
             "it started a thread that is still running (poller)",
         ),
-        (Function, "import socket; server = socket.create_server(('127.0.0.1', 0))", "it has a socket open"),
+        (Function, "import mmap; shared = mmap.mmap(-1, 4096)", "it has mapped shared memory"),
         (
             NodeFunction,
             "new (require('worker_threads').Worker)('setInterval(() => {}, 1000)', { eval: true })",
             "it started a thread that is still running",
         ),
-        (NodeFunction, "require('net').createServer().listen(8000)", "it has a socket open"),
+        (NodeFunction, "require('child_process').spawn('sleep', ['600'])", "it started a process"),
     ],
 )
 def test_a_function_that_cannot_be_cloned_starts_as_usual_and_says_why(tenant, deploy, setup, reason):
@@ -215,9 +215,9 @@ def test_a_function_that_cannot_be_cloned_starts_as_usual_and_says_why(tenant, d
 
 def test_a_hook_can_close_what_would_prevent_cloning(tenant):
     setup = """
-        import socket, snapshot_restore_py as hooks
-        server = socket.create_server(("127.0.0.1", 0))
-        hooks.register_before_snapshot(server.close)
+        import mmap, snapshot_restore_py as hooks
+        shared = mmap.mmap(-1, 4096)
+        hooks.register_before_snapshot(shared.close)
     """
     assert Function(tenant, setup).invoke().result["kind"] == "snap-start"
 

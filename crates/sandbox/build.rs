@@ -3,14 +3,20 @@
 use std::path::Path;
 
 /// What turns any runtime into a template.
-const TEMPLATE: &[&str] =
-    &["native/template.h", "native/internal.h", "native/template.c", "native/descriptors.c", "native/tmp.c"];
+const TEMPLATE: &[&str] = &[
+    "native/template.h",
+    "native/internal.h",
+    "native/template.c",
+    "native/descriptors.c",
+    "native/sockets.c",
+    "native/tmp.c",
+];
 /// Each library's file name in `OUT_DIR`, and its sources in `runtimes/`.
 const LIBRARIES: &[(&str, &[&[&str]])] = &[
     ("addon.node", &[&["node/napi.h", "node/addon.c"]]),
     ("cloning.node", &[&["node/napi.h", "node/threads.h", "node/threads.c", "node/cloning.c"], TEMPLATE]),
     ("preload.so", &[&["native/preload.c"]]),
-    ("python.so", &[&["native/python.c"], TEMPLATE]),
+    ("python.so", &[&["native/one_fork.h", "native/one_fork.c", "native/python.c"], TEMPLATE]),
 ];
 
 fn main() {

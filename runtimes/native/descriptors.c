@@ -1,6 +1,5 @@
 // A fork shares its parent's open files, with their offsets and contents. So the template records what each of its
-// descriptors is, and a clone makes a new one like it under the same number. A connection can't be made again.
-#include <arpa/inet.h>
+// descriptors is, and a clone makes a new one like it under the same number.
 #include <dirent.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -9,22 +8,24 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
 #include "internal.h"
 
-// The sandbox's limit on open files.
-#define MAX_FILES 1024
+// Each clone copies a file made by `memfd_create`, so a large one would make its start slow.
+#define MAX_MEMFD_BYTES (1 << 20)
 
 struct file {
-  enum { OUTPUT, DUPLICATE, PATH, EPOLL, EVENTFD, PIPE, SOCKET } kind;
+  enum { OUTPUT, DUPLICATE, PATH, MEMFD, EPOLL, EVENTFD, PIPE, PAIR, SOCKET } kind;
   int fd, flags, close_on_exec;
   struct stat status;
   // The other end of a pipe or a pair of sockets, or what a duplicate is a copy of.
   struct file *other;
   char *path;
-  // A path's offset, an eventfd's count, or a socket's type.
+  struct socket_state *socket;
+  // A file's offset, an eventfd's count, or the type of a pair of sockets.
   unsigned long long number;
   // What a pipe holds. libuv keeps a byte in one as a lock.
   char unread[64];
@@ -64,20 +65,15 @@ static const char *record_fdinfo(struct file *file) {
   return watches_end < watches + MAX_FILES ? NULL : "it is watching too many descriptors";
 }
 
-static const char *record_socket(struct file *file) {
-  struct sockaddr_storage peer = {0};
-  socklen_t length = sizeof peer;
-  if (getpeername(file->fd, (struct sockaddr *)&peer, &length)) return "it has a socket open";
-  if (peer.ss_family != AF_UNIX) {
-    struct sockaddr_in *v4 = (void *)&peer;
-    struct sockaddr_in6 *v6 = (void *)&peer;
-    char address[INET6_ADDRSTRLEN] = "";
-    inet_ntop(peer.ss_family, peer.ss_family == AF_INET ? (void *)&v4->sin_addr : &v6->sin6_addr, address, sizeof address);
-    return refusal("it has a connection open (to %s, port %d)", address, ntohs(v4->sin_port));
-  }
+// Only this process could be at the other end of a Unix socket, since nothing else is running in the sandbox.
+static bool is_one_of_a_pair(int fd) {
+  struct sockaddr_storage peer;
+  return !getpeername(fd, (struct sockaddr *)&peer, &(socklen_t){sizeof peer}) && peer.ss_family == AF_UNIX;
+}
+
+static const char *record_pair(struct file *file) {
   int type, unread;
-  length = sizeof type;
-  MUST(!getsockopt(file->fd, SOL_SOCKET, SO_TYPE, &type, &length));
+  MUST(!getsockopt(file->fd, SOL_SOCKET, SO_TYPE, &type, &(socklen_t){sizeof type}));
   file->number = type;
   return ioctl(file->fd, FIONREAD, &unread) || unread ? "it has a socket open, with unread data" : NULL;
 }
@@ -118,21 +114,22 @@ static const char *record(int fd) {
     return record_fdinfo(file);
   }
   if (name[0] == '/' && (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) {
-    if (!status.st_nlink || !strncmp(name, "/proc", 5)) return refusal("it has a file open that can't be reopened (%s)", name);
-    file->kind = PATH;
+    file->kind = !strncmp(name, "/memfd:", 7) && status.st_size <= MAX_MEMFD_BYTES ? MEMFD : PATH;
+    if (file->kind == PATH && (!status.st_nlink || !strncmp(name, "/proc", 5)))
+      return refusal("it has a file open that can't be reopened (%s)", name);
     file->number = lseek(fd, 0, SEEK_CUR);
     MUST(file->path = strdup(name));
     return NULL;
   }
   if (strncmp(name, "pipe:", 5) && !S_ISSOCK(status.st_mode)) return refusal("it has %s open", name);
-  file->kind = S_ISSOCK(status.st_mode) ? SOCKET : PIPE;
-  return file->kind == SOCKET ? record_socket(file) : NULL;
+  file->kind = !S_ISSOCK(status.st_mode) ? PIPE : is_one_of_a_pair(fd) ? PAIR : SOCKET;
+  return file->kind == PAIR ? record_pair(file) : file->kind == SOCKET ? record_socket(fd, &file->socket) : NULL;
 }
 
 static const char *find_other_end(struct file *file) {
   // The kernel does not tell a socket's peer, so a byte is sent to see where it comes out.
   char byte = 0;
-  if (file->kind == SOCKET) send(file->fd, &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (file->kind == PAIR) send(file->fd, &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
   for (struct file *other = file + 1; other < files_end && !file->other; other++) {
     if (other->kind != file->kind || other->other) continue;
     if (file->kind == PIPE ? is_same_inode(&file->status, &other->status) : recv(other->fd, &byte, 1, MSG_DONTWAIT) == 1) {
@@ -154,7 +151,10 @@ static const char *record_unread(struct file *reader) {
 }
 
 const char *record_descriptors(void) {
-  while (files_end > files) free((--files_end)->path);
+  while (files_end > files) {
+    free((--files_end)->path);
+    free(files_end->socket);
+  }
   watches_end = watches;
   DIR *listing = opendir("/proc/self/fd");
   if (!listing) return "it has too many files open";
@@ -164,8 +164,9 @@ const char *record_descriptors(void) {
     if (entry->d_name[0] != '.' && fd != dirfd(listing) && fd != CHANNEL_FD && fd != REQUESTS_FD) reason = record(fd);
   }
   closedir(listing);
+  forget_closable_connections();
   for (struct file *file = files; !reason && file < files_end; file++) {
-    if ((file->kind == PIPE || file->kind == SOCKET) && !file->other) reason = find_other_end(file);
+    if ((file->kind == PIPE || file->kind == PAIR) && !file->other) reason = find_other_end(file);
     if (!reason && is_pipe_reader(file)) reason = record_unread(file);
   }
   return reason;
@@ -181,6 +182,22 @@ static void move_to(const struct file *file, int source) {
   close(source);
 }
 
+void close_sockets(void) {
+  for (const struct file *file = files; file < files_end; file++)
+    if ((file->kind == DUPLICATE ? file->other : file)->kind == SOCKET) move_to(file, open("/dev/null", O_RDWR));
+}
+
+static int copy_memfd(const struct file *file) {
+  int copy = memfd_create("copy", MFD_ALLOW_SEALING);
+  char buffer[4096];
+  for (ssize_t at = 0, length; (length = pread(file->fd, buffer, sizeof buffer, at)); at += length)
+    MUST(length > 0 && write(copy, buffer, length) == length);
+  lseek(copy, file->number, SEEK_SET);
+  fcntl(copy, F_SETFL, file->flags);
+  fcntl(copy, F_ADD_SEALS, fcntl(file->fd, F_GET_SEALS));
+  return copy;
+}
+
 void renew_descriptors(int output) {
   for (const struct file *file = files; file < files_end; file++) {
     int ends[2];
@@ -189,6 +206,10 @@ void renew_descriptors(int output) {
     } else if (file->kind == PATH) {
       move_to(file, open(file->path, file->flags));
       lseek(file->fd, file->number, SEEK_SET);
+    } else if (file->kind == MEMFD) {
+      move_to(file, copy_memfd(file));
+    } else if (file->kind == SOCKET) {
+      move_to(file, make_socket(file->socket));
     } else if (file->kind == EPOLL) {
       move_to(file, epoll_create1(0));
     } else if (file->kind == EVENTFD) {
@@ -197,7 +218,7 @@ void renew_descriptors(int output) {
       MUST(!pipe(ends) && write(ends[1], file->unread, file->unread_length) == file->unread_length);
       move_to(file, ends[0]);
       move_to(file->other, ends[1]);
-    } else if (file->kind == SOCKET && file < file->other) {
+    } else if (file->kind == PAIR && file < file->other) {
       MUST(!socketpair(AF_UNIX, file->number, 0, ends));
       move_to(file, ends[0]);
       move_to(file->other, ends[1]);

@@ -6,13 +6,23 @@
 
 #define CHANNEL_FD 3
 #define REQUESTS_FD 4
+// The sandbox's limit on open files.
+#define MAX_FILES 1024
 
 // Formats a reason why the process can't be cloned. The result is valid until the next call.
 const char *refusal(const char *format, ...) __attribute__((format(printf, 1, 2)));
 
 const char *record_descriptors(void);
+// Puts /dev/null in the place of each recorded socket, so that a fork inherits no connection and no port.
+void close_sockets(void);
 // Replaces each recorded descriptor with one that no other process has. `output` is the clone's standard output.
 void renew_descriptors(int output);
+
+// For any socket but a connected Unix one. The caller frees `state`, even if there is a reason.
+struct socket_state;
+const char *record_socket(int fd, struct socket_state **state);
+int make_socket(const struct socket_state *state);
+void forget_closable_connections(void);
 
 // Also sets `is_empty`, so that clones need not look.
 const char *inspect_tmp(bool *is_empty);

@@ -1,8 +1,5 @@
 // The template library as a Python module, `_lanternfish_template`.
-#include <dirent.h>
-#include <stdbool.h>
-#include <sys/wait.h>
-
+#include "one_fork.h"
 #include "template.h"
 
 // The little that is needed of Python's stable ABI, so that building takes no Python headers.
@@ -28,32 +25,17 @@ typedef struct {
 #define PYTHON_ABI_VERSION 3
 PyObject *PyModule_Create2(PyModuleDef *, int), *Py_BuildValue(const char *, ...);
 char *PyBytes_AsString(PyObject *);
+long PyLong_AsLong(PyObject *);
 void PyOS_BeforeFork(void), PyOS_AfterFork_Child(void);
 
-static bool has_other_threads(void) {
-  DIR *threads = opendir("/proc/self/task");
-  MUST(threads);
-  int count = 0;
-  for (struct dirent *entry; (entry = readdir(threads));) count += entry->d_name[0] != '.';
-  closedir(threads);
-  return count > 1;
-}
-
-// Some libraries, such as numpy's OpenBLAS, stop their threads at a fork and start them again when next needed.
-static bool threads_outlast_a_fork(void) {
-  if (!has_other_threads()) return false;
-  pid_t child = fork();
-  if (child == 0) _exit(0);
-  if (child > 0) waitpid(child, NULL, 0);
-  // The kernel lists a thread for a moment after it has been joined.
-  for (int waited_ms = 0; waited_ms < 100 && has_other_threads(); waited_ms++) usleep(1000);
-  return has_other_threads();
+// Takes the descriptor of a connection that clones may find closed.
+static PyObject *allow_closing(PyObject *self, PyObject *fd) {
+  template_allow_closing(PyLong_AsLong(fd));
+  return Py_BuildValue("");
 }
 
 // Returns None, or as bytes the reason why this process can't be cloned.
-static PyObject *inspect(PyObject *self, PyObject *unused) {
-  return Py_BuildValue("y", threads_outlast_a_fork() ? "a native library started a thread" : template_inspect());
-}
+static PyObject *inspect(PyObject *self, PyObject *unused) { return Py_BuildValue("y", template_inspect()); }
 
 // Runs the `before` functions of `os.register_at_fork`. Once is enough, since the template runs no Python afterwards.
 static PyObject *before_fork(PyObject *self, PyObject *unused) {
@@ -63,7 +45,7 @@ static PyObject *before_fork(PyObject *self, PyObject *unused) {
 
 static char suspects[MAX_SUSPECTS_BYTES];
 
-// Takes, as bytes, what `serve` will report of the code that drew random values.
+// Takes, as bytes, the body of the template's `ready`.
 static PyObject *set_suspects(PyObject *self, PyObject *text) {
   snprintf(suspects, sizeof suspects, "%s", PyBytes_AsString(text));
   return Py_BuildValue("");
@@ -76,15 +58,29 @@ static PyObject *serve(PyObject *self, PyObject *unused) {
   return Py_BuildValue("s", log_stream);
 }
 
+// For a process with threads, in place of `before_fork`, `inspect` and `serve`. It takes the interpreter's path as bytes.
+// It returns the name of the log stream in clones, or else as bytes the reason why this process can't be cloned.
+static PyObject *serve_without_threads(PyObject *self, PyObject *interpreter) {
+  char *waiter[] = {PyBytes_AsString(interpreter), "-ISc", "import posix\ntry:\n while posix.wait(): pass\nfinally: posix._exit(1)", NULL};
+  const char *log_stream;
+  PyOS_BeforeFork();
+  const char *reason = one_fork_serve(suspects, waiter, &log_stream);
+  PyOS_AfterFork_Child();
+  return reason ? Py_BuildValue("y", reason) : Py_BuildValue("s", log_stream);
+}
+
 static PyMethodDef methods[] = {
+    {"allow_closing", allow_closing, METH_O, NULL},
     {"inspect", inspect, METH_NOARGS, NULL},
     {"before_fork", before_fork, METH_NOARGS, NULL},
     {"set_suspects", set_suspects, METH_O, NULL},
     {"serve", serve, METH_NOARGS, NULL},
+    {"serve_without_threads", serve_without_threads, METH_O, NULL},
     {0},
 };
 static PyModuleDef module = {.references = 1, .name = "_lanternfish_template", .size = -1, .methods = methods};
 
 __attribute__((visibility("default"))) PyObject *PyInit__lanternfish_template(void) {
+  one_fork_init();
   return PyModule_Create2(&module, PYTHON_ABI_VERSION);
 }

@@ -68,8 +68,8 @@ static const char *find_other_process(void) {
     char link[64], program[256] = "";
     int pid = atoi(entry->d_name);
     snprintf(link, sizeof link, "/proc/%d/exe", pid);
-    // A process that has ended, and not been waited for, has no program.
-    if (pid && pid != getpid() && readlink(link, program, sizeof program - 1) > 0)
+    // A process that has ended, and not been waited for, has no program. The parent only waits for this one.
+    if (pid && pid != getpid() && pid != getppid() && readlink(link, program, sizeof program - 1) > 0)
       reason = refusal("it started a process that is still running (%s)", program);
   }
   closedir(processes);
@@ -187,6 +187,7 @@ const char *template_serve(pid_t (*fork_process)(void), const char *suspects) {
   struct sigaction ignore = {.sa_handler = SIG_IGN}, child_action;
   sigaction(SIGCHLD, &ignore, &child_action);
 
+  close_sockets();
   send_ready(suspects);
   for (;;) {
     struct message request;

@@ -6,15 +6,18 @@
 #include <sys/types.h>
 #include <unistd.h>
 
-#define MAX_SUSPECTS_BYTES 512
+#define MAX_SUSPECTS_BYTES 1024
+
+// Lets the next `template_inspect` accept this TCP connection, which clones will find closed. It refuses any other.
+void template_allow_closing(int fd);
 
 // Records the descriptors, working directory and /tmp, of which each clone will get its own copy.
-// Returns NULL, or else why clones could not be kept apart, as a phrase such as "it has a socket open".
+// Returns NULL, or else why clones could not be kept apart, as a phrase such as "it has a connection open".
 // It changes nothing, and may be called again. Threads are the caller's concern: none may be running.
 const char *template_inspect(void);
 
-// Reports `ready`, and then makes a clone with `fork_process` (fork or _Fork) for each request. `suspects` names the
-// code that drew random values during init, and may be empty.
+// Reports `ready`, and then makes a clone with `fork_process` (fork or _Fork) for each request. `suspects` is the
+// body of `ready`, which names the code to warn of, and may be empty.
 // It never returns in the template. In each clone it returns the name of that clone's log stream, with the clone in
 // its own namespaces and cgroups, and with its own channel, output, descriptors and /tmp. The clone has one thread.
 // `template_inspect` must have returned NULL, and nothing may have been opened or closed since.

@@ -21,7 +21,7 @@ static const char *inspect_folder(int fd, int depth, bool *is_empty) {
   const char *reason = NULL;
   for (struct dirent *entry; !reason && (entry = next_entry(folder));) {
     *is_empty = false;
-    if (entry->d_type == DT_LNK) continue;
+    if (entry->d_type == DT_LNK || entry->d_type == DT_SOCK) continue;
     bool is_folder = entry->d_type == DT_DIR && depth < MAX_DEPTH;
     if ((!is_folder && entry->d_type != DT_REG) || faccessat(fd, entry->d_name, is_folder ? R_OK | X_OK : R_OK, 0))
       reason = refusal("it left something in /tmp that can't be copied (%s)", entry->d_name);
@@ -52,6 +52,8 @@ static void copy_folder(int from, int to) {
     const char *name = entry->d_name;
     struct stat status;
     MUST(!fstatat(from, name, &status, AT_SYMLINK_NOFOLLOW));
+    // A socket's file is made again when the clone binds its own socket.
+    if (S_ISSOCK(status.st_mode)) continue;
     if (S_ISLNK(status.st_mode)) {
       char target[PATH_MAX] = "";
       MUST(readlinkat(from, name, target, sizeof target - 1) > 0 && !symlinkat(target, to, name));

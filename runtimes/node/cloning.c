@@ -36,6 +36,13 @@ static napi_value reseed(napi_env env, napi_call call) {
 // park() returns whether the other threads have stopped. If so, the next call must be to inspect().
 static napi_value park(napi_env env, napi_call call) { return number_value(env, threads_park()); }
 
+// allowClosing(fd) lets the next inspect() accept that connection.
+static napi_value allow_closing(napi_env env, napi_call call) {
+  uint32_t fd;
+  if (!napi_get_value_uint32(env, first_argument(env, call), &fd)) template_allow_closing(fd);
+  return NULL;
+}
+
 // inspect() returns undefined, and then the next call must be to serve(). Or it releases the threads, and returns why
 // the process can't be cloned.
 static napi_value inspect(napi_env env, napi_call call) {
@@ -73,6 +80,7 @@ ADDON_INIT(napi_env env, napi_value exports) {
   export_function(env, exports, "collectGarbage", collect_garbage);
   export_function(env, exports, "reseed", reseed);
   export_function(env, exports, "park", park);
+  export_function(env, exports, "allowClosing", allow_closing);
   export_function(env, exports, "inspect", inspect);
   export_function(env, exports, "serve", serve);
   export_function(env, exports, "getPid", get_pid);

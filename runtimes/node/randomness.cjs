@@ -7,9 +7,8 @@
 "use strict";
 
 const crypto = require("node:crypto");
-const { readFileSync } = require("node:fs");
-const { fileURLToPath } = require("node:url");
 const vm = require("node:vm");
+const { framesBelow, lineOf, matcher, packageOf } = require("./callers.cjs");
 
 // These are taken before they are wrapped, here or by the function's code.
 const { randomInt, randomUUID, randomFillSync } = crypto;
@@ -23,7 +22,6 @@ const MAX_FRAMES = 6;
 
 // Code is recognized by the source `before` and `after` one of the calls that led to a draw, in a way that survives
 // bundling and minifying. `size` is that of the buffer which was drawn.
-const SOURCE_WINDOW = 900;
 const UUID_POOL = { size: 256, before: /\.length\s*-\s*16\b[^]{0,60}$/, after: /^[^]{0,100}\+=\s*16\b/ };
 const TAKES_FROM_UUID_POOL = { before: /\.length\s*-\s*16\b[^]{0,160}$/, after: /^slice\([^]{0,40}\+=\s*16\b/ };
 const POOLS = {
@@ -60,8 +58,6 @@ const draws = new Map();
 /** Weak references to the buffers that clones refill. */
 const pools = [];
 const kindOfPool = new WeakMap();
-/** By file. */
-const sources = new Map();
 let isRecording = false;
 
 function anyOf(names) {
@@ -113,49 +109,7 @@ function noteDraw(frames, result) {
   kindOfPool.set(result, draw.pool);
 }
 
-/** Returns a test of whether the source around a frame's call is that of `code`. */
-function matcher({ before, after }) {
-  return ({ file, position }) => {
-    if (!sources.has(file)) sources.set(file, readSource(file));
-    const source = sources.get(file);
-    return (
-      (before?.test(source.slice(Math.max(0, position - SOURCE_WINDOW), position)) ?? true) &&
-      (after?.test(source.slice(position, position + SOURCE_WINDOW)) ?? true)
-    );
-  };
-}
-
-function readSource(file) {
-  try {
-    return readFileSync(file, "utf8");
-  } catch {
-    return ""; // The code was generated.
-  }
-}
-
-/** The nearest frames of the function's code, up to the module that is being loaded. */
-function callersOf(callee) {
-  const { prepareStackTrace, stackTraceLimit } = Error;
-  const trace = {};
-  // Unlike an assignment, `Reflect.set` does not throw if the function has frozen `Error`.
-  Reflect.set(Error, "prepareStackTrace", (_, calls) => calls);
-  Reflect.set(Error, "stackTraceLimit", MAX_FRAMES);
-  Error.captureStackTrace(trace, callee);
-  const { stack } = trace;
-  Reflect.set(Error, "prepareStackTrace", prepareStackTrace);
-  Reflect.set(Error, "stackTraceLimit", stackTraceLimit);
-  if (!Array.isArray(stack)) return [{ file: "code with no stack trace", site: "" }];
-
-  const frames = [];
-  for (const call of stack) {
-    const name = call.getFileName() ?? "";
-    if (name.startsWith("node:internal/modules/")) break;
-    if (!name || name.startsWith("node:") || name === __filename) continue;
-    const [file, position] = [name.startsWith("file:///") ? fileURLToPath(name) : name, call.getPosition()];
-    frames.push({ file, position, line: call.getLineNumber(), site: `${file}@${position}` });
-  }
-  return frames;
-}
+const callersOf = (callee) => framesBelow(callee, MAX_FRAMES).filter(({ isBuiltIn }) => !isBuiltIn);
 
 /** Returns `{ reason }` if cloning is not safe, or else `{ suspects }`, the code to warn of. */
 exports.review = function () {
@@ -175,15 +129,13 @@ exports.review = function () {
     const suspect = !isSafe && findSuspect(frames);
     if (suspect) suspects.add(suspect);
   }
-  sources.clear();
   return { suspects: [...suspects].join(", ") };
 };
 
 /** Returns a package's name, or a line of the function's own code, or nothing if the draw is known to be safe. */
 function findSuspect(frames) {
-  const packages = frames.map(({ file }) => /.*node_modules\/((?:@[^/]+\/)?[^/]+)/.exec(file)?.[1]);
-  const [{ file, line }] = frames;
-  if (!packages[0]) return file.replace(`${process.env.LAMBDA_TASK_ROOT}/`, "") + (line ? `:${line}` : "");
+  const packages = frames.map(packageOf);
+  if (!packages[0]) return lineOf(frames[0]);
   const user = packages.find((name) => !ID_PACKAGES.test(name));
   return SAFE_PACKAGES.test(user) ? undefined : user;
 }

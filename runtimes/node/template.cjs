@@ -2,12 +2,15 @@
 "use strict";
 
 // These are taken before the function's code can replace them, as fake timers and tracing libraries do.
+const { subscribe, unsubscribe } = require("node:diagnostics_channel");
 const { access, readdirSync } = require("node:fs");
 const Module = require("node:module");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { uptime } = process;
 const { setV8Flags } = require("./addon.node");
+const callers = require("./callers.cjs");
 const native = require("./cloning.node");
+const connections = require("./connections.cjs");
 const randomness = require("./randomness.cjs");
 
 const TESTED_NODE_VERSIONS = [20, 22, 24];
@@ -16,13 +19,24 @@ const OWN_THREADS = 4;
 const DEFAULT_POOL_THREADS = 4;
 // How long sockets, child processes and worker threads that are already closing are given to finish.
 const CLOSE_TIMEOUT_MS = 200;
-// How long background work, such as V8's compiler or a hash on libuv's pool, is given to finish.
+// How long background work, such as V8's compiler, a hash on libuv's pool or an HTTP request, is given to finish.
 const BUSY_TIMEOUT_S = 3;
 // Bytecode takes about twice the memory of its source, so this keeps it to a small part of the function's memory.
 const EAGER_SOURCE_BYTES_PER_MB = 32 << 10;
 const MAX_EAGER_SOURCE_BYTES = 16 << 20;
 // What most functions' packages load. Loading these has no effect that a function could want to come after its own code.
 const COMMON_MODULES = "async_hooks child_process fs/promises http http2 https os stream tty url zlib".split(" ");
+// Leaves room in the body of `ready` for the second list.
+const MAX_LIST_LENGTH = 300;
+const HOOK_ADVICE =
+  "Close it in a hook, as in `lanternfish.registerBeforeSnapshot(() => client.end())`," +
+  " and make a new one in a hook of `lanternfish.registerAfterRestore`";
+const LOADER_ADVICE =
+  "That is the thread of `module.register`, which can't be stopped. A newer Node may not need it." +
+  " Or start the package in each clone, as in `lanternfish.registerAfterRestore(() => library.init())`";
+
+/** By each Worker that is running: `{ name, isLoader }`. */
+const workers = new Map();
 
 /** Returns why this process can't be a template, if that is known before the function's code is loaded. */
 exports.checkPlatform = function (isBeforeImport) {
@@ -36,7 +50,32 @@ exports.checkPlatform = function (isBeforeImport) {
   if (process.env.LD_PRELOAD || preloads.test(process.env.NODE_OPTIONS)) return "it loads code before its handler";
 };
 
-exports.recordRandomDraws = randomness.record;
+/** Starts to note what the function's code does that matters to clones. */
+exports.recordInit = function () {
+  randomness.record();
+  connections.record();
+  subscribe("worker_threads", noteWorker);
+};
+
+function noteWorker({ worker }) {
+  const frames = callers.framesBelow(noteWorker, 24);
+  const starters = frames.filter(({ isBuiltIn }) => !isBuiltIn);
+  // The package that the function called means more to its author than the one that made the Worker.
+  const name = starters.map(callers.packageOf).findLast(Boolean) ?? (starters[0] && callers.lineOf(starters[0]));
+  workers.set(worker, { name, isLoader: frames.some(({ file }) => file.startsWith("node:internal/modules/esm/")) });
+  worker.once("exit", () => workers.delete(worker));
+}
+
+function describeThreads() {
+  const advice = [...workers.values()].some(({ isLoader }) => isLoader) ? LOADER_ADVICE : HOOK_ADVICE;
+  const owners = inPackages([...workers.values()].map(({ name }) => name));
+  return `it started a thread that is still running${owners || ", such as a Worker"}. ${advice}`;
+}
+
+function inPackages(names) {
+  const known = [...new Set(names)].filter(Boolean);
+  return known.length ? `, in ${known.join(" and ")}` : "";
+}
 
 /**
  * Presents the template as a startup snapshot that is being built, which is how Node tells libraries to reset their
@@ -111,26 +150,34 @@ exports.serve = async function (isBeforeImport) {
 
   // This goes by the clock, because on a slow machine the rounds would outlast the timeout of init.
   const busyDeadline = uptime() + BUSY_TIMEOUT_S;
-  let review;
+  let review, open;
   for (let waitedMs = 0; ; waitedMs += 10) {
     await sleep(waitedMs && 10);
-    let reason = (await hasForeignThreads()) && "it started a thread that is still running, such as a Worker";
+    let reason = (await hasForeignThreads()) && describeThreads();
     // The function's timers may draw random values while this waits, so nothing is awaited between here and `serve`.
     review = randomness.review();
     if (review.reason) return review;
+    open = connections.review();
+    callers.forgetSources();
+    if (open.isBusy && uptime() < busyDeadline) continue;
+    open.closable.forEach((fd) => native.allowClosing(fd));
     if (!reason && !native.park()) {
       if (uptime() < busyDeadline) continue;
       return { reason: "it left work running on another thread" };
     }
     reason ||= native.inspect();
     if (!reason) break;
+    if (reason.startsWith("it has a connection open")) reason += `${inPackages(open.culprits)}. ${HOOK_ADVICE}`;
     if (waitedMs >= CLOSE_TIMEOUT_MS) return { reason };
   }
 
   randomness.stopRecording();
-  const logStream = native.serve(review.suspects);
+  connections.stopRecording();
+  unsubscribe("worker_threads", noteWorker);
+  const logStream = native.serve(`${review.suspects.slice(0, MAX_LIST_LENGTH)}\n${[...open.warnings].join(", ")}`);
   Object.defineProperty(process, "pid", { value: native.getPid() });
   randomness.renew(isBeforeImport);
+  if (open.closable.length) await connections.noticeClosed();
   return { logStream };
 };
 

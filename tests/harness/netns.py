@@ -4,6 +4,8 @@ import ctypes
 import os
 from contextlib import contextmanager
 
+from .support import run
+
 CLONE_NEWNET = 0x40000000
 libc = ctypes.CDLL(None)
 
@@ -17,3 +19,10 @@ def in_new_network():
             yield f"/proc/{os.getpid()}/fd/{before.fileno()}"
         finally:
             assert libc.setns(before.fileno(), CLONE_NEWNET) == 0
+
+
+def bring_up(link, addresses):
+    commands = ["link set lo up", f"link set {link} up"]
+    commands += [f"address add {address} dev {link} {'nodad' * (':' in address)}" for address in addresses]
+    commands += [f"route add {everywhere} dev {link}" for everywhere in ("0.0.0.0/0", "::/0")]
+    run("ip", "-batch", "-", input="\n".join(commands))

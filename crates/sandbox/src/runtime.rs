@@ -29,14 +29,18 @@ macro_rules! library {
 
 const PYTHON_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.py"),
+    source!("lanternfish_connections.py"),
     source!("lanternfish_randomness.py"),
     source!("lanternfish_template.py"),
+    source!("lanternfish_threads.py"),
     source!("snapshot_restore_py.py"),
     ("_lanternfish_template.so", library!("python.so")),
 ];
 const NODE_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.cjs"),
+    source!("node/callers.cjs"),
     source!("node/compile-cache.cjs"),
+    source!("node/connections.cjs"),
     source!("node/randomness.cjs"),
     source!("node/streaming.cjs"),
     source!("node/template.cjs"),

@@ -28,7 +28,7 @@ use crate::{LogWriter, Monitor, ResponseSink};
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// Text from a template that goes into a warning or an error is cut to this length.
-const MAX_REASON_BYTES: usize = 300;
+const MAX_REASON_BYTES: usize = 400;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
 /// It must be well under the 45 ms that a caller waits for the answer of a run that timed out.
 const USUAL_DEATH: Duration = Duration::from_millis(15);
@@ -237,15 +237,22 @@ impl Sandbox {
         match self.read_first_reply(None).await {
             Ok((Kind::NotCloneable, reason)) => Err(TemplateError::NotCloneable(tenant_phrase(&reason))),
             reply => {
-                let sources = reply.as_ref().map(|(_, body)| tenant_phrase(body)).unwrap_or_default();
+                let body = reply.as_ref().map(|(_, body)| body.clone()).unwrap_or_default();
                 self.end_init(reply, began).await.map_err(StartError::Init)?;
-                if sources.is_empty() {
-                    return Ok(None);
-                }
-                let warning = format!(
+                let mut lists = body.splitn(2, |byte| *byte == b'\n').map(tenant_phrase);
+                let mut next_list = || lists.next().filter(|list| !list.is_empty());
+                let repeated_ids = next_list().map(|sources| format!(
                     "Clones may repeat IDs, because these drew random values during init: {sources}. \
                      Make IDs and generators in the handler or in an after-restore hook, or turn SnapStart off."
-                );
+                ));
+                let closed_connections = next_list().map(|lines| format!(
+                    "Clones find these connections closed: {lines}. Connect again in an after-restore hook."
+                ));
+                let warnings: Vec<_> = closed_connections.into_iter().chain(repeated_ids).collect();
+                if warnings.is_empty() {
+                    return Ok(None);
+                }
+                let warning = warnings.join(" ");
                 self.log.writer().write(LogContent::notice(&warning));
                 Ok(Some(warning))
             }

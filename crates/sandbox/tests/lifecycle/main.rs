@@ -8,6 +8,7 @@ mod machine;
 mod node;
 mod priming;
 mod runtimes;
+mod template_sockets;
 mod templates;
 
 use libtest_mimic::Arguments;
@@ -54,6 +55,7 @@ fn main() {
         node::trials(),
         priming::trials(),
         templates::trials(),
+        template_sockets::trials(),
         hostile_templates::trials(),
     ];
     let trials = trials.into_iter().flatten().collect();

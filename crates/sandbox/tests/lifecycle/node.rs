@@ -99,7 +99,10 @@ async fn a_node_clone_has_three_threads_until_it_needs_the_pool(bench: &Bench) {
 async fn a_node_template_that_cannot_be_cloned_says_why(bench: &Bench) {
     let worker = "new (require('worker_threads').Worker)('setInterval(() => {}, 1000)', { eval: true })";
     let cases = [
-        ("require('net').createServer().listen(8000)", "it has a socket open"),
+        (
+            "require('module').register('data:text/javascript,')",
+            "it started a thread that is still running, in app.js:1. That is the thread of `module.register`",
+        ),
         ("require('child_process').spawn('sleep', ['60'])", "it started a process that is still running"),
         (worker, "it started a thread"),
         // As many as libuv's pool would have.

@@ -33,11 +33,11 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
 }
 
 /// Runs the event as Python, after `setup` has run at import.
-fn evaluating(setup: &str) -> String {
+pub fn evaluating(setup: &str) -> String {
     format!("{setup}\ndef handler(event, context): return eval(event)")
 }
 
-async fn eval(sandbox: &mut sandbox::Sandbox, expression: &str) -> Value {
+pub async fn eval(sandbox: &mut sandbox::Sandbox, expression: &str) -> Value {
     result(&invoke(sandbox, json!(expression)).await)
 }
 
@@ -239,11 +239,10 @@ async fn a_template_that_cannot_be_cloned_says_why(bench: &Bench) {
             "native library started a thread",
         ),
         ("child = subprocess.Popen(['sleep', '600'])", "a process that is still running (/usr/bin/sleep)"),
-        ("server = socket.create_server(('127.0.0.1', 0))", "a socket open"),
+        ("pair = socket.socketpair(); pair[0].send(b'x')", "a socket open, with unread data"),
         (
-            "os.dup2(socket.create_server(('127.0.0.1', 8000)).detach(), 9); os.closerange(5, 9)\n\
-             client = socket.create_connection(('127.0.0.1', 8000))",
-            "a connection open (to 127.0.0.1, port 8000)",
+            "query = socket.socket(type=socket.SOCK_DGRAM); query.connect(('127.0.0.53', 53))",
+            "looking up a name",
         ),
         ("shared = mmap.mmap(-1, 4096)", "shared memory"),
         ("file = tempfile.TemporaryFile()", "can't be reopened"),
@@ -255,7 +254,7 @@ async fn a_template_that_cannot_be_cloned_says_why(bench: &Bench) {
         };
         assert!(reason.contains(expected), "{reason}");
     }
-    let garbage = "import socket\ncycle = [socket.socket()]; cycle.append(cycle); del cycle";
+    let garbage = "import tempfile\ncycle = [tempfile.TemporaryFile()]; cycle.append(cycle); del cycle";
     bench.snap_start("app.py", &evaluating(garbage)).await.unwrap();
 }
 

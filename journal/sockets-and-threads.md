@@ -1,0 +1,45 @@
+# Sockets and threads: close what will reconnect, and let fork handlers restart the threads
+
+**The decision.** Each clone makes its own copy of its template's listening and UDP sockets. It finds a connection closed, if the code that
+made it is known to connect again or is the function's own. In Python, a template may have threads if a trial fork shows that their libraries stop or restart
+them. We revive no thread of the function's. In every other case the version falls back to ordinary starts, and is told the package and the hook.
+
+## The problem
+
+Of thirty ordinary setups, eight fell back, because a tracing or database library had opened a socket or started a thread during init. Such a function's
+sale collapses. The reason often named no library: "it has a socket open" was X-Ray's UDP socket. Priming makes this more common, since a handler that has run has connected.
+
+## Connections
+
+| Option | Verdict |
+|---|---|
+| Close every connection, as Lambda does | `SnapStart` is on in every project that `init` makes. A `psycopg` connection that is made at import would then fail in every invoke, and `pg` would end the process. Those functions work today, slowly |
+| Close all but those of a list of clients that don't recover | A client that is not on the list breaks. A pool may also keep what must not repeat, such as MongoDB's session IDs, with which a server recognizes a retried write |
+| Close them all if the function has an after-restore hook | Our own warning about random values tells people to add such a hook, for another purpose |
+| **Note who connects, and close for a list of clients that recover** | Chosen. An unknown client costs a slow start |
+
+None of the first three was built. The owner of a connection is taken from the stack at `connect`. A connection that native code made has no owner, and causes a fallback unless
+the trial fork shows that a fork handler closes it, as gRPC's does. In Node, a file of over 16 KiB may be a bundle, so it does not count as the function's own code.
+`ioredis` is recognized by its source, so in a bundle too.
+
+A closed connection is a new TCP socket that has been shut down, under the old number and in the old epoll sets. The template closes its own sockets before it makes the first clone,
+so none is ever inherited. Node waits for HTTP requests that are under way, because `const secret = fetch(...)` without an `await` would otherwise be rejected in every clone. A name that is being
+looked up still prevents cloning, although its socket is UDP: the answer would be lost.
+
+## Threads
+
+| Option | Verdict |
+|---|---|
+| Revive them, as we do [Node's own](node-clones.md) | In a prototype `ddtrace` made one trace ID in all ten copies, and `Math.random` repeated inside a `Worker`. It would need a setting, and gains three setups. Not built |
+| Accept the threads of any package that has registered a fork handler | A handler may only reset a lock. `concurrent.futures` has one, and its idle workers are still gone |
+| A list of libraries | It can't know a release that we have not read |
+| **Fork once as a trial, and compare the threads** | Chosen. A thread must have been stopped by a handler, or have a successor that runs the same function in the child |
+
+A library that forgets its threads and starts others only when needed looks like one that lost them. AnyIO is the only one that we accept by name. Sentry's worker thread is not accepted: by our reading, the dead
+thread stays first among the waiters of its queue, and would take the wakeup for the first event. OpenTelemetry and `ddtrace` drop their queues in a child, so the template flushes them first.
+
+**Handlers that were registered with `pthread_atfork` run too early for us.** gRPC's start threads as the child's `fork` returns, when a clone is not yet in its cgroups and its init requires it to have one
+thread. They also stop and restart the parent's threads at every fork, and a process that has entered another pid namespace can't start a thread. So the process forks once, and the child serves as the template from inside
+the first of its fork handlers, which is ours. Clones come from `_Fork`, which runs none. Each returns from our handler in its own sandbox, and libc runs the rest. The parent replaces itself with a small
+program that waits, since init watches its pid. A process that has no threads takes the old path, and pays for none of this.
+

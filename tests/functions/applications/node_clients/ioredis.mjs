@@ -1,0 +1,9 @@
+import Redis from "ioredis";
+
+const cache = new Redis({ host: process.env.SERVICES });
+
+export async function sell() {
+  const id = crypto.randomUUID();
+  await cache.incr(id);
+  return id;
+}

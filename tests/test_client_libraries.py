@@ -1,0 +1,165 @@
+"""Tracing and database libraries that start threads or connect during init, with pinned packages and real receivers.
+
+As in test_network.py, the cluster is in one network namespace, and Redis and the collector are in another.
+"""
+
+import functools
+import json
+import os
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+import urllib3
+from harness import ROOT, SAMPLE, at_once, eventually, require, run, skip_unless, zip_of
+from harness.code import build
+from harness.netns import bring_up, in_new_network
+
+pytestmark = pytest.mark.xdist_group("client-libraries")
+
+MACHINE, SERVICES = "203.0.113.1", "203.0.113.80"
+COLLECTOR = f"http://{SERVICES}:4318"
+# Each of these is left out of the zips of the setups that don't use it.
+LARGE_PACKAGES = {
+    "datadog": ("ddtrace",),
+    "otel_grpc": ("grpc",),
+    "postgres_pool": ("psycopg",),
+    "xray": ("aws_",),
+    "redis.mjs": ("node_modules/@redis",),
+    "otel.mjs": ("node_modules/@opentelemetry",),
+}
+
+
+@functools.cache
+def python_files():
+    wheels = "--python-version=3.13 --only-binary=:all: --no-compile --no-deps"
+    platforms = "--platform=manylinux_2_28_x86_64 --platform=manylinux2014_x86_64"
+    pip = f"-m pip install --target=. -r requirements.txt {wheels} {platforms}"
+    return build("python_clients", "python_clients", [sys.executable, *pip.split()])
+
+
+@functools.cache
+def node_files():
+    require("npm")
+    install = "npm ci --ignore-scripts --no-audit --no-fund"
+    bundle = "npx esbuild ioredis.mjs redis.mjs --bundle --minify --platform=node --outdir=bundled"
+    files = build("node_clients", "node_clients", install.split(), bundle.split())
+    return {path: files[path] for path in files if not path.endswith((".map", ".ts", ".md", "/esbuild"))}
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster):
+    skip_unless(os.geteuid() == 0, "making network namespaces needs root")
+    require("redis-server")
+    # Packages can't be downloaded from the new namespace.
+    at_once(2, lambda index: [python_files, node_files][index]())
+
+    with in_new_network(), ExitStack() as servers:
+        with in_new_network() as machine:
+            run("ip", "link", "add", "services", "type", "veth", "peer", "uplink", "netns", machine)
+            bring_up("services", [SERVICES])
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            collector = servers.enter_context(
+                subprocess.Popen(["node", ROOT / "tests/harness/collector.cjs"], **pipes)
+            )
+            redis = ["redis-server", "--protected-mode", "no", "--save", ""]
+            servers.callback(servers.enter_context(subprocess.Popen(redis, stdout=subprocess.DEVNULL)).kill)
+        bring_up("uplink", [MACHINE])
+        assert collector.stdout.readline() == b"serving\n"
+        eventually(lambda: run("redis-cli", "-h", SERVICES, "ping", check=False).stdout == "PONG\n")
+        # With one worker, all of a version's clones come from one template.
+        yield module_cluster("--workers", 1, "--partitions", 1)
+
+
+def times_collected(text):
+    return urllib3.request("GET", f"{COLLECTOR}/count/{text}").json()
+
+
+def times_in_redis(key):
+    return int(run("redis-cli", "-h", SERVICES, "get", key).stdout.strip() or 0)
+
+
+def deploy(tenant, setup, priming_event=None):
+    """Returns the version's configuration once its template has been built, or has fallen back."""
+    runtime, files = ("nodejs22.x", node_files()) if setup.endswith("js") else ("python3.13", python_files())
+    unused = tuple(name for user, names in LARGE_PACKAGES.items() if user != setup for name in names)
+    files = {path: files[path] for path in files if not path.startswith(unused)}
+    if priming_event:
+        files["priming-event.json"] = json.dumps(priming_event)
+    variables = {
+        "SETUP": setup,
+        "SERVICES": SERVICES,
+        "COLLECTOR": COLLECTOR,
+        "DD_TRACE_AGENT_URL": COLLECTOR,
+    }
+    settings = {"MemorySize": 1024, "Timeout": 60, "Environment": {"Variables": variables}}
+    tenant.deploy_with_snap_start(runtime=runtime, code=zip_of(files), **settings)
+    return tenant.client.get_function_configuration(**SAMPLE, Qualifier="1")
+
+
+def sell_in_several_sandboxes(tenant, count_of):
+    """Checks that the IDs are distinct and that each has arrived. Returns the kinds of sandbox that made them."""
+    event, answers = {"is_collected": count_of is times_collected}, []
+
+    def invoke_more():
+        answers.extend(at_once(4, lambda _: tenant.invoke(event=event, Qualifier="1").result))
+        return len({answer["sandbox"] for answer in answers}) >= 3
+
+    eventually(invoke_more)
+    ids = [answer["id"] for answer in answers]
+    assert len(set(ids)) == len(ids)
+    assert not count_of or all(map(count_of, ids))
+    return {answer["kind"] for answer in answers}
+
+
+@pytest.mark.parametrize("setup", ["otel_http", "otel_grpc", "datadog"])
+def test_a_tracer_that_survives_a_fork_is_cloned_and_loses_no_span(tenant, setup):
+    version = deploy(tenant, setup)
+
+    assert "StateReason" not in version
+    assert sell_in_several_sandboxes(tenant, times_collected) == {"snap-start"}
+    assert times_collected(f"import-of-{setup}") >= 1
+
+
+@pytest.mark.parametrize(
+    "setup, count_of",
+    [
+        ("xray", None),
+        ("connected_redis", times_in_redis),
+        ("connected_http", times_collected),
+        ("ioredis.mjs", times_in_redis),
+        ("bundled/ioredis.js", times_in_redis),
+        ("http.mjs", times_collected),
+        ("otel.mjs", times_collected),
+    ],
+)
+def test_a_client_that_reconnects_is_cloned_with_its_socket_open(tenant, setup, count_of):
+    version = deploy(tenant, setup)
+
+    assert sell_in_several_sandboxes(tenant, count_of) == {"snap-start"}, version
+    assert "connection" not in version.get("StateReason", "")
+
+
+@pytest.mark.parametrize("setup", ["connected_redis", "ioredis.mjs"])
+def test_a_connection_that_priming_used_is_made_again_in_clones(tenant, setup):
+    version = deploy(tenant, setup, priming_event={"is_collected": False})
+
+    assert sell_in_several_sandboxes(tenant, times_in_redis) == {"snap-start"}, version
+
+
+@pytest.mark.parametrize(
+    "setup, count_of, library, hook",
+    [
+        ("postgres_pool", None, "in psycopg_pool. ", "snapshot_restore_py.register_before_snapshot("),
+        ("pino.mjs", None, "in pino. ", "lanternfish.registerBeforeSnapshot("),
+        ("redis.mjs", times_in_redis, "in @redis/client. ", "lanternfish.registerBeforeSnapshot("),
+        ("bundled/redis.js", times_in_redis, "in bundled/redis.js:", "lanternfish.registerBeforeSnapshot("),
+    ],
+)
+def test_any_other_client_falls_back_and_is_named_with_a_hook(tenant, setup, count_of, library, hook):
+    reason = deploy(tenant, setup)["StateReason"]
+
+    assert sell_in_several_sandboxes(tenant, count_of) == {"on-demand"}
+    assert library in reason and hook in reason
+    eventually(lambda: reason.partition(": ")[2] in tenant.cli("logs", "sample").stdout)
