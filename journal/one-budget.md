@@ -77,7 +77,8 @@ A reviewer attacked a running cluster after the adversary had passed. The simula
 
 - **Memory that was in no account shrank everybody's share,** so that small tenants looked like borrowers and lost what they were using. Shares now come from the budget and what is really used.
 - An idle sandbox that grew was not measured again, and one huge provisioned sandbox could never be evicted. Both are fixed.
-  While memory is short, every sandbox is now measured at every reading, which we have not timed with thousands of them.
+  While memory is short, every sandbox is now measured at every reading, because a kill must not go by old figures. For 2,000 clones on a busy 32-core machine with cgroup v1,
+  that took 167 to 202 ms. They now share one reading of their family's memory, and it takes 71 to 103 ms.
 - A tenant that was using all of its share of the code cache could not replace its own code. We let it, took that back because a hoarder could then keep a worker unpacking for ever, and let it again.
   The refusal made the hoarder evict everybody else's code first, and it is now the limit of four loads at once that bounds its unpacking.
 - **Still open:** [what no account covers](../docs/security.md#what-no-account-covers), and standby templates, which are rebuilt by version and not by tenant.

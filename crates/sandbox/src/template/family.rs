@@ -4,7 +4,7 @@ use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -19,6 +19,8 @@ const OVERHEAD_BYTES_PER_CLONE: u64 = 1 << 20;
 const MEMORY_PER_PAGE_TABLE_BYTE: u64 = 256;
 /// A killed clone that takes longer than this to end is probably being held back by the template.
 const CLONE_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The worker measures thousands of clones in a row, so they share one reading of their family's memory for this long.
+const READING_LIFETIME: Duration = Duration::from_millis(20);
 
 pub(crate) struct Cgroups {
     /// Holds the other two, and one for each clone.
@@ -51,6 +53,7 @@ pub(super) struct Family {
     /// For how many clones the limits of the template and its helpers have room.
     room_for_clones: AtomicU64,
     raising: Mutex<()>,
+    last_reading: std::sync::Mutex<Option<(Instant, [u64; 2])>>,
 }
 
 impl Family {
@@ -65,6 +68,7 @@ impl Family {
             sharing_clones: 0.into(),
             room_for_clones: 0.into(),
             raising: Mutex::default(),
+            last_reading: Default::default(),
         })
     }
 
@@ -108,6 +112,14 @@ impl Family {
         }
     }
 
+    /// The memory of the whole family, and of the template's cgroup.
+    fn read_memory(&self) -> [u64; 2] {
+        let mut last = self.last_reading.lock().expect("nothing panics while holding it");
+        last.take_if(|(at, _)| at.elapsed() > READING_LIFETIME);
+        let read = || [&self.cgroups.family, &self.cgroups.template].map(|it| it.total_memory_bytes());
+        last.get_or_insert_with(|| (Instant::now(), read())).1
+    }
+
     fn template_limit(&self, clones: u64) -> u64 {
         self.memory_bytes
             + clones * (OVERHEAD_BYTES_PER_CLONE + self.memory_bytes / MEMORY_PER_PAGE_TABLE_BYTE)
@@ -137,10 +149,8 @@ impl FamilyMember {
     /// The shares add up to the family's memory. A live template has its own cgroup's, and the clones divide the rest.
     pub fn share_bytes(&self) -> u64 {
         let Some(family) = self.family.upgrade() else { return 0 };
-        let (total, clones) =
-            (family.cgroups.family.total_memory_bytes(), family.sharing_clones.load(Relaxed));
-        let template =
-            if family.has_template.load(Relaxed) { family.cgroups.template.total_memory_bytes() } else { 0 };
+        let ([total, template], clones) = (family.read_memory(), family.sharing_clones.load(Relaxed));
+        let template = if family.has_template.load(Relaxed) { template } else { 0 };
         match (self.is_template, clones) {
             (true, 0) => total,
             (true, _) => template,
