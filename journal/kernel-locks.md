@@ -96,7 +96,7 @@ We have not repeated the run on a busy machine with the entitlement, and one run
 | The clone, with `ptrace` checking each call | Needs no write lock on Linux 7.3. Not built: it would be a new security boundary, and would not help on 6.18 |
 | **The clone's init, which joins the tenant's CPU cgroup last** | Chosen. Its pids can name only the clone's own processes. It also takes the mount and network locks at the platform's priority |
 
-`favordynmods` should remove the convoy from Linux 6.18 on. It was tested only [on Linux 6.1, and without a worker](sandbox-processes.md#favordynmods).
+`favordynmods` should remove the convoy from Linux 6.18 on. It was tested only [on Linux 6.1, and without load](sandbox-processes.md#favordynmods).
 
 **On a machine that other programs saturate, clones are now slow on Linux 7.3 too.** With compilers running beside an early version, which had the 100 ms quota, 97% of buyers failed,
 against 24% with the loan. No quota of ours makes idle cores there.

@@ -124,6 +124,9 @@ These are the medians of three alternating runs, in ms. The emulator makes all w
 | A freeze or thaw meanwhile | 19, 20, 18 | 0.6, 0.8, 0.5 |
 | Forking Python and waiting for the child | 27, 28, 16 | 32, 37, 29 |
 
+Later we ran a worker there, and started 30 clones 300 ms apart, with the option off and on in turn. The mean start took 23, 19 and 17 ms without it, and 26, 17 and 13 with it.
+By then each template kept a spare clone, so no move was in a lone start's way.
+
 ## Whose failure a death is
 
 The worker used to reason that init reports every exit of the runtime, so a sandbox that ended without a report had been killed

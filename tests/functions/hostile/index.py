@@ -435,10 +435,15 @@ def stall_in_a_write():
     os.posix_fallocate(file, 0, size)
     page = mmap.mmap(file, 4096)
     have_scheduled(f"core {max(os.sched_getaffinity(0))}")
+    # Once the spinners run, every step on that core is slow, so they wait until all else is ready.
+    go, release = os.pipe()
     for _ in range(30):
-        os.fork() or spin()
+        os.fork() or (os.read(go, 1), spin())
     if not os.fork():
-        have_scheduled("nice 19")
+        have_scheduled("nice 0")
+        os.write(release, bytes(30))
+        # It does not wait for this one. At that priority it would take a slow machine a minute to reach the next line.
+        Path(f"/tmp/schedule-{os.getpid()}").write_text("nice 19\n")
         os._exit(libc.fallocate(file, punch_hole, ctypes.c_long(0), ctypes.c_long(size)))
     while os.fstat(file).st_blocks * 512 == size:
         time.sleep(0.001)
