@@ -51,6 +51,6 @@ until its init ends, or uses under 2% of a core for 50 ms.
 
 ## What was left alone
 
-- **A template for a function's first sandbox.** Without `SnapStart` a template is built only beside a version's second sandbox on a worker, so that one is still an ordinary start
+- **A template for a function's first sandbox.** Without `SnapStart` a template was built only beside a version's second sandbox on a worker ([now its fourth](priming.md#a-small-functions-second-sandbox)), so that one is still an ordinary start
   of 19 ms, and later ones are clones. Building it with the first would save 12 ms once, and would double the processes and cgroups of every function that is called only once.
 - **The hold on a backlog after a failover** (`backlog.rs`). It solves another problem: many old requests arriving at once.

@@ -30,7 +30,7 @@ kernel and all of our processes. The command is `cargo run --release -p sandbox 
 
 Only forking after the import helps the checkout, and that repeats whatever the import made. So the tenant must ask for it, with
 the setting that Lambda has for the same hazard. Forking before the import is safe for all code, and saves two thirds of a small
-function's start. The template costs one ordinary start and its memory, so without `SnapStart` it is built only for a version's second sandbox on a worker.
+function's start. The template costs one ordinary start and its memory, so without `SnapStart` it is built only for a version's fourth sandbox on a worker ([at first, its second](priming.md#a-small-functions-second-sandbox)).
 
 **A template forks one clone at a time,** in about 4 ms for the checkout. That is why its p50 is 30 ms when eight wait, and why one worker starts
 about 250 a second however many cores it has. The price of copy-on-write comes at the first invoke, which took 0.5 ms of CPU in a small clone and 0.25 ms in an ordinary sandbox.

@@ -75,6 +75,9 @@ pub const MAX_PROVISIONED_PERCENT: u64 = 75;
 
 // Templates.
 
+/// A version without `SnapStart` gets a template on a worker with this many sandboxes there. The build slows the start
+/// beside it, and pays only if several clones follow.
+pub const SANDBOXES_BEFORE_TEMPLATE: usize = 4;
 /// At least this many workers keep a template for a `SnapStart` version that has no traffic.
 pub const MIN_STANDBY_TEMPLATES: usize = 2;
 /// It keeps one for each this much of its concurrency limit, so the default limit of 1,000 gets the minimum.

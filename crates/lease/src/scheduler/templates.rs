@@ -1,8 +1,8 @@
 //! When a worker builds a version's template, and what it tells the owner about it.
 //!
 //! A `SnapStart` version gets one only on the owner's order, because only the owner knows whether builds have been
-//! failing elsewhere. Any other version gets one with its second sandbox here, because most functions never need a
-//! second. The owner drops them when they are no longer used, and `memory` when it is short.
+//! failing elsewhere. Any other version gets one when it has several sandboxes here, because most functions
+//! never do. The owner drops them when they are no longer used, and `memory` when it is short.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use model::{HostId, Version, VersionId};
 use super::{SandboxId, Scheduler, StartError, StopReason, WorkerEffect};
 use crate::Time;
 use crate::message::{News, TemplateFailure, TemplateState};
-use crate::tuning::{IN_USE_FOR, TEMPLATE_IDLE_TIMEOUT};
+use crate::tuning::{IN_USE_FOR, SANDBOXES_BEFORE_TEMPLATE, TEMPLATE_IDLE_TIMEOUT};
 
 /// `host` is the one through which the owner hears of it. It serves all of the worker's hosts.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -64,7 +64,7 @@ impl Scheduler {
         out: &mut Vec<WorkerEffect>,
     ) {
         let pool = &self.pools[&version];
-        let has_several = pool.idle.len() + pool.busy + pool.starts() > 1;
+        let has_several = pool.idle.len() + pool.busy + pool.starts() >= SANDBOXES_BEFORE_TEMPLATE;
         let is_worthwhile = !pool.version.snap_start
             && has_several
             && self.cloned_languages.contains(&pool.version.runtime.language());

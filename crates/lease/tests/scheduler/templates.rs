@@ -64,16 +64,18 @@ fn a_prewarm_waits_for_the_template() {
 }
 
 #[test]
-fn a_version_without_snap_start_gets_a_template_with_its_second_sandbox() {
+fn a_version_without_snap_start_gets_a_template_with_its_fourth_sandbox() {
     let (mut rig, small) = (Rig::new(), python(1, 1, false));
-    rig.run(0, &small, MB);
-    assert!(rig.starts.is_empty());
+    for seat in 0..3 {
+        rig.run(seat, &small, MB);
+        assert!(rig.starts.is_empty());
+    }
 
-    rig.invoke(1, &small);
+    rig.invoke(3, &small);
     assert_eq!(rig.kinds_of_starts(), [Kind::Template, Kind::Ordinary]);
     rig.end_starts_after(ms(20));
 
-    rig.invoke(2, &small);
+    rig.invoke(4, &small);
     assert_eq!(rig.kinds_of_starts(), [Kind::Clone]);
 }
 
