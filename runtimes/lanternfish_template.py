@@ -79,6 +79,7 @@ def serve(flush_output):
             allow_closing()
             if reason := native.inspect():
                 return with_advice(reason.decode(errors="replace"))
+    native.make_code_immortal(gc.get_objects())
     # A collection writes to every object that it visits, which would make each clone copy most of the heap.
     gc.freeze()
 

@@ -16,7 +16,14 @@ const LIBRARIES: &[(&str, &[&[&str]])] = &[
     ("addon.node", &[&["node/napi.h", "node/addon.c"]]),
     ("cloning.node", &[&["node/napi.h", "node/threads.h", "node/threads.c", "node/cloning.c"], TEMPLATE]),
     ("preload.so", &[&["native/preload.c"]]),
-    ("python.so", &[&["native/one_fork.h", "native/one_fork.c", "native/python.c"], TEMPLATE]),
+    (
+        "python.so",
+        &[
+            &["native/one_fork.h", "native/one_fork.c", "native/python.c"],
+            &["native/immortal.h", "native/immortal.c"],
+            TEMPLATE,
+        ],
+    ),
 ];
 
 fn main() {

@@ -1,9 +1,9 @@
 // The template library as a Python module, `_lanternfish_template`.
+#include "immortal.h"
 #include "one_fork.h"
 #include "template.h"
 
 // The little that is needed of Python's stable ABI, so that building takes no Python headers.
-typedef struct PyObject PyObject;
 typedef struct {
   const char *name;
   PyObject *(*function)(PyObject *, PyObject *);
@@ -69,7 +69,13 @@ static PyObject *serve_without_threads(PyObject *self, PyObject *interpreter) {
   return reason ? Py_BuildValue("y", reason) : Py_BuildValue("s", log_stream);
 }
 
+static PyObject *make_immortal(PyObject *self, PyObject *tracked) {
+  make_code_immortal(tracked);
+  return Py_BuildValue("");
+}
+
 static PyMethodDef methods[] = {
+    {"make_code_immortal", make_immortal, METH_O, NULL},
     {"allow_closing", allow_closing, METH_O, NULL},
     {"inspect", inspect, METH_NOARGS, NULL},
     {"before_fork", before_fork, METH_NOARGS, NULL},

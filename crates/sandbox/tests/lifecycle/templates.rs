@@ -22,6 +22,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         descriptors_that_were_duplicated_are_still_duplicates_in_a_clone,
         a_template_names_the_code_that_drew_random_values,
         each_clone_has_its_own_processes_and_loopback,
+        code_is_immortal_in_a_clone_and_other_objects_are_still_finalized,
         a_prewarmed_clone_has_copied_the_pages_that_an_earlier_one_wrote,
         a_template_that_cannot_be_cloned_says_why,
         clones_outlive_their_template_and_then_nothing_is_left,
@@ -56,6 +57,29 @@ async fn only_with_snap_start_do_clones_share_one_import(bench: &Bench) {
         let (warnings, printed): (Vec<_>, Vec<_>) = bench.printed.take().into_iter().partition(is_warning);
         assert_eq!((ids.len(), printed.len(), warnings.len()), (imports, imports, snap_start.into()));
     }
+}
+
+async fn code_is_immortal_in_a_clone_and_other_objects_are_still_finalized(bench: &Bench) {
+    let setup = "import gc, sys, weakref
+finalized, references = [], []
+class Seat:
+    def __init__(self): references.append(weakref.ref(self))
+    def __del__(self): finalized.append(1)
+class Name(str, Seat): pass
+def capture(seat): return lambda: seat
+held = [Seat(), (Seat(),), {Seat(): 1}, capture(Seat()), lambda seat=Seat(): seat, Seat().__del__, Name()]
+Seat.__init__(held[-1])
+TEXT = str(sys.flags)";
+    let mut clone = bench.clone_of(&bench.snap_start("app.py", &evaluating(setup)).await.unwrap()).await;
+
+    let immortal = "[sys.getrefcount(it) > 1 << 30 for it in (capture, capture.__code__, Seat, TEXT)]";
+    let has_immortal_objects = bench.versions.get().0 != "python3.11";
+    assert_eq!(eval(&mut clone, immortal).await, json!(vec![has_immortal_objects; 4]));
+    let released = "held.clear() or [len(finalized), sum(it() is not None for it in references)]";
+    assert_eq!(eval(&mut clone, released).await, json!([7, 0]));
+    eval(&mut clone, "[gc.unfreeze(), gc.collect(), sys.intern(TEXT) + '!', gc.collect()]").await;
+    let exit = invoke(&mut clone, json!("sys.exit(5)")).await;
+    assert!(String::from_utf8_lossy(&exit.payload).contains("exit status 5"), "{exit:?}");
 }
 
 async fn a_prewarmed_clone_has_copied_the_pages_that_an_earlier_one_wrote(bench: &Bench) {
