@@ -300,7 +300,7 @@ impl Inner {
         let warning = priming::prime(self.process.get_mut(), event).await?;
         self.warning = self.process.get_mut().await_template_init().await?;
         if self.warning.is_some() {
-            self.warn("Priming counts as init. A value that the handler does not keep is harmless.".into());
+            self.warn("Priming counts as init, but only what the handler keeps reaches clones.".into());
         }
         warning.into_iter().for_each(|warning| self.warn(warning));
         Ok(())

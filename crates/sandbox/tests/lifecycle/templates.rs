@@ -330,12 +330,16 @@ async fn a_start_takes_a_clone_that_was_made_ahead(bench: &Bench) {
     eval(&mut clones[0], &format!("leave_child({name:?})")).await;
     let family = cgroup_of(&name).await.parent().unwrap().to_owned();
     let occupied = || -> HashSet<_> {
-        let has_two = |path: &PathBuf| {
-            std::fs::read_to_string(path.join("cgroup.procs")).is_ok_and(|pids| pids.lines().count() > 1)
-        };
-        std::fs::read_dir(&family).unwrap().flatten().map(|child| child.path()).filter(has_two).collect()
+        let has_processes =
+            |path: &PathBuf| std::fs::read(path.join("cgroup.procs")).is_ok_and(|pids| !pids.is_empty());
+        std::fs::read_dir(&family)
+            .unwrap()
+            .flatten()
+            .map(|child| child.path())
+            .filter(has_processes)
+            .collect()
     };
-    eventually("the helpers, the clone and a spare have moved in", || occupied().len() == 3).await;
+    eventually("the helpers, the template, the clone and a spare run", || occupied().len() == 4).await;
     let before = occupied();
 
     clones.push(bench.clone_of(&template).await);
