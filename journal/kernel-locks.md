@@ -87,6 +87,9 @@ We have not repeated the run on a busy machine with the entitlement, and one run
 
 **On Linux 7.3 the hostile case has become worse for buyers.** With the loan, [none failed](../docs/performance.md#harder-sales), and their p99 was over a second.
 
+**A fork bomb that stays under its share gets no quota,** and a reviewer saw a neighbour's clones stall for 2 to 3 s beside one, though once also without it. We repeated that at a load average of 70 to 100,
+with two sandboxes of 100 processes each. The slowest of about 240 clones took 0.54, 0.30 and 0.41 s beside them, and 0.14, 0.38 and 0.10 s alone, and none failed. So they slow clones, and the stall is not confirmed.
+
 ## Who moves a clone
 
 | Option | Verdict |

@@ -230,7 +230,7 @@ impl Seats {
         self.hosts[member].by_tenant.get(&tenant).copied().unwrap_or_default()
     }
 
-    /// A tenant's leases and unclaimed starts, on all hosts.
+    /// A tenant's leases and unclaimed starts, on all hosts that are not stranded.
     pub fn work_under_way(&self, tenant: TenantId) -> u32 {
         self.under_way.count(&tenant)
     }
@@ -351,12 +351,15 @@ impl Seats {
             return;
         }
         let tenants = host.seats.iter().filter_map(|seat| seat.state.tenant());
+        let working = host.seats.iter().filter_map(|seat| seat.state.working_tenant());
         if is_stranded {
             self.usable -= host.seats.len();
             tenants.for_each(|tenant| self.tenants.decrement(&tenant));
+            working.for_each(|tenant| self.under_way.decrement(&tenant));
         } else {
             self.usable += host.seats.len();
             tenants.for_each(|tenant| self.tenants.increment(tenant));
+            working.for_each(|tenant| self.under_way.increment(tenant));
         }
         self.update_shares();
     }
@@ -381,7 +384,8 @@ impl Seats {
         let host = &mut self.hosts[id.member()];
         host.adjust(state, 1);
         host.adjust(previous, -1);
-        if previous.tenant() != state.tenant() && !host.is_stranded {
+        let is_counted = !host.is_stranded;
+        if is_counted && previous.tenant() != state.tenant() {
             previous.tenant().inspect(|tenant| self.tenants.decrement(tenant));
             state.tenant().inspect(|&tenant| self.tenants.increment(tenant));
             self.changes_of_tenant += 1;
@@ -389,8 +393,10 @@ impl Seats {
                 self.update_shares();
             }
         }
-        state.working_tenant().inspect(|&tenant| self.under_way.increment(tenant));
-        previous.working_tenant().inspect(|tenant| self.under_way.decrement(tenant));
+        if is_counted {
+            state.working_tenant().inspect(|&tenant| self.under_way.increment(tenant));
+            previous.working_tenant().inspect(|tenant| self.under_way.decrement(tenant));
+        }
         match previous {
             State::Empty => {
                 self.hosts[id.member()].resident += 1;

@@ -111,6 +111,20 @@ fn while_a_host_is_down_shares_are_of_the_seats_that_are_left() {
 }
 
 #[test]
+fn provisioned_sandboxes_that_were_starting_on_a_host_that_died_are_replaced() {
+    let mut rig = Rig::new(2, 2, 32, 10 * UNUSED_AFTER);
+    let functions = rig.add_tenant(NEIGHBOUR, 2).add_functions(NEIGHBOUR, 1);
+    rig.hanging_inits.push(functions[0]);
+    rig.provision(functions[0], 2);
+    rig.wait(SECOND);
+    rig.dead_workers.push(1);
+    rig.wait(5 * SECOND);
+
+    // The dead worker's own table still has one.
+    assert_eq!(rig.seats_of(functions[0]), 3);
+}
+
+#[test]
 fn a_tenant_that_provisions_one_sandbox_for_each_function_keeps_its_whole_share() {
     let mut rig = rig(1, 32, 100);
     let (hogs, neighbours) = (rig.add_functions(HOG, 1), rig.add_functions(NEIGHBOUR, 13));
