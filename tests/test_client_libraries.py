@@ -49,19 +49,22 @@ def node_files():
 
 
 @pytest.fixture(scope="module")
-def cluster(module_cluster):
+def cluster(module_cluster, tmp_path_factory):
     skip_unless(os.geteuid() == 0, "making network namespaces needs root")
     require("redis-server")
     # Packages can't be downloaded from the new namespace.
     at_once(2, lambda index: [python_files, node_files][index]())
+    certificate, key = (tmp_path_factory.mktemp("tls") / name for name in ("certificate.pem", "key.pem"))
+    request = f"req -x509 -newkey rsa:2048 -nodes -subj /CN=collector -addext subjectAltName=IP:{SERVICES}"
+    run("openssl", *request.split(), "-out", certificate, "-keyout", key)
 
     with in_new_network(), ExitStack() as servers:
         with in_new_network() as machine:
             run("ip", "link", "add", "services", "type", "veth", "peer", "uplink", "netns", machine)
             bring_up("services", [SERVICES])
-            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            command = ["node", ROOT / "tests/harness/collector.cjs", certificate, key]
             collector = servers.enter_context(
-                subprocess.Popen(["node", ROOT / "tests/harness/collector.cjs"], **pipes)
+                subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
             )
             redis = ["redis-server", "--protected-mode", "no", "--save", ""]
             servers.callback(servers.enter_context(subprocess.Popen(redis, stdout=subprocess.DEVNULL)).kill)
@@ -69,7 +72,7 @@ def cluster(module_cluster):
         assert collector.stdout.readline() == b"serving\n"
         eventually(lambda: run("redis-cli", "-h", SERVICES, "ping", check=False).stdout == "PONG\n")
         # With one worker, all of a version's clones come from one template.
-        yield module_cluster("--workers", 1, "--partitions", 1)
+        yield module_cluster("--workers", 1, "--partitions", 1, env={"SSL_CERT_FILE": str(certificate)})
 
 
 def times_collected(text):

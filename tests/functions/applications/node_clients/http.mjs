@@ -1,12 +1,20 @@
 // Neither client retries, so a request fails if it is sent on the template's connection.
-import { request } from "node:http";
+import http from "node:http";
+import https from "node:https";
+
+const TARGETS = [
+  [http, process.env.COLLECTOR],
+  [https, `https://${process.env.SERVICES}`],
+];
 
 async function post(body) {
-  await new Promise((resolve, reject) => {
-    const onResponse = (response) => response.resume().on("end", resolve);
-    request(process.env.COLLECTOR, { method: "POST" }, onResponse).on("error", reject).end();
-  });
-  await (await fetch(process.env.COLLECTOR, { method: "POST", body })).text();
+  for (const [{ request }, url] of TARGETS) {
+    await new Promise((resolve, reject) => {
+      const onResponse = (response) => response.resume().on("end", resolve);
+      request(url, { method: "POST" }, onResponse).on("error", reject).end(body);
+    });
+    await (await fetch(url, { method: "POST", body })).text();
+  }
 }
 
 // It has not finished when the import ends.

@@ -1,19 +1,22 @@
 """Neither client retries, so a request fails if it is sent on the template's connection."""
 
 import os
+import ssl
 import uuid
 
 import httpx
 import requests
 
-COLLECTOR = os.environ["COLLECTOR"]
-clients = [httpx.Client(), requests.Session()]
+URLS = [os.environ["COLLECTOR"], f"https://{os.environ['SERVICES']}"]
+client, session = httpx.Client(verify=ssl.create_default_context()), requests.Session()
+session.verify = os.environ["SSL_CERT_FILE"]
 
 
 def sell(context):
     id = uuid.uuid4().hex
-    for client in clients:
-        client.post(COLLECTOR, json=id if client is clients[-1] else "").raise_for_status()
+    for url in URLS:
+        client.post(url, json=id).raise_for_status()
+        session.post(url, json=id).raise_for_status()
     return id
 
 
