@@ -43,3 +43,45 @@ thread. They also stop and restart the parent's threads at every fork, and a pro
 the first of its fork handlers, which is ours. Clones come from `_Fork`, which runs none. Each returns from our handler in its own sandbox, and libc runs the rest. The parent replaces itself with a small
 program that waits, since init watches its pid. A process that has no threads takes the old path, and pays for none of this.
 
+## Results
+
+Each setup was deployed with `lanternfish deploy` and its newest packages to a cluster with one worker, and got 20 invokes at once. The receivers were Redis 7, Postgres 15, the collector of
+`tests/harness`, and a stand-in for MongoDB that only answers. X-Ray's UDP went to a socket in the same sandbox, since UDP can't leave one. Every setup, before and after, gave 20 distinct IDs and delivered all of them.
+The thirty were made for this measurement. `make test-cluster ARGS=tests/test_client_libraries.py` runs fourteen pinned setups of the same kinds.
+
+| Setups | Before | Now |
+|---|---|---|
+| Python: Django, FastAPI, Flask, SQLAlchemy, pymongo, pandas, Sentry, Powertools | Cloned | Cloned |
+| Node: Express, NestJS, Hono, Drizzle, OpenTelemetry, pino, sharp, bcrypt with argon2, Sentry on Node 24, Mongoose, dd-trace | Cloned | Cloned |
+| Python's `redis` and Stripe, and Node's Stripe with the AWS SDK, each after a request at import | Fell back | **Cloned** |
+| Python's OpenTelemetry, Powertools with `Tracer`, `ddtrace` 4.16, Google Cloud's clients; `ioredis`, connected | Fell back | **Cloned** |
+| psycopg's pool; pino with a transport; Sentry on Node 22 | Fell back | Fall back. Each is named, and is cloned with the hook that is shown |
+
+That is 27 of 30, where 19 were before. It was 22 when we first counted, because no server answered then. SQLAlchemy, pymongo, Drizzle and Mongoose connect in their first invoke here. **SQLAlchemy, pymongo, `pg` and Mongoose all still fall back if they
+connect during init,** as do `ddtrace` 3, `confluent-kafka`, and Python's Sentry once it has sent an event.
+
+These are the median waits of those 20 invokes, in ms, from three alternating runs. The 32-core virtual machine was shared, at a load of 60 to 270, so they show only the size of the change.
+
+| Setup | Before | Now |
+|---|---|---|
+| OpenTelemetry | 447, 494, 427 | 100, 557, 82 |
+| Powertools with `Tracer` | 549, 457, 410 | 61, 59, 74 |
+| `ddtrace` | 859, 1,146, 937 | 136, 288, 134 |
+| Google Cloud's clients | 898, 966, 820 | 172, 203, 183 |
+| `ioredis` | 381, 375, 308 | 255, 206, 359 |
+
+`ioredis` gains little, because each clone's first command waits for the client's retry delay: the handler took about 150 ms. The parent that waits for a threaded template has 2 MB of its own memory.
+
+## Wrong guesses
+
+- **That every thread needs a successor.** `ddtrace` stops all of its native threads before a fork, and starts its writer in the child only at the first span.
+- **That a thread which is gone after the trial was stopped by a fork handler.** A chain of `threading.Timer`s also replaces its thread, and would have been cloned without it. Only native threads are now excused in that way.
+- **That gRPC needs `GRPC_ENABLE_FORK_SUPPORT`.** Versions 1.68 and 1.86 passed the trial without it.
+- **That Sentry's `registerEsmLoaderHooks: false` avoids its thread on Node 22.** It did not, so the advice is to call `init` in an after-restore hook.
+
+## What it does not catch
+
+- A native library that stops its threads at a fork and never starts them in the child, or one whose threads replace themselves during the trial.
+- A thread that is blocked while it holds a lock that its library does not reset. The template waits only until Python's threads are not running.
+- What OpenTelemetry's metrics counted during init, and the spans that a Node tracer had queued, which every clone sends.
+- A function's own connection that it never makes again. It gets a warning, and then fails as it would on Lambda.
