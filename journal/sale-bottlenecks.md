@@ -96,6 +96,13 @@ alias would no longer change at one moment. A canary has the same effect and is 
 The worst five seconds of the move now have a p99 of 268 to 1,740 ms, where 8% of buyers had failed. Prewarming used its full three seconds in every run. Templates for the new version
 were built behind the old version's prewarms, so they now go first; we have not measured that change.
 
+With standby templates on every worker we looked at the move a quarter of a second at a time, at scale 0.04 on a busy machine. Prewarming finished in 2 s, and the worst five seconds had a p99 of 80 ms.
+The slowest buyers after the move waited neither in a queue nor for a start: their time was in the handler, in a clone's first invoke. In the first quarter of a second 208 of 213 buyers were a clone's first, and their median
+wait was 29 ms against 8. At scale 0.1 that is 2,000 first invokes a second at 13 to 17 ms of CPU each, which is the whole of a 32-core machine. An earlier run at scale 0.05, while other work
+filled the machine, collapsed, with the slowest buyers 2.6 s in the handler. So more prewarming can't help. What can is a cheaper first invoke, by [priming](priming.md), or a move that is not atomic.
+
+Any version in an alias's history used to count as a rollback, which does not wait. So the second try at a version that had been rolled back was not prewarmed. Now only a lower-numbered one counts.
+
 ## A whole partition
 
 With 50 workers, the buyers' p99 was 447 to 526 ms in the three sales whose load generators and owner had their CPU. The slowest buyers waited in the queue of starts, in the first five seconds.

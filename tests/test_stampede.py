@@ -5,6 +5,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import SAMPLE, at_once, eventually, refused, zip_of
 
 # Says when its init ended, by the clock that the test reads too.
@@ -42,12 +43,15 @@ def test_a_burst_shares_one_zip_and_gets_sandboxes_ahead_which_then_age_out(own_
     eventually(lambda: resident(cluster) == 0)
 
 
-def test_an_alias_with_traffic_moves_only_after_its_next_version_has_sandboxes(own_cluster):
+@pytest.mark.parametrize("earlier_moves", [[], ["2", "1"]], ids=["at first", "after a rollback"])
+def test_an_alias_with_traffic_moves_only_after_its_next_version_has_sandboxes(own_cluster, earlier_moves):
     cluster = own_cluster("--partitions", 1)
     tenant = cluster.new_tenant()
     tenant.deploy(code=stamped("old"), Publish=True, Timeout=60)
     tenant.client.create_alias(**SAMPLE, Name="live", FunctionVersion="1")
     tenant.client.update_function_code(**SAMPLE, ZipFile=stamped("new"), Publish=True)
+    for version in earlier_moves:
+        tenant.client.update_alias(**SAMPLE, Name="live", FunctionVersion=version)
 
     def hosts(field):
         return sum(host[field] for host in cluster.status()["hosts"])

@@ -23,7 +23,8 @@ pub async fn prewarm(
     new: &Alias,
 ) -> bool {
     let id_of = |number| function.version(number).map(|version| version.id);
-    let is_rollback = |number| number == old.version || old.history.contains(&number);
+    // The history also has the versions that were rolled back from, and going forward to one again is an ordinary move.
+    let is_rollback = |number| number == old.version || number < old.version && old.history.contains(&number);
     let gaining = versions_of(new).filter(|&it| !is_rollback(it) && share(new, it) > share(old, it));
     let moves = gaining.filter_map(|number| {
         Some(AliasMove {
