@@ -16,7 +16,7 @@ but a checkout with an idempotency key gains nothing from it.
 the retry gets no slot. An invoke that would have succeeded would then fail *because* it had asked for more reliability. So the two runs race.
 
 **Let the owner tell callers that a host is suspect.** It knows after 100 ms, from heartbeats. But it doesn't see a cut between the caller and the worker, it may be lost in the same
-fault, and it would need a new message. The caller already has a ping. All runs on a link share one, and a link that carried anything in the last 40 ms needs none.
+fault, and it would need a new message. The caller already has a ping. All runs on a link share one, and a link that carried anything in the last 20 ms needs none.
 
 **Let the second run take over the first one's slot.** The limit would no longer be exact, as a frozen worker's sandboxes may still be running.
 
@@ -39,6 +39,35 @@ handler that sleeps 500 ms, with a 5 s timeout and a limit of 400. One worker go
 | `SIGSTOP` | On | 1,353 | 0 | 1.14 s | 144 ms, 158 ms |
 
 `make test-cluster ARGS="tests/test_host_loss.py -rP"` prints the same delay for a single invoke, which needs a cold start: 57 ms and 192 ms.
+
+## In a sale
+
+`lanternfish-lab run onsale --checkout python --snapstart --retry-on-host-loss --variant worker-freezes` reports `second_run_max_ms`, which was 306 and 372 against a target of 250.
+We listed each second run's stages in two runs at scale 0.1, on a 32-core machine that was busy with other work (load average 31 to 84). They had two parts.
+
+**Noticing took about 150 ms,** where the timeout is 100. The caller looked at the link every 40 ms, and pinged only after a whole interval without a message, so up to 80 ms
+passed before the ping. It now pings exactly 20 ms after the last message. The timeout is the same, so a worker that stalls for less than 100 ms still causes no second run. These are
+the second runs caused by ten pauses of each length, with one invoke under way:
+
+| Pause, ms | 60 | 90 | 110 | 130 | 160 | 190 |
+|---|---|---|---|---|---|---|
+| Before | 0 | 0 | 1 | 1 | 8 | 10 |
+| After | 0 | 0 | 6 | 10 | 8 | 10 |
+
+So pauses of 100 to 160 ms now cause second runs that they mostly did not. A quiet link with such a run on it carries up to 50 pings a second, where it carried about 12.
+
+**The queue on the other workers took up to 165 ms.** About 170 second runs arrive at once, and most are served by a sandbox that another run has just left, before a clone is ready. That
+is not fixed. The burst was spread unevenly, from 9 to 20 starts on a worker, and we guessed that the owner gave too much weight to the runs that a host already has. With a quarter of that weight the spread was
+no better (6 to 26, and 1 to 84 on an overloaded machine), so the weight stays.
+
+| | Scale | Load average | `second_run_p50_ms` | `second_run_max_ms` |
+|---|---|---|---|---|
+| Before | 0.05 | 53 | 174 | 285 |
+| | 0.1 | 31 to 84 | 251, 223 | 371, 376 |
+| After | 0.07 | 58 to 127 | 133 | 229 |
+| After, with the other weight | 0.07 | 124 to 317 | 137, 241 | 271, 677 |
+
+These runs differ in scale and load, so they show only that the first second runs now begin about 40 ms sooner.
 
 ## A budget
 

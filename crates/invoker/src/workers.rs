@@ -178,7 +178,7 @@ impl Worker {
     }
 
     pub fn has_been_silent_for(&self, span: Duration) -> bool {
-        !self.state.borrow().reach.is_fresh(now().earlier_by(span))
+        self.state.borrow().reach.quiet_for(now()) >= span
     }
 
     /// All runs that wait in [`falls_silent`](Self::falls_silent) share these pings, and a busy link needs none.
@@ -186,13 +186,10 @@ impl Worker {
         loop {
             self.watched.notified().await;
             while self.silences.receiver_count() > 0 {
-                let since = now();
-                sleep(Hedge::PING_INTERVAL).await;
-                let is_quiet = !self.state.borrow().reach.is_fresh(since);
-                if is_quiet
-                    && self.silences.receiver_count() > 0
-                    && self.offer(now(), now() + Hedge::PING_TIMEOUT).await == CallEvent::TimeUp
-                {
+                let quiet_for = self.state.borrow().reach.quiet_for(now());
+                if quiet_for < Hedge::PING_INTERVAL {
+                    sleep(Hedge::PING_INTERVAL - quiet_for).await;
+                } else if self.offer(now(), now() + Hedge::PING_TIMEOUT).await == CallEvent::TimeUp {
                     self.silences.send_replace(());
                 }
             }

@@ -47,8 +47,8 @@ pub enum HedgeStep {
 
 impl Hedge {
     /// How long a worker may be quiet before it is pinged. With the timeout, a frozen worker is noticed
-    /// within 180 ms.
-    pub const PING_INTERVAL: Duration = Duration::from_millis(40);
+    /// within 120 ms.
+    pub const PING_INTERVAL: Duration = Duration::from_millis(20);
     pub const PING_TIMEOUT: Duration = crate::time::SUSPECT_AFTER;
 
     pub fn handle(&mut self, event: HedgeEvent) -> HedgeStep {

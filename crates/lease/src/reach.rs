@@ -39,8 +39,12 @@ impl Reach {
         self.is_mute
     }
 
+    pub fn quiet_for(&self, now: Time) -> Duration {
+        self.heard_at.map_or(Duration::MAX, |at| now - at)
+    }
+
     pub fn is_fresh(&self, now: Time) -> bool {
-        self.heard_at.is_some_and(|at| now - at < FRESH)
+        self.quiet_for(now) < FRESH
     }
 
     /// True if an offer must be sent. If one is out already, its answer will do for all who wait.
