@@ -107,6 +107,12 @@ async fn a_handler_that_throws_or_ruins_its_template_is_still_cloned(bench: &Ben
         ("app.py", "raise ValueError('sold out')", 1, "call 1, which failed (ValueError: sold out)"),
         ("app.py", "os._exit(3)", 0, "not primed, because priming failed (Runtime.ExitError"),
         ("app.py", "len(seen) > 1 or __import__('subprocess').Popen(['sleep', '600'])", 0, child),
+        (
+            "app.py",
+            "len(seen) > 1 or __import__('threading').Timer(600, print).start()",
+            0,
+            "priming would have prevented cloning: it started a thread",
+        ),
         ("app.js", "throw new RangeError('sold out')", 1, "call 1, which failed (RangeError: sold out)"),
         ("app.js", "Promise.reject('stray')", 0, "priming failed (Runtime.UnhandledPromiseRejection: stray)"),
         ("app.js", "seen.length > 1 || require('child_process').spawn('sleep', ['600'])", 0, child),

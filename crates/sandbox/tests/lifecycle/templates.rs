@@ -27,7 +27,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_template_that_cannot_be_cloned_says_why,
         clones_outlive_their_template_and_then_nothing_is_left,
         an_idle_template_is_frozen_while_its_clones_still_connect,
-        a_start_takes_a_clone_that_was_made_ahead,
+        a_start_takes_the_spare_clone_unless_that_has_died,
         a_start_that_is_abandoned_does_no_harm,
         a_small_template_has_hundreds_of_clones,
     ]
@@ -324,20 +324,16 @@ async fn an_idle_template_is_frozen_while_its_clones_still_connect(bench: &Bench
     eventually("both are dead", || !template.is_usable() && !clone.is_usable()).await;
 }
 
-async fn a_start_takes_a_clone_that_was_made_ahead(bench: &Bench) {
+async fn a_start_takes_the_spare_clone_unless_that_has_died(bench: &Bench) {
     let (template, name) = (bench.snap_start("app.py", &evaluating(CONNECTS)).await.unwrap(), unique_name());
     let mut clones = vec![bench.clone_of(&template).await];
     eval(&mut clones[0], &format!("leave_child({name:?})")).await;
-    let family = cgroup_of(&name).await.parent().unwrap().to_owned();
+    let first = cgroup_of(&name).await;
+    let family = first.parent().unwrap();
     let occupied = || -> HashSet<_> {
         let has_processes =
             |path: &PathBuf| std::fs::read(path.join("cgroup.procs")).is_ok_and(|pids| !pids.is_empty());
-        std::fs::read_dir(&family)
-            .unwrap()
-            .flatten()
-            .map(|child| child.path())
-            .filter(has_processes)
-            .collect()
+        std::fs::read_dir(family).unwrap().flatten().map(|child| child.path()).filter(has_processes).collect()
     };
     eventually("the helpers, the template, the clone and a spare run", || occupied().len() == 4).await;
     let before = occupied();
@@ -345,7 +341,16 @@ async fn a_start_takes_a_clone_that_was_made_ahead(bench: &Bench) {
     clones.push(bench.clone_of(&template).await);
     let name = unique_name();
     eval(&mut clones[1], &format!("leave_child({name:?})")).await;
-    assert!(before.contains(&cgroup_of(&name).await));
+    let second = cgroup_of(&name).await;
+    assert!(before.contains(&second));
+
+    eventually("there is a new spare", || occupied().len() == 5).await;
+    let spare = occupied().difference(&before).next().unwrap().clone();
+    let is_idle_template = |cgroup: &PathBuf| ![&first, &second].contains(&cgroup) && is_frozen(cgroup);
+    eventually("its handshake has ended", || before.iter().any(is_idle_template)).await;
+    std::fs::write(spare.join("cgroup.kill"), "1").unwrap();
+    eventually("the spare is dead", || !occupied().contains(&spare)).await;
+    assert_eq!(eval(&mut bench.clone_of(&template).await, "1").await, 1);
 }
 
 async fn a_start_that_is_abandoned_does_no_harm(bench: &Bench) {
