@@ -40,7 +40,22 @@ class Function:
 
     def pids(self):
         """The processes of its sandboxes."""
-        return self._find_processes(with_capabilities=False)
+        return self._find_unprivileged(is_spare=False)
+
+    def spares(self):
+        """The clones that its templates have made ahead, and that no start has taken."""
+        return self._find_unprivileged(is_spare=True)
+
+    def _find_unprivileged(self, is_spare):
+        """A clone has its template's standard output until a start takes it."""
+
+        def output_of(pid):
+            with contextlib.suppress(OSError):
+                return os.readlink(f"/proc/{pid}/fd/1")
+
+        pids = self._find_processes(with_capabilities=False)
+        outputs = set(map(output_of, self.templates())) - {None}
+        return [pid for pid in pids if (output_of(pid) in outputs) == is_spare]
 
     def templates(self):
         return self._find_processes(with_capabilities=True)

@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 from harness import eventually
@@ -34,6 +35,10 @@ def test_a_start_that_fails_because_its_tenant_has_used_all_of_its_pids_is_a_fun
     hog = Function(cluster.new_tenant(), snap_start)
     hog.got("nothing")
     another = Function(hog.tenant, snap_start)
+    if snap_start:
+        # A start that takes the spare needs no new process.
+        os.kill(eventually(another.spares)[0], SIGKILL)
+        eventually(lambda: not another.spares())
 
     with hog.tenant_out_of_pids():
         assert another.attack("nothing").error["errorType"] == "Lanternfish.TooManyProcesses"
