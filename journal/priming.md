@@ -100,12 +100,16 @@ for a version's fourth sandbox, and the same run builds none.
 
 | `lanternfish-lab run cold --cases python`, alternately, in ms | Before | Now |
 |---|---|---|
-| The second sandbox, p99 | 50, 59, 53 | 39, 31, 56 |
-| The third, p99 | 46, 59, 56 | 65, 59, 89 |
-| The first, p50 and p99 | 23 to 27; 30 to 38 | 25; 32 to 35 |
+| The second sandbox, p99 | 50, 59, 53, 54, 40, 56 | 39, 31, 56, 35, 34, 33 |
+| The third, p99 | 46, 59, 56, 122, 50, 52 | 65, 59, 89, 58, 71, 57 |
+| The first, p50 and p99 | 23 to 27; 30 to 38 | 25 to 27; 32 to 36 |
 
-All of these starts are now ordinary ones, and an ordinary start's p50 alone was 25 ms at this load, so the target of 25 could not be shown. The third sandbox's tail was worse in two runs of
-three. We suspect other clusters' moves, which hold the machine's cgroup lock, but have not shown it.
+All of these starts are now ordinary ones, and an ordinary start's p50 alone was 25 ms at this load, so the target of 25 could not be shown. The third sandbox's tail is no better, and
+**we have not found why.** Two or three starts in each run take 35 ms longer than the rest, which looks like a wait for RCU.
+
+We did find one such wait. The kernel doubles a process's table of file descriptors when it is full, and any thread that needs a descriptor waits meanwhile: 14 to 37 ms for each
+doubling from 256 to 8,192, in a program with two threads. A worker passes several of those sizes in a sale, so nodes now grow the table as they start. It did not cure this tail:
+its p99 was 38, 53, 66, 54 and 362 ms, against 48, 62, 103, 62 and 43 for a slightly earlier build. We have not measured its effect on a sale.
 
 ## What we left as it was
 

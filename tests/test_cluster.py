@@ -39,6 +39,12 @@ def test_every_node_has_metrics_and_an_engines_pid_is_its_own(cluster):
         assert Path(f"/proc/{node['pid']}/comm").read_text().strip() == program
 
 
+def test_a_burst_does_not_make_a_node_wait_for_its_table_of_descriptors_to_grow(cluster):
+    for node in cluster.nodes("worker") + cluster.nodes("frontend"):
+        status = Path(f"/proc/{node['pid']}/status").read_text()
+        assert int(status.split("FDSize:")[1].split()[0]) >= 4096
+
+
 def test_the_printed_invoke_works_and_ctrl_c_leaves_nothing(folder):
     require("curl")
     command = [BINARY, "up", "--example", "--port", "0", "--dir", folder]

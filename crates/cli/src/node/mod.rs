@@ -30,6 +30,7 @@ pub async fn run(machine: &Machine, name: &str, worker: WorkerRole) -> Result<()
     tracing::info!(node = name, version = env!("CARGO_PKG_VERSION"), "starting");
 
     if !node.role.is_engine() {
+        grow_descriptor_table(most_files).context("growing the table of file descriptors")?;
         telemetry::serve_metrics(&config)?;
     }
     match node.role {
@@ -41,6 +42,15 @@ pub async fn run(machine: &Machine, name: &str, worker: WorkerRole) -> Result<()
         Role::Placement => placement::run(config).await,
         Role::Worker => worker(config).await,
     }
+}
+
+/// The kernel doubles the table whenever it is full, and every thread that needs a descriptor then waits some 30 ms for
+/// RCU. That would happen just as sandboxes or connections multiply. This size takes 512 KB.
+fn grow_descriptor_table(limit: Option<u64>) -> std::io::Result<()> {
+    const SIZE: u64 = 1 << 16;
+    let highest = limit.map_or(SIZE, |limit| limit.min(SIZE)) - 1;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32)?;
+    Ok(())
 }
 
 /// Waits for the start gate, and then replaces this process, so that the node's pid is the engine's own.
