@@ -129,7 +129,7 @@ class Function:
                 # On a slow machine, searching all of /proc each time would take longer than an attack can wait.
                 if (began := time.monotonic()) >= next_search:
                     pids = self.pids()
-                    next_search = began + 10 * (time.monotonic() - began)
+                    next_search = time.monotonic() + min(9 * (time.monotonic() - began), 2)
                 for pid in pids:
                     with contextlib.suppress(OSError, ValueError):
                         serve(pid)

@@ -3,7 +3,6 @@
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 from signal import SIGKILL
 
@@ -90,27 +89,30 @@ def test_a_cpu_bomb_is_held_to_one_core(fresh):
 
 def test_more_sandboxes_win_a_tenant_no_more_cpu(cluster, snap_start):
     modest, greedy = (Function(cluster.new_tenant(), snap_start, Timeout=120) for _ in range(2))
-    core, runs, pids = max(os.sched_getaffinity(0)), [], []
 
-    def marker(pid):
-        return Path(f"/proc/{pid}/root/tmp/competing")
+    def marker(pid, name):
+        return Path(f"/proc/{pid}/root/tmp/{name}")
 
-    def new_contender(function):
-        return next((pid for pid in function.pids() if pid not in pids and marker(pid).exists()), None)
+    def all_waiting():
+        pids = [pid for pid in modest.pids() + greedy.pids() if marker(pid, "waiting").exists()]
+        return len(pids) == 7 and pids
 
     def cpu_ticks(pid):
         return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15]))
 
     with ThreadPoolExecutor(7) as pool:
-        for function in [modest] + [greedy] * 6:
-            with function.scheduled_as_asked():
-                runs.append(pool.submit(function.got, "compete_for", core))
-                pids.append(eventually(partial(new_contender, function)))
+        runs = [pool.submit(function.got, "compete") for function in [modest] + [greedy] * 6]
+        pids = eventually(all_waiting)
+        for pid in pids:
+            os.sched_setaffinity(pid, [max(os.sched_getaffinity(0))])
+            marker(pid, "waiting").unlink()
+        eventually(lambda: all(Path(f"/proc/{pid}/stat").read_text().split()[2] == "R" for pid in pids))
         before = list(map(cpu_ticks, pids))
         time.sleep(2)
         alone, *crowd = (cpu_ticks(pid) - ticks for pid, ticks in zip(pids, before, strict=True))
-        for pid, run in zip(pids, runs, strict=True):
-            marker(pid).unlink()
+        for pid in pids:
+            marker(pid, "competing").unlink()
+        for run in runs:
             run.result()
     assert sum(crowd) > 0 and alone > sum(crowd) / 2.5
 

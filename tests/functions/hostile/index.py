@@ -326,10 +326,10 @@ def reschedule_self():
     return [old != new for old, new in zip(before, state(), strict=True)]
 
 
-def compete_for(core):
-    """Keeps that core busy until the test removes its file."""
-    have_scheduled(f"core {core}")
+def compete():
+    """Spins from when the test removes one file until it removes the other."""
     Path("/tmp/competing").touch()
+    wait_for_removal("/tmp/waiting")
     while os.path.exists("/tmp/competing"):
         pass
 
