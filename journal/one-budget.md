@@ -97,7 +97,7 @@ Another reviewer attacked for half an hour, and confirmed twelve faults on a run
 | Unpacking was shared by zip | 228 threads, and a neighbour's cold start failed | Four loads for each tenant, in place of the two halves of the loading room. 27 threads |
 | Slow template builds kept their tenant's permits | Its other functions got 503 | They give them back after a second |
 | Admission ignored idle memory that eviction would take | 3 of 26 runs refused after a deploy | Both ask the same ranking |
-| Only one zip was guaranteed room | Every function with a layer was refused | All that fits in the share is |
+| Only one zip was guaranteed room | Every function with a layer was refused | A tenant may always commit up to its share |
 
 We left three as they are, and [the documents](../docs/cold-starts.md#eviction) say so.
 

@@ -42,9 +42,9 @@ impl<S: Source> Cache<S> {
 
         let committed: u64 = holdings.values().map(Holding::committed).sum();
         let available = self.limit_bytes.saturating_sub(committed + bytes);
-        // Whatever others have committed, a tenant may load what fits in its share, or one zip while it is below that.
-        let is_guaranteed = own.cached + own.recalled + bytes <= fair_share
-            || own.committed() == 0 && own.cached < fair_share;
+        // Whatever others have committed, a tenant may commit up to its share, or one larger zip while it holds less than that.
+        let is_guaranteed =
+            own.committed() + bytes <= fair_share || own.committed() == 0 && own.cached < fair_share;
         if !is_guaranteed && !budget::leaves_headroom(own.committed() + bytes, available) {
             return Err(NoRoom);
         }

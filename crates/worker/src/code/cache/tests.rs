@@ -285,6 +285,11 @@ async fn a_tenant_within_its_share_loads_several_zips_at_once_whatever_others_ru
         let loaded = join_all(zips.map(|zip| cache.get(TenantId(2), zip))).await;
 
         assert!(loaded.iter().all(Result::is_ok));
+        drop(loaded);
+        // Once it has filled its share, it replaces its own code.
+        for number in 100..120 {
+            cache.get(TenantId(2), worker.store.upload(&number.to_string())).await.unwrap();
+        }
     })
     .await;
 }
