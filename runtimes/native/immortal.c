@@ -18,13 +18,16 @@ struct PyObject {
 
 #define SLOT_TRAVERSE 71
 #define FLAG_TYPE (1ul << 31)
+#define CO_NESTED 0x10
 typedef int (*Traverse)(PyObject *, int (*visit)(PyObject *, void *), void *);
 // Python 3.10 lacks it.
 extern const unsigned long Py_Version __attribute__((weak));
 extern PyObject _Py_NoneStruct, PyUnicode_Type, PyBytes_Type, PyLong_Type, PyFloat_Type, PyTuple_Type, PyDict_Type,
     PyCode_Type, PyFunction_Type, PyModule_Type, PyMethodDescr_Type, PyGetSetDescr_Type, PyMemberDescr_Type;
 PyObject *PyList_GetItem(PyObject *, ssize_t), *PyObject_GetAttrString(PyObject *, const char *);
-PyObject *PyFunction_GetClosure(PyObject *), *PyFunction_GetDefaults(PyObject *);
+PyObject *PyFunction_GetCode(PyObject *), *PyFunction_GetClosure(PyObject *), *PyFunction_GetDefaults(PyObject *),
+    *PyFunction_GetKwDefaults(PyObject *);
+long PyLong_AsLong(PyObject *);
 ssize_t PyList_Size(PyObject *);
 unsigned long PyType_GetFlags(PyObject *);
 void *PyType_GetSlot(PyObject *, int);
@@ -60,11 +63,17 @@ static int visit_constant(PyObject *object, void *is_in_code) {
   return 0;
 }
 
-// A class is part of a cycle, so after `gc.freeze` it would never be freed anyway. A function that has a closure or
-// default arguments stays mortal, so that they are freed with it.
+// A function that was made inside another may be a callback that is meant to be freed. One that has a closure or default
+// arguments stays mortal too, so that they are freed with it.
+static bool is_permanent_function(PyObject *function) {
+  if (PyFunction_GetClosure(function) || PyFunction_GetDefaults(function) || PyFunction_GetKwDefaults(function)) return false;
+  return !(PyLong_AsLong(PyObject_GetAttrString(PyFunction_GetCode(function), "co_flags")) & CO_NESTED);
+}
+
+// A class is part of a cycle, so after `gc.freeze` it would never be freed anyway.
 static bool is_definition(PyObject *object) {
   PyObject *type = object->type;
-  if (type == &PyFunction_Type) return !PyFunction_GetClosure(object) && !PyFunction_GetDefaults(object);
+  if (type == &PyFunction_Type) return is_permanent_function(object);
   return PyType_GetFlags(type) & FLAG_TYPE || type == &PyModule_Type || type == &PyMethodDescr_Type ||
          type == &PyGetSetDescr_Type || type == &PyMemberDescr_Type;
 }

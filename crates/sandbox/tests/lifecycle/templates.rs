@@ -1,7 +1,7 @@
 //! Clones share what their template had at the start, and nothing afterwards.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use model::Invocation;
@@ -69,6 +69,12 @@ class Name(str, Seat): pass
 def capture(seat): return lambda: seat
 held = [Seat(), (Seat(),), {Seat(): 1}, capture(Seat()), lambda seat=Seat(): seat, Seat().__del__, Name()]
 Seat.__init__(held[-1])
+def make_callback():
+    def callback(): pass
+    callback.seat = Seat()
+    return references.append(weakref.ref(callback)) or callback
+def with_keyword(*, seat=Seat()): pass
+held += [make_callback(), globals().pop('with_keyword')]
 TEXT = str(sys.flags)";
     let mut clone = bench.clone_of(&bench.snap_start("app.py", &evaluating(setup)).await.unwrap()).await;
 
@@ -76,7 +82,7 @@ TEXT = str(sys.flags)";
     let has_immortal_objects = bench.versions.get().0 != "python3.11";
     assert_eq!(eval(&mut clone, immortal).await, json!(vec![has_immortal_objects; 4]));
     let released = "held.clear() or [len(finalized), sum(it() is not None for it in references)]";
-    assert_eq!(eval(&mut clone, released).await, json!([7, 0]));
+    assert_eq!(eval(&mut clone, released).await, json!([9, 0]));
     eval(&mut clone, "[gc.unfreeze(), gc.collect(), sys.intern(TEXT) + '!', gc.collect()]").await;
     let exit = invoke(&mut clone, json!("sys.exit(5)")).await;
     assert!(String::from_utf8_lossy(&exit.payload).contains("exit status 5"), "{exit:?}");
@@ -306,17 +312,27 @@ async fn clones_outlive_their_template_and_then_nothing_is_left(bench: &Bench) {
     eventually("all is gone", || process_named(&name).is_none() && !family.exists()).await;
 }
 
+/// A template is pid 2 in its namespace, and a clone never is.
+fn holds_template(cgroup: &Path) -> bool {
+    let read = |path: PathBuf| std::fs::read_to_string(path).unwrap_or_default();
+    read(cgroup.join("cgroup.procs")).lines().any(|pid| {
+        let status = read(format!("/proc/{pid}/status").into());
+        status.lines().any(|line| line.starts_with("NSpid:") && line.ends_with("\t2"))
+    })
+}
+
 async fn an_idle_template_is_frozen_while_its_clones_still_connect(bench: &Bench) {
     let (template, name) = (bench.snap_start("app.py", &evaluating(CONNECTS)).await.unwrap(), unique_name());
     assert!((1 << 20..128 << 20).contains(&template.monitor().memory_bytes()));
     let mut clone = bench.clone_of(&template).await;
     eval(&mut clone, &format!("leave_child({name:?})")).await;
     eval(&mut clone, "subprocess.Popen('while sleep 0.1; do :; done', shell=True).pid").await;
-    let family = cgroup_of(&name).await.parent().unwrap().to_owned();
-    let children = || std::fs::read_dir(&family).unwrap().flatten().map(|child| child.path());
-    let frozen = || children().filter(|child| child.is_dir() && is_frozen(child)).count();
+    let clone_cgroup = cgroup_of(&name).await;
+    let family = std::fs::read_dir(clone_cgroup.parent().unwrap()).unwrap();
+    // A count of frozen cgroups would not do, because the spare's may be frozen too.
+    let template_cgroup = family.flatten().map(|child| child.path()).find(|it| holds_template(it)).unwrap();
 
-    eventually("the template and the clone are frozen", || frozen() == 2).await;
+    eventually("both are frozen", || is_frozen(&template_cgroup) && is_frozen(&clone_cgroup)).await;
     eval(&mut clone, "connect()").await;
     eval(&mut bench.clone_of(&template).await, "connect()").await;
 
@@ -354,15 +370,18 @@ async fn a_start_takes_the_spare_clone_unless_that_has_died(bench: &Bench) {
 }
 
 async fn a_start_that_is_abandoned_does_no_harm(bench: &Bench) {
-    let template = bench.snap_start("app.py", &evaluating("")).await.unwrap();
-    for milliseconds in (0..8).cycle().take(40) {
-        let _ = tokio::time::timeout(
-            Duration::from_millis(milliseconds),
-            template.start_clone(bench.sink(), drop),
-        )
-        .await;
+    // The parent's fork handler keeps the process that forks a clone inside `fork`, as a busy machine does.
+    let slow_to_leave_fork = "import ctypes, time
+linger = ctypes.CFUNCTYPE(None)(lambda: time.sleep(0.1))
+ctypes.CDLL(None).__register_atfork(None, linger, None, None)";
+    for (setup, starts) in [("", 40), (slow_to_leave_fork, 8)] {
+        let template = bench.snap_start("app.py", &evaluating(setup)).await.unwrap();
+        for milliseconds in (0..8).cycle().take(starts) {
+            let start = template.start_clone(bench.sink(), drop);
+            let _ = tokio::time::timeout(Duration::from_millis(milliseconds), start).await;
+        }
+        assert_eq!(eval(&mut bench.clone_of(&template).await, "1").await, 1);
     }
-    assert_eq!(eval(&mut bench.clone_of(&template).await, "1").await, 1);
 }
 
 /// The template is charged for part of each clone, and has a limit on pids.
