@@ -39,9 +39,14 @@ Each is the median of five or six clones, as the process reports of itself. The 
 ## When it goes wrong
 
 A template is built again on every worker, at any time, and perhaps in the middle of a sale. So a database that is down must not make the version
-fail, or fall back to ordinary starts. An error that the handler throws ends priming and keeps the template, as any sandbox is kept after one. For all
-else there is one remedy, a second build without priming: a timeout, an exit, a child process, or a library whose IDs can't be renewed once it has been used.
+fail, or fall back to ordinary starts. There is one remedy, a second build without priming, for an error that the handler throws, a timeout, an exit, a child process, or a library whose IDs can't be renewed once it has been used.
 The price is a second import, and at most 10 s for a call that hangs. Invokes get ordinary starts meanwhile.
+
+At first a template was kept after an error, as any sandbox is. But a handler that had cached a rejected promise, or filled `/tmp`, then failed every invoke in every clone.
+
+At first, too, nothing waited for the work that the calls left behind. A handler that set a timer to charge an order, and tested `LANTERNFISH_PRIMING` when it fired,
+made 120 charges in four clones. Node's OpenTelemetry sent each of priming's spans once from every clone. The template now finishes that work with the variable still set, or is built without
+priming. Node's timers are counted and not tracked, because an async hook would slow every promise. So one is missed if a timer from the import has fired meanwhile.
 
 Random values are [recorded](repeated-ids.md) from before the import until the template is cloned, so priming needed no rule of its own. A handler that makes
 an ID for each request is therefore named in the warning, though that is harmless. We can't tell it from one that keeps the ID for its next request.
@@ -78,7 +83,7 @@ written. But it is never freed either, so whatever it refers to is never finaliz
 | Also all other functions | 1,180 | 585 |
 | Everything that the collector tracks | 900 | 410 |
 
-The last two would keep ordinary objects alive, and so break their finalizers and weak references. Looking for strings inside containers that the collector does not track saved under 20 faults.
+The last two would keep ordinary objects alive, and so break their finalizers and weak references. Functions that were made inside another, or have keyword defaults, were left out later for the same reason, and the figures are from before that. Looking for strings inside containers that the collector does not track saved under 20 faults.
 
 These are four alternating rounds, each the median of five clones: the clone's own CPU in ms, from its fork to the end of its first invoke.
 

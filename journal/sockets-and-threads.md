@@ -76,6 +76,9 @@ These are the median waits of those 20 invokes, in ms, from three alternating ru
 
 - **That every thread needs a successor.** `ddtrace` stops all of its native threads before a fork, and starts its writer in the child only at the first span.
 - **That a thread which is gone after the trial was stopped by a fork handler.** A chain of `threading.Timer`s also replaces its thread, and would have been cloned without it. Only native threads are now excused in that way.
+- **That a pool's connection is always idle.** A response that `urllib3` or `httpx` had not finished reading looked empty in every clone, with no error. It now causes a fallback.
+- **That the nearest caller outside the standard library owns a connection.** In an `asyncio` task that is whoever runs the loop, so `nats-py`'s connection was closed as the function's own, and every invoke failed.
+- **That a Node clone could wait for its pools to notice the closed connections.** The function's timers then ran before its after-restore hooks. The clone now destroys those sockets itself.
 - **That gRPC needs `GRPC_ENABLE_FORK_SUPPORT`.** Versions 1.68 and 1.86 passed the trial without it.
 - **That Sentry's `registerEsmLoaderHooks: false` avoids its thread on Node 22.** It did not, so the advice is to call `init` in an after-restore hook.
 
@@ -83,5 +86,6 @@ These are the median waits of those 20 invokes, in ms, from three alternating ru
 
 - A native library that stops its threads at a fork and never starts them in the child, or one whose threads replace themselves during the trial.
 - A thread that is blocked while it holds a lock that its library does not reset. The template waits only until Python's threads are not running.
-- What OpenTelemetry's metrics counted during init, and the spans that a Node tracer had queued, which every clone sends.
+- What OpenTelemetry's metrics counted during init, and the spans that a Node tracer had queued in a template that was not primed, which every clone sends.
+- By our reading, a command whose answer `ioredis` is still waiting for, which every clone would send again.
 - A function's own connection that it never makes again. It gets a warning, and then fails as it would on Lambda.

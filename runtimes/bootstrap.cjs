@@ -80,11 +80,10 @@ function serveEvents(handler, readyBody, onEndOfPriming) {
   replyAndGoOn(READY, readyBody);
 }
 
-async function prime(handler) {
+async function prime(template, handler) {
   const outsideInvokes = current;
-  process.env.LANTERNFISH_PRIMING = "1";
+  template.beginPriming();
   await new Promise((resolve) => serveEvents(handler, "", resolve));
-  delete process.env.LANTERNFISH_PRIMING;
   current = outsideInvokes;
 }
 
@@ -99,7 +98,7 @@ async function initialize() {
     const snapshot = template.emulateStartupSnapshot();
     template.recordInit();
     const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
-    if (templateMode === "after-priming") await prime(handler);
+    if (templateMode === "after-priming") await prime(template, handler);
     await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");
     // Libraries reset their state after the function's hooks have used them, and restore it before those use them again.
     await runHooks(snapshot.serialize, "BeforeSnapshotError");

@@ -37,9 +37,8 @@ def main():
             template.record_init()
             handler = load_handler(name)
             if template_mode == "after-priming":
-                os.environ["LANTERNFISH_PRIMING"] = "1"
+                template.begin_priming()
                 serve_events(handler, channel, read)
-                os.environ.pop("LANTERNFISH_PRIMING", None)
                 running.request_id = ""
             run_hooks("BeforeSnapshotError", template.before_snapshot_hooks())
             become_clone(template)

@@ -1,5 +1,6 @@
 """Notes which code makes each connection during a template's init. Clones find it closed, which that code must survive."""
 
+import gc
 import os
 import sys
 
@@ -48,12 +49,15 @@ def record():
 
 
 def note_owner(socket, fd):
-    """The owner is the nearest caller outside the standard library."""
+    """The owner is the nearest caller outside the standard library, or else asyncio if it runs the call as a task."""
     # A library that wraps `connect` may still call ours after init.
     if not restore_socket_class or socket.type != SOCK_STREAM or socket.family == AF_UNIX:
         return
     frame = sys._getframe(2)
     while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in sys.stdlib_module_names:
+        # The code that runs an event loop is not the code that started the task.
+        if frame.f_globals["__name__"] == "asyncio.events":
+            break
         frame = frame.f_back
     if fd < 0 or not frame:
         return
@@ -92,6 +96,28 @@ def may_be_closed(module, own_line):
 
 def open_owners():
     return [owners[inode] for inode in open_sockets() if inode in owners] if owners else []
+
+
+def has_unread_response():
+    """Clones would take the end of a closed connection for the end of the response."""
+    if not open_owners() or not is_any_response_open():
+        return False
+    gc.collect()
+    return is_any_response_open()
+
+
+def is_any_response_open():
+    return any(not it.isclosed() for it in instances_of("http.client", "HTTPResponse")) or any(
+        not (it.is_idle() or it.is_closed()) for it in instances_of("httpcore", "HTTP11Connection")
+    )
+
+
+def instances_of(module, name):
+    classes = [kind] if isinstance(kind := getattr(sys.modules.get(module), name, None), type) else []
+    for kind in classes:
+        classes += kind.__subclasses__()
+    # Each instance refers to its class.
+    return [it for it in gc.get_referrers(*classes) if type(it) in classes] if classes else []
 
 
 def culprits():

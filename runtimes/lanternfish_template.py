@@ -3,6 +3,7 @@
 import gc
 import os
 import sys
+import time
 from _frozen_importlib_external import SourceFileLoader
 
 import _lanternfish_template as native
@@ -22,12 +23,43 @@ HOOK_ADVICE = (
     ". Close it in a hook, as in `snapshot_restore_py.register_before_snapshot(client.close)`,"
     " and make a new one in a hook of `register_after_restore`"
 )
+UNREAD_RESPONSE = b"it has an HTTP response that it has not read to the end. Read it or close it during init"
+# How long the tasks that priming left are given to finish.
+LEFT_TASKS_TIMEOUT_S = 3
+
+# asyncio's tasks from before priming. It is None if there was no priming.
+tasks_of_import = None
+must_reseed = False
 
 
 def record_init():
     """Starts to note what the function's code does that matters to clones."""
     randomness.record()
     connections.record()
+
+
+def begin_priming():
+    """The variable stays set until the template is cloned, so that work which outlasts a call can also test it."""
+    global tasks_of_import
+    os.environ["LANTERNFISH_PRIMING"] = "1"
+    tasks_of_import = unfinished_tasks()
+
+
+def unfinished_tasks():
+    loop = current_event_loop()
+    return sys.modules["asyncio"].all_tasks(loop) if loop and not loop.is_closed() else set()
+
+
+def finish_tasks_of_priming():
+    """Every clone would run a task that is left. Returns a reason if one does not finish."""
+    if tasks_of_import is None:
+        return None
+    deadline = time.monotonic() + LEFT_TASKS_TIMEOUT_S
+    while left := unfinished_tasks() - tasks_of_import:
+        if (timeout := deadline - time.monotonic()) <= 0:
+            name = getattr(left.pop().get_coro(), "__qualname__", "unnamed")
+            return f"it left an asyncio task running ({name})"
+        current_event_loop().run_until_complete(sys.modules["asyncio"].wait(left, timeout=timeout))
 
 
 def preload_standard_modules(handler_name):
@@ -58,10 +90,15 @@ def after_restore_hooks():
 
 def serve(flush_output):
     """Returns in each clone with the name of its log stream, or else once with the reason why not, as bytes."""
+    global must_reseed
+    if reason := finish_tasks_of_priming():
+        return with_advice(reason)
     has_threads = threads.exist()
     reason, closed_by_fork_handlers = threads.review() if has_threads else (None, ())
     if reason:
         return with_advice(reason)
+    if connections.has_unread_response():
+        return UNREAD_RESPONSE
 
     def allow_closing():
         for fd in connections.closable(closed_by_fork_handlers):
@@ -90,10 +127,14 @@ def serve(flush_output):
     flush_output()
     if has_threads:
         allow_closing()
+    os.environ.pop("LANTERNFISH_PRIMING", None)
+    must_reseed = True
     log_stream = native.serve_without_threads(os.fsencode(sys.executable)) if has_threads else native.serve()
     if isinstance(log_stream, bytes):
         return with_advice(log_stream.decode(errors="replace"))
-    renew(event_loop)
+    # asyncio forgets its loop at a fork, because it would share descriptors with the parent's. A clone has new ones.
+    if event_loop:
+        sys.modules["asyncio"].set_event_loop(event_loop)
     return log_stream
 
 
@@ -105,11 +146,13 @@ def with_advice(reason):
     return reason.encode(errors="replace")
 
 
-def renew(event_loop):
+def reseed():
     """`random` reseeds itself after a fork. OpenSSL and `tempfile` do so when they see that the pid has changed."""
-    # asyncio forgets its loop at a fork, because it would share descriptors with the parent's. A clone has new ones.
-    if event_loop:
-        sys.modules["asyncio"].set_event_loop(event_loop)
+    global must_reseed
+    # The function's own forks are left as they would be in an ordinary sandbox.
+    if not must_reseed:
+        return
+    must_reseed = False
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()
     if uuid := sys.modules.get("uuid"):
@@ -121,3 +164,7 @@ def current_event_loop():
     """Unlike asyncio's public functions, this never makes one."""
     policy = getattr(sys.modules.get("asyncio.events"), "_event_loop_policy", None)
     return getattr(getattr(policy, "_local", None), "_loop", None)
+
+
+# This is the first fork handler, so the function's own, and the threads that they start, find new seeds.
+os.register_at_fork(after_in_child=reseed)

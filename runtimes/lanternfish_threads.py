@@ -35,16 +35,17 @@ def review():
     if (child := os.fork()) == 0:
         report_until_killed(writer)
     os.close(writer)
+    reports = open(reader, "rb")
     try:
         for _ in range(MAX_REPORTS):
-            if not (report := read_report(reader)):
+            if not (report := read_report(reports)):
                 return "its fork handlers did not finish", ()
             successors, child_sockets = report
             if not (lost := without_successor(original_ids, successors)):
                 return None, original_sockets - child_sockets
         return describe(lost), ()
     finally:
-        os.close(reader)
+        reports.close()
         try:
             os.kill(child, SIGKILL)
             os.waitpid(child, 0)
@@ -87,20 +88,22 @@ def is_opentelemetry_batch(kind):
 def report_until_killed(writer):
     gc.disable()  # A collection would copy the heap, within the template's limit on memory.
     try:
+        reports = open(writer, "wb")
         while True:
-            # A pipe keeps a message of this size in one piece.
-            report = marshal.dumps(([kind_of(*each) for each in running().items()], set(open_sockets())))
-            os.write(writer, report.ljust(select.PIPE_BUF))
+            marshal.dump(([kind_of(*each) for each in running().items()], set(open_sockets())), reports)
+            reports.flush()
             time.sleep(POLL_INTERVAL_S)
     finally:
         os._exit(0)
 
 
-def read_report(reader):
+def read_report(reports):
     poller = select.poll()
-    poller.register(reader)
-    report = poller.poll(TIMEOUT_S * 1000) and os.read(reader, select.PIPE_BUF)
-    return report and marshal.loads(report)
+    poller.register(reports)
+    try:
+        return poller.poll(TIMEOUT_S * 1000) and marshal.load(reports)
+    except EOFError:
+        return None  # The child has died.
 
 
 def without_successor(original_ids, successors):
@@ -109,7 +112,8 @@ def without_successor(original_ids, successors):
     kinds = {id: kind_of(id, thread) for id, thread in threads.items()}
     here = list(kinds.values())
     missing = {kind for kind in here if here.count(kind) > successors.count(kind)}
-    # A new native thread shows that a fork handler stopped the old one. A new Python thread may be a timer's next link.
+    # A new native thread shows that a fork handler stopped the old one. A new Python thread shows nothing,
+    # since each `Timer` of a chain starts the next.
     return {
         id: thread
         for id, thread in threads.items()
@@ -123,7 +127,7 @@ def is_replaced_lazily(thread):
 
 
 def kind_of(id, thread):
-    """Stands for the function that a Python thread runs, or for a native thread's name."""
+    """A hash of the function that a Python thread runs, or of a native thread's name, by which successors are matched."""
     return hash(code_of(thread) if thread else read(id, "comm"))
 
 

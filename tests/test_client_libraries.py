@@ -28,6 +28,7 @@ LARGE_PACKAGES = {
     "xray": ("aws_",),
     "redis.mjs": ("node_modules/@redis",),
     "otel.mjs": ("node_modules/@opentelemetry",),
+    "otel_queued.mjs": ("node_modules/@opentelemetry",),
 }
 
 
@@ -86,7 +87,7 @@ def times_in_redis(key):
 def deploy(tenant, setup, priming_event=None):
     """Returns the version's configuration once its template has been built, or has fallen back."""
     runtime, files = ("nodejs22.x", node_files()) if setup.endswith("js") else ("python3.13", python_files())
-    unused = tuple(name for user, names in LARGE_PACKAGES.items() if user != setup for name in names)
+    unused = tuple(set().union(*LARGE_PACKAGES.values()).difference(LARGE_PACKAGES.get(setup, ())))
     files = {path: files[path] for path in files if not path.startswith(unused)}
     if priming_event:
         files["priming-event.json"] = json.dumps(priming_event)
@@ -149,6 +150,14 @@ def test_a_connection_that_priming_used_is_made_again_in_clones(tenant, setup):
     version = deploy(tenant, setup, priming_event={"is_collected": False})
 
     assert sell_in_several_sandboxes(tenant, times_in_redis) == {"snap-start"}, version
+
+
+def test_the_spans_that_priming_queued_in_node_are_sent_once(tenant):
+    version = deploy(tenant, "otel_queued.mjs", priming_event={"is_collected": False})
+
+    assert "StateReason" not in version
+    assert sell_in_several_sandboxes(tenant, times_collected) == {"snap-start"}
+    assert times_collected("span-of-priming") == 1
 
 
 @pytest.mark.parametrize(

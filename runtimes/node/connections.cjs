@@ -3,7 +3,6 @@
 
 const { subscribe, unsubscribe } = require("node:diagnostics_channel");
 const { Socket } = require("node:net");
-const { setImmediate: nextTurn } = require("node:timers/promises");
 const { framesBelow, lineOf, matcher, packageOf, sourceOf } = require("./callers.cjs");
 
 const MAX_FRAMES = 24;
@@ -15,8 +14,6 @@ const isIoredis = matcher({ after: /^[^]{0,400}\.firstError\s*=/ });
 const TRACERS = /^(dd-trace|newrelic|@opentelemetry\/|@sentry\/)/;
 // A larger file may be a bundle, in which packages can't be told from the function's own code.
 const MAX_OWN_SOURCE_LENGTH = 16 << 10;
-// In a clone, a socket takes this many turns of the event loop at most to read the end of its stream and close.
-const MAX_TURNS_TO_CLOSE = 10;
 
 /** By socket: `{ name, isHttp, reconnects, isOwn }`. */
 const owners = new Map();
@@ -46,7 +43,7 @@ function findOwner(frames) {
   return { name: packageOf(caller) ?? lineOf(caller), isHttp, isOwn, reconnects: !isHttp && isIoredis(caller) };
 }
 
-/** A pool lets go of an idle connection, so that it does not keep the process alive. */
+/** An HTTP client calls `unref` on a connection that is idle, so one that has a reference is serving a request. */
 function isBusy(socket, { isHttp }) {
   if (socket.connecting || socket.secureConnecting || socket.writableLength) return true;
   return isHttp && Boolean(socket._httpMessage || tcpHandleOf(socket)?.hasRef());
@@ -83,10 +80,11 @@ exports.stopRecording = function () {
   unsubscribe("net.server.socket", noteAccepted);
 };
 
-/** Called in each clone, so that no pool hands out a connection that it does not yet know to be closed. */
-exports.noticeClosed = async function () {
-  const isPooled = ([socket, { isOwn }]) => !isOwn && !socket.destroyed && socket.readable;
-  for (let turn = 0; turn < MAX_TURNS_TO_CLOSE && [...owners].some(isPooled); turn++) await nextTurn();
-  await nextTurn();
+/**
+ * Called in each clone, so that no pool hands out a connection that it does not yet know to be closed. Waiting for the
+ * event loop to notice would let the function's timers run before its after-restore hooks.
+ */
+exports.dropPooled = function () {
+  for (const [socket, { isHttp, reconnects }] of owners) if (isHttp || reconnects) socket.destroy();
   owners.clear();
 };

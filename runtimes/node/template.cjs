@@ -6,7 +6,7 @@ const { subscribe, unsubscribe } = require("node:diagnostics_channel");
 const { access, readdirSync } = require("node:fs");
 const Module = require("node:module");
 const { setTimeout: sleep } = require("node:timers/promises");
-const { uptime } = process;
+const { getActiveResourcesInfo, uptime } = process;
 const { setV8Flags } = require("./addon.node");
 const callers = require("./callers.cjs");
 const native = require("./cloning.node");
@@ -37,6 +37,8 @@ const LOADER_ADVICE =
 
 /** By each Worker that is running: `{ name, isLoader }`. */
 const workers = new Map();
+/** How many timers kept the event loop alive before priming. It is undefined if there was no priming. */
+let timersOfImport;
 
 /** Returns why this process can't be a template, if that is known before the function's code is loaded. */
 exports.checkPlatform = function (isBeforeImport) {
@@ -56,6 +58,19 @@ exports.recordInit = function () {
   connections.record();
   subscribe("worker_threads", noteWorker);
 };
+
+/** The variable stays set until the template is cloned, so that work which outlasts a call can also test it. */
+exports.beginPriming = function () {
+  process.env.LANTERNFISH_PRIMING = "1";
+  timersOfImport = countTimers();
+};
+
+const countTimers = () => getActiveResourcesInfo().filter((type) => type === "Timeout").length;
+
+/** Every clone would send the spans that priming queued. The export has a timer and a request, which `serve` waits for. */
+async function flushOpenTelemetry() {
+  await globalThis[Symbol.for("opentelemetry.js.api.1")]?.trace?.getDelegate?.().forceFlush?.();
+}
 
 function noteWorker({ worker }) {
   const frames = callers.framesBelow(noteWorker, 24);
@@ -147,6 +162,8 @@ exports.serve = async function (isBeforeImport) {
   // The first call does OpenSSL's one-time setup, which clones then share.
   native.reseed();
   if (!isBeforeImport) prepareImportedHeap();
+  const wasPrimed = timersOfImport !== undefined;
+  if (wasPrimed) flushOpenTelemetry().catch(() => {});
 
   // This goes by the clock, because on a slow machine the rounds would outlast the timeout of init.
   const busyDeadline = uptime() + BUSY_TIMEOUT_S;
@@ -154,6 +171,11 @@ exports.serve = async function (isBeforeImport) {
   for (let waitedMs = 0; ; waitedMs += 10) {
     await sleep(waitedMs && 10);
     let reason = (await hasForeignThreads()) && describeThreads();
+    // A timer that priming left would fire in every clone.
+    if (wasPrimed && countTimers() > timersOfImport) {
+      if (uptime() < busyDeadline) continue;
+      return { reason: "it left a timer that has not fired. Clear it, or call its `unref` if every clone should have it" };
+    }
     // The function's timers may draw random values while this waits, so nothing is awaited between here and `serve`.
     review = randomness.review();
     if (review.reason) return review;
@@ -174,10 +196,11 @@ exports.serve = async function (isBeforeImport) {
   randomness.stopRecording();
   connections.stopRecording();
   unsubscribe("worker_threads", noteWorker);
+  delete process.env.LANTERNFISH_PRIMING;
   const logStream = native.serve(`${review.suspects.slice(0, MAX_LIST_LENGTH)}\n${[...open.warnings].join(", ")}`);
   Object.defineProperty(process, "pid", { value: native.getPid() });
   randomness.renew(isBeforeImport);
-  if (open.closable.length) await connections.noticeClosed();
+  connections.dropPooled();
   return { logStream };
 };
 

@@ -78,7 +78,7 @@ pub enum TemplateError {
 
 impl Machine {
     /// With `SnapStart` the template imports the handler. Without, it runs no tenant code, and each clone imports it.
-    /// If priming loses the template, a second one is built without it, and `on_init` is called for each. Dropping the
+    /// If priming fails, a second template is built without it, and `on_init` is called for each. Dropping the
     /// future kills the template.
     pub async fn build_template(
         &self,
@@ -241,7 +241,7 @@ impl Inner {
         !self.has_failed.get() && self.process.borrow_mut().is_usable()
     }
 
-    /// During a burst it does nothing, because the moves then follow one another closely and don't wait for RCU.
+    /// Begins to make a spare if there is none. During a burst it does nothing, because the moves then follow one another closely and don't wait for RCU.
     async fn add_spare(self: Rc<Self>) {
         if self.spare.borrow().is_none()
             && self.handshakes.available_permits() == MAX_CONCURRENT_HANDSHAKES
@@ -297,12 +297,12 @@ impl Inner {
     }
 
     async fn prime(&mut self, event: Bytes) -> Result<(), TemplateError> {
-        let warning = priming::prime(self.process.get_mut(), event).await?;
+        let summary = priming::prime(self.process.get_mut(), event).await?;
         self.warning = self.process.get_mut().await_template_init().await?;
+        self.process.get_mut().log_writer().write(LogContent::notice(&summary));
         if self.warning.is_some() {
             self.warn("Priming counts as init, but only what the handler keeps reaches clones.".into());
         }
-        warning.into_iter().for_each(|warning| self.warn(warning));
         Ok(())
     }
 

@@ -47,16 +47,16 @@ pub(super) async fn read_event(code: &Path) -> Result<Option<Bytes>, String> {
     event.map_err(|error| format!("{PRIMING_EVENT_FILE} can't be read as JSON ({error})"))
 }
 
-/// Invokes a template that has imported its handler, and then tells it to finish its init. Returns a warning if the
-/// handler threw an error. That leaves the template usable, as it would any sandbox.
-pub(super) async fn prime(template: &mut Sandbox, event: Bytes) -> Result<Option<String>, StartError> {
+/// Invokes a template that has imported its handler, and then tells it to finish its init. Returns a line for the log.
+/// Any call that fails is an error, because every clone would inherit what it left, such as a cached failure or a full `/tmp`.
+pub(super) async fn prime(template: &mut Sandbox, event: Bytes) -> Result<String, StartError> {
     let began = crate::now();
     let log = template.log_writer().clone();
     let timeout_s = template.timeout_s.min(limits::INIT_TIMEOUT.as_secs() as u32);
     let function_timeout_s = replace(&mut template.timeout_s, timeout_s);
 
-    let (mut calls, mut warning) = (0, None);
-    while calls < MAX_CALLS && warning.is_none() && crate::now() - began < TIME_BUDGET {
+    let mut calls = 0;
+    while calls < MAX_CALLS && crate::now() - began < TIME_BUDGET {
         // One call's output is enough to debug with. No call is reported, because reports count as the function's invokes.
         let is_first = calls == 0;
         *template.log_writer() =
@@ -66,26 +66,16 @@ pub(super) async fn prime(template: &mut Sandbox, event: Bytes) -> Result<Option
         let outcome =
             template.invoke(&invocation, crate::now() + Duration::from_secs(timeout_s.into())).await;
         calls += 1;
-        if !template.is_usable() {
+        if outcome.ending != Ending::Success || !template.is_usable() {
             return Err(StartError::Init(outcome));
-        }
-        if outcome.ending != Ending::Success {
-            warning =
-                Some(format!("Priming stopped at call {calls}, which failed ({}).", describe(&outcome)));
         }
     }
 
     template.timeout_s = function_timeout_s;
     *template.log_writer() = log;
-    if warning.is_none() {
-        let text = format!(
-            "Primed with {PRIMING_EVENT_FILE} in {} ms. Only call 1 of {calls} was logged.",
-            (crate::now() - began).as_millis()
-        );
-        template.log_writer().write(LogContent::notice(&text));
-    }
+    let took_ms = (crate::now() - began).as_millis();
     template.resume_init().await;
-    Ok(warning)
+    Ok(format!("Primed with {PRIMING_EVENT_FILE} in {took_ms} ms. Only call 1 of {calls} was logged."))
 }
 
 /// Says why a template that was being primed has failed, unless the platform is at fault.

@@ -12,6 +12,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     let in_every_version: Vec<_> = crate::trials![in_every_version:
         every_style_of_handler_is_primed_before_the_hooks_and_can_tell,
         a_handler_that_throws_or_ruins_its_template_is_still_cloned,
+        work_that_priming_left_ends_in_the_template_and_can_tell,
         what_priming_drew_is_renewed_or_named_as_for_init,
     ];
     let others = crate::trials![
@@ -103,28 +104,54 @@ async fn only_snap_start_templates_are_primed(bench: &Bench) {
 
 async fn a_handler_that_throws_or_ruins_its_template_is_still_cloned(bench: &Bench) {
     let child = "priming would have prevented cloning: it started a process";
-    for (file, while_priming, calls_kept, warning) in [
-        ("app.py", "raise ValueError('sold out')", 1, "call 1, which failed (ValueError: sold out)"),
-        ("app.py", "os._exit(3)", 0, "not primed, because priming failed (Runtime.ExitError"),
-        ("app.py", "len(seen) > 1 or __import__('subprocess').Popen(['sleep', '600'])", 0, child),
+    for (file, while_priming, warning) in [
+        ("app.py", "raise ValueError('sold out')", "priming failed (ValueError: sold out)"),
+        ("app.py", "os._exit(3)", "not primed, because priming failed (Runtime.ExitError"),
+        ("app.py", "len(seen) > 1 or __import__('subprocess').Popen(['sleep', '600'])", child),
         (
             "app.py",
             "len(seen) > 1 or __import__('threading').Timer(600, print).start()",
-            0,
             "priming would have prevented cloning: it started a thread",
         ),
-        ("app.js", "throw new RangeError('sold out')", 1, "call 1, which failed (RangeError: sold out)"),
-        ("app.js", "Promise.reject('stray')", 0, "priming failed (Runtime.UnhandledPromiseRejection: stray)"),
-        ("app.js", "seen.length > 1 || require('child_process').spawn('sleep', ['600'])", 0, child),
+        ("app.js", "throw new RangeError('sold out')", "priming failed (RangeError: sold out)"),
+        ("app.js", "setTimeout(() => {}, 600_000)", "prevented cloning: it left a timer"),
+        ("app.js", "Promise.reject('stray')", "priming failed (Runtime.UnhandledPromiseRejection: stray)"),
+        ("app.js", "seen.length > 1 || require('child_process').spawn('sleep', ['600'])", child),
     ] {
         let source =
             if file == "app.py" { python_handler(while_priming) } else { node_handler(while_priming) };
         let template = primed(bench, file, &source).await;
 
-        assert_eq!(first_answer(bench, &template).await[1], json!([calls_kept]), "{while_priming}");
+        assert_eq!(first_answer(bench, &template).await[1], json!([0]), "{while_priming}");
         assert!(template.warning().unwrap().contains(warning), "{:?}", template.warning());
-        assert!(bench.printed.take().iter().any(|(_, line)| line.contains(warning)));
+        let is_logged = |text| bench.printed.borrow().iter().any(|(_, line)| line.contains(text));
+        assert!(is_logged(warning) && !is_logged("Primed with"), "{:?}", bench.printed);
+        bench.printed.take();
     }
+}
+
+async fn work_that_priming_left_ends_in_the_template_and_can_tell(bench: &Bench) {
+    let python = "import asyncio, os
+tasks, could_tell = [], []
+async def later(delay): could_tell.append(await asyncio.sleep(delay) or 'LANTERNFISH_PRIMING' in os.environ)
+async def handler(event, context):
+    if event != 'real': tasks.append(asyncio.create_task(later(DELAY)))
+    return [len(tasks), could_tell]";
+    let node = "let [timers, couldTell] = [0, []];
+exports.handler = async (event) => {
+  if (event !== 'real') timers++, setTimeout(() => couldTell.push('LANTERNFISH_PRIMING' in process.env), DELAY * 1000);
+  return [timers, couldTell];
+}";
+    for (file, source) in [("app.py", python), ("app.js", node)] {
+        let template = primed(bench, file, &source.replace("DELAY", "0.3")).await;
+        let answer = first_answer(bench, &template).await;
+        let calls = answer[0].as_u64().unwrap() as usize;
+        assert_eq!((&answer[1], template.warning()), (&json!(vec![true; calls]), None), "{file}");
+    }
+
+    let template = primed(bench, "app.py", &python.replace("DELAY", "600")).await;
+    assert_eq!(first_answer(bench, &template).await[0], 0);
+    assert!(template.warning().unwrap().contains("it left an asyncio task running (later)"));
 }
 
 async fn a_slow_handler_is_called_once_and_one_that_hangs_is_not_primed(bench: &Bench) {

@@ -13,7 +13,10 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         each_clone_has_its_own_sockets_and_finds_connections_closed,
         each_node_clone_has_its_own_sockets_and_finds_connections_closed,
         a_connection_that_an_unknown_package_made_prevents_cloning,
+        a_response_that_has_not_been_read_prevents_cloning,
+        no_timer_runs_in_a_clone_before_its_after_restore_hook,
         a_thread_that_a_fork_handler_starts_again_runs_in_each_clone,
+        numpy_is_reseeded_before_the_functions_fork_handlers_run,
         a_fork_handler_that_does_not_start_the_thread_again_prevents_cloning,
     ]
 }
@@ -87,7 +90,10 @@ async fn a_connection_that_an_unknown_package_made_prevents_cloning(bench: &Benc
     let in_package = "scope = {'__name__': 'driver.wire', '__package__': 'driver', 'socket': socket}
 client = eval('socket.create_connection((\"127.0.0.1\", 8000))', scope)";
     let in_native_code = "client = _socket.SocketType(); client.connect(('127.0.0.1', 8000))";
-    for (connect, owner) in [(in_package, ", in driver"), (in_native_code, "")] {
+    // Only the standard library is between this call of `connect` and the function's line that runs the loop.
+    let in_task = "import asyncio; loop = asyncio.new_event_loop()
+client = loop.run_until_complete(asyncio.open_connection('127.0.0.1', 8000))";
+    for (connect, owner) in [(in_package, ", in driver"), (in_native_code, ""), (in_task, ", in asyncio")] {
         let reason = refusal(bench, "app.py", &evaluating(&format!("{listen}\n{connect}"))).await;
         let expected =
             format!("it has a connection open (to 127.0.0.1, port 8000){owner}. Close it in a hook");
@@ -101,6 +107,36 @@ client = eval('socket.create_connection((\"127.0.0.1\", 8000))', scope)";
         exports.handler = () => 1";
     let reason = refusal(bench, "app.js", source).await;
     assert!(reason.contains("port 8000), in driver. Close it in a hook"), "{reason}");
+}
+
+async fn a_response_that_has_not_been_read_prevents_cloning(bench: &Bench) {
+    let setup = "import socket, threading, urllib3
+def answer():
+    with socket.create_server(('127.0.0.1', 8000)) as server:
+        is_listening.set(); peer = server.accept()[0]
+    peer.recv(999); peer.sendall(b'HTTP/1.1 200 OK\\r\\nContent-Length: 20000\\r\\n\\r\\n' + bytes(20000)); kept.append(peer)
+kept, is_listening, thread = [], threading.Event(), threading.Thread(target=answer)
+thread.start(); is_listening.wait()
+response = urllib3.request('GET', 'http://127.0.0.1:8000', preload_content=False); thread.join()";
+    let reason = refusal(bench, "app.py", &evaluating(setup)).await;
+    assert!(reason.starts_with("it has an HTTP response that it has not read"), "{reason}");
+
+    bench.snap_start("app.py", &evaluating(&format!("{setup}\nresponse.read()"))).await.unwrap();
+}
+
+async fn no_timer_runs_in_a_clone_before_its_after_restore_hook(bench: &Bench) {
+    let source = "import { once } from 'node:events'; import http from 'node:http';
+        await once(http.createServer((_, response) => response.end('answer')).listen(8000), 'listening');
+        const ask = async () => (await fetch('http://127.0.0.1:8000', { method: 'POST' })).text();
+        await ask();
+        const [templatePid, order] = [process.pid, new Set()];
+        setInterval(() => process.pid === templatePid || order.add('timer'), 1);
+        lanternfish.registerAfterRestore(() => order.add('hook'));
+        lanternfish.registerAfterRestore(async () => order.add(await ask()));
+        export const handler = async () => [...order]";
+    let template = bench.snap_start("app.mjs", source).await.unwrap();
+    let order = result(&invoke(&mut bench.clone_of(&template).await, json!({})).await);
+    assert_eq!(order[0], "hook", "{order}");
 }
 
 const EXPORTER: &str = "import os, queue, random, threading
@@ -117,7 +153,7 @@ async fn a_thread_that_a_fork_handler_starts_again_runs_in_each_clone(bench: &Be
     bench.other_files.borrow_mut().push(("exporter.py", EXPORTER));
     let setup = "import exporter, os, socket, threading
 os.register_at_fork(after_in_child=exporter.start)
-server = socket.create_server(('127.0.0.1', 8000))";
+server, many_more = socket.create_server(('127.0.0.1', 8000)), [socket.socket() for _ in range(900)]";
     let template = bench.snap_start("app.py", &evaluating(setup)).await.unwrap();
 
     let (mut drawn, mut clones) = (HashSet::new(), Vec::new());
@@ -130,6 +166,22 @@ server = socket.create_server(('127.0.0.1', 8000))";
     }
     drop(template);
     assert!(drawn.insert(eval(&mut clones[0], "exporter.draw()").await));
+}
+
+async fn numpy_is_reseeded_before_the_functions_fork_handlers_run(bench: &Bench) {
+    bench.other_files.borrow_mut().push(("exporter.py", EXPORTER));
+    for thread in ["", "import exporter; os.register_at_fork(after_in_child=exporter.start)"] {
+        let setup = format!(
+            "import os, sys, types
+order = []
+sys.modules['numpy.random'] = types.SimpleNamespace(seed=lambda: order.append('seed'))
+os.register_at_fork(after_in_child=lambda: order.append('handler'))
+def seeds_in_child(): return os.wait()[1] >> 8 if os.fork() else os._exit(order.count('seed'))
+{thread}"
+        );
+        let mut clone = bench.clone_of(&bench.snap_start("app.py", &evaluating(&setup)).await.unwrap()).await;
+        assert_eq!(eval(&mut clone, "[order, seeds_in_child()]").await, json!([["seed", "handler"], 1]));
+    }
 }
 
 async fn a_fork_handler_that_does_not_start_the_thread_again_prevents_cloning(bench: &Bench) {
