@@ -4,6 +4,9 @@
 //! wake-up waits for a core, and each clone's move into its cgroups waits for every process that is forking or exiting,
 //! which waits for a core too. So a *borrower*, a tenant that is over its share, gets a CPU quota and idle priority.
 //!
+//! The quota goes by what the others *want*. A sale whose clones wait for that lock uses almost no CPU, so by its
+//! usage alone it would never be given room.
+//!
 //! A tenant is never limited to less than a small part of a core for each of its runs. A sale has many runs that mostly
 //! wait, so that protects it when something else fills the machine. Declared memory counts for nothing, since it reserves nothing.
 
@@ -18,13 +21,15 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::cgroup::{OwnedCgroup, SANDBOXES_CPU_WEIGHT};
 
-const ROUND: Duration = Duration::from_millis(100);
+const ROUND: Duration = Duration::from_millis(25);
 /// A worker with very many tenants waits this many times as long as a round took, so that its cost stays small.
 const PAUSE_PER_ROUND_TIME: u32 = 10;
 /// The weight of the last round in a moving average.
 const SMOOTHING: f64 = 0.25;
-/// One borrower leaves this part of the cores idle, and as much again as the other tenants use. Two leave half of that.
-const HEADROOM: f64 = 1.0 / 3.0;
+/// One borrower leaves this part of the cores idle, and twice what the other tenants want. Two leave half of that.
+const HEADROOM: f64 = 1.0 / 6.0;
+/// What is left of a tenant's peak of awaited clones after each round, so that a gap between two starts lifts no quota.
+const PEAK_DECAY: f64 = 0.9;
 /// The part of the cores that borrowers get however busy the machine is.
 const MIN_FOR_BORROWERS: f64 = 1.0 / 8.0;
 /// Enough for a handler that mostly waits. It is small because a hostile tenant can have many runs that only sleep.
@@ -33,8 +38,8 @@ const CORES_PER_RUN: f64 = 0.01;
 const SATISFIED_BELOW: f64 = 0.8;
 /// The sandboxes' weight beside the platform's event loops while there is a borrower, as a part of the usual one.
 const WEIGHT_WHILE_BORROWING: f64 = 0.25;
-/// Less than this is a tenant that has done nothing for about two seconds.
-const MIN_ACTIVE_CORES: f64 = 1e-5;
+/// Less than this is a tenant that has done nothing for about a second.
+const MIN_ACTIVE_CORES: f64 = 1e-7;
 /// With the usual 100 ms, a borrower would take every core for the first part of each period.
 const QUOTA_PERIOD: Duration = Duration::from_millis(5);
 
@@ -48,19 +53,22 @@ struct CpuShares {
     allowed: CpuSet,
     cores: f64,
     idle: Rate,
-    /// Empty while the machine has its headroom and nobody has a quota.
+    /// Empty while the machine has twice its headroom and nobody has a quota.
     tenants: HashMap<TenantId, Tenant>,
 }
 
 struct Tenant {
     cgroup: Arc<OwnedCgroup>,
     usage: Rate,
+    recent_awaited_clones: f64,
     quota: Option<f64>,
 }
 
 #[derive(Clone, Copy)]
 struct Usage {
     cores: f64,
+    /// Its usage, or a core for each clone that it has lately been waiting for, if that is more.
+    wanted: f64,
     /// What its runs entitle it to.
     guaranteed: f64,
     quota: Option<f64>,
@@ -69,7 +77,7 @@ struct Usage {
 /// The moving average of how fast a total of time grows.
 #[derive(Default)]
 struct Rate {
-    cores: f64,
+    average: Option<f64>,
     last: Option<(Instant, Duration)>,
 }
 
@@ -107,7 +115,7 @@ impl CpuShares {
     fn run_round(&mut self, cgroups: &TenantCgroups) -> anyhow::Result<()> {
         let idle_now = self.idle.update(idle_time_of(&self.allowed)?.div_f64(self.workers_on_machine));
         let had_borrower = self.tenants.values().any(|tenant| tenant.quota.is_some());
-        let has_headroom = idle_now.min(self.idle.cores) >= self.cores * HEADROOM;
+        let has_headroom = idle_now.min(self.idle.cores()) >= self.cores * 2.0 * HEADROOM;
         self.tenants.retain(|_, tenant| tenant.quota.is_some() || Arc::strong_count(&tenant.cgroup) > 1);
         if has_headroom && !had_borrower {
             self.tenants.clear();
@@ -116,16 +124,16 @@ impl CpuShares {
         // Whoever has the table may be waiting for the kernel's cgroup lock. New tenants can wait for the next round.
         for (id, cgroup) in cgroups.try_lock().iter().flat_map(|cgroups| cgroups.iter()) {
             if let Some(cgroup) = cgroup.upgrade() {
-                self.tenants.entry(*id).or_insert(Tenant { cgroup, usage: Rate::default(), quota: None });
+                self.tenants.entry(*id).or_insert_with(|| Tenant::new(cgroup));
             }
         }
         for tenant in self.tenants.values_mut() {
-            tenant.usage.update(tenant.cgroup.cpu_time()?);
+            tenant.measure()?;
         }
         let mut tenants: Vec<_> = self.tenants.values_mut().collect();
-        tenants.sort_by(|a, b| b.usage.cores.total_cmp(&a.usage.cores));
+        tenants.sort_by(|a, b| b.usage.cores().total_cmp(&a.usage.cores()));
         let usages: Vec<_> = tenants.iter().map(|tenant| tenant.usage()).collect();
-        let quotas = choose_quotas(&usages, self.cores, self.idle.cores);
+        let quotas = choose_quotas(&usages, self.cores, self.idle.cores());
         if quotas.iter().any(Option::is_some) != had_borrower {
             let weight = if had_borrower { 1.0 } else { WEIGHT_WHILE_BORROWING };
             self.root.set_cpu_weight(weight * SANDBOXES_CPU_WEIGHT / self.workers_on_machine)?;
@@ -142,29 +150,46 @@ fn choose_quotas(tenants: &[Usage], cores: f64, idle: f64) -> Vec<Option<f64>> {
     // The N largest are over their share if each uses more than it would get beside one more tenant like them.
     let is_over = |rank: &usize| tenants[*rank].cores > cores / (*rank + 2) as f64;
     let over = (0..tenants.len()).rfind(is_over).map_or(0, |rank| rank + 1);
+    let is_limited = |it: &Usage| it.quota.is_some_and(|quota| it.cores >= quota * SATISFIED_BELOW);
     let is_borrower = |rank: &usize| {
-        let Usage { cores, guaranteed, quota } = tenants[*rank];
-        *rank < over && cores > guaranteed || quota.is_some_and(|quota| cores >= quota * SATISFIED_BELOW)
+        let tenant = &tenants[*rank];
+        *rank < over && tenant.cores > tenant.guaranteed || is_limited(tenant)
     };
     let (borrowers, others): (Vec<_>, Vec<_>) = (0..tenants.len()).partition(is_borrower);
     let others = others.iter().map(|rank| tenants[*rank]);
     let mut quotas = vec![None; tenants.len()];
-    if others.clone().any(|other| other.cores >= MIN_ACTIVE_CORES) {
+    if others.clone().any(|other| other.wanted >= MIN_ACTIVE_CORES) {
         let (count, used) =
             (borrowers.len() as f64, borrowers.iter().map(|rank| tenants[*rank].cores).sum::<f64>());
-        let headroom = cores * HEADROOM + others.clone().map(|other| other.cores).sum::<f64>();
+        let headroom = cores * HEADROOM + 2.0 * others.clone().map(|other| other.wanted).sum::<f64>();
         let for_all = (used + idle - headroom / count).max(cores * MIN_FOR_BORROWERS);
         // Otherwise a tenant could stay just under its share, and hold a busier one to far less than it has itself.
         let least = others.map(|other| other.cores - other.guaranteed).fold(for_all / count, f64::max);
-        borrowers.into_iter().for_each(|rank| quotas[rank] = Some(least.max(tenants[rank].guaranteed)));
+        for rank in borrowers {
+            let (tenant, quota) = (&tenants[rank], least.max(tenants[rank].guaranteed));
+            // A quota above a tenant's average usage would still delay its bursts, so none begins until it is needed.
+            quotas[rank] = Some(quota).filter(|quota| is_limited(tenant) || *quota < tenant.cores);
+        }
     }
     quotas
 }
 
 impl Tenant {
+    fn new(cgroup: Arc<OwnedCgroup>) -> Self {
+        Self { cgroup, usage: Rate::default(), recent_awaited_clones: 0.0, quota: None }
+    }
+
+    fn measure(&mut self) -> anyhow::Result<()> {
+        self.usage.update(self.cgroup.cpu_time()?);
+        let awaited = f64::from(self.cgroup.awaited_clones.load(Ordering::Relaxed));
+        self.recent_awaited_clones = awaited.max(self.recent_awaited_clones * PEAK_DECAY);
+        Ok(())
+    }
+
     fn usage(&self) -> Usage {
         let guaranteed = f64::from(self.cgroup.runs.load(Ordering::Relaxed)) * CORES_PER_RUN;
-        Usage { cores: self.usage.cores, guaranteed, quota: self.quota }
+        let cores = self.usage.cores();
+        Usage { cores, wanted: cores.max(self.recent_awaited_clones), guaranteed, quota: self.quota }
     }
 
     fn set_quota(&mut self, quota: Option<f64>) -> anyhow::Result<()> {
@@ -185,8 +210,12 @@ impl Rate {
         let now = Instant::now();
         let Some((then, total_then)) = self.last.replace((now, total)) else { return 0.0 };
         let latest = total.saturating_sub(total_then).div_duration_f64(now - then);
-        self.cores += (latest - self.cores) * SMOOTHING;
+        self.average = Some(self.average.map_or(latest, |average| average + (latest - average) * SMOOTHING));
         latest
+    }
+
+    fn cores(&self) -> f64 {
+        self.average.unwrap_or(0.0)
     }
 }
 
@@ -208,16 +237,19 @@ fn idle_time_of(cores: &CpuSet) -> io::Result<Duration> {
 mod tests {
     use super::*;
 
-    /// On 24 cores, of which 8 are to stay idle. Each tenant's runs entitle it to nothing.
+    /// On 24 cores, of which 4 are to stay idle. Each tenant's runs entitle it to nothing.
     fn quotas(tenants: &[(f64, Option<f64>)], idle: f64) -> Vec<Option<f64>> {
-        let tenants: Vec<_> =
-            tenants.iter().map(|&(cores, quota)| Usage { cores, guaranteed: 0.0, quota }).collect();
+        let tenants: Vec<_> = tenants.iter().map(|&(cores, quota)| Usage { quota, ..using(cores) }).collect();
         choose_quotas(&tenants, 24.0, idle)
+    }
+
+    fn using(cores: f64) -> Usage {
+        Usage { cores, wanted: cores, guaranteed: 0.0, quota: None }
     }
 
     #[test]
     fn a_tenant_within_its_runs_entitlement_gets_no_quota_and_one_beyond_it_does() {
-        let usage = |cores, runs| Usage { cores, guaranteed: runs * CORES_PER_RUN, quota: None };
+        let usage = |cores, runs| Usage { guaranteed: runs * CORES_PER_RUN, ..using(cores) };
         assert_eq!(choose_quotas(&[usage(20.0, 2000.0), usage(1.0, 1.0)], 24.0, 0.0), [None, None]);
         assert_eq!(choose_quotas(&[usage(13.0, 2000.0), usage(11.0, 10.0)], 24.0, 0.0), [None, Some(3.0)]);
     }
@@ -229,18 +261,25 @@ mod tests {
 
     #[test]
     fn only_the_tenant_over_its_share_makes_room() {
-        assert_eq!(quotas(&[(17.0, None), (4.0, None), (1.0, None)], 0.0), [Some(4.0), None, None]);
+        assert_eq!(quotas(&[(19.0, None), (4.0, None), (1.0, None)], 0.0), [Some(5.0), None, None]);
         assert_eq!(quotas(&[(11.0, None), (3.0, Some(3.0))], 4.0), [None, Some(11.0)]);
     }
 
     #[test]
+    fn a_tenant_over_its_share_gets_no_quota_until_the_others_lack_room() {
+        assert_eq!(quotas(&[(15.0, None), (1.0, None)], 7.0), [None, None]);
+        let waiting_for_clones = Usage { wanted: 4.0, ..using(0.0) };
+        assert_eq!(choose_quotas(&[using(15.0), waiting_for_clones], 24.0, 7.0), [Some(10.0), None]);
+    }
+
+    #[test]
     fn borrowers_get_equal_quotas() {
-        assert_eq!(quotas(&[(13.0, None), (9.0, None), (1.0, None)], 0.0), [Some(8.75), Some(8.75), None]);
+        assert_eq!(quotas(&[(12.0, None), (11.0, None), (1.0, None)], 0.0), [Some(10.0), Some(10.0), None]);
     }
 
     #[test]
     fn a_quota_grows_into_idle_cores_and_ends_when_it_is_not_used() {
-        assert_eq!(quotas(&[(3.0, Some(3.0)), (1.0, None)], 18.0), [Some(12.0), None]);
+        assert_eq!(quotas(&[(3.0, Some(3.0)), (1.0, None)], 18.0), [Some(15.0), None]);
         assert_eq!(quotas(&[(5.0, Some(13.0)), (1.0, None)], 16.0), [None, None]);
     }
 }

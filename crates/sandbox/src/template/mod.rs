@@ -258,6 +258,7 @@ impl Inner {
         spare: Option<PendingClone>,
         on_init: impl Fn(Monitor),
     ) -> anyhow::Result<(Checked, Ward)> {
+        let _awaited = self.family.cgroups.family.count_awaited_clone();
         let announce = |cgroup| on_init(Monitor::new(cgroup).in_family(Some(self.family.as_clone())));
         if let Some(PendingClone { cgroup, handshake }) = spare {
             announce(cgroup);
