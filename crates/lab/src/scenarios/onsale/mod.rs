@@ -79,6 +79,8 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let idle = Spec { snap_start: checkout.runtime != Runtime::Native, url: false, ..checkout };
     lab.deploy_all(vec![idle; scaled(IDLE_CHECKOUTS, scale, 1)]).await?;
     variants::prepare_cluster(&lab).await?;
+    // Those tenants stand for ones that deployed long ago, so their gigabytes of code are not still being written out.
+    tokio::task::spawn_blocking(rustix::fs::sync).await?;
     for number in 1..=options.sale.sales {
         let caches = CodeCaches::read(&lab).await?;
         Sale::deploy(&lab, number, scale, checkout, &bystanders).await?.run(caches).await?;
