@@ -133,6 +133,9 @@ def enter_sandbox(init, cheat):
         assert libc.capset(struct.pack("Ii", 0x20080522, 0), bytes(24)) == 0
 
     init.send(b"!")
+    if cheat == "ends while it is checked":
+        time.sleep(0.05)
+        os._exit(0)
     log_stream, fds, *_ = socket.recv_fds(init, 100, 2)
     if not fds:
         os._exit(0)

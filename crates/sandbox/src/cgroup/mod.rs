@@ -62,18 +62,19 @@ impl Cgroup {
         self.dirs().into_iter().map(open).collect()
     }
 
-    /// Whether exactly these processes are in it, in every hierarchy.
+    /// Whether exactly these processes are in it, in every hierarchy. It is an error if the only difference is that one is
+    /// missing, as when it has been killed.
     pub fn holds_only(&self, pids: &[u32]) -> anyhow::Result<bool> {
-        let mut expected: Vec<_> = pids.iter().map(u32::to_string).collect();
-        expected.sort_unstable();
+        let expected: Vec<_> = pids.iter().map(u32::to_string).collect();
+        let mut has_all = true;
         for dir in self.dirs() {
             let listing = read(dir, "cgroup.procs")?;
-            let mut members: Vec<_> = listing.lines().collect();
-            members.sort_unstable();
-            if members != expected {
+            if listing.lines().any(|member| !expected.iter().any(|pid| pid == member)) {
                 return Ok(false);
             }
+            has_all &= expected.iter().all(|pid| listing.lines().any(|member| member == pid));
         }
+        anyhow::ensure!(has_all, "a process has ended, or is not in its cgroup");
         Ok(true)
     }
 

@@ -1,5 +1,7 @@
 //! A template runs the tenant's code, so it may cheat at every step of making a clone.
 
+use std::time::Duration;
+
 use model::Ending;
 use sandbox::{Monitor, StartError, Template};
 use serde_json::json;
@@ -13,6 +15,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_clone_that_cheats_is_refused_and_its_siblings_are_spared,
         a_clone_cannot_leave_a_thread_outside_its_cgroups,
         a_clone_that_stalls_does_not_interrupt_a_busy_sibling,
+        a_clone_that_ends_while_it_is_checked_has_not_failed_a_check,
         a_template_that_never_forks_is_given_up,
         a_templates_capabilities_reach_nothing_but_its_clones,
         a_template_cannot_keep_a_killed_clone_from_ending,
@@ -68,6 +71,22 @@ async fn a_clone_that_stalls_does_not_interrupt_a_busy_sibling(bench: &Bench) {
     // An overloaded machine would look the same, so another template may be tried.
     assert_eq!(template.not_cloneable_reason(), None);
     result(&invoke(&mut sibling, json!({})).await);
+}
+
+/// The platform's own kill looks the same, and must not mark the version as one that can't be cloned.
+async fn a_clone_that_ends_while_it_is_checked_has_not_failed_a_check(bench: &Bench) {
+    let template = cheating(bench, "ends while it is checked", 0).await;
+    let stall_the_worker = async {
+        loop {
+            std::thread::sleep(Duration::from_millis(300));
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        started = template.start_clone(bench.sink(), drop) => assert!(started.is_err()),
+        _ = stall_the_worker => {}
+    }
+    assert_eq!(template.not_cloneable_reason(), None);
 }
 
 async fn a_template_that_never_forks_is_given_up(bench: &Bench) {
