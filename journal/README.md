@@ -24,6 +24,7 @@ gone from the tree; where it was built, its file names the commit.
 - [lease-latency](lease-latency.md): an owner's long steps, busy polling, and a tail that is the machine's.
 - [cold-starts](cold-starts.md): what an ordinary start costs, and why we first decided against forking.
 - [templates](templates.md): importing a handler once, and forking sandboxes from it.
+- [standby-templates](standby-templates.md): keeping templates in proportion to the concurrency limit, so that they exist before a sale.
 - [priming](priming.md): running the handler in the template, and other ways to make a clone's first invoke cheap.
 - [scheduler](scheduler.md): one pool for each version, and one eviction policy.
 - [one-budget](one-budget.md): sharing seats, memory and start permits by tenant, and who chooses what to evict.

@@ -64,8 +64,8 @@ Before and after, alternately, with the seeds 1, 2 and 3. Every run is here. The
 
 In the first round after the change, the machine's cores waited 73 s for their host's, against 3 and 9 s in the others.
 
-**What is left is the opening.** The slowest buyers spend 1.6 to 2 s in the queue of starts, and the first five seconds are the worst in every run. The likely cause is that the hostile tenant begins at
-the same moment and has no quota yet, while eight of the ten workers must still build a template, with two start permits each. Templates that exist before the sale are the next thing to try.
+**That left the opening.** The slowest buyers spent 1.6 to 2 s in the queue of starts, and the first five seconds are the worst in every run. The likely cause is that the hostile tenant begins at
+the same moment and has no quota yet, while eight of the ten workers must still build a template, with two start permits each. [That guess was wrong](#the-opening).
 
 ## The quota throttled the sale
 
@@ -89,6 +89,37 @@ We have not repeated the run on a busy machine with the entitlement, and one run
 
 **A fork bomb that stays under its share gets no quota,** and a reviewer saw a neighbour's clones stall for 2 to 3 s beside one, though once also without it. We repeated that at a load average of 70 to 100,
 with two sandboxes of 100 processes each. The slowest of about 240 clones took 0.54, 0.30 and 0.41 s beside them, and 0.14, 0.38 and 0.10 s alone, and none failed. So they slow clones, and the stall is not confirmed.
+
+## The opening
+
+We expected [standby templates](standby-templates.md) to cure the opening, and they did not: 2.6%, 0.7% and 0.2% of buyers still failed. So we logged each worker's quotas beside the buyers' waits, by the half second.
+Buyers waited 20 ms whenever the hostile tenant had about 9 cores or fewer, and seconds when it had 13. It kept 13 for the first three seconds, because **its quota left room for what the others used, and a sale whose
+clones wait for the lock uses almost nothing.** The cure is to count what they want: a core for each clone that is awaited.
+
+These runs are from 32-core AMD EPYC virtual machines with Linux 6.18, with the seeds 1, 2 and 3. Variants in one block ran alternately on one machine. Only the chosen one was committed.
+
+| A borrower leaves | Buyers who failed | Their p99 in the ramp, ms | Others' warm p99, ms (quiet: 4.4 to 7.3) |
+|---|---|---|---|
+| A third, and what others use; checked every 100 ms | 2.6%, 0.7%, 0.2% | Failed, failed, 1,009 | 28, 13, 22 |
+| The same, every 25 ms from here on | 0, 0, 0.9% | 162, 324, failed | 19, 19, 21 |
+| | | | |
+| A third, and what others want | 0 | 57, 495, 44 | 18, 63, 24 |
+| The same, ignoring the machine's idle time | 0 | 290, 143, 55 | 52, 67, 31 |
+| That, without idle priority | 0 | 329, 63, 273 | 30, 29, 48 |
+| That, with idle priority, two cores for a clone and a floor of a sixteenth | 0 | 211, 63, 1,101 | 36, 30, 36 |
+| | | | |
+| A third, and what others want, with the first measurement taken at its full value | 0 | 213, 38, 33 | 23, 20, 25 |
+| **A sixth, and twice what others want** | 0 | 326, 36, 30 | 53, 18, 19 |
+| A sixth, and twice what others use | 11%, 0.9%, 6.2% | Failed | 61, 22, 31 |
+
+The last row shows that counting awaited clones is what matters. We chose a sixth because it costs a lone heavy tenant less: without `SnapStart`, 60% and 61% of buyers failed against 66%, and others' p99 was 1.6 and 1.4 times quiet against 1.3.
+
+**The quota also slowed the plain sale,** when that was a fresh machine's first and so needed 19 cores: its p99 was 464 and 177 ms in two such runs, while 8 or more cores were idle. A quota just above a tenant's average usage still delays
+its bursts. So a quota now begins only when it would be below that usage.
+
+What is left is the first half second, in which the slowest buyers wait 200 to 600 ms. The hostile tenant is not limited until a clone has been held up, and the convoy then takes time to drain.
+
+The new weakness is that a hostile template can be slow to fork on purpose, and so appear to want cores. That affects only a borrower, and never below what its runs entitle it to.
 
 ## Who moves a clone
 

@@ -99,11 +99,12 @@ Another reviewer attacked for half an hour, and confirmed twelve faults on a run
 | Admission ignored idle memory that eviction would take | 3 of 26 runs refused after a deploy | Both ask the same ranking |
 | Only one zip was guaranteed room | Every function with a layer was refused | A tenant may always commit up to its share |
 
-We left three as they are, and [the documents](../docs/cold-starts.md#eviction) say so.
+We left two as they are, and [the documents](../docs/cold-starts.md#eviction) say so.
 
 - **A small tenant that grows gets a large one's run killed.** Killing whoever grew would let a tenant that holds most of the memory get every other tenant's runs killed.
-- **One huge run evicts other tenants' templates.** If templates within a share never went, many small tenants' templates would keep that memory from a sale.
-- **With several workers on a machine, a hog on one holds a borrower on another to an eighth of its cores.** A higher floor would also go to the hostile tenant beside a sale, and we have not measured that.
+- **One huge run evicts other tenants' templates.** If templates within a share never went, many small tenants' templates would keep that memory from a sale. [A bounded reserve failed too](standby-templates.md#on-a-worker-whose-memory-is-full).
+
+The last was that a hog on one worker held a borrower on another worker of the same machine to an eighth of its cores. Outside load [now leaves it half](kernel-locks.md#the-opening).
 
 ## What the kernel does not count
 

@@ -30,7 +30,7 @@ const SMOOTHING: f64 = 0.25;
 const HEADROOM: f64 = 1.0 / 6.0;
 /// What is left of a tenant's peak of awaited clones after each round, so that a gap between two starts lifts no quota.
 const PEAK_DECAY: f64 = 0.9;
-/// The part of the cores that borrowers get however busy the machine is.
+/// The part of the cores that borrowers get however much the other tenants want.
 const MIN_FOR_BORROWERS: f64 = 1.0 / 8.0;
 /// Enough for a handler that mostly waits. It is small because a hostile tenant can have many runs that only sleep.
 const CORES_PER_RUN: f64 = 0.01;
@@ -161,8 +161,10 @@ fn choose_quotas(tenants: &[Usage], cores: f64, idle: f64) -> Vec<Option<f64>> {
     if others.clone().any(|other| other.wanted >= MIN_ACTIVE_CORES) {
         let (count, used) =
             (borrowers.len() as f64, borrowers.iter().map(|rank| tenants[*rank].cores).sum::<f64>());
-        let headroom = cores * HEADROOM + 2.0 * others.clone().map(|other| other.wanted).sum::<f64>();
-        let for_all = (used + idle - headroom / count).max(cores * MIN_FOR_BORROWERS);
+        // Load from outside this worker can use up all idle time, and must not cost the borrowers their share.
+        let unwanted = (used + idle - cores * HEADROOM / count).max(cores / 2.0);
+        let for_others = 2.0 * others.clone().map(|other| other.wanted).sum::<f64>();
+        let for_all = (unwanted - for_others / count).max(cores * MIN_FOR_BORROWERS);
         // Otherwise a tenant could stay just under its share, and hold a busier one to far less than it has itself.
         let least = others.map(|other| other.cores - other.guaranteed).fold(for_all / count, f64::max);
         for rank in borrowers {
@@ -270,6 +272,11 @@ mod tests {
         assert_eq!(quotas(&[(15.0, None), (1.0, None)], 7.0), [None, None]);
         let waiting_for_clones = Usage { wanted: 4.0, ..using(0.0) };
         assert_eq!(choose_quotas(&[using(15.0), waiting_for_clones], 24.0, 7.0), [Some(10.0), None]);
+    }
+
+    #[test]
+    fn load_from_outside_the_worker_leaves_a_borrower_its_share() {
+        assert_eq!(quotas(&[(6.0, Some(6.0)), (0.5, None)], 0.0), [Some(11.0), None]);
     }
 
     #[test]
