@@ -35,6 +35,10 @@ thread's CPU time (`CONFIG_PARAVIRT_TIME_ACCOUNTING`). We have tested it with ri
 
 The successor must have as many links to hosts and to callers as the owner. Nothing else would ever undo a move to a node that front-ends can't reach.
 
+**A silent host keeps a partition in place.** At first that held only for a surplus partition. A review killed one worker of four, and then starved the owner for 3 s. Ten functions with a limit of one and a
+timeout of 60 s had gone on working without the worker. After the hand-over all ten got errors, and still did 26 s later, because a new owner counts a silent host as full. The price is that a starved owner stays
+until the host returns, is retired or leaves the roster.
+
 **Damping** is on the node that lost the partition: it accepts none for 30 s, doubling to ten minutes. Holding the *partition* in place instead would keep it on a starved node while a third, healthy one stood by.
 In the unit tests' worst case, where starvation follows the partition between two nodes, it settles at two moves in ten minutes. The state is in memory, so a node that crashes again and again, each time after more than 10 s,
 takes a partition in each life.

@@ -303,7 +303,7 @@ impl Placement {
     }
 
     pub fn owned(&self, now: Time) -> Vec<Owned> {
-        self.owners().map(|owner| owner.summary(now)).collect()
+        self.owners().map(|owner| owner.summary(now, self.awake.now)).collect()
     }
 
     pub fn catalog(&self) -> &Catalog {

@@ -115,6 +115,8 @@ pub const STALL_SAMPLE: Duration = ms(250);
 pub const STARVED_PERCENT: u8 = 15;
 pub const MIN_STARVED_SAMPLES: usize = 6;
 pub const STARVATION_WINDOW: usize = 8;
+/// A host that has been silent for this long keeps its partition from moving. In a sale, some host is often briefly late.
+pub const MAX_SILENCE_FOR_HAND_OVER: Duration = ms(500);
 /// Another node's report is ignored once it is this old.
 pub const NODE_REPORT_LIFE: Duration = ms(1500);
 /// A node must have had two partitions more than another for this long, so that one that keeps restarting gets none.

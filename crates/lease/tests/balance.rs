@@ -209,6 +209,16 @@ fn a_surplus_partition_stays_while_a_host_is_silent_or_the_other_node_is_starved
 }
 
 #[test]
+fn a_starved_owner_keeps_its_partition_while_a_host_is_silent() {
+    let mut region = Region::new(2, &[0]);
+    (region.nodes[0].cpu, region.has_silent_host) = (0.2, true);
+    assert_eq!(region.run(60.0).bids, 0);
+
+    region.has_silent_host = false;
+    assert_eq!(region.run(2.0).owners(), [1]);
+}
+
+#[test]
 fn a_node_that_gave_up_its_partition_gets_one_back_only_when_it_has_recovered() {
     let mut region = Region::new(2, &[0, 1]);
     region.nodes[0].cpu = 0.2;

@@ -41,7 +41,8 @@ pub struct Owned {
     pub running: u32,
     /// It is serving, and its last takeover is complete.
     pub is_settled: bool,
-    /// A successor would have to count a silent host as full (rule 4), and might refuse invokes that this owner grants.
+    /// A successor would have to count a silent host as full (rule 4), so it would refuse all invokes of functions with
+    /// small limits for as long as their timeouts.
     pub has_silent_host: bool,
 }
 
@@ -111,11 +112,11 @@ impl Balancer {
 
     /// A starved node gives up its busiest partition, which suffers most. Otherwise the quietest is the cheapest to move.
     fn choose_proposal(&self, owned: &[Owned], catalog: &Catalog) -> Option<HandOver> {
-        let settled = owned.iter().filter(|it| it.is_settled);
+        let movable = owned.iter().filter(|it| it.is_settled && !it.has_silent_host);
         let (chosen, reason) = if let Some(stalled_percent) = self.starvation() {
-            (settled.max_by_key(|it| it.running)?, HandOverReason::Starved { stalled_percent })
+            (movable.max_by_key(|it| it.running)?, HandOverReason::Starved { stalled_percent })
         } else if self.peers.values().any(|(peer, _)| usize::from(peer.partitions) + 2 <= owned.len()) {
-            (settled.filter(|it| !it.has_silent_host).min_by_key(|it| it.running)?, HandOverReason::Surplus)
+            (movable.min_by_key(|it| it.running)?, HandOverReason::Surplus)
         } else {
             return None;
         };

@@ -9,6 +9,7 @@ use super::member::Member;
 use crate::Time;
 use crate::balance::Owned;
 use crate::message::{Claim, Condition, HostStatus, PartitionStatus};
+use crate::tuning::MAX_SILENCE_FOR_HAND_OVER;
 
 const BUSIEST_TENANTS: usize = 8;
 
@@ -42,12 +43,13 @@ impl Owner {
         }
     }
 
-    pub fn summary(&self, now: Time) -> Owned {
+    pub fn summary(&self, now: Time, awake: Time) -> Owned {
+        let is_silent = |it: &Member| !it.in_step || awake - it.heard_at >= MAX_SILENCE_FOR_HAND_OVER;
         Owned {
             partition: self.partition,
             running: self.ring.iter().map(|&index| self.seats.load(index).leased).sum(),
             is_settled: self.is_serving(now) && self.authority.alone_for(now).is_some(),
-            has_silent_host: self.ring.iter().any(|&index| !self.members[index].is_heard()),
+            has_silent_host: self.ring.iter().any(|&index| is_silent(&self.members[index])),
         }
     }
 
