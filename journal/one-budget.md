@@ -81,7 +81,7 @@ A reviewer attacked a running cluster after the adversary had passed. The simula
   that took 167 to 202 ms. They now share one reading of their family's memory, and it takes 71 to 103 ms.
 - A tenant that was using all of its share of the code cache could not replace its own code. We let it, took that back because a hoarder could then keep a worker unpacking for ever, and let it again.
   The refusal made the hoarder evict everybody else's code first, and it is now the limit of four loads at once that bounds its unpacking.
-- **Still open:** [what no account covers](../docs/security.md#what-no-account-covers), and standby templates, which are rebuilt by version and not by tenant.
+- **Still open:** [what no account covers](../docs/security.md#what-no-account-covers).
 
 ## The second review
 
