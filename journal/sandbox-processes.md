@@ -113,6 +113,11 @@ instead of two, the crate's tests take 8 minutes instead of 17. One Go thread fo
 three failed: the two that pin sandboxes, and one whose attack was rewritten afterwards. Those three have since passed, but only as root. As root the hostile suite was run only in parts.
 One machine of about fifteen hung while it booted, and was running programs after its translations were flushed. So the kernel's patching at boot probably hits the same fault, which the quota can't prevent.
 
+After the budget was built, a run failed in two tests, both of which depend on pinning. In the contest for a core an invoke timed out, probably because one slow search of `/proc` made the harness pause for ten times as long.
+That test now pins its seven contenders itself once all have arrived, and the pause is at most 2 s. The write that gets stuck failed once, for a reason that we did not capture, and now does less at its lowest priority.
+Then, in separate boots, the crate's 231 tests passed as both users, the units worked, and the hostile suite passed as root. The ordinary user's machine hung before its first hostile test,
+so only 64 of them have passed for that user since. **There is still no pass in one run.**
+
 ### favordynmods
 
 In the same machine we moved a sleeping process between two cgroups 30 times, 150 ms apart, and wrote to a third cgroup's `cgroup.freeze` 3 ms into each move.
