@@ -69,6 +69,14 @@ no better (6 to 26, and 1 to 84 on an overloaded machine), so the weight stays.
 
 These runs differ in scale and load, so they show only that the first second runs now begin about 40 ms sooner.
 
+## Not on the same worker
+
+A second run used to be sent to the silent worker itself, if the owner chose it and it was answering again. On a busy machine [the audit](../docs/promises.md#results) found 16 of 1,344 second runs in the
+very sandbox of their first run, which had finished by then. Such a second run is now dropped. The invoke gets no other, even if its sandbox is killed later. If the first run has already ended
+without a result, the second may still go to the same worker.
+
+In that audit, 224 of 7,750 invokes (2.9%) ran twice with no fault on a worker or on their front-end, and 579 of 1,629 in the two and a half minutes when the machine was starved. We have no such figure for the slower ping.
+
 ## A budget
 
 At first nothing limited second runs but the function's concurrency. A worker that was only overloaded could miss a ping again and again, and each

@@ -90,6 +90,26 @@ def test_a_first_run_whose_worker_wakes_still_answers(checkout):
     assert buyer.answer().result["began"] < fault_at
 
 
+def test_a_worker_that_answers_again_is_not_sent_the_second_run(checkout):
+    buyer = checkout(20, {TAG: "true"})
+    cluster = buyer.cluster
+    others = [worker for worker in cluster.nodes("worker") if worker["name"] != buyer.worker["name"]]
+    for worker in others:
+        cluster.cli("worker", "drain", worker["name"])
+
+    buyer.signal_worker(SIGSTOP)
+    eventually(lambda: cluster.metric("frontend", "lanternfish_second_runs_total"))
+    buyer.signal_worker(SIGCONT)
+
+    # A second run would have been granted and started before two later invokes have.
+    with ThreadPoolExecutor(2) as pool, Hold() as later:
+        for count in (1, 2):
+            pool.submit(buyer.tenant.invoke, "sample:live", later.event)
+            eventually(lambda count=count: later.runs == count)
+        assert buyer.hold.runs == 1
+    assert buyer.answer().result
+
+
 def test_a_silent_worker_gets_only_a_share_of_its_runs_repeated_at_first_and_then_all(own_cluster):
     runs = 40
     cluster = own_cluster("--partitions", 1, "--frontends", 1, "--set", "frontend_threads=1")

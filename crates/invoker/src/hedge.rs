@@ -26,11 +26,11 @@ impl Invoker {
     ) -> CallEvent {
         let grant = call.grant().expect("a send follows a grant");
         let worker = self.workers.at(grant.worker);
-        let run_again = async || {
+        let run_again = async |first_is_under_way| {
             metrics::counter!("lanternfish_second_runs_total").increment(1);
             let same_version = Target { qualifier: Some(Qualifier::Version(grant.number)), ..target.clone() };
             Box::pin(self.drive(
-                |now| call.second_run(now),
+                |now| call.second_run(first_is_under_way, now),
                 Duration::ZERO,
                 &same_version,
                 pass,
@@ -68,7 +68,7 @@ impl Invoker {
                 HedgeStep::Wait => {}
                 HedgeStep::StartSecond => {
                     silent.set(Fuse::terminated());
-                    second.set(run_again().fuse());
+                    second.set(run_again(hedge.first_is_under_way()).fuse());
                 }
                 HedgeStep::Finish(event) => return event,
             }

@@ -1,6 +1,7 @@
 //! One invoke, from the caller's side: ask for a lease, make sure the worker is there, send, and go round
 //! again only on proof that nothing ran (rules 8 and 10). A function can ask for one exception: see [`Hedge`](crate::Hedge).
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use model::{Answer, Ending, InvokeError, Outcome, PartitionId, RequestId, VersionId};
@@ -50,8 +51,9 @@ enum Kind {
     Synchronous,
     /// A queued event. Its timeout counts from when it is sent to a worker, and not from `arrived`.
     Event,
-    /// The second run of a synchronous invoke, whose first was sent to this version.
-    SecondRun(VersionId),
+    /// The second run of a synchronous invoke, whose first was sent to this version. If the first is still under way,
+    /// the address is that of its silent worker.
+    SecondRun(VersionId, Option<SocketAddr>),
 }
 
 /// What the caller does next. It ends in one [`CallEvent`], which is `TimeUp` if `until` comes first.
@@ -136,10 +138,11 @@ impl Call {
 
     /// Another call for the same invoke, with the same deadline, which needs a lease of its own. Its caller should
     /// name the version by its number, in case an alias has moved.
-    pub fn second_run(&self, now: Time) -> (Self, Step) {
+    pub fn second_run(&self, first_is_under_way: bool, now: Time) -> (Self, Step) {
         let first = self.grant.as_ref().expect("a second run follows a first");
         let (call, step) = Self::begin(self.request_id, self.partition, self.arrived, self.timeout, now);
-        (Self { kind: Kind::SecondRun(first.lease.version), was_admitted: true, ..call }, step)
+        let kind = Kind::SecondRun(first.lease.version, first_is_under_way.then_some(first.worker));
+        (Self { kind, was_admitted: true, ..call }, step)
     }
 
     /// Afterwards, give [`take_unused`](Self::take_unused) back to the owner.
@@ -155,6 +158,13 @@ impl Call {
                 (self.grant, self.was_admitted) = (Some(grant), true);
                 let patience = OFFER_PATIENCE * (1 << self.lapsed_offers.min(4));
                 Step::Offer { until: self.last_start().min(now + patience) }
+            }
+            // The worker was only slow, so the first run will answer. A second would add to its load, and might
+            // begin only when the first had finished.
+            CallEvent::Ready if self.is_granted_silent_worker() => {
+                self.give_back();
+                self.grant = None;
+                Step::Finish(Err(InvokeError::Unavailable))
             }
             CallEvent::Ready if now < self.last_start() => {
                 self.sent = true;
@@ -221,7 +231,7 @@ impl Call {
     }
 
     pub fn is_second_run(&self) -> bool {
-        matches!(self.kind, Kind::SecondRun(_))
+        matches!(self.kind, Kind::SecondRun(..))
     }
 
     pub fn arrived(&self) -> Time {
@@ -244,9 +254,13 @@ impl Call {
         self.unused.take()
     }
 
+    fn is_granted_silent_worker(&self) -> bool {
+        matches!((self.kind, &self.grant), (Kind::SecondRun(_, Some(silent)), Some(grant)) if grant.worker == silent)
+    }
+
     fn accepts(&self, grant: &Grant) -> bool {
         match self.kind {
-            Kind::SecondRun(version) => grant.lease.version == version && grant.retry_on_host_loss,
+            Kind::SecondRun(version, _) => grant.lease.version == version && grant.retry_on_host_loss,
             Kind::Synchronous | Kind::Event => true,
         }
     }

@@ -51,6 +51,10 @@ impl Hedge {
     pub const PING_INTERVAL: Duration = Duration::from_millis(20);
     pub const PING_TIMEOUT: Duration = crate::time::SUSPECT_AFTER;
 
+    pub fn first_is_under_way(&self) -> bool {
+        self.first.is_none()
+    }
+
     pub fn handle(&mut self, event: HedgeEvent) -> HedgeStep {
         match event {
             HedgeEvent::WorkerSilent => {}

@@ -46,8 +46,8 @@ enum Wait {
 }
 
 impl OpenCall {
-    pub fn second_run(&self, second: CallId, now: Time) -> (Self, Step) {
-        let (protocol, step) = self.protocol.second_run(now);
+    pub fn second_run(&self, second: CallId, first_is_under_way: bool, now: Time) -> (Self, Step) {
+        let (protocol, step) = self.protocol.second_run(first_is_under_way, now);
         let waits_for = Wait::Owner(None);
         (Self { protocol, ticket: second.ticket(), waits_for, hedged: None, ..self.clone() }, step)
     }

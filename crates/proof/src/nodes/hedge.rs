@@ -63,7 +63,8 @@ impl World {
                 let (second, now) = (self.judge.second_run_begins(call), self.clock(node));
                 self.note(node, format_args!("{call} is to run again, as {second}"));
                 self.hedged(node, call).second = Some(second);
-                let (open, step) = self.open_call(node, call).second_run(second, now);
+                let first_is_under_way = self.hedged(node, call).hedge.first_is_under_way();
+                let (open, step) = self.open_call(node, call).second_run(second, first_is_under_way, now);
                 self.caller(node).calls.insert(second, open);
                 self.take_step(node, second, step);
             }
