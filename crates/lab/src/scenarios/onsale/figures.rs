@@ -86,18 +86,20 @@ impl Sale<'_> {
 
     fn report_bystanders(&self, invokes: &Invokes) {
         let during = self.ramp.start..self.hold.end;
-        let mut phases = vec![("bystander_quiet", self.quiet.clone()), ("bystander", during.clone())];
+        let mut phases = vec![("bystander_quiet", self.quiet.clone()), ("bystander", during)];
         phases.extend(self.has(Variant::Teardown).then(|| ("bystander_teardown", self.aftermath.clone())));
         for (name, phase) in phases {
             let theirs = invokes.due(phase).filter(among(self.bystanders));
-            let warm = stats::added_ms(theirs.clone().filter(|entry| !entry.was_cold()));
+            let warm = theirs.clone().filter(|entry| !entry.was_cold());
+            self.report_slowest(&format!("{name}_slowest"), invokes, warm.clone());
+            let warm = stats::added_ms(warm);
             self.report(&format!("{name}_p50_ms"), warm.percentile(50.0));
             self.report(&format!("{name}_p99_ms"), warm.percentile(99.0));
             self.report(&format!("{name}_cold_share"), stats::share(theirs.clone(), Entry::was_cold));
             self.report(&format!("{name}_failed_share"), stats::share(theirs, |entry| !entry.succeeded()));
         }
-        let warm = invokes.due(during).filter(among(self.bystanders)).filter(|entry| !entry.was_cold());
-        self.report_slowest("bystander_slowest", invokes, warm);
+        let early = invokes.due(0.0..self.quiet.start).filter(among(self.bystanders));
+        self.report("bystander_warm_up_failed_share", stats::share(early, |entry| !entry.succeeded()));
     }
 
     fn report_newcomers(&self, invokes: &Invokes) {

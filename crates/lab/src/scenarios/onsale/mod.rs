@@ -14,10 +14,11 @@ use anyhow::{Result, bail};
 use futures::future::OptionFuture;
 use hostile::Hostile;
 pub use options::SaleOptions;
-use options::{Checkout, Variant};
+use options::{Change, Checkout, Variant};
 use readings::CodeCaches;
 
 use super::scaled;
+use crate::clock::now_us;
 use crate::cluster::Shape;
 use crate::functions::{Function, Limit, Spec};
 use crate::handlers::{Handler, Runtime};
@@ -67,7 +68,9 @@ struct Sale<'a> {
 pub async fn run(options: &Options) -> Result<Lab> {
     let scale = options.scale.unwrap_or(0.1);
     let (hosts, peak) = (scaled(HOSTS, scale, 2), scaled(PEAK_CONCURRENCY, scale, 1));
-    let checkout = checkout_spec(options, peak)?;
+    let checkouts = options.sale.changes().map(|change| checkout_spec(options, change, peak));
+    let checkouts = checkouts.collect::<Result<Vec<_>>>()?;
+    let checkout = checkouts[0];
     let workers = hosts.min(10);
     let per_host = variants::capacity(&options.sale, peak).map(|sandboxes| sandboxes.div_ceil(hosts));
     let settings = Vec::from_iter(per_host.map(|sandboxes| format!("sandboxes_per_host={sandboxes}")));
@@ -75,28 +78,31 @@ pub async fn run(options: &Options) -> Result<Lab> {
     // A TLS handshake costs the generator several times as much as an invoke.
     let lab = Lab::open(options, shape, if checkout.url { 6 } else { 2 }).await?;
 
-    let bystanders = lab.deploy_all(bystander_specs(&options.sale, scale)).await?;
     let idle = Spec { snap_start: checkout.runtime != Runtime::Native, url: false, ..checkout };
     lab.deploy_all(vec![idle; scaled(IDLE_CHECKOUTS, scale, 1)]).await?;
+    let bystanders = lab.deploy_all(bystander_specs(&options.sale, scale)).await?;
+    readings::until_code_has_spread(&lab).await?;
     variants::prepare_cluster(&lab).await?;
     // Those tenants stand for ones that deployed long ago, so their gigabytes of code are not still being written out.
     tokio::task::spawn_blocking(rustix::fs::sync).await?;
-    for number in 1..=options.sale.sales {
+    for (number, checkout) in (1..).zip(checkouts) {
         let caches = CodeCaches::read(&lab).await?;
         Sale::deploy(&lab, number, scale, checkout, &bystanders).await?.run(caches).await?;
     }
     Ok(lab)
 }
 
-fn checkout_spec(options: &Options, peak: usize) -> Result<Spec> {
+fn checkout_spec(options: &Options, change: Option<Change>, peak: usize) -> Result<Spec> {
     let sale = &options.sale;
+    let checkout = if change == Some(Change::Node) { Checkout::Node } else { sale.checkout };
+    let primed = options.prime || change == Some(Change::Prime);
     let tiny = |runtime| Spec {
         zip_bytes: TINY_CHECKOUT_ZIP_BYTES,
         timeout_s: 30,
         aliased: true,
         ..Spec::new(runtime)
     };
-    let spec = match (sale.checkout, sale.has(Variant::Node), sale.has(Variant::Native)) {
+    let spec = match (checkout, sale.has(Variant::Node), sale.has(Variant::Native)) {
         (Checkout::Tiny, false, false) => tiny(Runtime::Python),
         (Checkout::Tiny, true, false) => tiny(Runtime::Node),
         (Checkout::Tiny, false, true) => tiny(Runtime::Native),
@@ -107,15 +113,15 @@ fn checkout_spec(options: &Options, peak: usize) -> Result<Spec> {
     if spec.handler != Handler::Checkout && sale.has(Variant::Url) {
         bail!("the variant url needs --checkout python or --checkout node");
     }
-    if options.prime && !(spec.handler == Handler::Checkout && sale.snapstart) {
+    if primed && !(spec.handler == Handler::Checkout && sale.snapstart) {
         bail!("--prime needs --snapstart, and --checkout python or --checkout node");
     }
     Ok(Spec {
         partition: Some(0),
         limit: Limit::Reserved(2 * peak as u32 + 100),
         snap_start: sale.snapstart,
-        primed: options.prime,
-        retry_on_host_loss: sale.retry_on_host_loss,
+        primed,
+        retry_on_host_loss: sale.retry_on_host_loss || change == Some(Change::RetryOnHostLoss),
         url: sale.has(Variant::Url),
         ..spec
     })
@@ -179,6 +185,8 @@ impl<'a> Sale<'a> {
 
         let (invokes, (readings, fault_us)) = lab
             .drive_while("the sale", self.load(), async |start| {
+                let peak_in_s = (start.plus_us(self.hold.start) as f64 - now_us() as f64) / 1e6;
+                lab.progress.say(&format!("Sale {} reaches its peak in {peak_in_s:.1} s.", self.number));
                 // The readings end before any worker is killed.
                 let script = async {
                     Ok((self.take_readings(start, caches).await?, self.interfere(start, hotfix).await?))
@@ -191,7 +199,7 @@ impl<'a> Sale<'a> {
         self.report_readings(&invokes, &readings).await?;
         self.report_figures(&invokes, fault_us);
         match &lab.options.sale.plot {
-            Some(path) if lab.options.sale.sales == 1 => plot::draw(self, &invokes, path),
+            Some(path) if lab.options.sale.is_one_sale() => plot::draw(self, &invokes, path),
             Some(path) => plot::draw(self, &invokes, &path.with_extension(format!("{}.svg", self.number))),
             None => Ok(()),
         }
@@ -248,9 +256,10 @@ impl<'a> Sale<'a> {
 
     /// Of several sales, each figure is reported as `saleN_METRIC`, and the highest as `METRIC`.
     fn report(&self, metric: &str, value: f64) {
-        match self.lab.options.sale.sales {
-            1 => self.lab.report(metric, value),
-            _ => self.lab.report_case(&format!("sale{}", self.number), metric, value),
+        if self.lab.options.sale.is_one_sale() {
+            self.lab.report(metric, value);
+        } else {
+            self.lab.report_case(&format!("sale{}", self.number), metric, value);
         }
     }
 }

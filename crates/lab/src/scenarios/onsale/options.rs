@@ -17,6 +17,9 @@ pub struct SaleOptions {
     /// Hold this many sales in a row on one cluster, each for a new tenant.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) sales: u32,
+    /// After those, hold one more sale for each of these, with that one change to the checkout.
+    #[arg(long, value_name = "CHANGE,...", value_delimiter = ',')]
+    then: Vec<Change>,
     /// What to change about the sale.
     #[arg(long = "variant", value_name = "NAME,...", value_delimiter = ',')]
     variants: Vec<Variant>,
@@ -33,6 +36,17 @@ pub enum Checkout {
     Python,
     /// It uses the AWS SDK's DynamoDB client, axios and zod.
     Node,
+}
+
+/// How a later sale's checkout differs from the first's.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Change {
+    /// As with `--checkout node`.
+    Node,
+    /// As with `--prime`.
+    Prime,
+    /// As with `--retry-on-host-loss`.
+    RetryOnHostLoss,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -75,6 +89,15 @@ pub enum Variant {
 impl SaleOptions {
     pub(super) fn has(&self, variant: Variant) -> bool {
         self.variants.contains(&variant)
+    }
+
+    /// One item for each sale, in order.
+    pub(super) fn changes(&self) -> impl Iterator<Item = Option<Change>> {
+        (0..self.sales).map(|_| None).chain(self.then.iter().copied().map(Some))
+    }
+
+    pub(super) fn is_one_sale(&self) -> bool {
+        self.changes().count() == 1
     }
 
     pub(super) fn is_plain(&self) -> bool {

@@ -7,7 +7,7 @@ use model::Role;
 use super::Sale;
 use super::figures::among;
 use super::options::Variant;
-use crate::clock::now_us;
+use crate::clock::{self, now_us};
 use crate::cpu;
 use crate::handlers::Handler;
 use crate::session::{Invokes, Lab, Start};
@@ -17,6 +17,23 @@ const ORIGIN_BYTES: &str = "lanternfish_code_origin_bytes_total";
 const LEAD_S: f64 = 0.2;
 /// The use of CPU for starts is measured from this far into the ramp, when starts both begin and finish.
 const WARM_UP_S: f64 = 2.0;
+/// It is longer than the interval at which a control node compiles the bytecode that it had no time for at upload.
+const SETTLED_AFTER_S: f64 = 6.0;
+
+/// Waits until no worker fetches code any more. A version is `Active` with its first template, and the idle checkouts'
+/// other templates would otherwise be built during the first sale.
+pub async fn until_code_has_spread(lab: &Lab) -> Result<()> {
+    lab.progress.say("waiting for standby templates");
+    let mut before = CodeCaches::read(lab).await?;
+    loop {
+        clock::sleep(SETTLED_AFTER_S).await;
+        let after = CodeCaches::read(lab).await?;
+        if after.0 == before.0 {
+            return Ok(());
+        }
+        before = after;
+    }
+}
 
 /// The size of each worker's code cache.
 pub struct CodeCaches(Vec<f64>);
