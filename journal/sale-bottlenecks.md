@@ -2,7 +2,7 @@
 
 **The decisions.** A prewarmed clone prefetches the pages of its first invoke. Vacated cgroups are removed only in the gaps between starts. The platform's event loops
 outweigh all sandboxes, and a tenant that uses more CPU than it has bought runs at idle priority. An alias with traffic moves only after its next version has been prewarmed.
-On one machine, the sale is now limited by the CPU that copying a clone's pages takes. On many, it is limited by its first second, in which only two workers have a template.
+On one machine, the sale is now limited by the CPU that copying a clone's pages takes. On many, it is limited by [the owner's one thread and the slowest workers](#what-limits-it-now).
 **A hostile neighbour was not solved,** and the rules for CPU priority and for removals [have since been replaced](kernel-locks.md). [Performance](../docs/performance.md#the-sale) has the current figures.
 
 Unless it says otherwise, a figure is from one run of `lanternfish-lab run onsale --checkout python --snapstart` on a 32-core AMD EPYC virtual machine.
@@ -105,13 +105,63 @@ Any version in an alias's history used to count as a rollback, which does not wa
 
 ## A whole partition
 
-With 50 workers, the buyers' p99 was 447 to 526 ms in the three sales whose load generators and owner had their CPU. The slowest buyers waited in the queue of starts, in the first five seconds.
-A thousand buyers arrive in the first second, which is 1% of the ramp. Two workers have a template, each template forks one clone at a time, and another worker needs 0.6 to 0.8 s to build its own.
-The owner orders one more template for every four concurrent runs, so the last of 48 is ordered 0.44 s into the ramp.
+[Performance](../docs/performance.md#a-whole-partition-on-67-machines) has the machines, the command and the twelve sales of the two latest runs. Besides the lab's figures, we sampled each machine's CPU every second,
+pinged workers from the front-ends, and kept the stages of a sample of the invokes. We told an invoke's worker by the offset of its clock, which can confuse two workers that booted together.
+In each run we profiled the owner for 12 s around the opening of the second sale, which may have slowed that sale.
 
-These are the next things to try:
+### The first second is no longer the limit
 
-- Order templates by how fast concurrency rises, and not by its level. Ordering one for every run would make a burst of twenty cost more than twenty ordinary starts.
-- Let a template fork itself, so that one worker can make several clones at once.
-- Hand a partition over when its owner's leases are slow. An owner that had lost half its CPU kept its partition, and refused 43% of a sale. That is [now built](hand-overs.md).
-- Compare victims across hosts. Eviction is fair within a host, so on a host whose other sandboxes are all running, a small tenant loses its only one.
+At c216af1 the buyers' p99 was 447 to 1,320 ms in six sales. A thousand buyers arrive in the first second, which is 1% of the ramp, and they queued on the two workers that had a template. Two more sales lost 2% and 43% of
+their buyers, because an owner that had lost its CPU kept its partition. That led to [standby templates](standby-templates.md) and [hand-overs](hand-overs.md).
+
+Now all 50 workers have the code when a sale opens. The slowest 1% of buyers spent under 6 ms in the queue of starts, in all sales but one. In the first run, the first five seconds of each Python sale had a p99 of 60 to 91 ms, which was lower than that of the next five.
+A hundred idle checkouts and the rest took 8.5 GB of the fullest code cache, whose limit is 10.7 GB.
+
+### What limits it now
+
+**The owner's one thread.** In a profile at 100,000 to 110,000 invokes a second it slept or polled for about a third of the time, so an invoke costs it about 6 µs. No function of ours had over 6% of the profile.
+With so little slack, a short loss of CPU takes several times as long to work off. In that profile the thread missed 10 to 25 ms a few times, and the leases around most of those moments took up to 60 or 80 ms.
+In two sales of the second run the slowest buyers waited 246 and 152 ms for a lease, at the end of the ramp. We have no profile of those moments.
+
+The same limit failed the second power loss. The new owner granted within 0.7 s both times. In the first run it then used its whole core for four seconds, buyers waited 0.4 to 0.8 s meanwhile, and none failed.
+In the second, its machine lost 37% of its CPU as soon as it had work. Leases took 2.5 s, and the busiest tenant, which was the sale, was shed for four seconds. There was no third placement node to hand the partition to.
+**This is not fixed.** A cheaper lease would help, and so would a second spare.
+
+**Slow workers get a full share of the sale.** In the second run a few workers lost 20 to 40% of their CPU to other guests, and those that we could tell apart served about as many buyers as the rest. The owner judges a worker by how late its event loop is,
+and that loop outweighs the sandboxes, so it probably stays prompt while they wait for a core. In the Node sales and in three of the six unprimed Python ones without a fault, the handler was the largest stage of the slowest buyers.
+The next thing to try is to judge a worker by how long its sandboxes wait for a CPU.
+
+**The CPU quota throttled the sale on 8-core workers,** at 7b41b50. After that run, 31 workers had a tenant that had been throttled. The six workers with the worst p99 in its first sale, 308 to 1,163 ms, each had one with 6 to 22 s of
+`throttled_time`. On the one that we inspected it was that sale's checkout, in 1,597 of 1,762 periods. No worker was over 70% busy in that ramp. We think that a ramp's starts need more than half of so small a worker,
+while only its runs [entitle it to CPU](kernel-locks.md#the-quota-throttled-the-sale).
+
+### Other tenants when quiet
+
+At c216af1 their p99 was 69 ms or more, and 4% were refused while their traffic began. In twelve sales none was refused now, and the quiet p99 was 45 to 73 ms. We changed nothing for the refusals, and don't know which change since then ended them.
+
+An invoke makes three round trips: to the front-end, to the owner and to the worker. These are the ranges over the first run's six quiet phases, and one sale on five workers at the same density, in milliseconds.
+
+| | Five workers: median, p99 | Fifty: median | Fifty: p99 | Fifty: mean of the slowest 1% |
+|---|---|---|---|---|
+| A ping | 1.3, 5 | 2.1 to 2.8 | 7 to 9 | |
+| `client` | 1.2, 2 | 3.1 to 4.5 | 9 to 19 | 4 to 33 |
+| `lease` | 1.3, 3 | 9.5 to 12.6 | 36 to 47 | 41 to 56 |
+| `network` | 1.3, 6 | 3.3 to 5.6 | 12 to 17 | 6 to 14 |
+| The whole wait | 4.3, 11 | 17 to 24 | 45 to 62 | |
+
+So three pings are about a third of the median, and **most of the p99 is ours: it is the lease,** for the reason above. Nothing on the workers matters here.
+
+Part of the lease's median is [batching](batching.md), which holds the busy links between front-ends and the owner for up to 5 ms each way. For the second run, a link sent its batch as soon as it had 1,400 bytes, and not 32 KiB.
+The lease's median fell to 6.4 to 7.4 ms. But the other two round trips were slower, as was a ping even when idle, and the whole wait's median was 19 to 21 ms. Its p99 was no better, and the two long waits for leases
+were both in that run. We could not tell the change from the machines' noise, so we did not keep it.
+
+### Wrong guesses
+
+- We expected to find other tenants' tail on five workers at the same density. It is not there, since the owner has a tenth of the load.
+- We then suspected a periodic stall of the worker's event loop. In eight seconds it was busy for over 2 ms at a stretch only eight times.
+- We expected the owner's tunnel to fill first. It used two thirds of a core, and pings stayed fast while leases were slow.
+- We expected priming to lower the p99 as it does on five workers, where it gave 24 ms against 34 to 48. On fifty it did not, since the tail is elsewhere.
+- We expected a hundred idle checkouts to take minutes to deploy. Eight at a time, they took 40 s. With 64 at a time, NATS refused writes and an upload got 503.
+
+On five workers, the power loss had 2.8% of buyers refused, because a fifth of the hosts were silent and might have been using the rest of the limit.
+Eviction is still fair only within a host, so on a host whose other sandboxes are all running, a small tenant can lose its only one.
