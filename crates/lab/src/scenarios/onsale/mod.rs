@@ -81,7 +81,9 @@ pub async fn run(options: &Options) -> Result<Lab> {
     let idle = Spec { snap_start: checkout.runtime != Runtime::Native, url: false, ..checkout };
     lab.deploy_all(vec![idle; scaled(IDLE_CHECKOUTS, scale, 1)]).await?;
     let bystanders = lab.deploy_all(bystander_specs(&options.sale, scale)).await?;
-    readings::until_code_has_spread(&lab).await?;
+    if options.sale.has(Variant::BusyPartition) {
+        readings::until_code_has_spread(&lab).await?;
+    }
     variants::prepare_cluster(&lab).await?;
     // Those tenants stand for ones that deployed long ago, so their gigabytes of code are not still being written out.
     tokio::task::spawn_blocking(rustix::fs::sync).await?;
