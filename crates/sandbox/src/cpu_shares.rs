@@ -4,8 +4,8 @@
 //! wake-up waits for a core, and each clone's move into its cgroups waits for every process that is forking or exiting,
 //! which waits for a core too. So a *borrower*, a tenant that is over its share, gets a CPU quota and idle priority.
 //!
-//! The quota goes by what the others *want*. A sale whose clones wait for that lock uses almost no CPU, so by its
-//! usage alone it would never be given room.
+//! That quota is mild, because the borrower may be a sale. But if another tenant's clone stalls on the kernel's cgroup
+//! lock, only many idle cores help, so the borrower is *penalized* for a while with a far lower one.
 //!
 //! A tenant is never limited to less than a small part of a core for each of its runs. A sale has many runs that mostly
 //! wait, so that protects it when something else fills the machine. Declared memory counts for nothing, since it reserves nothing.
@@ -26,12 +26,11 @@ const ROUND: Duration = Duration::from_millis(25);
 const PAUSE_PER_ROUND_TIME: u32 = 10;
 /// The weight of the last round in a moving average.
 const SMOOTHING: f64 = 0.25;
-/// One borrower leaves this part of the cores idle, and twice what the other tenants want. Two leave half of that.
+/// Borrowers leave this part of the cores idle.
 const HEADROOM: f64 = 1.0 / 6.0;
-/// What is left of a tenant's peak of awaited clones after each round, so that a gap between two starts lifts no quota.
-const PEAK_DECAY: f64 = 0.9;
-/// The part of the cores that borrowers get however much the other tenants want.
-const MIN_FOR_BORROWERS: f64 = 1.0 / 8.0;
+/// The part of the cores that a penalized borrower gets, and for how long after the last stalled clone.
+const PENALTY_SHARE: f64 = 1.0 / 8.0;
+const PENALTY_TIME: Duration = Duration::from_secs(10);
 /// Enough for a handler that mostly waits. It is small because a hostile tenant can have many runs that only sleep.
 const CORES_PER_RUN: f64 = 0.01;
 /// A borrower that uses less than this part of its quota has all that it wants, and is no longer one.
@@ -60,17 +59,17 @@ struct CpuShares {
 struct Tenant {
     cgroup: Arc<OwnedCgroup>,
     usage: Rate,
-    recent_awaited_clones: f64,
+    penalized_until: Instant,
     quota: Option<f64>,
 }
 
 #[derive(Clone, Copy)]
 struct Usage {
     cores: f64,
-    /// Its usage, or a core for each clone that it has lately been waiting for, if that is more.
-    wanted: f64,
     /// What its runs entitle it to.
     guaranteed: f64,
+    has_stalled_clone: bool,
+    is_penalized: bool,
     quota: Option<f64>,
 }
 
@@ -128,11 +127,15 @@ impl CpuShares {
             }
         }
         for tenant in self.tenants.values_mut() {
-            tenant.measure()?;
+            tenant.usage.update(tenant.cgroup.cpu_time()?);
         }
         let mut tenants: Vec<_> = self.tenants.values_mut().collect();
         tenants.sort_by(|a, b| b.usage.cores().total_cmp(&a.usage.cores()));
-        let usages: Vec<_> = tenants.iter().map(|tenant| tenant.usage()).collect();
+        let mut usages: Vec<_> = tenants.iter().map(|tenant| tenant.take_usage()).collect();
+        for rank in choose_penalized(&usages, self.cores) {
+            tenants[rank].penalized_until = Instant::now() + PENALTY_TIME;
+            usages[rank].is_penalized = true;
+        }
         let quotas = choose_quotas(&usages, self.cores, self.idle.cores());
         if quotas.iter().any(Option::is_some) != had_borrower {
             let weight = if had_borrower { 1.0 } else { WEIGHT_WHILE_BORROWING };
@@ -145,53 +148,73 @@ impl CpuShares {
     }
 }
 
-/// Takes the tenants' usage, the largest first, and returns each one's next quota.
-fn choose_quotas(tenants: &[Usage], cores: f64, idle: f64) -> Vec<Option<f64>> {
+/// Takes the tenants' usage, the largest first, and returns the ranks of the borrowers and of the others.
+fn find_borrowers(tenants: &[Usage], cores: f64) -> (Vec<usize>, Vec<usize>) {
     // The N largest are over their share if each uses more than it would get beside one more tenant like them.
     let is_over = |rank: &usize| tenants[*rank].cores > cores / (*rank + 2) as f64;
     let over = (0..tenants.len()).rfind(is_over).map_or(0, |rank| rank + 1);
-    let is_limited = |it: &Usage| it.quota.is_some_and(|quota| it.cores >= quota * SATISFIED_BELOW);
-    let is_borrower = |rank: &usize| {
-        let tenant = &tenants[*rank];
-        *rank < over && tenant.cores > tenant.guaranteed || is_limited(tenant)
-    };
-    let (borrowers, others): (Vec<_>, Vec<_>) = (0..tenants.len()).partition(is_borrower);
-    let others = others.iter().map(|rank| tenants[*rank]);
+    (0..tenants.len()).partition(|&rank| {
+        let tenant = &tenants[rank];
+        rank < over && tenant.cores > tenant.guaranteed || tenant.is_limited() || tenant.is_penalized
+    })
+}
+
+/// Returns the ranks of the tenants whose penalty begins or is renewed.
+fn choose_penalized(tenants: &[Usage], cores: f64) -> Vec<usize> {
+    let (mut borrowers, others) = find_borrowers(tenants, cores);
+    let has_stall = others.iter().any(|&rank| tenants[rank].has_stalled_clone);
+    // The lock can stall for other reasons, and a sale's starts take it a little beyond its runs' entitlement.
+    borrowers.retain(|&rank| has_stall && tenants[rank].cores > 2.0 * tenants[rank].guaranteed);
+    borrowers
+}
+
+/// Returns each tenant's next quota.
+fn choose_quotas(tenants: &[Usage], cores: f64, idle: f64) -> Vec<Option<f64>> {
+    let (borrowers, others) = find_borrowers(tenants, cores);
+    let others = others.iter().map(|&rank| tenants[rank]);
+    let is_another_active = others.clone().any(|other| other.cores >= MIN_ACTIVE_CORES);
+    let (count, used) =
+        (borrowers.len() as f64, borrowers.iter().map(|&rank| tenants[rank].cores).sum::<f64>());
+    // Load from outside this worker can use up all idle time, and must not cost a borrower its share.
+    let mild = ((used + idle - cores * HEADROOM) / count).max(cores / (count + 1.0));
+    // Otherwise a tenant could stay just under its share, and hold a busier one to far less than it has itself.
+    let severe = others.map(|other| other.cores - other.guaranteed).fold(cores * PENALTY_SHARE, f64::max);
+
     let mut quotas = vec![None; tenants.len()];
-    if others.clone().any(|other| other.wanted >= MIN_ACTIVE_CORES) {
-        let (count, used) =
-            (borrowers.len() as f64, borrowers.iter().map(|rank| tenants[*rank].cores).sum::<f64>());
-        // Load from outside this worker can use up all idle time, and must not cost the borrowers their share.
-        let unwanted = (used + idle - cores * HEADROOM / count).max(cores / 2.0);
-        let for_others = 2.0 * others.clone().map(|other| other.wanted).sum::<f64>();
-        let for_all = (unwanted - for_others / count).max(cores * MIN_FOR_BORROWERS);
-        // Otherwise a tenant could stay just under its share, and hold a busier one to far less than it has itself.
-        let least = others.map(|other| other.cores - other.guaranteed).fold(for_all / count, f64::max);
-        for rank in borrowers {
-            let (tenant, quota) = (&tenants[rank], least.max(tenants[rank].guaranteed));
+    for rank in borrowers {
+        let tenant = &tenants[rank];
+        quotas[rank] = if tenant.is_penalized {
+            Some(severe.max(tenant.guaranteed))
+        } else {
             // A quota above a tenant's average usage would still delay its bursts, so none begins until it is needed.
-            quotas[rank] = Some(quota).filter(|quota| is_limited(tenant) || *quota < tenant.cores);
-        }
+            let is_needed = |&quota: &f64| is_another_active && (tenant.is_limited() || quota < tenant.cores);
+            Some(mild.max(tenant.guaranteed)).filter(is_needed)
+        };
     }
     quotas
 }
 
+impl Usage {
+    fn is_limited(&self) -> bool {
+        self.quota.is_some_and(|quota| self.cores >= quota * SATISFIED_BELOW)
+    }
+}
+
 impl Tenant {
     fn new(cgroup: Arc<OwnedCgroup>) -> Self {
-        Self { cgroup, usage: Rate::default(), recent_awaited_clones: 0.0, quota: None }
+        // A stall from before the machine filled is no borrower's fault.
+        cgroup.has_stalled_clone.store(false, Ordering::Relaxed);
+        Self { cgroup, usage: Rate::default(), penalized_until: Instant::now(), quota: None }
     }
 
-    fn measure(&mut self) -> anyhow::Result<()> {
-        self.usage.update(self.cgroup.cpu_time()?);
-        let awaited = f64::from(self.cgroup.awaited_clones.load(Ordering::Relaxed));
-        self.recent_awaited_clones = awaited.max(self.recent_awaited_clones * PEAK_DECAY);
-        Ok(())
-    }
-
-    fn usage(&self) -> Usage {
-        let guaranteed = f64::from(self.cgroup.runs.load(Ordering::Relaxed)) * CORES_PER_RUN;
-        let cores = self.usage.cores();
-        Usage { cores, wanted: cores.max(self.recent_awaited_clones), guaranteed, quota: self.quota }
+    fn take_usage(&self) -> Usage {
+        Usage {
+            cores: self.usage.cores(),
+            guaranteed: f64::from(self.cgroup.runs.load(Ordering::Relaxed)) * CORES_PER_RUN,
+            has_stalled_clone: self.cgroup.has_stalled_clone.swap(false, Ordering::Relaxed),
+            is_penalized: Instant::now() < self.penalized_until,
+            quota: self.quota,
+        }
     }
 
     fn set_quota(&mut self, quota: Option<f64>) -> anyhow::Result<()> {
@@ -246,14 +269,17 @@ mod tests {
     }
 
     fn using(cores: f64) -> Usage {
-        Usage { cores, wanted: cores, guaranteed: 0.0, quota: None }
+        Usage { cores, guaranteed: 0.0, has_stalled_clone: false, is_penalized: false, quota: None }
+    }
+
+    fn with_runs(cores: f64, runs: f64) -> Usage {
+        Usage { guaranteed: runs * CORES_PER_RUN, ..using(cores) }
     }
 
     #[test]
     fn a_tenant_within_its_runs_entitlement_gets_no_quota_and_one_beyond_it_does() {
-        let usage = |cores, runs| Usage { guaranteed: runs * CORES_PER_RUN, ..using(cores) };
-        assert_eq!(choose_quotas(&[usage(20.0, 2000.0), usage(1.0, 1.0)], 24.0, 0.0), [None, None]);
-        assert_eq!(choose_quotas(&[usage(13.0, 2000.0), usage(11.0, 10.0)], 24.0, 0.0), [None, Some(3.0)]);
+        assert_eq!(choose_quotas(&[with_runs(23.0, 2300.0), using(1.0)], 24.0, 0.0), [None, None]);
+        assert_eq!(choose_quotas(&[with_runs(23.0, 10.0), using(1.0)], 24.0, 0.0), [Some(19.0), None]);
     }
 
     #[test]
@@ -263,30 +289,42 @@ mod tests {
 
     #[test]
     fn only_the_tenant_over_its_share_makes_room() {
-        assert_eq!(quotas(&[(19.0, None), (4.0, None), (1.0, None)], 0.0), [Some(5.0), None, None]);
-        assert_eq!(quotas(&[(11.0, None), (3.0, Some(3.0))], 4.0), [None, Some(11.0)]);
+        assert_eq!(quotas(&[(19.0, None), (4.0, None), (1.0, None)], 0.0), [Some(15.0), None, None]);
     }
 
     #[test]
-    fn a_tenant_over_its_share_gets_no_quota_until_the_others_lack_room() {
-        assert_eq!(quotas(&[(15.0, None), (1.0, None)], 7.0), [None, None]);
-        let waiting_for_clones = Usage { wanted: 4.0, ..using(0.0) };
-        assert_eq!(choose_quotas(&[using(15.0), waiting_for_clones], 24.0, 7.0), [Some(10.0), None]);
+    fn a_sale_beside_busy_tenants_gets_no_quota_while_there_is_headroom() {
+        assert_eq!(quotas(&[(13.0, None), (3.0, None), (3.0, None)], 4.5), [None, None, None]);
     }
 
     #[test]
     fn load_from_outside_the_worker_leaves_a_borrower_its_share() {
-        assert_eq!(quotas(&[(6.0, Some(6.0)), (0.5, None)], 0.0), [Some(11.0), None]);
+        assert_eq!(quotas(&[(12.0, Some(12.0)), (0.5, None)], 0.0), [Some(12.0), None]);
     }
 
     #[test]
     fn borrowers_get_equal_quotas() {
-        assert_eq!(quotas(&[(12.0, None), (11.0, None), (1.0, None)], 0.0), [Some(10.0), Some(10.0), None]);
+        assert_eq!(quotas(&[(12.0, None), (11.0, None), (1.0, None)], 0.0), [Some(9.5), Some(9.5), None]);
     }
 
     #[test]
     fn a_quota_grows_into_idle_cores_and_ends_when_it_is_not_used() {
-        assert_eq!(quotas(&[(3.0, Some(3.0)), (1.0, None)], 18.0), [Some(15.0), None]);
+        assert_eq!(quotas(&[(3.0, Some(3.0)), (1.0, None)], 18.0), [Some(17.0), None]);
         assert_eq!(quotas(&[(5.0, Some(13.0)), (1.0, None)], 16.0), [None, None]);
+    }
+
+    #[test]
+    fn a_stalled_clone_penalizes_another_tenant_that_borrows_unless_its_runs_mostly_wait() {
+        let stalled = |cores| Usage { has_stalled_clone: true, ..using(cores) };
+        assert_eq!(choose_penalized(&[with_runs(15.0, 100.0), using(2.0), stalled(0.0)], 24.0), [0]);
+        assert!(choose_penalized(&[with_runs(15.0, 1000.0), stalled(0.0)], 24.0).is_empty());
+        assert!(choose_penalized(&[stalled(15.0), using(1.0)], 24.0).is_empty());
+    }
+
+    #[test]
+    fn a_penalized_tenant_gets_an_eighth_or_as_much_as_its_busiest_neighbour() {
+        let penalized = Usage { is_penalized: true, ..using(3.0) };
+        assert_eq!(choose_quotas(&[with_runs(8.0, 800.0), penalized], 24.0, 10.0), [None, Some(3.0)]);
+        assert_eq!(choose_quotas(&[using(8.0), penalized], 24.0, 10.0), [None, Some(8.0)]);
     }
 }

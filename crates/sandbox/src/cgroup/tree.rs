@@ -40,8 +40,8 @@ pub struct OwnedCgroup {
     pub is_throttled: AtomicBool,
     /// How many of the tenant's invokes are running. It is counted only on a tenant's own cgroup.
     pub runs: AtomicU32,
-    /// How many of its starts are waiting for a clone to be forked and moved. It too is counted only there.
-    pub awaited_clones: AtomicU32,
+    /// One of the tenant's clones has waited long for the kernel's cgroup lock. `cpu_shares` clears it.
+    pub has_stalled_clone: AtomicBool,
     /// What the worker holds in its own memory for this cgroup and its descendants.
     charged_bytes: AtomicU64,
     janitor: Arc<Janitor>,
@@ -60,12 +60,12 @@ impl Drop for Charge {
     }
 }
 
-/// One invoke or clone, which is counted until this is dropped.
-pub struct Counted(Arc<OwnedCgroup>, fn(&OwnedCgroup) -> &AtomicU32);
+/// One invoke, which counts as running until this is dropped.
+pub struct Running(Arc<OwnedCgroup>);
 
-impl Drop for Counted {
+impl Drop for Running {
     fn drop(&mut self) {
-        self.1(self.0.tenant()).fetch_sub(1, Ordering::Relaxed);
+        self.0.tenant().runs.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -147,17 +147,13 @@ impl OwnedCgroup {
         Charge { cgroup: self.clone(), bytes }
     }
 
-    pub fn count_run(self: &Arc<Self>) -> Counted {
-        self.count(|tenant| &tenant.runs)
+    pub fn count_run(self: &Arc<Self>) -> Running {
+        self.tenant().runs.fetch_add(1, Ordering::Relaxed);
+        Running(self.clone())
     }
 
-    pub fn count_awaited_clone(self: &Arc<Self>) -> Counted {
-        self.count(|tenant| &tenant.awaited_clones)
-    }
-
-    fn count(self: &Arc<Self>, counter: fn(&Self) -> &AtomicU32) -> Counted {
-        counter(self.tenant()).fetch_add(1, Ordering::Relaxed);
-        Counted(self.clone(), counter)
+    pub fn note_stalled_clone(&self) {
+        self.tenant().has_stalled_clone.store(true, Ordering::Relaxed);
     }
 
     /// The tenant's cgroup that this one is in, which is a child of the worker's.
@@ -202,7 +198,7 @@ impl OwnedCgroup {
             killed_by_platform: false.into(),
             is_throttled: false.into(),
             runs: 0.into(),
-            awaited_clones: 0.into(),
+            has_stalled_clone: false.into(),
             charged_bytes: 0.into(),
             janitor,
             parent,
