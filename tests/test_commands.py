@@ -61,7 +61,7 @@ def test_deploy_packs_the_priming_event_and_says_what_is_wrong_with_it(tenant, c
     eventually(lambda: "greeting nobody" in tenant.cli("logs", cwd=folder).stdout)
 
     event.write_text("[]")
-    assert "call 1, which failed (AttributeError" in tenant.cli("deploy", cwd=folder).stderr
+    assert "not primed, because priming failed (AttributeError" in tenant.cli("deploy", cwd=folder).stderr
     event.write_text("{name: 1}")
     assert "priming-event.json is not JSON" in tenant.cli("deploy", cwd=folder, check=False).stderr
     settings.write_text(settings.read_text().replace("snap_start = true", ""))
