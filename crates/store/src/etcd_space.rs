@@ -56,7 +56,8 @@ impl Etcd {
                 sleep(RETRY_DELAY).await;
             }
             previous = newest.unwrap_or(previous);
-            sleep(POLL_INTERVAL).await;
+            // A member that a recovery left out raises the alarm again at once, while changes are still waiting.
+            sleep(if has_alarm { POLL_INTERVAL / 5 } else { POLL_INTERVAL }).await;
         }
     }
 
