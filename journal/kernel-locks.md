@@ -96,7 +96,7 @@ We expected [standby templates](standby-templates.md) to cure the opening, and t
 Buyers waited 20 ms whenever the hostile tenant had about 9 cores or fewer, and seconds when it had 13. It kept 13 for the first three seconds, because **its quota left room for what the others used, and a sale whose
 clones wait for the lock uses almost nothing.** The cure is to count what they want: a core for each clone that is awaited.
 
-These runs are from 32-core AMD EPYC virtual machines with Linux 6.18, with the seeds 1, 2 and 3. Variants in one block ran alternately on one machine. Only the chosen one was committed.
+These runs are from 32-core AMD EPYC virtual machines with Linux 6.18, with the seeds 1, 2 and 3. Variants in one block ran alternately on one machine. Only the one that names a commit was committed.
 
 | A borrower leaves | Buyers who failed | Their p99 in the ramp, ms | Others' warm p99, ms (quiet: 4.4 to 7.3) |
 |---|---|---|---|
@@ -109,17 +109,28 @@ These runs are from 32-core AMD EPYC virtual machines with Linux 6.18, with the 
 | That, with idle priority, two cores for a clone and a floor of a sixteenth | 0 | 211, 63, 1,101 | 36, 30, 36 |
 | | | | |
 | A third, and what others want, with the first measurement taken at its full value | 0 | 213, 38, 33 | 23, 20, 25 |
-| **A sixth, and twice what others want** | 0 | 326, 36, 30 | 53, 18, 19 |
+| A sixth, and twice what others want (d7c6763) | 0 | 326, 36, 30 | 53, 18, 19 |
 | A sixth, and twice what others use | 11%, 0.9%, 6.2% | Failed | 61, 22, 31 |
 
-The last row shows that counting awaited clones is what matters. We chose a sixth because it costs a lone heavy tenant less: without `SnapStart`, 60% and 61% of buyers failed against 66%, and others' p99 was 1.6 and 1.4 times quiet against 1.3.
+The last row shows that counting awaited clones is what matters. We first chose a sixth, because it costs a lone heavy tenant less: without `SnapStart`, 60% and 61% of buyers failed against 66%, and others' p99 was 1.6 and 1.4 times quiet against 1.3.
 
 **The quota also slowed the plain sale,** when that was a fresh machine's first and so needed 19 cores: its p99 was 464 and 177 ms in two such runs, while 8 or more cores were idle. A quota just above a tenant's average usage still delays
 its bursts. So a quota now begins only when it would be below that usage.
 
 What is left is the first half second, in which the slowest buyers wait 200 to 600 ms. The hostile tenant is not limited until a clone has been held up, and the convoy then takes time to drain.
 
-The new weakness is that a hostile template can be slow to fork on purpose, and so appear to want cores. That affects only a borrower, and never below what its runs entitle it to.
+### Why that rule was replaced
+
+It won on the one machine where we had tuned it, and failed in two other places.
+
+- **On real 8-core workers it throttled the sale itself** ([the run](sale-bottlenecks.md#what-limits-it-now)). Other tenants use a third of such a worker, and twice that left the sale next to nothing. In the lab they use 1%.
+- A reviewer showed that a template decides how long its clone is awaited. So a tenant that used no CPU could appear to want every core.
+
+Both came from estimating demand. **The rule now reacts to the harm itself.** A borrower only has to leave a sixth idle, and keeps at least half. When another tenant's clone waits 20 ms to have its cgroups made, which no
+tenant code can prolong, the borrower gets an eighth for ten seconds. A tenant that uses under 2% of a core for each run is spared that, since a sale on those workers used 1.5 to 2%.
+
+It has three known weaknesses. Fifty sleeping runs for each core escape the penalty. A lone move holds the lock for as long while it waits for RCU, so a CPU-heavy tenant that forks nothing can be penalized beside
+a neighbour's burst of starts. And each worker decides alone, so a hostile tenant keeps its CPU on a worker where nobody's clone has stalled.
 
 ## Who moves a clone
 

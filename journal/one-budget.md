@@ -104,7 +104,7 @@ We left two as they are, and [the documents](../docs/cold-starts.md#eviction) sa
 - **A small tenant that grows gets a large one's run killed.** Killing whoever grew would let a tenant that holds most of the memory get every other tenant's runs killed.
 - **One huge run evicts other tenants' templates.** If templates within a share never went, many small tenants' templates would keep that memory from a sale. [A bounded reserve failed too](standby-templates.md#on-a-worker-whose-memory-is-full).
 
-The last was that a hog on one worker held a borrower on another worker of the same machine to an eighth of its cores. Outside load [now leaves it half](kernel-locks.md#the-opening).
+The last was that a hog on one worker held a borrower on another worker of the same machine to an eighth of its cores. Outside load [now leaves it half](kernel-locks.md#why-that-rule-was-replaced).
 
 ## What the kernel does not count
 

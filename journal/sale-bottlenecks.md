@@ -133,7 +133,7 @@ The next thing to try is to judge a worker by how long its sandboxes wait for a 
 
 **The CPU quota throttled the sale on 8-core workers,** at 7b41b50. After that run, 31 workers had a tenant that had been throttled. The six workers with the worst p99 in its first sale, 308 to 1,163 ms, each had one with 6 to 22 s of
 `throttled_time`. On the one that we inspected it was that sale's checkout, in 1,597 of 1,762 periods. No worker was over 70% busy in that ramp. We think that a ramp's starts need more than half of so small a worker,
-while only its runs [entitle it to CPU](kernel-locks.md#the-quota-throttled-the-sale).
+while only its runs [entitle it to CPU](kernel-locks.md#the-quota-throttled-the-sale). [That rule has been replaced](kernel-locks.md#why-that-rule-was-replaced), but its successor has not run on many machines.
 
 ### Other tenants when quiet
 
