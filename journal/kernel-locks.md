@@ -127,10 +127,10 @@ It won on the one machine where we had tuned it, and failed in two other places.
 - A reviewer showed that a template decides how long its clone is awaited. So a tenant that used no CPU could appear to want every core.
 
 Both came from estimating demand. **The rule now reacts to the harm itself.** A borrower only has to leave a sixth idle, and keeps at least half. When another tenant's clone waits 20 ms to have its cgroups made, which no
-tenant code can prolong, the borrower gets an eighth for ten seconds. A tenant that uses under 2% of a core for each run is spared that, since a sale on those workers used 1.5 to 2%.
+tenant code can prolong, the borrower gets an eighth for ten seconds. A tenant that uses under 2% of a core for each run is spared that, since a sale on those workers used 1.5 to 2%, which leaves little margin.
 
 It has three known weaknesses. Fifty sleeping runs for each core escape the penalty. A lone move holds the lock for as long while it waits for RCU, so a CPU-heavy tenant that forks nothing can be penalized beside
-a neighbour's burst of starts. And each worker decides alone, so a hostile tenant keeps its CPU on a worker where nobody's clone has stalled.
+a neighbour's bursts of starts, for as long as they recur. And each worker decides alone, so a hostile tenant keeps its CPU on a worker where nobody's clone has stalled.
 
 ## Who moves a clone
 

@@ -173,8 +173,8 @@ fn choose_quotas(tenants: &[Usage], cores: f64, idle: f64) -> Vec<Option<f64>> {
     let (borrowers, others) = find_borrowers(tenants, cores);
     let others = others.iter().map(|&rank| tenants[rank]);
     let is_another_active = others.clone().any(|other| other.cores >= MIN_ACTIVE_CORES);
-    let (count, used) =
-        (borrowers.len() as f64, borrowers.iter().map(|&rank| tenants[rank].cores).sum::<f64>());
+    let unpenalized = borrowers.iter().map(|&rank| tenants[rank]).filter(|it| !it.is_penalized);
+    let (count, used) = (unpenalized.clone().count() as f64, unpenalized.map(|it| it.cores).sum::<f64>());
     // Load from outside this worker can use up all idle time, and must not cost a borrower its share.
     let mild = ((used + idle - cores * HEADROOM) / count).max(cores / (count + 1.0));
     // Otherwise a tenant could stay just under its share, and hold a busier one to far less than it has itself.
@@ -222,8 +222,9 @@ impl Tenant {
             self.cgroup.is_throttled.store(quota.is_some(), Ordering::Relaxed);
             self.cgroup.set_idle_priority(quota.is_some())?;
         }
-        if quota != std::mem::replace(&mut self.quota, quota) {
+        if quota != self.quota {
             self.cgroup.limit_cpu(quota, QUOTA_PERIOD)?;
+            self.quota = quota;
         }
         Ok(())
     }
@@ -326,5 +327,11 @@ mod tests {
         let penalized = Usage { is_penalized: true, ..using(3.0) };
         assert_eq!(choose_quotas(&[with_runs(8.0, 800.0), penalized], 24.0, 10.0), [None, Some(3.0)]);
         assert_eq!(choose_quotas(&[using(8.0), penalized], 24.0, 10.0), [None, Some(8.0)]);
+    }
+
+    #[test]
+    fn a_borrower_need_not_share_with_a_penalized_tenant() {
+        let tenants = [with_runs(13.0, 800.0), Usage { is_penalized: true, ..using(3.0) }, using(0.5)];
+        assert_eq!(choose_quotas(&tenants, 24.0, 7.0), [None, Some(3.0), None]);
     }
 }
