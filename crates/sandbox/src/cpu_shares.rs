@@ -163,8 +163,7 @@ fn find_borrowers(tenants: &[Usage], cores: f64) -> (Vec<usize>, Vec<usize>) {
 fn choose_penalized(tenants: &[Usage], cores: f64) -> Vec<usize> {
     let (mut borrowers, others) = find_borrowers(tenants, cores);
     let has_stall = others.iter().any(|&rank| tenants[rank].has_stalled_clone);
-    // The lock can stall for other reasons, and a sale's starts take it a little beyond its runs' entitlement.
-    borrowers.retain(|&rank| has_stall && tenants[rank].cores > 2.0 * tenants[rank].guaranteed);
+    borrowers.retain(|&rank| has_stall && tenants[rank].cores > tenants[rank].penalty_threshold());
     borrowers
 }
 
@@ -184,7 +183,7 @@ fn choose_quotas(tenants: &[Usage], cores: f64, idle: f64) -> Vec<Option<f64>> {
     for rank in borrowers {
         let tenant = &tenants[rank];
         quotas[rank] = if tenant.is_penalized {
-            Some(severe.max(tenant.guaranteed))
+            Some(severe.max(tenant.penalty_threshold()))
         } else {
             // A quota above a tenant's average usage would still delay its bursts, so none begins until it is needed.
             let is_needed = |&quota: &f64| is_another_active && (tenant.is_limited() || quota < tenant.cores);
@@ -195,6 +194,12 @@ fn choose_quotas(tenants: &[Usage], cores: f64, idle: f64) -> Vec<Option<f64>> {
 }
 
 impl Usage {
+    /// No penalty takes a tenant below this. The lock can stall for other reasons, and a sale's starts take it beyond
+    /// its runs' entitlement.
+    fn penalty_threshold(&self) -> f64 {
+        2.0 * self.guaranteed
+    }
+
     fn is_limited(&self) -> bool {
         self.quota.is_some_and(|quota| self.cores >= quota * SATISFIED_BELOW)
     }
