@@ -129,6 +129,9 @@ It won on the one machine where we had tuned it, and failed in two other places.
 Both came from estimating demand. **The rule now reacts to the harm itself.** A borrower only has to leave a sixth idle, and keeps at least half. When another tenant's clone waits 20 ms to have its cgroups made, which no
 tenant code can prolong, the borrower gets an eighth for ten seconds. A tenant that uses under 2% of a core for each run is spared that, since a sale on those workers used 1.5 to 2%, which leaves little margin.
 
+A penalty first left a tenant only its entitlement. A new machine's first sale, which needs far more CPU for each run, then lost 7% of its buyers, probably by being penalized. A penalty now leaves
+the whole 2% for each run. [One such sale since](../docs/performance.md#the-latest-runs) lost none, but was still slow.
+
 It has three known weaknesses. Fifty sleeping runs for each core escape the penalty. A lone move holds the lock for as long while it waits for RCU, so a CPU-heavy tenant that forks nothing can be penalized beside
 a neighbour's bursts of starts, for as long as they recur. And each worker decides alone, so a hostile tenant keeps its CPU on a worker where nobody's clone has stalled.
 
