@@ -3,11 +3,11 @@ VENV := target/venv
 CARGO_DENY := target/tools/bin/cargo-deny
 ENGINES := $(BIN)/etcd $(BIN)/nats-server
 
-.PHONY: help dist build programs up test lint test-rust test-cluster audit deny fuzz test-vm
+.PHONY: help dist build programs up test lint test-rust test-cluster test-known-bugs audit deny fuzz test-vm
 .DELETE_ON_ERROR:
 
 help: ## List the targets
-	@awk -F':.*## ' '/^[a-z]/ && NF == 2 { printf "  make %-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+	@awk -F':.*## ' '/^[a-z]/ && NF == 2 { printf "  make %-16s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 up: ## Build, and run a local cluster with an example function until Ctrl-C
 	@scripts/need cargo cc go
@@ -26,7 +26,7 @@ programs: $(ENGINES)
 dist: build ## Make one archive for machines that have no compiler
 	@scripts/dist
 
-test: lint test-rust test-cluster ## Install what the tests need, and run them all
+test: lint test-rust test-cluster test-known-bugs ## Install what the tests need, and run them all
 
 lint: $(VENV)/installed ## Check formatting, and run clippy and ruff
 	@scripts/need cargo cc rustfmt clippy
@@ -43,6 +43,10 @@ test-rust: build ## Run the crates' own tests
 test-cluster: build $(VENV)/installed ## Run tests/ against real clusters; ARGS go to pytest
 	@scripts/need --install $$(cat tests/programs.txt)
 	$(VENV)/bin/pytest -n auto --maxprocesses 8 $(ARGS)
+
+test-known-bugs: build $(VENV)/installed ## Show each open bug, as an expected failure; ARGS go to pytest
+	@scripts/need --install $$(cat tests/programs.txt)
+	$(VENV)/bin/pytest -n auto --maxprocesses 6 tests/known_bugs $(ARGS)
 
 audit: build $(VENV)/installed ## Check the promises from outside, as root; ARGS such as --seed 2 --seconds 3600
 	@scripts/need --install ip nft
