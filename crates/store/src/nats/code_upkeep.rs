@@ -1,38 +1,27 @@
 //! Repair and garbage collection of the code on one server. Every failure here is reported to the operator.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use model::{Code, Settings};
-use serde_json::json;
+use model::Code;
 use tokio::time::{Instant, sleep};
 
 use super::code::{self, Blob};
+use super::code_collection::{Garbage, ROUNDS_PER_RETENTION};
 use super::failures::report_failure;
-use super::runtime_list;
 use super::servers::{Server, Servers, within};
 use super::session::Session;
 use crate::Mirror;
 use crate::parcel::Parcel;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How soon a write that one server missed, though it stayed connected, is repaired.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(60);
 /// How often every copy is read back and checked against its hash, besides whenever a server connects.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const MAX_CONCURRENT_REPAIRS: usize = 4;
-/// How many rounds, at least, and how many searches for unused zips take place in one retention period.
-const ROUNDS_PER_RETENTION: u32 = 8;
-const SEARCHES_PER_RETENTION: u32 = 4;
-
-/// How long a zip stays on disk after its last use: the retention, and the waits for one search and two rounds.
-pub fn unused_code_lifetime(settings: &Settings) -> Duration {
-    let retention = Duration::from_secs(settings.unused_code_retention_s);
-    retention + retention / SEARCHES_PER_RETENTION + 2 * retention / ROUNDS_PER_RETENTION
-}
 
 pub(super) struct CodeUpkeep<'a> {
     pub servers: &'a Servers,
@@ -40,14 +29,6 @@ pub(super) struct CodeUpkeep<'a> {
     pub server: &'a Server,
     /// How long a zip must go unused before it is deleted.
     pub retention: Duration,
-}
-
-/// The zips on one server that nothing uses. Sequence numbers are valid for one session only, and so is this.
-#[derive(Default)]
-struct Garbage {
-    /// By name: when the zip was found to be unused, and the stream's last sequence number at that moment.
-    zips: HashMap<String, (Instant, u64)>,
-    searched_at: Option<Instant>,
 }
 
 impl CodeUpkeep<'_> {
@@ -123,50 +104,8 @@ impl CodeUpkeep<'_> {
         Ok(())
     }
 
-    /// Deletes the zips that were unused in every round of a retention period. An upload of the same zip meanwhile has
-    /// higher sequence numbers, and so is spared. Returns whether every step succeeded.
-    async fn collect(&self, session: &Session, used: &HashSet<Code>, garbage: &mut Garbage) -> bool {
-        let used: HashSet<_> = used.iter().map(|&code| Blob(Parcel::of(code)).name()).collect();
-        garbage.zips.retain(|name, _| !used.contains(name));
-        let mut is_done = true;
-        for (name, (unused_since, last)) in garbage.zips.clone() {
-            if unused_since.elapsed() < self.retention {
-                continue;
-            }
-            let its_chunks = json!({ "filter": format!("{name}.*"), "seq": last + 1 });
-            let purged = within(REQUEST_TIMEOUT, session.purge("CODE", its_chunks)).await;
-            if self.succeeded("collect_code", purged.with_context(|| format!("deleting {name}"))) {
-                garbage.zips.remove(&name);
-                metrics::counter!("lanternfish_code_deletions_total").increment(1);
-            } else {
-                is_done = false;
-            }
-        }
-        if garbage.searched_at.is_none_or(|at| at.elapsed() >= self.retention / SEARCHES_PER_RETENTION) {
-            is_done &= self.succeeded("collect_code", garbage.search(session, &used).await);
-        }
-        is_done
-    }
-
     /// Reports the outcome if it is a failure.
-    fn succeeded(&self, task: &'static str, outcome: Result<()>) -> bool {
+    pub fn succeeded(&self, task: &'static str, outcome: Result<()>) -> bool {
         outcome.inspect_err(|error| report_failure(task, &self.server.name, error)).is_ok()
-    }
-}
-
-impl Garbage {
-    /// Lists every chunk, because an upload that failed may have left any of them.
-    async fn search(&mut self, session: &Session, used: &HashSet<String>) -> Result<()> {
-        let last = within(REQUEST_TIMEOUT, session.extent("CODE")).await?.last;
-        let chunks = within(REQUEST_TIMEOUT, session.subjects("CODE", "code.*.*")).await?;
-        let names = chunks
-            .keys()
-            .filter(|subject| *subject != runtime_list::SUBJECT)
-            .filter_map(|subject| Some(subject.rsplit_once('.')?.0));
-        for name in names.filter(|name| !used.contains(*name)) {
-            self.zips.entry(name.to_owned()).or_insert((Instant::now(), last));
-        }
-        self.searched_at = Some(Instant::now());
-        Ok(())
     }
 }

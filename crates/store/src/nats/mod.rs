@@ -6,6 +6,7 @@
 //! an old or empty disk could cast. `journal/replication.md` has the measurements behind this.
 
 mod code;
+mod code_collection;
 mod code_upkeep;
 mod config;
 pub mod events;
@@ -19,7 +20,7 @@ mod upkeep;
 mod warden;
 
 pub use code::CodeStore;
-pub use code_upkeep::unused_code_lifetime;
+pub use code_collection::unused_code_lifetime;
 pub use failures::report_failure;
 pub use logs::{LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, LogStreamSpan, StoredLine};
 pub use room::CodeRoom;
