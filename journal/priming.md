@@ -1,7 +1,7 @@
 # Priming: make a clone's first invoke cheap
 
 **The decisions.** If a package has `priming-event.json`, the worker invokes the version's template with it before the template is cloned.
-If that loses the template, the worker builds another without priming. Python's code and constants are immortal in a template, and each template keeps one
+If that loses the template, the worker builds another without priming. Python 3.13's code and constants are immortal in a template, and each template keeps one
 spare clone. The code is in `crates/sandbox/src/template/` and `runtimes/native/immortal.c`.
 
 All figures are from a 32-core AMD EPYC virtual machine with Linux 7.3, which other work kept at a load of 30 to 300. Most runs had a higher CPU weight
@@ -95,7 +95,7 @@ These are four alternating rounds, each the median of five clones: the clone's o
 | The same, primed | 10.9, 11.1, 9.8, 10.2 | 9.6, 9.5, 9.2, 9.0 |
 
 It won 14 of the 16 pairs, and every clone has about a megabyte less of its own. It adds about 40 ms to a template's build. Python 3.13 exports no function that does this,
-so we copy the reference count of `None`, and only in the two versions that we have tested.
+so we write the count ourselves, and only in 3.13. In 3.14 that [freed objects which were in use](bugs/python314_clone_frees_live_values.md).
 
 ## A small function's second sandbox
 

@@ -8,9 +8,11 @@
 #include <stddef.h>
 #include <sys/types.h>
 
-// In Python 3.13 and 3.14, an object is immortal if the low half of its reference count is negative.
+// This writes to a private layout, so it is done only for the one Python that it has been tested with. In 3.13, a count
+// whose low half is all ones is never changed. 3.14 also goes by a flag, and would count such an object up to zero.
 #define FIRST_VERSION 0x030d0000
-#define END_VERSION 0x030f0000
+#define END_VERSION 0x030e0000
+#define IMMORTAL (-1)
 struct PyObject {
   int32_t references, high_half;
   PyObject *type;
@@ -33,7 +35,7 @@ unsigned long PyType_GetFlags(PyObject *);
 void *PyType_GetSlot(PyObject *, int);
 int PyDict_Next(PyObject *, ssize_t *, PyObject **, PyObject **);
 
-static void make_immortal(PyObject *object) { object->references = _Py_NoneStruct.references; }
+static void make_immortal(PyObject *object) { object->references = IMMORTAL; }
 
 static int visit_constant(PyObject *object, void *is_in_code);
 
@@ -80,6 +82,8 @@ static bool is_definition(PyObject *object) {
 
 void make_code_immortal(PyObject *tracked) {
   if (!&Py_Version || Py_Version < FIRST_VERSION || Py_Version >= END_VERSION) return;
+  // A free-threaded build has another layout.
+  if (_Py_NoneStruct.references != IMMORTAL) return;
   for (ssize_t index = 0; index < PyList_Size(tracked); index++) {
     PyObject *object = PyList_GetItem(tracked, index);
     visit_referents(object, NULL);

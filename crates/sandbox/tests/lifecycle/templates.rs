@@ -23,6 +23,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_template_names_the_code_that_drew_random_values,
         each_clone_has_its_own_processes_and_loopback,
         code_is_immortal_in_a_clone_and_other_objects_are_still_finalized,
+        reading_a_value_in_a_clone_leaves_its_reference_count_as_it_was,
         a_prewarmed_clone_has_copied_the_pages_that_an_earlier_one_wrote,
         a_template_that_cannot_be_cloned_says_why,
         clones_outlive_their_template_and_then_nothing_is_left,
@@ -79,13 +80,30 @@ TEXT = str(sys.flags)";
     let mut clone = bench.clone_of(&bench.snap_start("app.py", &evaluating(setup)).await.unwrap()).await;
 
     let immortal = "[sys.getrefcount(it) > 1 << 30 for it in (capture, capture.__code__, Seat, TEXT)]";
-    let has_immortal_objects = bench.versions.get().0 != "python3.11";
+    let has_immortal_objects = bench.versions.get().0 == "python3.13";
     assert_eq!(eval(&mut clone, immortal).await, json!(vec![has_immortal_objects; 4]));
     let released = "held.clear() or [len(finalized), sum(it() is not None for it in references)]";
     assert_eq!(eval(&mut clone, released).await, json!([9, 0]));
     eval(&mut clone, "[gc.unfreeze(), gc.collect(), sys.intern(TEXT) + '!', gc.collect()]").await;
     let exit = invoke(&mut clone, json!("sys.exit(5)")).await;
     assert!(String::from_utf8_lossy(&exit.payload).contains("exit status 5"), "{exit:?}");
+}
+
+/// A count that drifts reaches zero in time, and the object is then freed while it is in use.
+async fn reading_a_value_in_a_clone_leaves_its_reference_count_as_it_was(bench: &Bench) {
+    let setup = "import sys
+class Seat: pass
+KEPT = {'price': float('19.99'), 'text': str(sys.flags), 'number': int('9' * 20), 'class': Seat, 'function': lambda: 0}
+def read(name):
+    value = KEPT[name]
+    return len([value for _ in range(1000)])
+def drift(name):
+    before = sys.getrefcount(KEPT[name])
+    for _ in range(100): read(name)
+    return sys.getrefcount(KEPT[name]) - before";
+    let mut clone = bench.clone_of(&bench.snap_start("app.py", &evaluating(setup)).await.unwrap()).await;
+
+    assert_eq!(eval(&mut clone, "list(map(drift, KEPT))").await, json!([0, 0, 0, 0, 0]));
 }
 
 async fn a_prewarmed_clone_has_copied_the_pages_that_an_earlier_one_wrote(bench: &Bench) {
