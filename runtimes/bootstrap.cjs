@@ -198,8 +198,9 @@ function invoke(handler, event, done) {
     if (typeof returned?.then === "function") {
       if (!calledBack) whenLoopEmpties = () => fail(fault("NodeJsExit", "The handler's promise can never be settled"));
       returned.then((result) => calledBack || succeed(result), fail);
-    } else if (returned !== undefined && handler.length < 3) {
-      callback(null, returned);
+    } else if (!calledBack && handler.length < 3) {
+      // A wrapper's length hides that it passes the callback on, so the value counts only once no callback can come.
+      whenLoopEmpties = () => succeed(returned);
     }
   } catch (error) {
     fail(error);

@@ -11,6 +11,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![in_every_kind_of_sandbox:
         every_kind_of_handler_echoes_small_and_large_events,
         a_node_handlers_first_answer_is_the_one_that_counts,
+        a_value_that_a_node_handler_returns_does_not_hide_its_callback,
         handlers_see_their_context,
         output_is_attributed_to_the_request_that_printed_it,
         a_thrown_error_leaves_the_sandbox_usable,
@@ -69,6 +70,24 @@ async fn a_node_handlers_first_answer_is_the_one_that_counts(bench: &Bench) {
         let mut sandbox = bench.start("app.js", &format!("exports.handler = {handler}")).await;
         for number in 0..3 {
             assert_eq!(result(&invoke(&mut sandbox, json!(number)).await), number, "{handler}");
+        }
+    }
+}
+
+async fn a_value_that_a_node_handler_returns_does_not_hide_its_callback(bench: &Bench) {
+    let checkout = "function checkout(event, context, done) {
+        context.callbackWaitsForEmptyEventLoop = event.waits;
+        setTimeout(() => (event.declines ? done(new RangeError('declined')) : done(null, 'sold')), 5);
+        return 1;
+    }";
+    for handler in
+        ["(...all) => checkout(...all)", "(event, context, done = null) => checkout(event, context, done)"]
+    {
+        let mut sandbox = bench.start("app.js", &format!("{checkout}; exports.handler = {handler}")).await;
+        for waits in [true, false] {
+            let declined = invoke(&mut sandbox, json!({"declines": true, "waits": waits})).await;
+            assert_eq!(error_type(&declined), "RangeError", "{handler}");
+            assert_eq!(result(&invoke(&mut sandbox, json!({"waits": waits})).await), "sold", "{handler}");
         }
     }
 }
