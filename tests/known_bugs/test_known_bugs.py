@@ -11,7 +11,6 @@ import sys
 from pathlib import Path
 
 import pytest
-
 from harness import BINARY, skip_unless
 
 HERE = Path(__file__).parent

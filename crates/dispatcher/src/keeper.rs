@@ -24,6 +24,7 @@ const NOTE_RETRY: Duration = Duration::from_millis(500);
 /// A replica that takes no notes is read afresh rather than have them pile up without end.
 const MOST_UNWRITTEN_NOTES: usize = 500_000;
 const TIDY_EVERY: Duration = Duration::from_secs(2);
+const CHECK_EVERY: Duration = Duration::from_secs(1);
 const MOST_COPIES: usize = 512;
 /// How much is copied forward before a trim, so that compaction works on a nearly full disk.
 const COMPACTION_STEP: u64 = 8 << 20;
@@ -60,6 +61,7 @@ impl Keeper<'_> {
         let mut news = self.replica.news().await?.ready_chunks(4096);
         let extent = self.replica.extent().await?;
         self.view().news_read_to = extent.last + 1;
+        let mut gaps = extent.gaps();
         let history = async {
             self.scan(extent.first.max(1), extent.last, Part::History).await?;
             self.desk.ledger.borrow_mut().history_read(self.server);
@@ -67,24 +69,36 @@ impl Keeper<'_> {
             Ok(())
         };
         let news = async {
+            let mut checked_at = Instant::now();
             loop {
                 if self.desk.ledger.borrow().must_catch_up(self.server) {
                     self.catch_up().await?;
                 }
                 let next = self.view().news_read_to;
-                let last = match timeout(Duration::from_secs(1), news.next()).await {
+                let mut last = match timeout(CHECK_EVERY, news.next()).await {
                     Ok(Some(positions)) => positions.into_iter().max().unwrap_or(0),
                     Ok(None) => bail!("the connection was lost"),
-                    Err(_quiet) => {
-                        let last = self.replica.extent().await?.last;
-                        ensure!(last + 1 >= next, "the log has lost its end");
-                        last
-                    }
+                    Err(_quiet) => 0,
                 };
+                if checked_at.elapsed() >= CHECK_EVERY {
+                    (last, checked_at) = (self.check(&mut gaps).await?, Instant::now());
+                }
                 self.scan(next, last, Part::News).await?;
             }
         };
         tokio::try_join!(history, news).map(|((), ())| ())
+    }
+
+    /// Fails if the log has lost anything since it was read, so that it is read afresh. A server drops messages that
+    /// it finds damaged, and tells nobody. Returns the position of the log's end.
+    async fn check(&self, gaps: &mut u64) -> Result<u64> {
+        let next = self.view().news_read_to;
+        let extent = self.replica.extent().await?;
+        ensure!(extent.last + 1 >= next, "the log has lost its end");
+        ensure!(extent.gaps() <= std::mem::replace(gaps, extent.gaps()), "the log has lost entries");
+        let first_needed = self.view().first_needed();
+        ensure!(first_needed.is_none_or(|position| position >= extent.first), "the log has lost its start");
+        Ok(extent.last)
     }
 
     /// Reads to the log's present end, which [`Ledger::whole_replicas`](crate::ledger::Ledger::whole_replicas)
@@ -210,6 +224,11 @@ impl Keeper<'_> {
         drop(bodies);
         if !copies.is_empty() {
             let position = self.replica.append(purpose, &copies).await?;
+            // A damaged server may confirm what it does not keep.
+            ensure!(
+                self.replica.fetch(position).await? == copies,
+                "the copy at {position} can't be read back"
+            );
             self.enter(Entry { position, records: copies }, Part::History);
         }
         Ok(weight)

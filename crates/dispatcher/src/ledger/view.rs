@@ -56,9 +56,14 @@ impl View {
         self.in_order.iter().map(|(_, batch)| *batch)
     }
 
+    /// The position of the oldest copy that has unfinished events.
+    pub fn first_needed(&self) -> Option<u64> {
+        self.in_order.first().map(|(position, _)| *position)
+    }
+
     /// All that comes before this has been read, and is finished or has a later copy here.
     pub fn garbage_before(&self) -> u64 {
-        let needed = self.in_order.first().map_or(u64::MAX, |(position, _)| *position);
+        let needed = self.first_needed().unwrap_or(u64::MAX);
         if self.history_read { needed.min(self.news_read_to) } else { 0 }
     }
 

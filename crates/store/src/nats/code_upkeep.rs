@@ -96,7 +96,9 @@ impl CodeUpkeep<'_> {
         let copy = async {
             ensure!(session.is_open(), "the connection was lost");
             let sealed = code::seal(code, code::read_any(code, self.servers).await?).await?;
-            within(blob.patience(), blob.write(session, &sealed)).await
+            within(blob.patience(), blob.write(session, &sealed)).await?;
+            // A damaged server may confirm what it does not keep.
+            within(blob.patience(), code::read(code, session)).await.context("reading it back")
         };
         copy.await.with_context(|| format!("replacing {} ({fault:#})", blob.name()))?;
         tracing::info!(store = %self.server.name, zip = blob.name(), "replaced a copy of code: {fault:#}");

@@ -21,8 +21,16 @@ pub(super) enum Admits {
     All,
     /// Only those that help to empty a full disk.
     Draining,
-    /// Its streams are closed.
+    /// Its streams are open, or being opened, but only its warden may connect.
+    Nobody,
+    /// Its streams are closed too.
     Nothing,
+}
+
+impl Admits {
+    pub fn clients(self) -> bool {
+        matches!(self, Self::All | Self::Draining)
+    }
 }
 
 /// The text of `nats-server`'s configuration file. Clients are known by a name in their certificate.
@@ -35,6 +43,12 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
     // not remove them, so they are always there.
     let prefix = if admits == Admits::All { "" } else { "refused." };
     let unless_full = |subject| format!("{prefix}{subject}");
+    // A reload disconnects those who are no longer listed, and so ends their sessions.
+    let (mut users, mut workers) = (vec![user(Role::Nats)], Vec::new());
+    if admits.clients() {
+        users.extend([Role::Control, Role::Frontend, Role::Dispatcher].map(user));
+        workers = worker_users(&config.topology);
+    }
     let file = json!({
         "server_name": config.node.name,
         "listen": config.node.address,
@@ -50,7 +64,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
         "accounts": {
             "store": {
                 "jetstream": admits != Admits::Nothing,
-                "users": ([Role::Control, Role::Frontend, Role::Dispatcher, Role::Nats].map(user)),
+                "users": users,
                 "exports": FOR_WORKERS.map(|subject| json!({ "service": subject })),
                 "mappings": {
                     "event.*.new": unless_full("event.{{wildcard(1)}}.new"),
@@ -60,7 +74,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
             // Permissions don't cover where a client asks for its reply to be sent. In the same account
             // a worker could have the server write replies over any tenant's code.
             "workers": {
-                "users": worker_users(&config.topology),
+                "users": workers,
                 "imports": FOR_WORKERS.map(|subject| json!({ "service": { "account": "store", "subject": subject } })),
                 "mappings": { "log.>": unless_full("log.>") },
             },
@@ -94,7 +108,7 @@ fn worker_users(topology: &Topology) -> Vec<Value> {
 fn permissions(role: Role, inboxes: &str) -> Value {
     let publish: &[&str] = match role {
         Role::Worker => &FOR_WORKERS,
-        Role::Nats => &[room::SUBJECT],
+        Role::Nats => &[room::SUBJECT, "$JS.API.STREAM.INFO.*"],
         Role::Control => &["$JS.API.>", "code.>", "log.>", "dispatcher.inquiry.*"],
         Role::Dispatcher => &["$JS.API.>", "event.>", "dispatcher.heartbeat", "inbox.control.>"],
         _ => &["$JS.API.STREAM.CREATE.*", "event.*.new"],
@@ -113,6 +127,10 @@ fn permissions(role: Role, inboxes: &str) -> Value {
 
 pub(super) fn inbox_prefix(node: &Node) -> String {
     format!("inbox.{}.{}", node.role, node.name)
+}
+
+pub(super) fn stream_names() -> impl Iterator<Item = String> {
+    Shard::all().map(Shard::stream).chain(["CODE", "LOGS"].map(String::from))
 }
 
 /// The streams that a role makes sure of whenever it connects, which is how an empty disk gets them.

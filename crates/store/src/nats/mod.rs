@@ -5,6 +5,7 @@
 //! when it says that something does not exist. That leaves no election to wait for, and no vote that
 //! an old or empty disk could cast. `journal/replication.md` has the measurements behind this.
 
+mod blocks;
 mod code;
 mod code_collection;
 mod code_upkeep;
@@ -14,6 +15,7 @@ mod failures;
 mod logs;
 mod room;
 mod runtime_list;
+mod scrub;
 mod servers;
 mod session;
 mod upkeep;

@@ -71,7 +71,7 @@ impl CodeRoom {
 }
 
 /// A warden's connection to its own server.
-pub(super) struct Publisher(Server);
+pub(super) struct Publisher(pub Server);
 
 impl Publisher {
     pub fn connect(config: &NodeConfig) -> Result<Self> {

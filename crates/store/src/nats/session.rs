@@ -42,7 +42,15 @@ pub struct Extent {
     pub first: u64,
     #[serde(rename = "last_seq")]
     pub last: u64,
+    pub messages: u64,
     pub bytes: u64,
+}
+
+impl Extent {
+    /// How many messages between the two ends have been deleted or lost.
+    pub fn gaps(self) -> u64 {
+        (self.last + 1).saturating_sub(self.first.max(1) + self.messages)
+    }
 }
 
 #[derive(Deserialize)]

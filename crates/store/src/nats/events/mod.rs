@@ -42,7 +42,7 @@ impl Shard {
         self.0.into()
     }
 
-    fn stream(self) -> String {
+    pub(super) fn stream(self) -> String {
         format!("EVENTS_{}", self.0)
     }
 
