@@ -9,6 +9,7 @@ mod machine;
 mod node;
 mod operator;
 mod output;
+mod ownership;
 mod plan;
 mod tenant;
 

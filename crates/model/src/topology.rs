@@ -136,6 +136,9 @@ pub struct Settings {
     pub nat64_prefixes: Vec<ipnet::Ipv6Net>,
     /// The most memory that one worker's sandboxes may hold. Workers also evict when their machine runs short.
     pub worker_memory_mb: Option<u64>,
+    /// Removed. Earlier versions wrote it into every machine's file.
+    #[serde(skip_serializing)]
+    pub lend_cgroup_files: Option<bool>,
     /// The most disk that one worker uses for tenants' code.
     pub code_cache_mb: u64,
     /// Ignored, since links now batch by themselves. Earlier versions wrote it into every machine's file.
@@ -213,6 +216,7 @@ impl Default for Settings {
             reachable_networks: Vec::new(),
             nat64_prefixes: Vec::new(),
             worker_memory_mb: None,
+            lend_cgroup_files: None,
             code_cache_mb: 10_240,
             batch_window_us: 0,
             frontend_threads: 2,

@@ -9,16 +9,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use model::Role;
+use lease::message::Condition;
+use model::{Node, Role};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::machine::{Entry, Machine, Manifest};
+use crate::operator::{HostRow, Status};
 use crate::output::say;
+use crate::ownership::{self, Kind};
 use crate::plan::{ClusterFile, MachineEntry, OPERATOR_KEY_FILE, Plan, Ports, Secrets};
 use crate::{Folder, files, node, operator};
 
-const MACHINE: &str = "local";
+pub const MACHINE: &str = "local";
 
 /// What isn't given stays as it was the last time.
 #[derive(Args)]
@@ -66,7 +69,7 @@ pub struct Up {
 impl Up {
     pub async fn run(self) -> Result<()> {
         let interrupted = interruption()?;
-        let machine = self.configure()?;
+        let machine = self.configure().await?;
         let mut children = Vec::new();
         let serve = async {
             machine.stop(|node| machine.has_lost(node))?;
@@ -106,10 +109,11 @@ impl Up {
         outcome
     }
 
-    fn configure(&self) -> Result<Machine> {
+    async fn configure(&self) -> Result<Machine> {
         node::engine_path("etcd")?;
         node::engine_path("nats-server")?;
         let dir = &std::path::absolute(&self.folder.dir)?;
+        ownership::claim(dir, Kind::Local)?;
         let path = dir.join("cluster.toml");
         let is_new = !Machine::is_in(dir);
         let mut file = self.amend(if is_new { default_file() } else { read_local_file(&path)? });
@@ -120,6 +124,9 @@ impl Up {
                 file.region
             );
             file.region.clone_from(region);
+        }
+        if !is_new {
+            check_dropped_workers_have_left(&Machine::open(dir)?, &file).await?;
         }
         let machine =
             Plan::make(&file, dir, Ports::FreeHere)?.write_machine(MACHINE, &Secrets::open(dir)?, dir)?;
@@ -170,6 +177,25 @@ pub fn default_file() -> ClusterFile {
     ClusterFile { region, partitions: 2, hosts_per_worker: None, settings, machines: vec![machine] }
 }
 
+/// A worker that is dropped while its hosts are on a roster can't be retired any more, and without half of its roster
+/// a partition gets no owner.
+async fn check_dropped_workers_have_left(machine: &Machine, file: &ClusterFile) -> Result<()> {
+    let workers = machine.nodes().filter(|node| node.role == Role::Worker);
+    let dropped: Vec<_> = workers.filter(|node| !file.machines[0].nodes.contains(&node.name)).collect();
+    if dropped.is_empty() {
+        return Ok(());
+    }
+    let status = Status::gather(&machine.dir).await.and_then(Status::complete);
+    for Node { name, .. } in dropped {
+        let has_left = |host: &HostRow| host.order.is_some() && host.condition == Some(Condition::Outside);
+        ensure!(
+            status.as_ref().is_ok_and(|it| it.hosts.iter().filter(|host| host.worker == *name).all(has_left)),
+            "this would drop {name}; with the cluster running, first run `lanternfish worker drain {name}`"
+        );
+    }
+    Ok(())
+}
+
 fn read_local_file(path: &Path) -> Result<ClusterFile> {
     let file = path.exists().then(|| ClusterFile::read(path)).transpose()?;
     file.filter(|file| matches!(&file.machines[..], [only] if only.name == MACHINE))
@@ -187,7 +213,11 @@ fn parse_setting(text: &str) -> Result<(String, toml::Value)> {
 
 /// Returns when no node is left, as after `lanternfish down`.
 async fn outlive(machine: &Machine, children: &mut Vec<Child>) -> Result<()> {
-    while Manifest::read(&machine.dir)?.nodes.iter().any(|node| node.is_running()) {
+    while Manifest::read(&machine.dir)?
+        .nodes
+        .iter()
+        .any(|node| node.is_running() || node.outside_pid.is_some())
+    {
         sleep(Duration::from_millis(100)).await;
         reap(children);
     }

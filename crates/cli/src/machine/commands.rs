@@ -27,7 +27,9 @@ impl MachineCommand {
             Self::Start(folder) => folder.machine()?.start(|_| true).map(drop),
             Self::Restart(folder) => {
                 let machine = folder.machine()?;
+                machine.check_can_stop(|_| true)?;
                 machine.stop_gently(|node| machine.has_lost(node))?;
+                machine.remove_lost_nodes_files()?;
                 for node in machine.nodes() {
                     restart(&machine, &node.name).await?;
                     say!("{} is back.", node.name);
@@ -61,6 +63,9 @@ impl NodeCommand {
         use NodeCommand::*;
         let (Start(it) | Stop(it) | Restart(it) | Run(it) | TrustDisk(it) | Monitor(it)) = &self;
         let (machine, name) = (it.folder.machine()?, &it.name);
+        if matches!(self, Run(_)) {
+            machine.remove_lost_nodes_files()?;
+        }
         let config = machine.config(machine.node(name)?);
         match self {
             Start(_) => machine.start(|node| node.name == *name).map(drop),

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use model::{Node, Role, Runtime};
 use rustix::process::{Resource, getrlimit};
 
-use super::{Health, Machine};
+use super::Machine;
 use crate::output::say;
 use crate::plan::{Plan, Ports, Secrets};
 use crate::{local, node};
@@ -36,7 +36,7 @@ pub async fn run(dir: &Path) -> Result<()> {
         }
     }
     report.need("credentials", credentials(&machine));
-    report.need("ports", ports(&machine).await);
+    report.need("ports", ports(&machine));
     report.need("disk space", free_space(scratch.path()));
     report.want("disk speed", sync_time(scratch.path()));
     if let Some(worker) = first(Role::Worker) {
@@ -106,14 +106,15 @@ fn runtimes() -> Result<String> {
 
 fn credentials(machine: &Machine) -> Result<String> {
     machine.nodes().try_for_each(|node| wire::Identity::load(&machine.config(node)).map(drop))?;
+    let lost = machine.lost_nodes().join(", ");
+    ensure!(lost.is_empty(), "those of {lost} are still here; starting or restarting any node removes them");
     Ok(format!("for {} node(s)", machine.nodes().count()))
 }
 
-/// A node that answers as itself is welcome to its ports.
-async fn ports(machine: &Machine) -> Result<String> {
-    let http = crate::api::plain_http().build()?;
+/// A node that runs is welcome to its ports.
+fn ports(machine: &Machine) -> Result<String> {
     for (node, entry) in machine.nodes().zip(machine.manifest()?.nodes) {
-        if entry.health(&http).await != Health::Down {
+        if entry.is_running() || entry.outside_pid.is_some() {
             continue;
         }
         for address in [node.address, node.metrics].into_iter().chain(node.peer_address) {

@@ -4,12 +4,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use http::StatusCode;
 use model::{Node, Role, Topology};
 use serde::{Deserialize, Serialize};
 
+use super::presence;
 use super::process::Process;
-use crate::files;
+use crate::{files, ownership};
 
+/// Names the node that answers `/ready`.
+pub const NODE_HEADER: &str = "lanternfish-node";
 const FILE: &str = "cluster.json";
 
 #[derive(Serialize, Deserialize)]
@@ -28,6 +32,9 @@ pub struct Entry {
     /// The last that was started from this folder, which may have died since.
     #[serde(flatten)]
     pub process: Option<Process>,
+    /// Set while another program, such as systemd, runs it from this folder.
+    #[serde(skip)]
+    pub outside_pid: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
     pub metrics: String,
@@ -53,12 +60,22 @@ impl Manifest {
     }
 
     pub fn read(dir: &Path) -> Result<Self> {
+        ownership::check(dir)?;
         ensure!(
             Self::is_in(dir),
             "no cluster is kept in {}; name its folder with --dir, or start one with `lanternfish up`",
             dir.display()
         );
-        files::read_json(&dir.join(FILE))
+        let mut manifest: Self = files::read_json(&dir.join(FILE))?;
+        manifest.find_outside_processes(dir);
+        Ok(manifest)
+    }
+
+    pub(super) fn find_outside_processes(&mut self, dir: &Path) {
+        for node in self.nodes.iter_mut().filter(|node| !node.is_running()) {
+            node.outside_pid = presence::holder(dir, &node.name);
+            node.process.take_if(|_| node.outside_pid.is_some());
+        }
     }
 
     pub fn write(&self, dir: &Path) -> Result<()> {
@@ -74,6 +91,7 @@ impl Entry {
             role: node.role,
             machine: node.machine.clone(),
             process: None,
+            outside_pid: None,
             data_dir: None,
             metrics: format!("http://{}/metrics", node.metrics),
             ready: format!("http://{}/{ready}", node.metrics),
@@ -88,12 +106,19 @@ impl Entry {
         if self.process.is_some_and(|process| !process.is_alive()) {
             return Health::Down;
         }
-        match http.get(&self.ready).timeout(Duration::from_secs(1)).send().await {
-            Ok(answer) if answer.status().is_success() => Health::Ready,
-            Ok(_) => Health::Waiting,
+        let ask = async {
+            let answer = http.get(&self.ready).timeout(Duration::from_secs(1)).send().await?;
+            let is_another_node = answer.headers().get(NODE_HEADER).is_some_and(|name| *name != *self.name);
+            reqwest::Result::Ok((answer.status(), is_another_node, answer.text().await?))
+        };
+        // Another program may have the port, and answer 200 to everything.
+        let ready = if self.role == Role::Etcd { "ok" } else { "ready" };
+        match ask.await {
+            Ok((StatusCode::OK, false, text)) if text.trim() == ready => Health::Ready,
+            Ok((StatusCode::SERVICE_UNAVAILABLE, false, _)) => Health::Waiting,
             Err(error) if error.is_timeout() => Health::Silent,
-            Err(_) if self.process.is_some() => Health::Waiting,
-            Err(_) => Health::Down,
+            _ if self.process.is_some() || self.outside_pid.is_some() => Health::Waiting,
+            _ => Health::Down,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! machine.json        which machine this is, the topology and the settings
 //! credentials/NODE/   only what that node needs
 //! data/NODE/          its disk
+//! run/NODE            locked while it runs
 //! logs/NODE.log       unless systemd runs it
 //! cluster.json        its pid, likewise
 //! ```
@@ -11,9 +12,11 @@
 mod commands;
 pub mod doctor;
 mod manifest;
+pub mod presence;
 mod process;
 mod supervise;
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -22,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use store::gate::Permit;
 
 pub use self::commands::{MachineCommand, NodeCommand};
-pub use self::manifest::{Entry, Health, Manifest};
-use crate::files;
+pub use self::manifest::{Entry, Health, Manifest, NODE_HEADER};
+use crate::{files, ownership, plan};
 
 const DESCRIPTION_FILE: &str = "machine.json";
 
@@ -46,6 +49,7 @@ impl Machine {
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
+        ownership::check(dir)?;
         ensure!(
             Self::is_in(dir),
             "no nodes are kept in {}; name their folder with --dir, or start a cluster with `lanternfish up`",
@@ -94,12 +98,26 @@ impl Machine {
         self.dir.join("credentials").join(&node.name)
     }
 
-    pub fn remove_lost_nodes_credentials(&self) -> Result<()> {
-        for entry in std::fs::read_dir(self.dir.join("credentials")).into_iter().flatten() {
-            let path = entry?.path();
-            if self.nodes().all(|node| self.credentials_dir(node) != path) {
-                std::fs::remove_dir_all(path)?;
-            }
+    /// The nodes that have credentials here, and are not this machine's. Copying a folder over an old one leaves those.
+    pub fn lost_nodes(&self) -> Vec<String> {
+        let entries = std::fs::read_dir(self.dir.join("credentials")).into_iter().flatten().flatten();
+        let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+        names.filter(|name| plan::role_and_number(name).is_ok() && self.node(name).is_err()).collect()
+    }
+
+    /// Their data stays, since it may be the last copy of something.
+    pub fn remove_lost_nodes_files(&self) -> Result<()> {
+        // Nodes that start together all do this.
+        let unless_gone = |removed: io::Result<()>| match removed {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        };
+        for name in self.lost_nodes() {
+            unless_gone(std::fs::remove_file(self.dir.join(format!("systemd/lanternfish-{name}.service"))))
+                .and_then(|()| unless_gone(std::fs::remove_dir_all(self.dir.join("credentials").join(&name))))
+                .with_context(|| {
+                    format!("removing the credentials of {name}, which has left this machine")
+                })?;
         }
         Ok(())
     }

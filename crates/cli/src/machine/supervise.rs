@@ -10,9 +10,9 @@ use futures::future::join_all;
 use model::Role;
 use rustix::process::Signal;
 
-use super::Machine;
 use super::manifest::{Entry, Health, Manifest};
 use super::process::Process;
+use super::{Machine, presence};
 use crate::files;
 
 /// How long a node has to end by itself before it is killed.
@@ -27,13 +27,15 @@ impl Machine {
     /// Starts the chosen nodes that aren't running. They outlive this process.
     pub fn start(&self, chosen: impl Fn(&Entry) -> bool) -> Result<Vec<Child>> {
         let _alone = files::lock(&self.dir.join(".lock"))?;
+        self.remove_lost_nodes_files()?;
         let mut manifest = self.manifest()?;
         // A node that has just been killed would otherwise count as running, and not be started.
         let processes = manifest.nodes.iter().filter(|node| chosen(node)).filter_map(|node| node.process);
         let killed: Vec<_> = processes.filter(|process| process.is_killed()).collect();
         ensure!(Process::all_end(&killed, TIME_TO_DIE), "a node that was killed won't die");
         let mut children = Vec::new();
-        let mut dead = manifest.nodes.iter_mut().filter(|node| chosen(node) && !node.is_running());
+        let is_dead = |node: &Entry| !node.is_running() && node.outside_pid.is_none();
+        let mut dead = manifest.nodes.iter_mut().filter(|node| chosen(node) && is_dead(node));
         let outcome = dead.try_for_each(|node| {
             let child = self.spawn(&node.name).with_context(|| format!("starting {}", node.name))?;
             node.process = Some(Process::of(&child)?);
@@ -56,7 +58,21 @@ impl Machine {
         self.stop_within(LONGEST_RUN, chosen)
     }
 
+    /// A node that systemd runs would only be started again, so it is left for that to stop.
+    pub fn check_can_stop(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
+        for node in self.manifest()?.nodes.into_iter().filter(chosen) {
+            if let Entry { name, outside_pid: Some(pid), .. } = node {
+                bail!(
+                    "{name} (pid {pid}) is run by another program, so nothing was stopped; \
+                     use `systemctl stop lanternfish-{name}`, or whatever runs it"
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn stop_within(&self, grace: Duration, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
+        self.check_can_stop(&chosen)?;
         let nodes = self.manifest()?.nodes.into_iter().filter(chosen);
         let (stores, others): (Vec<_>, Vec<_>) = nodes.partition(|node| node.role.is_engine());
         // The stores go last, to take the others' last writes.
@@ -73,7 +89,9 @@ impl Machine {
                 );
             }
         }
-        let workers = others.iter().filter(|node| node.role == Role::Worker);
+        // Another command may have started one again meanwhile.
+        let is_stopped = |node: &Entry| presence::holder(&self.dir, &node.name).is_none();
+        let workers = others.iter().filter(|node| node.role == Role::Worker && is_stopped(node));
         workers.filter_map(|worker| worker.data_dir.as_deref()).try_for_each(sandbox::clean_up)
     }
 
@@ -119,6 +137,7 @@ impl Machine {
                 None => {}
             }
         }
+        manifest.find_outside_processes(&self.dir);
         manifest.nodes.iter_mut().for_each(|node| node.data_dir = Some(self.data_dir(&node.name)));
         Ok(manifest)
     }

@@ -13,13 +13,14 @@ use model::Role;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::WorkerRole;
-use crate::machine::Machine;
+use crate::machine::{Machine, presence};
 
 pub async fn run(machine: &Machine, name: &str, worker: WorkerRole) -> Result<()> {
     let node = machine.node(name)?;
     let config = machine.config(node);
     telemetry::start_logging();
     machine.make_private()?;
+    presence::hold(&machine.dir, node)?;
     std::fs::create_dir_all(&config.data_dir)
         .with_context(|| format!("creating {}", config.data_dir.display()))?;
     let most_files = getrlimit(Resource::Nofile).maximum;

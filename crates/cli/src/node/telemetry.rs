@@ -13,6 +13,8 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use model::{NodeConfig, READY_GAUGE};
 use tracing_subscriber::EnvFilter;
 
+use crate::machine::NODE_HEADER;
+
 const SECONDS: [f64; 17] =
     [1e-4, 2.5e-4, 5e-4, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0, 60.0, 900.0];
 /// Finer, around a lease's target of half a millisecond.
@@ -48,10 +50,11 @@ pub fn serve_metrics(NodeConfig { node, data_dir, .. }: &NodeConfig) -> Result<(
         .set(1);
 
     let listener = wire::listen(node.metrics)?.into_std()?;
+    let name = [(NODE_HEADER, node.name.clone())];
     let routes = Router::new()
         .route("/metrics", get(scrape))
         .route("/health", get(async || "alive\n"))
-        .route("/ready", get(ready))
+        .route("/ready", get(async move |state| (name, ready(state).await)))
         .with_state(recorder.clone());
     let data_dir = data_dir.clone();
     let serve = async move {

@@ -11,6 +11,6 @@ mod workers;
 pub use self::backup::{Backup, Restore};
 pub use self::partitions::PartitionCommand;
 pub use self::runtimes::{RuntimeCommand, show_progress};
-pub use self::status::{Status, StatusCommand};
+pub use self::status::{HostRow, Status, StatusCommand};
 pub use self::tenants::{TenantCommand, create_tenant};
 pub use self::workers::WorkerCommand;

@@ -71,7 +71,7 @@ impl MachineEntry {
     }
 }
 
-pub(super) fn role_and_number(name: &str) -> Result<(Role, u16)> {
+pub fn role_and_number(name: &str) -> Result<(Role, u16)> {
     let parsed = name.split_once('-').and_then(|(role, number)| {
         Some((Role::ALL.into_iter().find(|known| known.name() == role)?, number.parse().ok()?))
     });

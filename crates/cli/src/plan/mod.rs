@@ -1,6 +1,7 @@
 //! From a cluster file to a folder for each machine. A local cluster is the case of one machine.
 //!
 //! ```text
+//! DIR/folder.json     what the folder is for
 //! DIR/secrets/        the certificate authority and the cluster's keys; no machine needs them all
 //! DIR/operator.json   the operator's key
 //! DIR/cluster.json    where the nodes are, for commands and scripts
@@ -23,11 +24,12 @@ use model::{Node, NodeConfig, Role, Settings, Topology};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-pub use self::file::{ClusterFile, MachineEntry};
+pub use self::file::{ClusterFile, MachineEntry, role_and_number};
 pub use self::ports::Ports;
 pub use self::secrets::{OPERATOR_KEY_FILE, Secrets, authority_in, seal_key_in};
 use crate::machine::{Machine, Manifest};
 use crate::output::say;
+use crate::ownership::{self, Kind};
 use crate::{Folder, files};
 
 const TOPOLOGY_FILE: &str = "topology.json";
@@ -43,6 +45,7 @@ pub struct Configure {
 impl Configure {
     pub fn run(self) -> Result<()> {
         let (file, dir) = (ClusterFile::read(&self.file)?, &self.folder.dir);
+        ownership::claim(dir, Kind::Operator)?;
         let (plan, secrets) = (Plan::make(&file, dir, Ports::Lowest)?, Secrets::open(dir)?);
         Manifest::new(&plan.topology, &plan.topology.nodes)?.write(dir)?;
         for machine in &file.machines {
@@ -87,6 +90,7 @@ impl Plan {
     }
 
     pub fn read(dir: &Path) -> Result<Self> {
+        ownership::check(dir)?;
         let (path, dir) = (dir.join(TOPOLOGY_FILE), dir.display());
         ensure!(
             path.exists(),
@@ -100,7 +104,7 @@ impl Plan {
         for node in machine.nodes() {
             secrets.hand_to(node, &machine.credentials_dir(node))?;
         }
-        machine.remove_lost_nodes_credentials()?;
+        machine.remove_lost_nodes_files()?;
         Ok(machine)
     }
 

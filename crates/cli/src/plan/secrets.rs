@@ -48,6 +48,8 @@ impl Secrets {
             };
             files::write_json(&operator_key, &key)?;
         }
+        // In a shared folder, another user may have supplied the missing key meanwhile.
+        crate::ownership::check(dir)?;
         Ok(Self { authority: wire::Authority::open(&folder)?, seal_key, operator_key })
     }
 

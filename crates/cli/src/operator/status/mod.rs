@@ -100,7 +100,11 @@ impl Status {
             name: node.name.clone(),
             role: node.role,
             machine: node.machine.clone(),
-            pid: node.process.filter(|process| process.is_alive()).map(|process| process.pid),
+            pid: node
+                .process
+                .filter(|process| process.is_alive())
+                .map(|process| process.pid)
+                .or(node.outside_pid),
             state: node.health(&http).await,
         };
         let nodes = join_all(manifest.nodes.iter().map(node_row));

@@ -1,0 +1,132 @@
+//! Whose a cluster's folder is, and what it is for. A command writes only in a folder that is marked as its own.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::machine::Machine;
+
+const MARKER_FILE: &str = "folder.json";
+const FORMAT: u32 = 1;
+/// What commands and nodes write or believe in any kind of folder.
+const OUR_NAMES: [&str; 13] = [
+    MARKER_FILE,
+    "cluster.json",
+    "credentials",
+    "data",
+    "example.json",
+    "logs",
+    "machine.json",
+    "machines",
+    "operator.json",
+    "prometheus-targets.json",
+    "run",
+    "secrets",
+    "topology.json",
+];
+/// `up` writes it. Beside `configure` it is the operator's own.
+const CLUSTER_FILE: &str = "cluster.toml";
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    /// Made by `up`.
+    Local,
+    /// Made by `configure`.
+    Operator,
+    /// One of those that `configure` writes for copying to a machine.
+    Machine,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Marker {
+    kind: Kind,
+    format: u32,
+}
+
+/// Marks a new folder as being of this kind, or checks that an old one is.
+pub fn claim(dir: &Path, kind: Kind) -> Result<()> {
+    if kind_of(dir)?.is_none() {
+        check_is_unused(dir, kind)?;
+        files::create_private_folder(dir)?;
+        // Until now, other users may have been able to add files.
+        check_is_unused(dir, kind)?;
+    }
+    let shown = dir.display();
+    match kind_of(dir)?.filter(|found| *found != kind) {
+        None => files::write_json(&dir.join(MARKER_FILE), &Marker { kind, format: FORMAT }),
+        Some(Kind::Local) => bail!("{shown} holds a cluster of `lanternfish up`; give --dir another folder"),
+        Some(Kind::Operator) => {
+            bail!("{shown} describes a cluster of `lanternfish configure`; give --dir another folder")
+        }
+        Some(Kind::Machine) => {
+            bail!("{shown} is one machine of many; start its nodes with `lanternfish machine start`")
+        }
+    }
+}
+
+/// Refuses a folder in which another user may have put a key to be adopted, or a pid to be signalled.
+pub fn check(dir: &Path) -> Result<()> {
+    let Ok(folder) = fs::metadata(dir) else { return Ok(()) };
+    check_owner(dir, &folder)?;
+    for path in OUR_NAMES.into_iter().chain([CLUSTER_FILE]).map(|name| dir.join(name)) {
+        // What the folder's owner links to is that user's choice. A stranger's link is not.
+        fs::symlink_metadata(&path).map_or(Ok(()), |entry| check_owner(&path, &entry))?;
+    }
+    let marker = dir.join(MARKER_FILE);
+    let format = if marker.exists() { files::read_json::<Marker>(&marker)?.format } else { FORMAT };
+    ensure!(format <= FORMAT, "{} was written by a later release of this program", dir.display());
+    Ok(())
+}
+
+fn check_owner(path: &Path, entry: &fs::Metadata) -> Result<()> {
+    let sudo_user = std::env::var("SUDO_UID").ok().and_then(|user| user.parse().ok());
+    let trusted = [Some(0), Some(rustix::process::geteuid().as_raw()), sudo_user];
+    let (path, owner) = (path.display(), entry.uid());
+    ensure!(
+        trusted.contains(&Some(owner)),
+        "{path} belongs to another user ({owner}); run this as that user, or `chown -R` it if you trust it"
+    );
+    Ok(())
+}
+
+/// Earlier releases wrote no marker, so their folders are known by their files.
+fn kind_of(dir: &Path) -> Result<Option<Kind>> {
+    check(dir)?;
+    if dir.join(MARKER_FILE).exists() {
+        return Ok(Some(files::read_json::<Marker>(&dir.join(MARKER_FILE))?.kind));
+    }
+    let machine = Machine::is_in(dir).then(|| Machine::open(dir)).transpose()?;
+    let has_plan = crate::plan::Plan::read(dir).is_ok();
+    Ok(match machine {
+        Some(machine) if has_plan && machine.name == crate::local::MACHINE => Some(Kind::Local),
+        _ if has_plan => Some(Kind::Operator),
+        machine => machine.map(|_| Kind::Machine),
+    })
+}
+
+fn check_is_unused(dir: &Path, kind: Kind) -> Result<()> {
+    const STICKY: u32 = 0o1000;
+    ensure!(
+        fs::metadata(dir).map_or(true, |folder| folder.mode() & STICKY == 0),
+        "{} is shared with other users; give --dir a new folder inside it",
+        dir.display()
+    );
+    let names = OUR_NAMES.into_iter().chain((kind == Kind::Local).then_some(CLUSTER_FILE));
+    if let Some(taken) = names.map(|name| dir.join(name)).find(|path| holds_a_file(path)) {
+        bail!("{} is not a cluster's, and would be overwritten; give --dir a new folder", taken.display());
+    }
+    Ok(())
+}
+
+/// Empty folders are let be, since disks may have been mounted on them beforehand.
+fn holds_a_file(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|entry| {
+        let mut children = fs::read_dir(path).into_iter().flatten().flatten();
+        !entry.is_dir() || children.any(|child| holds_a_file(&child.path()))
+    })
+}

@@ -1,0 +1,35 @@
+"""Saves a stopped cluster's folder for test_folders.py. As root, with the release's program:
+
+LANTERNFISH=OLD/lanternfish PYTHONPATH=tests target/venv/bin/python tests/folders/make.py COMMIT
+"""
+
+import json
+import shutil
+import sys
+from pathlib import Path
+
+from harness import SAMPLE, Cluster, events, eventually, run, zip_of
+from harness.netns import in_new_network
+
+CODE = "exports.handler = async (event) => { if (event.fail) throw new Error('no'); return require('/opt/price') }"
+
+with in_new_network():
+    run("ip", "link", "set", "lo", "up")
+    cluster = Cluster(Path("/tmp/earlier-release")).up("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    layer = zip_of({"price.js": "module.exports = 19.99"})
+    layer = tenant.client.publish_layer_version(LayerName="prices", Content={"ZipFile": layer})
+    code = zip_of({"index.js": CODE})
+    tenant.deploy("sample", "nodejs22.x", code, Layers=[layer["LayerVersionArn"]], Publish=True)
+    tenant.client.get_waiter("function_active_v2").wait(**SAMPLE)
+    tenant.client.create_alias(**SAMPLE, Name="live", FunctionVersion="1")
+    tenant.client.put_function_event_invoke_config(**SAMPLE, MaximumRetryAttempts=0)
+    events.send(tenant, {"fail": True}, "sample")
+    eventually(lambda: events.dead_letters(tenant))
+    cluster.down()
+
+key = {name: getattr(tenant, name) for name in ("name", "access_key_id", "secret_access_key")}
+(cluster.dir / "tenant.json").write_text(json.dumps(key))
+left_out = [f"--exclude=./{name}" for name in ("cluster.json", "logs", "data/worker-0")]
+run("tar", "-cJSf", Path(__file__).with_name(f"{sys.argv[1]}.tar.xz"), "-C", cluster.dir, *left_out, ".")
+shutil.rmtree(cluster.dir)
