@@ -123,6 +123,21 @@ def test_a_zip_may_have_50_mib_and_no_more(tenant):
     assert tenant.invoke().result == "big"
 
 
+@pytest.mark.parametrize(
+    "method, path, objects, status",
+    [
+        ("POST", "/2015-03-31/functions", 100_000, 413),
+        ("PUT", "/2015-03-31/functions/sample/code", 100_000, 413),
+        ("POST", "/2018-10-31/layers/shared/versions", 100_000, 413),
+        ("PUT", "/2015-03-31/functions/sample/configuration", 10_000, 400),
+    ],
+)
+def test_json_that_would_swell_is_refused_unparsed(tenant, method, path, objects, status):
+    response = tenant.http(method, path, {"FunctionName": "sample", "Content": {}, "X": [{"": 0}] * objects})
+    assert response.status == status
+    assert status == 413 or "too many objects" in response.json()["message"]
+
+
 def test_an_oversized_or_garbled_request_runs_nothing(tenant, client, single):
     single()
     with refused(413, "RequestEntityTooLargeException"):

@@ -12,6 +12,8 @@ use serde_json::{Value, json};
 use crate::error::{Error, Result};
 
 pub const BODY_BYTES: usize = 256 << 10;
+/// What a body may take once it is parsed.
+const TREE_BYTES: usize = 2 << 20;
 const PAGE: usize = 50;
 
 /// A small JSON body. An empty one stands for `{}`.
@@ -30,8 +32,30 @@ pub async fn read(body: axum::body::Body, most: usize) -> Result<bytes::Bytes> {
 }
 
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
-        .map_err(|error| Error::bad_content(format!("Could not parse request body: {error}")))
+    if tree_bytes(body) > TREE_BYTES {
+        return Err(Error::bad_content("The request body has too many objects and values."));
+    }
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(unparsed)
+}
+
+pub fn unparsed(error: serde_json::Error) -> Error {
+    Error::bad_content(format!("Could not parse request body: {error}"))
+}
+
+/// Roughly what JSON takes as a tree, beside its text. That can be a hundred times its length.
+fn tree_bytes(json: &[u8]) -> usize {
+    let (mut total, mut is_in_string, mut bytes) = (0, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            _ if is_in_string => {}
+            b'{' => total += 768,
+            b'[' | b',' => total += 128,
+            _ => {}
+        }
+    }
+    total
 }
 
 pub struct Path<T>(pub T);

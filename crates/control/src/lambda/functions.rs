@@ -9,12 +9,13 @@ use model::{
     Account, Function, FunctionId, Qualifier, Version, VersionId, VersionNumber, VersionState, limits,
 };
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use wire::unix_ms;
 
 use super::configuration::{Settings, Unsupported, describe};
 use super::named::Named;
-use super::upload::{self, Source};
+use super::upload::{self, Place};
 use super::{Created, Reply, check_revision_id, created, download, new_revision_id, state, tags, versions};
 use crate::Routes;
 use crate::caller::Caller;
@@ -36,8 +37,8 @@ pub fn routes() -> Routes {
 #[serde(rename_all = "PascalCase")]
 struct Create {
     function_name: String,
-    #[serde(default)]
-    code: Source,
+    #[serde(rename = "Code")]
+    _code: Option<IgnoredAny>,
     #[serde(default)]
     publish: bool,
     tags: Option<tags::Tags>,
@@ -46,7 +47,7 @@ struct Create {
 }
 
 async fn create(caller: Caller, body: axum::body::Body) -> Created {
-    let (mut request, zip) = upload::receive(&caller, body, |request: &mut Create| &mut request.code).await?;
+    let (mut request, zip) = upload::receive::<Create>(&caller, body, Place::InCode).await?;
     let named = Named::new(caller, &request.function_name)?.unqualified()?;
     if request.settings.runtime.is_none() || request.settings.role.is_none() {
         return Err(Error::invalid("Runtime and Role are mandatory parameters"));
@@ -163,15 +164,12 @@ struct UpdateCode {
     dry_run: bool,
     revision_id: Option<String>,
     #[serde(flatten)]
-    source: Source,
-    #[serde(flatten)]
     unsupported: Unsupported,
 }
 
 async fn update_code(named: Named, body: axum::body::Body) -> Reply {
     let named = named.unqualified()?;
-    let (request, zip) =
-        upload::receive(&named.caller, body, |request: &mut UpdateCode| &mut request.source).await?;
+    let (request, zip) = upload::receive::<UpdateCode>(&named.caller, body, Place::Top).await?;
     request.unsupported.refuse()?;
     let code = zip.code;
     let edit = |account: &mut Account| -> Result<Json<Value>> {

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use wire::unix_ms;
 
 use super::configuration::{check_architecture, sha256};
-use super::upload::{self, Source, Zip};
+use super::upload::{self, Place, Zip};
 use super::{Created, Reply, created};
 use crate::caller::Caller;
 use crate::error::{Error, Result, within_quota};
@@ -65,7 +65,6 @@ pub async fn attach(caller: &Caller, arns: &[String]) -> Result<(Option<Layers>,
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Publish {
-    content: Source,
     description: Option<String>,
     license_info: Option<String>,
     compatible_runtimes: Option<Vec<String>>,
@@ -74,7 +73,7 @@ struct Publish {
 
 async fn publish(caller: Caller, Path(layer): Path<String>, body: axum::body::Body) -> Created {
     let name = parse_name(&caller, &layer)?;
-    let (request, zip) = upload::receive(&caller, body, |request: &mut Publish| &mut request.content).await?;
+    let (request, zip) = upload::receive::<Publish>(&caller, body, Place::InContent).await?;
     let labels = |field, labels: Option<Vec<String>>, most| {
         let labels = labels.unwrap_or_default();
         in_range(field, labels.len(), 0..=most)?;

@@ -11,6 +11,7 @@ use model::{Account, Code, Tenant, limits};
 use package::Package;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::caller::Caller;
@@ -23,11 +24,23 @@ use crate::request;
 /// Lambda's: the largest zip in base64, and some room.
 const REQUEST_BYTES: usize = 70_167_211;
 
-/// Where a request says that its code is.
+/// Where a request has its `ZipFile`.
+#[derive(Clone, Copy)]
+pub enum Place {
+    Top,
+    InCode,
+    InContent,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "PascalCase")]
-pub struct Source {
-    zip_file: Option<String>,
+struct Places<'a> {
+    #[serde(borrow)]
+    zip_file: Option<&'a RawValue>,
+    #[serde(borrow)]
+    code: Option<&'a RawValue>,
+    #[serde(borrow)]
+    content: Option<&'a RawValue>,
 }
 
 /// A zip that is known to unpack.
@@ -39,19 +52,44 @@ pub struct Zip {
 pub async fn receive<T: DeserializeOwned + Send + 'static>(
     caller: &Caller,
     body: Body,
-    source: fn(&mut T) -> &mut Source,
+    place: Place,
 ) -> Result<(T, Zip)> {
     let turn = Turn::wait(caller).await;
     let body = request::read(body, REQUEST_BYTES).await?;
     let tenant = caller.tenant().await?;
     Quotas::check_rates(&tenant.usage, true)?;
     let check = move || {
-        let mut request = request::parse(&body)?;
+        let (request, text) = split(&body, place)?;
         drop(body);
-        let zip = Zip::check(&tenant, std::mem::take(source(&mut request)))?;
-        Ok((request, zip))
+        Ok((request, Zip::check(&tenant, text)?))
     };
     turn.spend(check).await
+}
+
+/// The request with a null for its zip, and the zip's base64. Only the zip may be large, so it is cut out before anything
+/// is built of the rest.
+fn split<T: DeserializeOwned>(body: &[u8], place: Place) -> Result<(T, Option<String>)> {
+    fn places(json: &[u8]) -> Result<Places<'_>> {
+        // The error for anything but an object would quote all of it.
+        if !json.trim_ascii_start().starts_with(b"{") {
+            return Ok(Places::default());
+        }
+        serde_json::from_slice(json).map_err(request::unparsed)
+    }
+    let within = |object: Option<_>| places(object.map_or("", RawValue::get).as_bytes());
+    let top = places(body)?;
+    let zip = match place {
+        Place::Top => top.zip_file,
+        Place::InCode => within(top.code)?.zip_file,
+        Place::InContent => within(top.content)?.zip_file,
+    };
+    if body.len() - zip.map_or(0, |zip| zip.get().len()) > request::BODY_BYTES {
+        return Err(Error::too_large(format!("its ZipFile and {}", request::BODY_BYTES)));
+    }
+    let Some(zip) = zip.map(RawValue::get) else { return Ok((request::parse(body)?, None)) };
+    let start = zip.as_ptr().addr() - body.as_ptr().addr();
+    let request = request::parse(&[&body[..start], b"null", &body[start + zip.len()..]].concat())?;
+    Ok((request, serde_json::from_str(zip).map_err(request::unparsed)?))
 }
 
 /// The right to hold a zip in memory and to use a thread.
@@ -77,8 +115,8 @@ impl Turn {
 }
 
 impl Zip {
-    fn check(tenant: &Tenant, source: Source) -> Result<Self> {
-        let text = source.zip_file.ok_or_else(|| {
+    fn check(tenant: &Tenant, text: Option<String>) -> Result<Self> {
+        let text = text.ok_or_else(|| {
             Error::invalid("Please provide the code as ZipFile; S3 and container images are not supported")
         })?;
         let bytes = BASE64_STANDARD.decode(text).map_err(|_| Error::invalid("ZipFile is not base64"))?;
