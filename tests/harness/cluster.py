@@ -96,6 +96,9 @@ class Cluster:
         pages = (urllib3.request("GET", node["metrics"]).data.decode() for node in self.nodes(role))
         return sum(float(value) for page in pages for value in re.findall(rf"^{name}\S* (\S+)$", page, re.M))
 
+    def peak_memory_mb(self, node):
+        return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10
+
     def status(self):
         return json.loads(self.cli("status", "--json").stdout)
 

@@ -7,23 +7,21 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
+use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use model::ApiError;
 use sigv4::BodyHash;
 use tokio::task::{JoinHandle, spawn_local, yield_now};
+use tokio::time::timeout;
 
 use crate::admission::Holder;
 use crate::admission::connections::{Connection, Running};
-use crate::admission::memory::{Charge, Standing};
+use crate::admission::memory::Reservation;
 use crate::admission::requests::over_budget;
+use crate::admission::tuning::UPLOAD_CHECK_INTERVAL;
 use crate::streaming::StreamBody;
 
-/// What a request costs beyond its body: its task, its headers, and its place in the invoker.
-pub const OVERHEAD_BYTES: usize = 4 << 10;
-/// Each connection may have one request this small even when its address has used up its share, so that a
-/// flood can't shut out the tenants who are behind the same address.
-const ALWAYS_WELCOME_BYTES: usize = 64 << 10;
 /// A refused body is read to its end, up to this much. Most clients see no answer until they have sent it all.
 const MOST_DISCARDED_BYTES: usize = 128 << 20;
 const PIECE_BYTES: usize = 64 << 10;
@@ -38,16 +36,20 @@ fn let_others_run() -> JoinHandle<()> {
 pub struct Upload<'a> {
     pub incoming: Incoming,
     pub connection: &'a Connection,
-    pub charge: &'a mut Charge,
-    /// It is the one request that its connection may always have: any on HTTP/1.1, which has one at a time,
-    /// and the first on HTTP/2.
-    pub is_sole_request: bool,
+    pub memory: &'a mut Reservation,
+    /// What the request takes without its body.
+    pub head_bytes: usize,
 }
 
 impl<'a> Upload<'a> {
-    /// Charges the request to the tenant that it has proved to be for, unless that tenant is over a quota.
-    pub fn admit(&mut self, holder: Holder) -> Result<Running<'a>, ApiError> {
-        self.connection.admit_request(holder, self.charge)
+    /// Charges the request to the tenant that has signed it, unless that tenant is over a quota.
+    pub fn admit(&mut self, signer: Holder) -> Result<Running<'a>, ApiError> {
+        self.connection.admit_signed(signer, self.memory)
+    }
+
+    /// Makes room for the request to hold this much beside its head.
+    pub fn hold(&mut self, bytes: usize) -> Result<(), ApiError> {
+        self.memory.hold_request(self.head_bytes + bytes).then_some(()).ok_or_else(over_budget)
     }
 
     /// Reads the whole body, and hashes it as it comes.
@@ -56,14 +58,12 @@ impl<'a> Upload<'a> {
             return Err(ApiError::too_large(limit));
         }
         let (mut body, mut hash) = (BytesMut::new(), BodyHash::default());
-        while let Some(piece) = self.next_piece().await? {
+        while let Some(piece) = self.next_piece_within_share().await? {
             let length = body.len() + piece.len();
             if length > limit {
                 return Err(ApiError::too_large(limit));
             }
-            if self.charge.set(OVERHEAD_BYTES + length) > Standing::Fair && !self.is_welcome(length) {
-                return Err(over_budget());
-            }
+            self.hold(length)?;
             hash.update(&piece);
             if length > PIECE_BYTES {
                 // Growing by doubling would stall the thread with long copies.
@@ -81,17 +81,28 @@ impl<'a> Upload<'a> {
         Instant::now() - self.connection.reads.delay.get()
     }
 
-    fn is_welcome(&self, length: usize) -> bool {
-        self.is_sole_request && length <= ALWAYS_WELCOME_BYTES
-    }
-
     pub async fn discard(&mut self) {
-        self.charge.set(OVERHEAD_BYTES);
         let mut discarded = 0;
         while discarded < MOST_DISCARDED_BYTES
             && let Ok(Some(piece)) = self.next_piece().await
         {
             discarded += piece.len();
+        }
+    }
+
+    /// An upload that stalls gives its memory back when others need it. Otherwise a few addresses could hold nearly
+    /// all, by each taking half of what the last had left.
+    async fn next_piece_within_share(&mut self) -> Result<Option<Bytes>, ApiError> {
+        if let Some(piece) = self.next_piece().now_or_never() {
+            return piece;
+        }
+        loop {
+            // Boxed, so as not to enlarge the future of every invoke.
+            match Box::pin(timeout(UPLOAD_CHECK_INTERVAL, self.next_piece())).await {
+                Ok(piece) => return piece,
+                Err(_) if self.memory.may_stay() => {}
+                Err(_) => return Err(over_budget()),
+            }
         }
     }
 
@@ -115,13 +126,13 @@ pub struct Download {
     /// What follows `rest`, if the response is streamed.
     stream: Option<Box<StreamBody>>,
     connection: Rc<Connection>,
-    charge: Option<Charge>,
+    memory: Option<Reservation>,
     pause: Option<JoinHandle<()>>,
 }
 
 impl Download {
-    pub fn new(body: Bytes, connection: Rc<Connection>, charge: Charge) -> Self {
-        Self { rest: body, stream: None, connection, charge: Some(charge), pause: None }
+    pub fn new(body: Bytes, connection: Rc<Connection>, memory: Reservation) -> Self {
+        Self { rest: body, stream: None, connection, memory: Some(memory), pause: None }
     }
 
     /// The connection counts as awaiting an answer until the run ends. From then on its client must keep reading.
@@ -129,23 +140,29 @@ impl Download {
         start: Bytes,
         stream: Box<StreamBody>,
         connection: Rc<Connection>,
-        charge: Charge,
+        memory: Reservation,
     ) -> Self {
         if let Some(run_ended) = stream.run_ended() {
-            let (connection, holder) = (connection.clone(), charge.holder());
+            let (connection, holder) = (connection.clone(), stream.tenant);
             tokio::task::spawn_local(async move {
-                let _running = connection.run_for(holder);
+                let _running = connection.keep_open_for(holder);
                 run_ended.await;
             });
         }
-        Self { stream: Some(stream), ..Self::new(start, connection, charge) }
+        Self { stream: Some(stream), ..Self::new(start, connection, memory) }
+    }
+
+    /// HTTP/2 queues the answers of a client that does not read. One that ends without bytes still holds its headers
+    /// there, so an empty frame carries its reservation.
+    fn needs_empty_piece(&self) -> bool {
+        self.memory.is_some() && self.connection.is_http2.get()
     }
 }
 
-/// The last piece carries the answer's charge, so a slow reader pays until the last byte has left.
+/// The last piece carries the answer's reservation, so a slow reader pays until the last byte has left.
 pub struct Piece {
     bytes: Bytes,
-    _charge: Option<Charge>,
+    _memory: Option<Reservation>,
 }
 
 impl Buf for Piece {
@@ -176,11 +193,12 @@ impl Body for Download {
             let _ = ready!(Pin::new(pause).poll(context));
         }
         let piece = match self.rest.len() {
-            0 => return Poll::Ready(None),
-            1..=PIECE_BYTES if self.stream.is_none() => {
-                Piece { bytes: std::mem::take(&mut self.rest), _charge: self.charge.take() }
+            0 if !self.needs_empty_piece() => return Poll::Ready(None),
+            length if length == 0 || length <= PIECE_BYTES && self.stream.is_none() => {
+                self.stream = None;
+                Piece { bytes: std::mem::take(&mut self.rest), _memory: self.memory.take() }
             }
-            length => Piece { bytes: self.rest.split_to(length.min(PIECE_BYTES)), _charge: None },
+            length => Piece { bytes: self.rest.split_to(length.min(PIECE_BYTES)), _memory: None },
         };
         self.pause = (!self.rest.is_empty()).then(let_others_run);
         self.connection.moved(piece.remaining());
@@ -188,10 +206,12 @@ impl Body for Download {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.rest.is_empty() && self.stream.is_none()
+        self.rest.is_empty() && self.stream.is_none() && !self.needs_empty_piece()
     }
 
     fn size_hint(&self) -> SizeHint {
-        if self.stream.is_some() { SizeHint::new() } else { SizeHint::with_exact(self.rest.len() as u64) }
+        // A 204 or a 304 must not be given a length.
+        let is_unknown = self.stream.is_some() || self.rest.is_empty() && self.needs_empty_piece();
+        if is_unknown { SizeHint::new() } else { SizeHint::with_exact(self.rest.len() as u64) }
     }
 }

@@ -1,10 +1,11 @@
 //! The life of one request.
 
 use std::io;
+use std::net::IpAddr;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use http::{HeaderName, HeaderValue, Method, Request, Response, Version};
+use http::{HeaderName, HeaderValue, Method, Request, Response, StatusCode, Version};
 use hyper::body::Incoming;
 use invoker::LinkThread;
 use ipnet::IpNet;
@@ -15,11 +16,12 @@ use store::nats::events::EventQueue;
 use tokio_rustls::TlsAcceptor;
 
 use crate::admission::connections::Connection;
-use crate::admission::memory::{Budget, Charge, Standing};
+use crate::admission::memory::{Memory, Reservation, header_bytes};
 use crate::admission::requests::over_budget;
+use crate::admission::tuning::{OVERHEAD_BYTES, USUAL_HEADER_BYTES};
 use crate::admission::{Holder, count_shed};
 use crate::auth::{self, Caller, Keys};
-use crate::body::{Download, OVERHEAD_BYTES, Upload};
+use crate::body::{Download, Upload};
 use crate::directory::Directory;
 use crate::invoke::{self, Invokes, Order, Sender};
 use crate::links::Links;
@@ -37,7 +39,7 @@ pub struct Gateway {
     pub identity: wire::Identity,
     requires_tls: bool,
     trusted_proxies: Vec<IpNet>,
-    budget: Rc<Budget>,
+    memory: Rc<Memory>,
     directory: Directory,
     keys: Keys,
     invokes: Invokes,
@@ -56,13 +58,17 @@ impl Gateway {
             tls: crate::tls::acceptor(config)?,
             requires_tls: config.settings.frontend_requires_tls,
             trusted_proxies: config.settings.frontend_trusted_proxies.clone(),
-            budget: Budget::new(config.settings.frontend_thread_memory_mb << 20),
+            memory: Memory::new(config.settings.frontend_thread_memory_mb << 20),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, Links::new(config, &identity, link_thread), events),
             proxy: Proxy::new(config, &identity),
             identity,
         })
+    }
+
+    pub fn trusts(&self, proxy: IpAddr) -> bool {
+        self.trusted_proxies.iter().any(|network| network.contains(&proxy.to_canonical()))
     }
 
     /// Fails, which resets the stream, only for a client that is flooding us and not reading its refusals.
@@ -74,40 +80,39 @@ impl Gateway {
         let request_id = RequestId::random();
         // The server leaves out the body of an answer to HEAD only with HTTP/1.1.
         let drops_body = request.method() == Method::HEAD && request.version() == Version::HTTP_2;
-        let mut charge = self.budget.open(connection.holder());
-        let (received, stand_in) = self.receive(request, request_id, &connection, &mut charge).await?;
-        let answer = match received {
-            Ok(Received::Invoke(ref order)) => {
-                let _running = connection.run_for(charge.holder());
-                match connection.admit_invoke(charge.holder(), order.timeout).await {
+        let mut memory = self.memory.open(&connection.allowance);
+        let (received, stand_in) = self.receive(request, request_id, &connection, &mut memory).await;
+        let mut response = match received {
+            Received::Invoke(ref order) => {
+                let _running = connection.keep_open_for(order.holder());
+                let answer = match connection.admit_invoke(order.holder(), order.timeout).await {
                     Ok(()) => self.invokes.carry_out(order).await,
                     Err(error) => Err(error),
-                }
+                };
+                answer.unwrap_or_else(|error| refuse(error, request_id, &connection))
             }
-            Ok(Received::Answered(response)) => Ok(response),
-            Ok(Received::Streamed(mut response, stream)) => {
-                charge.set(STREAM_BYTES);
+            Received::Answered(response) => response,
+            Received::Streamed(mut response, stream) => {
+                // This is no more than was reserved before the run.
+                _ = memory.hold_request(OVERHEAD_BYTES + STREAM_BYTES);
                 response.headers_mut().insert(REQUEST_ID, header_of(request_id));
-                return Ok(response.map(|start| Download::streamed(start, stream, connection, charge)));
+                return Ok(response.map(|start| Download::streamed(start, stream, connection, memory)));
             }
-            Err(error) => Err(error),
         };
-        let mut response = answer.unwrap_or_else(|error| {
-            tracing::debug!(%request_id, peer = %connection.peer, ?error, "refused a request");
-            error::refuse(error)
-        });
         if drops_body && !response.body().is_empty() {
             let length = std::mem::take(response.body_mut()).len();
             response.headers_mut().insert(http::header::CONTENT_LENGTH, length.into());
         }
-        let length = response.body().len();
-        if charge.set(OVERHEAD_BYTES + length) == Standing::FarOver && length > OVERHEAD_BYTES {
+        if !memory.hold_answer(size_of(&response)) {
             count_shed("answer");
             response = stand_in(response);
-            charge.set(OVERHEAD_BYTES);
+            if !memory.hold_answer(0) {
+                connection.shed();
+                return Err(io::ErrorKind::QuotaExceeded.into());
+            }
         }
         response.headers_mut().insert(REQUEST_ID, header_of(request_id));
-        Ok(response.map(|body| Download::new(body, connection, charge)))
+        Ok(response.map(|body| Download::new(body, connection, memory)))
     }
 
     /// Does all but wait for a synchronous invoke, and lets go of the request. Hundreds of thousands of
@@ -117,42 +122,47 @@ impl Gateway {
         request: Request<Incoming>,
         request_id: RequestId,
         connection: &Connection,
-        charge: &mut Charge,
-    ) -> io::Result<(Result<Received, ApiError>, StandIn)> {
+        memory: &mut Reservation,
+    ) -> (Received, StandIn) {
         let (request, incoming) = request.into_parts();
-        let is_sole_request = request.version != Version::HTTP_2 || connection.take_first_request();
+        let target_bytes = request.uri.path_and_query().map_or(0, |target| target.as_str().len());
+        let head_bytes = OVERHEAD_BYTES
+            + (target_bytes + header_bytes(&request.headers)).saturating_sub(USUAL_HEADER_BYTES);
         let request = NormalizedRequest::new(request);
         let routed = request.as_ref().map(|request| (Route::of(request), request));
         let stand_in: StandIn = match routed {
             Ok((Route::Url(_), _)) => |_| url::failed(),
             Ok((Route::Invoke { .. }, _)) => invoke::result_dropped,
             Ok((Route::StreamedInvoke { .. }, _)) => event_stream::result_dropped,
+            // The services that share the root path only read.
+            Ok((Route::Manage { .. }, it)) if !it.method().is_safe() && it.path() != "/" => {
+                answer_to_change_dropped
+            }
             _ => |_| over_budget().response(),
         };
-        match charge.set(OVERHEAD_BYTES) {
-            Standing::FarOver if !is_sole_request => return Err(io::ErrorKind::QuotaExceeded.into()),
-            Standing::Over if !is_sole_request => return Ok((Err(over_budget()), stand_in)),
-            _ => {}
+        let mut upload = Upload { incoming, connection, memory, head_bytes };
+        if let Err(error) = upload.hold(0) {
+            return (Received::Answered(error::refuse(error)), stand_in);
         }
-        let mut upload = Upload { incoming, connection, charge, is_sole_request };
         let received = match (connection.begin_request().await, routed) {
             (Err(overloaded), _) => Err(overloaded),
             (Ok(()), Ok((route, request))) => self.follow(route, request, request_id, &mut upload).await,
             (Ok(()), Err(rejection)) => Err(ApiError::bad_signature(rejection)),
         };
-        if received.is_err() {
+        let mut response = match received {
+            Ok(Received::Answered(response)) => response,
+            Ok(received) => return (received, stand_in),
+            Err(error) => refuse(error, request_id, connection),
+        };
+        if let Ok((Route::Manage { .. }, request)) = routed {
+            response = foreign_errors::translate(request, response);
+        }
+        drop(request);
+        // The rest of a refused body may never come, so only the refusal is kept meanwhile.
+        if !response.status().is_success() && upload.memory.hold_answer(size_of(&response)) {
             upload.discard().await;
         }
-        let received = match (routed, received) {
-            (Ok((Route::Manage { .. }, request)), Ok(Received::Answered(response))) => {
-                Ok(Received::Answered(foreign_errors::translate(request, response)))
-            }
-            (Ok((Route::Manage { .. }, request)), Err(error)) => {
-                Ok(Received::Answered(foreign_errors::translate(request, error::refuse(error))))
-            }
-            (_, received) => received,
-        };
-        Ok((received, stand_in))
+        (Received::Answered(response), stand_in)
     }
 
     async fn follow(
@@ -165,12 +175,16 @@ impl Gateway {
         if self.requires_tls && !upload.connection.is_private() {
             return Err(ApiError::forbidden("This endpoint serves only HTTPS."));
         }
+        // The server would buffer what the client sends into the tunnel, where it can't be counted.
+        if request.method() == Method::CONNECT && request.version() == Version::HTTP_2 {
+            return Err(ApiError::unsupported("CONNECT over HTTP/2"));
+        }
         if let Some(function) = upload.connection.function.get() {
             return Box::pin(self.follow_for(function, route, request, request_id, upload)).await;
         }
         if let Route::Url(address) = route {
-            let Self { directory, keys, invokes, trusted_proxies, .. } = self;
-            let urls = Urls { directory, keys, invokes, trusted_proxies };
+            let Self { directory, keys, invokes, .. } = self;
+            let urls = Urls { directory, keys, invokes };
             return Box::pin(urls.serve(address, request, request_id, upload)).await;
         }
         if let Route::Console { file } = route {
@@ -178,6 +192,8 @@ impl Gateway {
         }
         let uses_tls = upload.connection.uses_tls.get();
         if let Route::Download(link) = route {
+            // A body would be buffered, uncounted, while the call waits for its turn.
+            upload.read(0).await?;
             let principal = Box::pin(auth::check_link(&self.directory, link)).await?;
             let _running = upload.admit(Holder::Known(principal))?;
             let forward = self.proxy.forward(
@@ -247,7 +263,7 @@ impl Gateway {
         let body = (body, upload.arrived());
         match self.invokes.receive(&self.directory, sender, function, request, request_id, body).await? {
             Received::Invoke(order) if is_streamed => {
-                upload.connection.admit_invoke(upload.charge.holder(), order.timeout).await?;
+                upload.connection.admit_invoke(order.holder(), order.timeout).await?;
                 Box::pin(event_stream::serve(&self.invokes, order, upload)).await
             }
             received => Ok(received),
@@ -265,6 +281,24 @@ pub enum Received {
 
 /// What to send in place of an answer that there is no memory for.
 type StandIn = fn(Response<Bytes>) -> Response<Bytes>;
+
+fn refuse(error: ApiError, request_id: RequestId, connection: &Connection) -> Response<Bytes> {
+    tracing::debug!(%request_id, peer = %connection.peer, ?error, "refused a request");
+    error::refuse(error)
+}
+
+/// A 429 would say that nothing was changed.
+fn answer_to_change_dropped(response: Response<Bytes>) -> Response<Bytes> {
+    let message = match response.status().is_success() {
+        true => "The change was saved, but too many of your answers are waiting to be read. Read it back.",
+        false => "The call may have taken effect, but too many of your answers are waiting to be read.",
+    };
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "ServiceException", message).response()
+}
+
+fn size_of(response: &Response<Bytes>) -> usize {
+    header_bytes(response.headers()).saturating_sub(USUAL_HEADER_BYTES) + response.body().len()
+}
 
 pub fn header_of(request_id: RequestId) -> HeaderValue {
     let mut text = [0; uuid::fmt::Hyphenated::LENGTH];

@@ -21,6 +21,7 @@ use store::nats::events::{AcceptError, EventQueue};
 use tokio::task::JoinError;
 use tokio::time::sleep;
 
+use crate::admission::Holder;
 use crate::directory::Directory;
 use crate::gateway::Received;
 use crate::lineage::{Hop, without_lineage};
@@ -122,6 +123,10 @@ impl Order {
             awaits_runtime,
             stream: None,
         }
+    }
+
+    pub fn holder(&self) -> Holder {
+        Holder::Known(model::Principal::Tenant(self.target.tenant))
     }
 }
 

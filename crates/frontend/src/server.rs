@@ -102,6 +102,7 @@ async fn greet(
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
     connection.is_local.set(socket.local_addr()?.ip() == connection.peer);
+    connection.is_trusted_proxy.set(gateway.trusts(connection.peer));
     let mut first = [0];
     read_timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first)).await?;
     if first == [wire::SHARED_PORT_MARK] {

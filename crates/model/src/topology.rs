@@ -148,7 +148,8 @@ pub struct Settings {
     /// Threads that hold the links to owners and workers for all of those. With none, each has links of its own.
     /// By default a large front-end in a large cluster has one for every three.
     pub frontend_link_threads: Option<usize>,
-    /// The requests and answers that one such thread holds at once. A tenant may have half.
+    /// The signed requests that one such thread holds at once. A tenant may have half. Results, strangers' uploads and
+    /// public URLs have budgets of their own, which are sized by this.
     pub frontend_thread_memory_mb: usize,
     /// Fewer if the limit on open files demands it.
     pub frontend_thread_connections: usize,

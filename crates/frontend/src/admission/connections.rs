@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::busy::{BusyConnections, RunningRequests};
+use super::memory::Allowance;
 use super::reads::{ReadLimits, ReadState};
 use super::timers::sleep_and_read;
 use super::tuning::*;
@@ -25,23 +26,27 @@ use super::{Holder, count_shed};
 pub struct Connection {
     pub peer: IpAddr,
     pub reads: ReadState,
-    pub(super) is_http2: Cell<bool>,
+    pub allowance: Rc<Allowance>,
+    pub is_http2: Cell<bool>,
     /// HTTP/1.1 only: the current request, or the last if there is none, has had no turn.
     pub(super) owes_turn: Cell<bool>,
     pub uses_tls: Cell<bool>,
     /// Both of its ends are on this machine.
     pub is_local: Cell<bool>,
+    /// The operator has listed its peer as a load balancer.
+    pub is_trusted_proxy: Cell<bool>,
     /// Set if a worker relays it for one of its sandboxes.
     pub function: OnceCell<Box<CallingFunction>>,
     /// The node is stopping.
     pub is_leaving: Cell<bool>,
-    /// Who last proved a request on it.
+    /// Who last signed a request on it.
     holder: Cell<Holder>,
     last_served: Cell<Instant>,
     /// Requests that have been let in and have no answer yet.
     running: RunningRequests,
     moved_bytes: Cell<usize>,
-    is_fresh: Cell<bool>,
+    /// HTTP/2 only: it is to get no further requests.
+    pub(super) must_be_shed: Cell<bool>,
     closed: Cell<bool>,
     eviction: Notify,
     close_request: Notify,
@@ -57,9 +62,14 @@ impl Connection {
         self.holder.get()
     }
 
-    /// Keeps the connection open until the guard is dropped.
-    pub fn run_for(&self, holder: Holder) -> Running<'_> {
-        self.holder.set(holder);
+    /// Makes the connection its signer's, and keeps it open until the guard is dropped.
+    pub(super) fn run_for(&self, signer: Holder) -> Running<'_> {
+        self.holder.set(signer);
+        self.keep_open_for(signer)
+    }
+
+    /// Until the guard is dropped. The connection stays whose it was, since anybody can call a tenant's public URL.
+    pub fn keep_open_for(&self, holder: Holder) -> Running<'_> {
         self.running.begin(holder);
         Running(self, holder)
     }
@@ -69,9 +79,9 @@ impl Connection {
         self.running.has_room_for(holder)
     }
 
-    /// True for the connection's first request only.
-    pub fn take_first_request(&self) -> bool {
-        self.is_fresh.take()
+    /// Has all requests that are still unread refused with a GOAWAY, which takes no memory.
+    pub fn shed(&self) {
+        self.must_be_shed.set(true);
     }
 
     pub fn moved(&self, bytes: usize) {
@@ -113,8 +123,8 @@ impl Connection {
     /// Returns when it is time to ask the client to leave.
     pub async fn idle_too_long(&self) {
         let idle_timeout = || match self.holder() {
-            Holder::Stranger(_) => UNAUTHENTICATED_TIMEOUT,
-            Holder::Known(_) => IDLE_TIMEOUT,
+            Holder::Stranger(_) if !self.is_trusted_proxy.get() => UNAUTHENTICATED_TIMEOUT,
+            _ => IDLE_TIMEOUT,
         };
         let idle_deadline = || self.last_served.get() + idle_timeout();
         loop {
@@ -179,17 +189,19 @@ impl Connections {
         let connection = Rc::new(Connection {
             peer,
             reads: ReadState::new(self.read_limits.clone(), Holder::stranger(peer)),
+            allowance: Allowance::new(Holder::stranger(peer)),
             is_http2: Cell::new(false),
             owes_turn: Cell::new(false),
             uses_tls: Cell::new(false),
             is_local: Cell::new(false),
+            is_trusted_proxy: Cell::new(false),
             function: OnceCell::new(),
             is_leaving: Cell::new(false),
             holder: Cell::new(Holder::stranger(peer)),
             last_served: Cell::new(Instant::now()),
             running: RunningRequests::new(&self.busy),
             moved_bytes: Cell::new(0),
-            is_fresh: Cell::new(true),
+            must_be_shed: Cell::new(false),
             closed: Cell::new(false),
             eviction: Notify::new(),
             close_request: Notify::new(),

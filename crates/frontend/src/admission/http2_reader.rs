@@ -64,7 +64,9 @@ impl Http2Reader {
     ) -> Poll<io::Result<()>> {
         let reads = &connection.reads;
         while self.granted_bytes == 0 {
-            if !self.queue.is_empty() {
+            if connection.must_be_shed.take() && !self.queue.drops_new_streams() {
+                self.shed(connection);
+            } else if !self.queue.is_empty() {
                 self.granted_bytes = ready!(self.poll_turn(socket, connection, cx))?;
             } else if self.queue.drops_new_streams() {
                 // The server's buffer may have room for only a few bytes, and dropped bytes never make it grow.
@@ -94,6 +96,14 @@ impl Http2Reader {
     /// Present once the connection has been shed.
     pub fn filter(&mut self) -> Option<&mut NewStreamFilter> {
         self.queue.filter.as_mut()
+    }
+
+    fn shed(&mut self, connection: &Connection) {
+        count_shed("http2_connection");
+        self.queue.drop_new_streams();
+        connection.ask_to_close();
+        self.unscheduled_cost = UNSCHEDULED_COST;
+        self.wait = None;
     }
 
     /// The usual case, in which bytes pass without being queued.
@@ -151,11 +161,7 @@ impl Http2Reader {
             *was_overdue &= is_overdue;
             while read_ahead.poll_unpin(cx).is_ready() {
                 if std::mem::replace(was_overdue, is_overdue) {
-                    count_shed("http2_connection");
-                    queue.drop_new_streams();
-                    connection.ask_to_close();
-                    *unscheduled_cost = UNSCHEDULED_COST;
-                    *wait = None;
+                    self.shed(connection);
                     return Poll::Ready(Ok(0));
                 }
                 let before = queue.bytes();

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::Holder;
 use super::frames::{Frames, NewStreamFilter};
-use super::memory::{Charge, Standing};
+use super::memory::Charge;
 use super::tuning::READ_CHUNK_BYTES;
 
 pub struct ReadQueue {
@@ -69,7 +69,8 @@ impl ReadQueue {
         cx: &mut Context,
     ) -> io::Result<()> {
         while self.bytes < max_bytes {
-            if self.charge.hand_to(holder) != Standing::Fair {
+            self.charge.hand_to(holder);
+            if !self.charge.is_fair() {
                 self.behind_since.get_or_insert_with(Instant::now);
                 break;
             }

@@ -13,23 +13,39 @@ use model::ApiError;
 use tokio::time::{Instant, timeout};
 
 use super::connections::{Connection, Running};
-use super::memory::{Charge, Standing};
+use super::memory::{Proof, Reservation};
 use super::tuning::{HTTP1_REQUEST_COST, MAX_DEBT_DELAY, MAX_QUEUE_DELAY};
 use super::{Holder, count_shed};
 
 impl Connection {
-    /// Charges a request to the tenant that it has proved to be for, unless that tenant is over a quota.
-    pub fn admit_request(&self, holder: Holder, charge: &mut Charge) -> Result<Running<'_>, ApiError> {
-        if charge.hand_to(holder) > Standing::Fair {
+    /// Charges a request to the tenant that has signed it, unless that tenant is over a quota.
+    pub fn admit_signed(&self, signer: Holder, memory: &mut Reservation) -> Result<Running<'_>, ApiError> {
+        if !memory.prove(Proof::Signed, signer) {
             return Err(over_budget());
         }
+        self.check_room_for(signer)?;
+        Ok(self.run_for(signer))
+    }
+
+    /// The memory of a call to a public URL is its address's, or a stranger could use up the owner's by not reading.
+    /// A load balancer's address stands for everybody, so its calls are kept apart by owner.
+    pub fn admit_public(&self, owner: Holder, memory: &mut Reservation) -> Result<Running<'_>, ApiError> {
+        let holder = if self.is_trusted_proxy.get() { owner } else { Holder::stranger(self.peer) };
+        if !memory.prove(Proof::Public { owner }, holder) {
+            return Err(over_budget());
+        }
+        self.check_room_for(owner)?;
+        Ok(self.keep_open_for(owner))
+    }
+
+    fn check_room_for(&self, holder: Holder) -> Result<(), ApiError> {
         if !self.has_room_for(holder) {
             count_shed("busy_connection");
             return Err(ApiError::throttled(
                 "Rate Exceeded: too many of your connections to this endpoint await answers; retry later or use HTTP/2.",
             ));
         }
-        Ok(self.run_for(holder))
+        Ok(())
     }
 
     /// Makes an HTTP/1.1 request wait if the one before it had no turn, or if its connection is rate-limited.

@@ -29,7 +29,7 @@ pub async fn serve(
     response.headers_mut().insert(EXECUTED_VERSION, invoke::version_header(answer.version));
     let outcome = answer.outcome;
     if outcome.is_streaming {
-        return Ok(Received::Streamed(response, StreamBody::new(stream, Framing::EventStream)));
+        return Ok(Received::Streamed(response, StreamBody::new(stream, Framing::EventStream, &order)));
     }
     let result = if outcome.ending == Ending::Success { outcome.payload.clone() } else { Bytes::new() };
     let encode = move |result: Bytes| {

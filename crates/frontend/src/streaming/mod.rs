@@ -11,19 +11,16 @@ use invoker::{Credit, Part, ResponseStream};
 use lease::window::WINDOW_BYTES;
 use model::{ApiError, Ending, Outcome};
 
-use crate::admission::memory::Standing;
-use crate::admission::requests::over_budget;
-use crate::body::{OVERHEAD_BYTES, Upload};
+use crate::admission::Holder;
+use crate::body::Upload;
 use crate::invoke::Order;
 
 /// What a stream is charged for as long as it lasts: its window, and as much again for a prelude, an error and framing.
-pub const STREAM_BYTES: usize = OVERHEAD_BYTES + 2 * WINDOW_BYTES;
+pub const STREAM_BYTES: usize = 2 * WINDOW_BYTES;
 
 /// Reserves a stream's memory before the run, so that a tenant who has too many gets 429 rather than broken streams.
 pub fn open(order: &mut Order, upload: &mut Upload) -> Result<ResponseStream, ApiError> {
-    if upload.charge.set(STREAM_BYTES + order.invocation.payload.len()) > Standing::Fair {
-        return Err(over_budget());
-    }
+    upload.hold(STREAM_BYTES + order.invocation.payload.len())?;
     let (sender, stream) = invoker::response_stream(&order.target, order.arrived);
     order.invocation.accepts_stream = true;
     order.stream = Some(Box::new(sender));
@@ -42,11 +39,12 @@ pub struct StreamBody {
     /// `None` after the end.
     stream: Option<ResponseStream>,
     framing: Framing,
+    pub tenant: Holder,
 }
 
 impl StreamBody {
-    pub fn new(stream: ResponseStream, framing: Framing) -> Box<Self> {
-        Box::new(Self { stream: Some(stream), framing })
+    pub fn new(stream: ResponseStream, framing: Framing, order: &Order) -> Box<Self> {
+        Box::new(Self { stream: Some(stream), framing, tenant: order.holder() })
     }
 
     /// See [`ResponseStream::run_ended`].

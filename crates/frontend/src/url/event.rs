@@ -15,6 +15,7 @@ use sigv4::NormalizedRequest;
 
 use super::Address;
 use super::forwarding::{self, Peer};
+use crate::admission::memory::header_line_bytes;
 use crate::invoke::JSON;
 use crate::lineage::without_lineage;
 
@@ -32,7 +33,10 @@ const CONNECTION_HEADERS: [&str; 8] = [
 /// Browsers apply these to the whole registered domain, which every tenant's URLs share.
 const SITE_WIDE_HEADERS: [&str; 4] =
     ["clear-site-data", "sec-session-registration", "secure-session-registration", "set-cookie2"];
+/// For the JSON text of the headers, and again for that of the cookies.
 const HEADER_BYTES: usize = 16 << 10;
+/// For both as they are held and sent, when a name is repeated for each of its values.
+const EXPANDED_HEADER_BYTES: usize = 64 << 10;
 /// In a streamed result, this separates the JSON prelude from the body. No JSON text can contain it.
 pub const PRELUDE_END: [u8; 8] = [0; 8];
 pub const OCTET_STREAM: HeaderValue = HeaderValue::from_static("application/octet-stream");
@@ -101,18 +105,34 @@ pub fn describe(
     event
 }
 
-/// As on Lambda, the content type decides whether the body is given as text or in base64.
 pub fn with_body(mut event: Value, content_type: Option<HeaderValue>, body: &[u8]) -> Bytes {
-    let kind = content_type.as_ref().and_then(|kind| kind.to_str().ok()).unwrap_or_default();
-    let kind = kind.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
+    match as_text(content_type.as_ref(), body) {
+        _ if body.is_empty() => {}
+        Some(text) => event["body"] = text.into(),
+        None => {
+            (event["body"], event["isBase64Encoded"]) = (BASE64_STANDARD.encode(body).into(), true.into())
+        }
+    }
+    // A vector that has grown by doubling would hold more than its request is charged for.
+    serde_json::to_vec(&event).expect("a JSON value can be written").into_boxed_slice().into()
+}
+
+/// How much [`with_body`] adds to the event. Escapes can make a text six times as long.
+pub fn encoded_length(content_type: Option<&HeaderValue>, body: &[u8]) -> usize {
+    let escaped = |byte: &u8| match byte {
+        b'"' | b'\\' | b'\n' | b'\r' | b'\t' | 0x08 | 0x0c => 2,
+        ..0x20 => 6,
+        _ => 1,
+    };
+    as_text(content_type, body).map_or(body.len().div_ceil(3) * 4, |_| body.iter().map(escaped).sum())
+}
+
+/// As on Lambda, the content type decides whether the body is given as text or in base64.
+fn as_text<'a>(content_type: Option<&HeaderValue>, body: &'a [u8]) -> Option<&'a str> {
+    let kind = content_type?.to_str().ok()?.split(';').next()?.trim().to_ascii_lowercase();
     let is_text =
         kind.starts_with("text/") || ["json", "xml", "javascript"].iter().any(|end| kind.ends_with(end));
-    match str::from_utf8(body) {
-        Ok("") => {}
-        Ok(text) if is_text => event["body"] = text.into(),
-        _ => (event["body"], event["isBase64Encoded"]) = (BASE64_STANDARD.encode(body).into(), true.into()),
-    }
-    serde_json::to_vec(&event).expect("a JSON value can be written").into()
+    is_text.then(|| str::from_utf8(body).ok())?
 }
 
 /// Left unparsed until their sizes are checked, since a tree of JSON is many times larger than its text.
@@ -173,6 +193,7 @@ impl<'a> Described<'a> {
         let headers: BTreeMap<String, &RawValue> = small(self.headers)?;
         let cookies: Vec<&RawValue> = small(self.cookies)?;
         let cookies = cookies.into_iter().map(|cookie| (SET_COOKIE.to_string(), cookie));
+        let mut room = EXPANDED_HEADER_BYTES;
         for (name, value) in headers.into_iter().chain(cookies) {
             let name = HeaderName::try_from(name).ok()?;
             if is_withheld(name.as_str()) {
@@ -181,6 +202,7 @@ impl<'a> Described<'a> {
             // Rust's runtime writes a repeated header as an array.
             for value in serde_json::from_str(value.get()).unwrap_or_else(|_| vec![plain(value)]) {
                 let value = if name == SET_COOKIE { without_domain(&value) } else { value };
+                room = room.checked_sub(header_line_bytes(name.as_str(), value.as_bytes()))?;
                 response.headers_mut().try_append(&name, value.try_into().ok()?).ok()?;
             }
         }

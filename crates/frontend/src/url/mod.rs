@@ -10,7 +10,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::{Response, StatusCode};
-use ipnet::IpNet;
 use model::{
     Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, InvokeError, Pass, Qualifier,
     RequestId, Seen, Target, limits,
@@ -27,7 +26,7 @@ use crate::error;
 use crate::gateway::Received;
 use crate::invoke::{self, Invokes, Order, Sender, off_thread_if_large};
 use crate::route::Route;
-use crate::streaming::{self, StreamBody};
+use crate::streaming::{self, Framing, StreamBody};
 use crate::timing::{self, SERVER_TIMING};
 
 /// The URL that a request's host names, which may not exist.
@@ -76,7 +75,6 @@ pub(crate) struct Urls<'a> {
     pub directory: &'a Directory,
     pub keys: &'a Keys,
     pub invokes: &'a Invokes,
-    pub trusted_proxies: &'a [IpNet],
 }
 
 /// Marks a response whose status was chosen by the function.
@@ -106,10 +104,7 @@ impl Urls<'_> {
         // Refusals get the CORS headers too, or a page could not tell a 429 from a broken network.
         let (mut response, stream) = match self.call(&url, address, request, request_id, upload).await {
             Ok(answer) => answer,
-            Err(error) => {
-                upload.discard().await;
-                (error::refuse(error), None)
-            }
+            Err(error) => (error::refuse(error), None),
         };
         if let Some(cors) = &url.cors {
             cors::mark(cors, request, response.headers_mut());
@@ -143,18 +138,27 @@ impl Urls<'_> {
             }
         };
         let holder = Holder::Known(model::Principal::Tenant(tenant));
-        let _running = upload.admit(holder)?;
+        let _running = match key {
+            Some(_) => upload.admit(holder)?,
+            None => upload.connection.admit_public(holder, upload.memory)?,
+        };
 
         let arrived = upload.arrived();
         let signer = key.as_ref().map(|_| tenant);
-        let event = event::describe(request, address, self.peer(upload.connection), request_id, signer);
         let content_type = request.headers().get(http::header::CONTENT_TYPE).cloned();
+        let encoded_bytes = event::encoded_length(content_type.as_ref(), &body);
+        if encoded_bytes > limit {
+            return Err(ApiError::too_large(limit));
+        }
+        upload.hold(encoded_bytes)?;
+        let event = event::describe(request, address, peer(upload.connection), request_id, signer);
         let payload =
             off_thread_if_large(body, move |body| event::with_body(event, content_type, &body)).await;
         let payload = payload.map_err(ApiError::unavailable)?;
         if payload.len() > limit {
             return Err(ApiError::too_large(limit));
         }
+        upload.hold(payload.len())?;
         let invocation = Invocation {
             request_id,
             qualifier: url.target.qualifier.clone(),
@@ -185,7 +189,8 @@ impl Urls<'_> {
             Err(error) => return Err(ApiError::not_run(error, || address.host.to_owned())),
         };
         if let Some(stream) = stream.filter(|_| outcome.is_streaming) {
-            let started = stream::respond(request.method(), outcome.payload, stream).await;
+            let body = StreamBody::new(stream, Framing::Raw, &order);
+            let started = stream::respond(request.method(), outcome.payload, body).await;
             let (mut response, body) = started.unwrap_or_else(|| (failed(), None));
             response.extensions_mut().insert(FromHandler);
             return Ok((response, body));
@@ -202,11 +207,13 @@ impl Urls<'_> {
         response.extensions_mut().insert(FromHandler);
         Ok((response, None))
     }
+}
 
-    fn peer(&self, connection: &Connection) -> Peer {
-        let address = connection.peer.to_canonical();
-        let is_trusted_proxy = self.trusted_proxies.iter().any(|network| network.contains(&address));
-        Peer { address, uses_tls: connection.uses_tls.get(), is_trusted_proxy }
+fn peer(connection: &Connection) -> Peer {
+    Peer {
+        address: connection.peer.to_canonical(),
+        uses_tls: connection.uses_tls.get(),
+        is_trusted_proxy: connection.is_trusted_proxy.get(),
     }
 }
 

@@ -3,10 +3,9 @@
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Method, Response, StatusCode};
-use invoker::ResponseStream;
 
 use super::event::{self, OCTET_STREAM};
-use crate::streaming::{Framing, StreamBody};
+use crate::streaming::StreamBody;
 
 /// The content type by which a runtime says that its stream starts with a JSON prelude of status and headers.
 const WITH_PRELUDE: &[u8] = b"application/vnd.awslambda.http-integration-response";
@@ -17,9 +16,8 @@ const MAX_PRELUDE_BYTES: usize = 32 << 10;
 pub async fn respond(
     method: &Method,
     content_type: Bytes,
-    stream: ResponseStream,
+    mut body: Box<StreamBody>,
 ) -> Option<(Response<Bytes>, Option<Box<StreamBody>>)> {
-    let mut body = StreamBody::new(stream, Framing::Raw);
     match read_head(content_type, &mut body).await {
         Some(response) if has_body(method, response.status()) => Some((response, Some(body))),
         // A response that is complete once its head is sent can't break off, so it must wait for the run to end.

@@ -1,0 +1,188 @@
+"""One client takes all the memory that it can get from a front-end, and everybody else is still served."""
+
+import json
+import signal
+import struct
+
+import pytest
+from botocore.awsrequest import AWSRequest
+from h2.settings import SettingCodes
+from harness import INVOKE, SAMPLE, Http2, browse, dial, eventually, returning, zip_of
+
+pytestmark = pytest.mark.xdist_group("frontend_memory")
+
+ELSEWHERE = "127.0.0.77"
+KB, MB = 1 << 10, 1 << 20
+MEMORY = 4 * MB
+OF_SIZE = zip_of({"index.py": "def handler(event, context): return 'x' * event.get('size', 1)"})
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster):
+    settings = ["--set=frontend_threads=1", f"--set=frontend_thread_memory_mb={MEMORY // MB}"]
+    return module_cluster("--workers", 1, "--frontends", 1, *settings)
+
+
+@pytest.fixture
+def neighbour(cluster):
+    neighbour = cluster.new_tenant()
+    neighbour.deploy()
+    return neighbour
+
+
+@pytest.fixture
+def connect(cluster):
+    """Opens a stranger's connection, which lasts as long as the test."""
+    opened = []
+
+    def connect(source=ELSEWHERE):
+        opened.append(dial(cluster.endpoints[0], source))
+        return opened[-1]
+
+    yield connect
+    for connection in opened:
+        connection.close()
+
+
+def is_served(tenant, size=10):
+    """On several new connections, since a flood may take a moment to be read."""
+    call = {"echo": "x" * size}
+    return all(tenant.http("POST", INVOKE, call, {"Connection": "close"}).status == 200 for _ in range(5))
+
+
+def never_reading(connection):
+    client = Http2(connection)
+    client.h2.update_settings({SettingCodes.INITIAL_WINDOW_SIZE: 0})
+    client.sync()
+    return client
+
+
+def head_of(client, exchange):
+    while not exchange.status:
+        client.pump()
+    return exchange
+
+
+def public_url(tenant):
+    return tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+
+
+def send_streams(client, count, more_headers=b"", end=True):
+    """Unsigned requests for `GET /x`, encoded here because h2 would take too long."""
+    remembered = b"\x40\x01a\x00"
+    for number in range(count):
+        block = b"\x82\x86\x04\x02/x\x01\x01h" + (b"" if number else remembered) + more_headers
+        header = struct.pack(">IBBI", len(block), 1, 4 | end, 2 * number + 1)[1:]
+        client.socket.sendall(header + block)
+
+
+def test_refusals_that_a_stranger_leaves_unread_shut_nobody_out(cluster, connect, neighbour):
+    def shed():
+        return cluster.metric("frontend", "lanternfish_frontend_shed_total")
+
+    before = shed()
+    send_streams(never_reading(connect()), 2000)
+    eventually(lambda: shed() > before)
+
+    assert is_served(neighbour, size=MB)
+
+
+def test_small_unfinished_uploads_shut_nobody_out_even_behind_their_address(connect, neighbour):
+    signed = "".join(f"{name}: {value}\r\n" for name, value in neighbour.sign("POST", INVOKE).headers.items())
+    upload = f"POST {INVOKE} HTTP/1.1\r\n{signed}Content-Length: {64 * KB}\r\n\r\n".encode()
+
+    for _ in range(2 * MEMORY // (64 * KB)):
+        connect("127.0.0.1").sendall(upload + bytes(64 * KB - 1))
+
+    assert is_served(neighbour)
+
+
+def test_stalled_uploads_from_many_addresses_give_way(connect, neighbour):
+    for host in range(12):
+        client = Http2(connect(f"127.0.0.{100 + host}"))
+        for _ in range(max(1, 512 >> host)):
+            client.start(neighbour.sign("POST", INVOKE), end=False)
+        client.sync()
+
+    # Within the 20 s that a stranger's connection lasts.
+    eventually(lambda: is_served(neighbour, size=100 * KB), within=15)
+
+
+def test_a_result_that_fills_the_memory_unread_shuts_nobody_out(connect, tenant, neighbour):
+    tenant.deploy(code=OF_SIZE)
+    client = never_reading(connect())
+
+    result = client.start(tenant.sign("POST", INVOKE, json.dumps({"size": MEMORY - 5 * KB}).encode()))
+
+    assert "x-amz-function-error" not in head_of(client, result).headers
+    assert is_served(neighbour, size=MB)
+
+
+def test_a_change_is_answered_although_unread_results_have_filled_its_tenants_share(cluster, connect, tenant):
+    tenant.deploy(code=OF_SIZE, Environment={"Variables": {"CERTIFICATE": "x" * 4000}})
+    tenant.invoke()
+    changer, hoarder = Http2(connect()), never_reading(connect())
+    invoke = tenant.sign("POST", INVOKE, json.dumps({"size": MEMORY - 9 * KB}).encode())
+
+    for node in cluster.nodes("control"):
+        cluster.signal(node, signal.SIGSTOP)
+    try:
+        change = changer.start(tenant.sign("PUT", "/2015-03-31/functions/sample/configuration", b"{}"))
+        changer.sync()
+        head_of(hoarder, hoarder.start(invoke))
+    finally:
+        for node in cluster.nodes("control"):
+            cluster.signal(node, signal.SIGCONT)
+
+    assert changer.finish(change).status == 200 or b"nothing was changed" in change.body
+
+
+def test_a_caller_of_a_public_url_cannot_spend_its_owners_share(connect, neighbour):
+    request = AWSRequest("POST", public_url(neighbour))
+    stranger = Http2(connect())
+    assert stranger.finish(stranger.start(request)).status == 200
+
+    stranger.start(request, bytes(MEMORY // 2 - 5 * KB), end=False)
+    stranger.sync()
+
+    assert is_served(neighbour)
+
+
+def test_pages_that_a_stranger_leaves_unread_cost_their_owner_nothing(connect, tenant):
+    tenant.deploy(code=returning("x" * 500 * KB))
+    url, stranger = public_url(tenant), never_reading(connect())
+
+    statuses = [head_of(stranger, stranger.start(AWSRequest("GET", url))).status for _ in range(10)]
+
+    assert set(statuses) != {200}
+    assert browse("GET", url).status == 200
+    assert tenant.invoke().result
+
+
+def test_a_requests_headers_count_as_they_are_held(own_cluster):
+    settings = ["--set=frontend_threads=1", f"--set=frontend_thread_memory_mb={MEMORY // MB}"]
+    cluster = own_cluster("--workers", 1, "--frontends", 1, *settings)
+    [frontend], client = cluster.nodes("frontend"), Http2(dial(cluster.endpoints[0]))
+    before = cluster.peak_memory_mb(frontend)
+
+    # Each byte stands for a header in HPACK's table, and takes a hundred once it is parsed.
+    send_streams(client, 2000, more_headers=b"\xbe" * 900, end=False)
+    client.socket.sendall(b"\0\0\x08\x06\0\0\0\0\0in step?")
+    heard = b""
+    while b"in step?" not in heard and (more := client.socket.recv(MB)):
+        heard += more
+
+    assert cluster.peak_memory_mb(frontend) - before < 40
+
+
+def test_a_response_whose_headers_would_expand_is_refused(tenant):
+    tenant.deploy(code=returning({"statusCode": 200, "headers": {"a" * 6000: [""] * 50}}))
+    assert browse("GET", public_url(tenant)).status == 502
+
+
+def test_a_download_takes_no_body(connect, neighbour):
+    download = AWSRequest("GET", neighbour.client.get_function(**SAMPLE)["Code"]["Location"])
+    client = Http2(connect())
+
+    assert client.finish(client.start(download)).status == 200
+    assert client.finish(client.start(download, bytes(100 * KB))).status == 413
