@@ -1,47 +1,105 @@
 //! A tenant's dead letters. The dispatcher that holds the tenant's shard does the work.
 
+use std::collections::HashSet;
+
 use axum::Json;
+use axum::extract::Request;
 use axum::routing::{get, post};
-use model::{DeadLetter, DeadLetterAction, DeadLetterFilter, DeadLetterPage, RequestId};
-use store::nats::events::Inquiry;
+use model::{DeadLetter, DeadLetterFilter, DeadLetterPage, RequestId};
+use serde_json::Value;
+use store::nats::events::{Action, Inquiry, LetterRef, Reply, Search};
 
 use crate::Routes;
 use crate::caller::Caller;
 use crate::error::{Error, Result, unavailable};
+use crate::lambda::named::Named;
 use crate::liveness::check_client_is_waiting;
-use crate::request::{Body, Path, Query};
+use crate::request::{BODY_BYTES, Path, Query, parse, read};
 
 pub fn routes() -> Routes {
-    let list = |caller, Query(filter)| ask(caller, DeadLetterAction::List, filter);
-    let change = |action| post(move |caller, Body(filter)| ask(caller, action, filter));
     Routes::new()
         .route("/lanternfish/v1/dead-letters", get(list))
         .route("/lanternfish/v1/dead-letters/{id}", get(show))
-        .route("/lanternfish/v1/dead-letters/redrive", change(DeadLetterAction::Redrive))
-        .route("/lanternfish/v1/dead-letters/purge", change(DeadLetterAction::Purge))
+        .route("/lanternfish/v1/dead-letters/redrive", post(redrive))
+        .route("/lanternfish/v1/dead-letters/purge", post(purge))
+}
+
+async fn list(caller: Caller, Query(filter): Query<DeadLetterFilter>) -> Result<Json<DeadLetterPage>> {
+    let (caller, search) = search(caller, filter)?;
+    Ok(Json(ask(&caller, Action::List(search)).await?.page))
 }
 
 async fn show(caller: Caller, Path(id): Path<RequestId>) -> Result<Json<DeadLetter>> {
-    let filter = DeadLetterFilter { id: Some(id), ..DeadLetterFilter::default() };
-    let Json(mut page) = ask(caller, DeadLetterAction::Show, filter).await?;
-    page.dead_letters
-        .pop()
-        .map(Json)
-        .ok_or_else(|| Error::not_found(format!("No dead letter has the ID {id}")))
+    let letter = ask(&caller, Action::Show(id)).await?.page.dead_letters.pop();
+    letter.map(Json).ok_or_else(|| Error::not_found(format!("No dead letter has the ID {id}")))
 }
 
-async fn ask(
-    caller: Caller,
-    action: DeadLetterAction,
-    filter: DeadLetterFilter,
-) -> Result<Json<DeadLetterPage>> {
-    // A shard answers only a few calls at once, so one tenant's calls take turns.
-    let _turn = caller.desk.asking_dispatcher.lock().await;
-    if matches!(action, DeadLetterAction::Redrive | DeadLetterAction::Purge) {
-        // Only etcd is sure to know whether the key has been revoked, or the tenant suspended.
-        caller.check_may_change(&*caller.account().await?)?;
-        check_client_is_waiting().await?;
+async fn redrive(caller: Caller, request: Request) -> Result<Json<DeadLetterPage>> {
+    let filter = filter_in_body(request).await?;
+    let to_new_function = filter.to_new_function;
+    change(caller, filter, |letters| Action::Redrive { letters, to_new_function }).await
+}
+
+async fn purge(caller: Caller, request: Request) -> Result<Json<DeadLetterPage>> {
+    let filter = filter_in_body(request).await?;
+    if filter.to_new_function {
+        return Err(Error::invalid("to_new_function is only for a redrive"));
     }
-    let page = caller.control.dispatchers.inquire(&Inquiry { tenant: caller.id, action, filter }).await;
-    page.map(Json).map_err(|cause| unavailable("The event queue could not confirm this call", &cause))
+    change(caller, filter, Action::Purge).await
+}
+
+/// A filter that names nothing matches everything, so whatever looks like a failed try at naming something is refused.
+async fn filter_in_body(request: Request) -> Result<DeadLetterFilter> {
+    let advice = r#"send {"function": NAME} or {"id": ID} as the body, or {} for all dead letters"#;
+    if request.uri().query().is_some_and(|query| !query.is_empty()) {
+        return Err(Error::invalid(format!("This call takes no query string: {advice}")));
+    }
+    let body = read(request.into_body(), BODY_BYTES).await?;
+    let (filter, fields): (DeadLetterFilter, Value) = (parse(&body)?, parse(&body)?);
+    let has_null = ["function", "id"].iter().any(|field| fields.get(field).is_some_and(Value::is_null));
+    if body.is_empty() || (has_null && filter.function.is_none() && filter.id.is_none()) {
+        return Err(Error::invalid(format!("The body names no dead letters: {advice}")));
+    }
+    Ok(filter)
+}
+
+/// Lists the letters and then names each, so that a copy of the call that arrives late can't touch any that came since.
+async fn change(
+    caller: Caller,
+    filter: DeadLetterFilter,
+    action: impl FnOnce(Vec<LetterRef>) -> Action,
+) -> Result<Json<DeadLetterPage>> {
+    let (caller, search) = search(caller, filter)?;
+    let _turn = caller.desk.asking_dispatcher.lock().await;
+    let listed = inquire(&caller, Action::List(search)).await;
+    // Only etcd is sure to know whether the key has been revoked, or the tenant suspended.
+    caller.check_may_change(&*caller.account().await?)?;
+    let Reply { mut page, letters } = listed?;
+    if letters.is_empty() {
+        return Ok(Json(page));
+    }
+    check_client_is_waiting().await?;
+    let reply = inquire(&caller, action(letters.clone())).await?;
+    let changed: HashSet<_> = reply.letters.into_iter().collect();
+    let mut letters = letters.iter();
+    page.dead_letters.retain(|_| letters.next().is_some_and(|letter| changed.contains(letter)));
+    Ok(Json(DeadLetterPage { skipped: reply.page.skipped, ..page }))
+}
+
+fn search(caller: Caller, filter: DeadLetterFilter) -> Result<(Caller, Search)> {
+    let search = Search { id: filter.id, next: filter.next, ..Search::default() };
+    let Some(function) = filter.function else { return Ok((caller, search)) };
+    let Named { caller, name, qualifier } = Named::new(caller, &function)?;
+    Ok((caller, Search { function: Some(name), qualifier, ..search }))
+}
+
+/// A shard answers only a few calls at once, so one tenant's calls take turns.
+async fn ask(caller: &Caller, action: Action) -> Result<Reply> {
+    let _turn = caller.desk.asking_dispatcher.lock().await;
+    inquire(caller, action).await
+}
+
+async fn inquire(caller: &Caller, action: Action) -> Result<Reply> {
+    let reply = caller.control.dispatchers.inquire(&Inquiry { tenant: caller.id, action }).await;
+    reply.map_err(|cause| unavailable("The event queue could not confirm this call", &cause))
 }

@@ -1,5 +1,6 @@
 //! One try at running one event, and what follows from it.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -35,7 +36,15 @@ pub async fn attempt(desk: &Desk, slot: Slot) -> End {
     }
     desk.ledger.borrow_mut().set_running(slot, true);
     let end = match load_event(desk, slot).await {
-        Some(event) => Attempt { desk, slot, event, progress }.run().await,
+        Some(event) => {
+            let attempt = Attempt { desk, slot, event, revision: progress.revision.into(), progress };
+            let end = attempt.run().await;
+            if end == End::Done && attempt.is_superseded() && desk.ledger.borrow().event(slot).is_some() {
+                // The ledger does not schedule an event whose progress changes while it runs.
+                desk.run_at(slot, 0);
+            }
+            end
+        }
         None => {
             desk.run_at(slot, unix_ms() + STORE_RETRY.as_millis() as u64);
             End::Done
@@ -50,6 +59,8 @@ struct Attempt<'a> {
     slot: Slot,
     event: Event,
     progress: Progress,
+    /// That of `progress`, or of this attempt's latest note.
+    revision: Cell<u32>,
 }
 
 impl Attempt<'_> {
@@ -127,7 +138,7 @@ impl Attempt<'_> {
     }
 
     async fn give_up(&self, progress: Progress, cause: Cause, terms: &Terms, answer: Option<&Answer>) -> End {
-        if cause != Cause::RecursiveLoop {
+        if cause != Cause::RecursiveLoop && !self.is_superseded() {
             // If the record is refused, the dead letter still holds the event and its error.
             self.pass_on(terms, Report { failure: Some(cause), runs: progress.runs(), answer }).await;
         }
@@ -189,7 +200,20 @@ impl Attempt<'_> {
     }
 
     fn note(&self, change: impl FnOnce(&mut Progress)) {
-        self.desk.ledger.borrow_mut().progress(self.slot, change);
+        if !self.is_superseded() {
+            self.desk.ledger.borrow_mut().progress(self.slot, change);
+            self.revision.set(self.revision.get().saturating_add(1));
+        }
+    }
+
+    /// Whether another dispatcher has moved the event on, or the tenant has redriven it, since this attempt began.
+    /// Only a success still counts then.
+    fn is_superseded(&self) -> bool {
+        self.desk
+            .ledger
+            .borrow()
+            .event(self.slot)
+            .is_none_or(|it| it.progress.revision != self.revision.get())
     }
 }
 

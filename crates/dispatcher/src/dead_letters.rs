@@ -6,77 +6,121 @@ use std::ops::Bound;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::{Catalog, Cause, DeadLetter, DeadLetterAction, DeadLetterPage, RequestId};
-use store::nats::events::{Inquiry, Progress, Purpose, Record, Responder, Slot};
+use model::{Catalog, Cause, DeadLetter, DeadLetterPage, Qualifier, TenantId};
+use store::nats::events::{
+    Action, BatchId, Inquiry, LetterRef, Progress, Purpose, Record, Reply, Responder, Search, Slot, Writer,
+};
 use wire::unix_ms;
 
 use crate::bodies::load_event;
 use crate::desk::Desk;
-use crate::ledger::Ledger;
+use crate::ledger::{DeadKey, Ledger};
 use crate::policy;
 
 const PAGE: usize = 1000;
 /// A search by function ends its page after this many dead letters, since it holds up the dispatcher's one thread.
 const MAX_SEARCHED: usize = 20_000;
 const INQUIRIES_AT_ONCE: usize = 8;
+/// A redrive skips this many revisions, to outrank the few notes that a dispatcher may write about an earlier run when it
+/// wakes from a pause.
+const REDRIVE_LEAD: u32 = 64;
 
 pub async fn answer_inquiries(desk: &Desk) {
     let inquiries = desk.services.bus.inquiries(desk.shard);
     let answer_one = |(inquiry, responder): (Inquiry, Responder)| async move {
         // Otherwise stay silent: control asks again, and another dispatcher may be the one to answer.
         if desk.is_working() && desk.ledger.borrow().is_complete() {
-            responder.answer(answer(desk, &inquiry).await.map_err(|error| format!("{error:#}"))).await;
+            responder.answer(answer(desk, inquiry).await.map_err(|error| format!("{error:#}"))).await;
         }
     };
     inquiries.for_each_concurrent(INQUIRIES_AT_ONCE, answer_one).await;
 }
 
-async fn answer(desk: &Desk, inquiry: &Inquiry) -> Result<DeadLetterPage> {
-    // A redrive must know of a function that was created or deleted just before it.
-    let catalog = match inquiry.action {
-        DeadLetterAction::Redrive => desk.services.mirror.catch_up().await?,
-        _ => desk.services.mirror.catalog(),
-    };
-    let (slots, mut page) = select(&desk.ledger.borrow(), inquiry)?;
-    let names = desk.services.replicas.names();
-    page.unread_stores = desk.ledger.borrow().unread().map(|server| names[server].clone()).collect();
-    let changes = match inquiry.action {
-        DeadLetterAction::List => return Ok(page),
-        DeadLetterAction::Show => {
-            if let (Some(&slot), Some(letter)) = (slots.first(), page.dead_letters.first_mut()) {
+async fn answer(desk: &Desk, Inquiry { tenant, action }: Inquiry) -> Result<Reply> {
+    match action {
+        Action::List(search) => {
+            let (ledger, names) = (desk.ledger.borrow(), desk.services.replicas.names());
+            let mut reply = select(&ledger, tenant, &search)?;
+            reply.page.unread_stores = ledger.unread().map(|server| names[server].clone()).collect();
+            Ok(reply)
+        }
+        Action::Show(id) => {
+            let mut reply =
+                select(&desk.ledger.borrow(), tenant, &Search { id: Some(id), ..Search::default() })?;
+            // A record that was stored twice has two letters with one ID.
+            reply.page.dead_letters.truncate(1);
+            if let (Some(found), Some(letter)) = (reply.letters.first(), reply.page.dead_letters.first_mut())
+            {
                 letter.payload =
-                    Some(payload(desk, slot).await.context("no store that is up has its payload")?);
+                    Some(payload(desk, found.slot).await.context("no store that is up has its payload")?);
             }
-            return Ok(page);
+            Ok(reply)
         }
-        DeadLetterAction::Redrive => {
-            let (mut ledger, mut changes) = (desk.ledger.borrow_mut(), Vec::new());
-            let mut slots = slots.iter();
-            page.dead_letters.retain(|_| {
-                let change = slots.next().and_then(|&slot| redrive(&mut ledger, slot, &catalog, inquiry));
-                page.skipped += u64::from(change.is_none());
-                change.map(|change| changes.push(change)).is_some()
-            });
-            changes
+        Action::Redrive { letters, to_new_function } => {
+            // A redrive must know of a function that was created or deleted just before it.
+            let catalog = desk.services.mirror.catch_up().await?;
+            let mut skipped = 0;
+            let redrive = |ledger: &mut Ledger, letter: LetterRef| match ledger.event(letter.slot) {
+                None => Some(Record::Finished(letter.slot)),
+                Some(event) if was_redriven(&event.progress, letter) => {
+                    Some(Record::Progressed(letter.slot, event.progress.clone()))
+                }
+                Some(_) => {
+                    let note = redrive(ledger, letter.slot, &catalog, to_new_function);
+                    skipped += u64::from(note.is_none());
+                    note
+                }
+            };
+            let letters = change(desk, letters, redrive).await?;
+            Ok(Reply { letters, page: DeadLetterPage { skipped, ..DeadLetterPage::default() } })
         }
-        DeadLetterAction::Purge => slots.iter().map(|&slot| desk.ledger.borrow_mut().finish(slot)).collect(),
-    };
-    desk.stir();
-    save(desk, names.len(), &changes).await?;
-    Ok(page)
+        Action::Purge(letters) => {
+            let purge = |ledger: &mut Ledger, letter: LetterRef| {
+                let is_spared =
+                    ledger.event(letter.slot).is_some_and(|it| was_redriven(&it.progress, letter));
+                (!is_spared).then(|| ledger.finish(letter.slot))
+            };
+            Ok(Reply { letters: change(desk, letters, purge).await?, ..Reply::default() })
+        }
+    }
 }
 
-fn select(ledger: &Ledger, inquiry: &Inquiry) -> Result<(Vec<Slot>, DeadLetterPage)> {
-    let Some(backlog) = ledger.backlog(inquiry.tenant) else { return Ok(Default::default()) };
-    let filter = &inquiry.filter;
-    let after = filter.next.as_deref().map(|token| parse_token(token).context("the token is not valid"));
+/// Since it was listed.
+fn was_redriven(progress: &Progress, listed: LetterRef) -> bool {
+    progress.revision > listed.revision.saturating_add(REDRIVE_LEAD)
+}
+
+/// Saves the note that `apply` gives for each letter, and returns those that had one. If another copy of the call has
+/// already changed a letter, its note is saved again, since this copy's answer may be the one that the tenant gets.
+async fn change(
+    desk: &Desk,
+    mut letters: Vec<LetterRef>,
+    mut apply: impl FnMut(&mut Ledger, LetterRef) -> Option<Record>,
+) -> Result<Vec<LetterRef>> {
+    let mut notes = Vec::new();
+    {
+        let mut ledger = desk.ledger.borrow_mut();
+        let has_read_all = letters.iter().all(|letter| ledger.has_reached(letter.slot, letter.revision));
+        ensure!(has_read_all, "the shard has just changed hands");
+        letters.retain(|&letter| apply(&mut ledger, letter).map(|note| notes.push(note)).is_some());
+    }
+    desk.stir();
+    save(desk, desk.services.replicas.names().len(), &notes).await?;
+    Ok(letters)
+}
+
+fn select(ledger: &Ledger, tenant: TenantId, search: &Search) -> Result<Reply> {
+    let Some(backlog) = ledger.backlog(tenant) else { return Ok(Reply::default()) };
+    let after = search.next.as_deref().map(|token| parse_token(token).context("the token is not valid"));
     let after = after.transpose()?.map_or(Bound::Unbounded, Bound::Excluded);
     let with_id = backlog.dead.range((after, Bound::Unbounded));
-    let mut with_id = with_id.filter(|((_, id), _)| filter.id.is_none_or(|wanted| wanted == *id));
-    let letter = |(_, &slot): (_, &Slot)| {
+    let mut with_id = with_id.filter(|(_, id, _)| search.id.is_none_or(|wanted| wanted == *id));
+    let letter = |&(.., slot): &DeadKey| {
         let event = ledger.event(slot)?;
         let failure = event.progress.failure.as_ref()?;
-        let wanted = filter.function.as_ref().is_none_or(|function| *function == event.target.function);
+        let qualifier = event.target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
+        let wanted = search.function.as_ref().is_none_or(|function| *function == event.target.function)
+            && search.qualifier.as_ref().is_none_or(|wanted| wanted == qualifier);
         let letter = || DeadLetter {
             id: event.id,
             function: event.target.function.clone(),
@@ -87,35 +131,47 @@ fn select(ledger: &Ledger, inquiry: &Inquiry) -> Result<(Vec<Slot>, DeadLetterPa
             error: failure.error.clone(),
             payload: None,
         };
-        wanted.then(|| (slot, letter()))
+        wanted.then(|| (LetterRef { slot, revision: event.progress.revision }, letter()))
     };
     let mut last_searched = None;
-    let searched = with_id.by_ref().take(MAX_SEARCHED).inspect(|(key, _)| last_searched = Some(**key));
-    let (slots, dead_letters): (Vec<_>, Vec<_>) = searched.filter_map(letter).take(PAGE).unzip();
-    let next =
-        with_id.next().and(last_searched).map(|(accepted_unix_ms, id)| format!("{accepted_unix_ms}.{id}"));
+    let searched = with_id.by_ref().take(MAX_SEARCHED).inspect(|key| last_searched = Some(**key));
+    let (letters, dead_letters) = searched.filter_map(letter).take(PAGE).unzip();
+    let next = with_id.next().and(last_searched).map(token);
     let queued = backlog.events - backlog.dead.len() as u64;
-    Ok((slots, DeadLetterPage { dead_letters, next, queued, ..DeadLetterPage::default() }))
+    Ok(Reply { letters, page: DeadLetterPage { dead_letters, next, queued, ..DeadLetterPage::default() } })
 }
 
-fn parse_token(token: &str) -> Option<(u64, RequestId)> {
-    let (accepted_unix_ms, id) = token.split_once('.')?;
-    Some((accepted_unix_ms.parse().ok()?, id.parse().ok()?))
+fn token((accepted_unix_ms, id, Slot { batch, index }): DeadKey) -> String {
+    let BatchId { writer: Writer { started_unix_s, nonce }, number } = batch;
+    format!("{accepted_unix_ms}.{id}.{started_unix_s}.{nonce}.{number}.{index}")
+}
+
+fn parse_token(token: &str) -> Option<DeadKey> {
+    let [accepted_unix_ms, id, started_unix_s, nonce, number, index] =
+        token.split('.').collect::<Vec<_>>()[..]
+    else {
+        return None;
+    };
+    let writer = Writer { started_unix_s: started_unix_s.parse().ok()?, nonce: nonce.parse().ok()? };
+    let slot = Slot { batch: BatchId { writer, number: number.parse().ok()? }, index: index.parse().ok()? };
+    Some((accepted_unix_ms.parse().ok()?, id.parse().ok()?, slot))
 }
 
 /// Queues a dead letter again, with fresh counts. Returns `None`, and changes nothing, if its function has been
 /// deleted, unless another has taken the name and the tenant has asked for that one.
-fn redrive(ledger: &mut Ledger, slot: Slot, catalog: &Catalog, inquiry: &Inquiry) -> Option<Record> {
+fn redrive(ledger: &mut Ledger, slot: Slot, catalog: &Catalog, to_new_function: bool) -> Option<Record> {
     let event = ledger.event(slot)?;
     let current = policy::function_named(catalog, &event.target)?;
     // For an event that was stored without a function ID, the cause is all that there is to go by.
     let was_gone = event.progress.failure.as_ref().is_some_and(|it| it.cause == Cause::FunctionGone);
     let is_replaced = event.progress.redriven_to.or(event.function_id).map_or(was_gone, |id| id != current);
-    if is_replaced && !inquiry.filter.to_new_function {
+    if is_replaced && !to_new_function {
         return None;
     }
-    let fresh = Progress { redriven_unix_ms: unix_ms(), redriven_to: Some(current), ..Progress::default() };
-    ledger.progress(slot, |progress| *progress = Progress { revision: progress.revision, ..fresh })
+    let revision = event.progress.revision.saturating_add(REDRIVE_LEAD);
+    let fresh =
+        Progress { revision, redriven_unix_ms: unix_ms(), redriven_to: Some(current), ..Progress::default() };
+    ledger.progress(slot, |progress| *progress = fresh)
 }
 
 async fn payload(desk: &Desk, slot: Slot) -> Option<String> {
@@ -141,8 +197,8 @@ async fn save(desk: &Desk, servers: usize, changes: &[Record]) -> Result<()> {
 mod tests {
     use std::time::Instant;
 
-    use model::{DeadLetterFilter, Event};
-    use store::nats::events::{BatchId, Failure};
+    use model::Event;
+    use store::nats::events::Failure;
 
     use super::*;
     use crate::ledger::Part;
@@ -158,14 +214,29 @@ mod tests {
         let mut ledger = Ledger::new(1);
         ledger.read(0, 1, &Record::Batch(BatchId::default(), letters), Part::News, Instant::now());
         let search = |next| {
-            let filter = DeadLetterFilter { function: Some("rare".into()), next, ..Default::default() };
-            let inquiry = Inquiry { tenant: event().target.tenant, action: DeadLetterAction::List, filter };
-            select(&ledger, &inquiry).unwrap().1
+            let search = Search { function: Some("rare".into()), next, ..Search::default() };
+            select(&ledger, event().target.tenant, &search).unwrap().page
         };
 
         let first = search(None);
         assert!(first.dead_letters.is_empty());
         let second = search(first.next);
         assert_eq!((second.dead_letters.len(), second.next), (1, None));
+    }
+
+    #[test]
+    fn both_copies_of_a_record_that_was_stored_twice_are_listed() {
+        let failure = Some(Box::new(Failure { cause: Cause::RetriesExhausted, error: None }));
+        let (dead, record) = (Progress { revision: 1, failure, ..Progress::default() }, event());
+        let mut ledger = Ledger::new(1);
+        for number in [1, 2] {
+            let batch = BatchId { number, ..BatchId::default() };
+            let batch = Record::Batch(batch, vec![(0, dead.clone(), record.clone())]);
+            ledger.read(0, number, &batch, Part::News, Instant::now());
+        }
+
+        let page = select(&ledger, record.target.tenant, &Search::default()).unwrap().page;
+
+        assert_eq!((page.dead_letters.len(), page.queued), (2, 0));
     }
 }

@@ -80,22 +80,16 @@ pub struct DeadLetter {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeadLetterFilter {
+    /// A name or an ARN. With a qualifier it matches only the events that were sent to that alias or version.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub function: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub id: Option<RequestId>,
     /// The `next` of the page before.
     pub next: Option<String>,
     /// For a redrive: send the dead letters of a deleted function to the function that now has its name.
     #[serde(default)]
     pub to_new_function: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DeadLetterAction {
-    List,
-    Show,
-    /// Queues them again, with the same IDs and a fresh set of attempts.
-    Redrive,
-    Purge,
 }
 
 /// The dead letters that a call listed or acted on, oldest first.

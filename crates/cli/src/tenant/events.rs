@@ -45,7 +45,7 @@ enum Command {
 #[derive(Args)]
 #[group(required = true, multiple = false)]
 struct Which {
-    /// One event's ID, or a function's name for all of its dead letters
+    /// One event's ID, or a function's name (or NAME:ALIAS) for all of its dead letters
     id_or_function: Option<String>,
     /// Those of every function
     #[arg(long)]

@@ -9,7 +9,7 @@ mod event_policies;
 mod functions;
 mod layers;
 mod logging;
-mod named;
+pub mod named;
 mod policies;
 mod provisioned;
 mod recursion;

@@ -64,9 +64,11 @@ pub struct Unfinished {
 pub struct Backlog {
     pub weight: u64,
     pub events: u64,
-    /// By when they were accepted.
-    pub dead: BTreeMap<(u64, RequestId), Slot>,
+    pub dead: BTreeSet<DeadKey>,
 }
+
+/// When a dead letter was accepted, its ID and its slot. A record that was stored twice differs only in its slot.
+pub type DeadKey = (u64, RequestId, Slot);
 
 /// Which part of a replica a record comes from.
 #[derive(Clone, Copy, PartialEq)]
@@ -195,6 +197,12 @@ impl Ledger {
         self.events.get(&slot)
     }
 
+    /// Whether the event is known to have come as far as this revision, or to have finished.
+    pub fn has_reached(&self, slot: Slot, revision: u32) -> bool {
+        let has_finished = || self.has(slot.batch) || self.retired.contains(slot.batch);
+        self.event(slot).map_or_else(has_finished, |event| event.progress.revision >= revision)
+    }
+
     /// An event that waits for a run, now or later.
     pub fn waiting(&self, slot: Slot) -> Option<&Unfinished> {
         self.event(slot).filter(|event| !event.running && !event.in_doubt && event.progress.failure.is_none())
@@ -210,7 +218,7 @@ impl Ledger {
     pub fn progress(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) -> Option<Record> {
         let mut progress = self.event(slot)?.progress.clone();
         change(&mut progress);
-        progress.revision += 1;
+        progress.revision = progress.revision.saturating_add(1);
         self.advance(slot, &progress);
         Some(self.note(Record::Progressed(slot, progress)))
     }
@@ -354,9 +362,9 @@ impl Ledger {
         event.progress = progress.clone();
         let dead = &mut self.tenants.entry(event.target.tenant).or_default().dead;
         if progress.failure.is_some() {
-            dead.insert((event.accepted_unix_ms, event.id), slot);
+            dead.insert((event.accepted_unix_ms, event.id, slot));
         } else {
-            dead.remove(&(event.accepted_unix_ms, event.id));
+            dead.remove(&(event.accepted_unix_ms, event.id, slot));
             if !event.running && !event.in_doubt {
                 self.to_schedule.push(slot);
             }
@@ -377,7 +385,7 @@ impl Ledger {
     fn take_out(&mut self, slot: Slot) {
         let Some(event) = self.events.remove(&slot) else { return };
         let backlog = self.tenants.get_mut(&event.target.tenant).expect("every event is in a backlog");
-        backlog.dead.remove(&(event.accepted_unix_ms, event.id));
+        backlog.dead.remove(&(event.accepted_unix_ms, event.id, slot));
         backlog.events -= 1;
         backlog.weight -= event.weight;
         self.weight -= event.weight;

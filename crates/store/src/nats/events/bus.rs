@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use async_nats::Message;
 use futures::{FutureExt, Stream, StreamExt, stream};
-use model::{DeadLetterAction, DeadLetterFilter, DeadLetterPage, NodeConfig, TenantId};
+use model::{DeadLetterPage, NodeConfig, Qualifier, RequestId, TenantId};
 use serde::{Deserialize, Serialize};
 
-use super::Shard;
+use super::{Shard, Slot};
 use crate::nats::servers::{Server, Servers, within};
 use crate::nats::session::Session;
 
@@ -48,11 +48,49 @@ pub struct Depth {
 /// Sums of [`Event::weight`](model::Event::weight).
 type Backlogs = Vec<(TenantId, u64)>;
 
+/// A call about a tenant's dead letters. It may arrive twice, or long after it was answered, so one that changes
+/// anything names each letter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inquiry {
     pub tenant: TenantId,
-    pub action: DeadLetterAction,
-    pub filter: DeadLetterFilter,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    List(Search),
+    /// With its payload.
+    Show(RequestId),
+    /// Queues them again, with the same IDs and a fresh set of attempts.
+    Redrive {
+        letters: Vec<LetterRef>,
+        to_new_function: bool,
+    },
+    Purge(Vec<LetterRef>),
+}
+
+/// A field that is `None` matches every dead letter.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Search {
+    pub function: Option<String>,
+    pub qualifier: Option<Qualifier>,
+    pub id: Option<RequestId>,
+    /// The `next` of the page before.
+    pub next: Option<String>,
+}
+
+/// A dead letter as it was listed. If its event is redriven and fails again, that is another one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LetterRef {
+    pub slot: Slot,
+    pub revision: u32,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Reply {
+    pub page: DeadLetterPage,
+    /// Those on the page, in its order, or else those that have been redriven or purged.
+    pub letters: Vec<LetterRef>,
 }
 
 /// The way back to whoever sent an [`Inquiry`].
@@ -62,7 +100,7 @@ pub struct Responder {
 }
 
 impl Responder {
-    pub async fn answer(self, answer: Result<DeadLetterPage, String>) {
+    pub async fn answer(self, answer: Result<Reply, String>) {
         let _ = self.session.client().publish(self.inbox, encode(&answer)).await;
     }
 }
@@ -88,7 +126,7 @@ impl Bus {
     }
 
     /// Asks whichever dispatcher holds the tenant's shard, waiting out a change of hands.
-    pub async fn inquire(&self, inquiry: &Inquiry) -> Result<DeadLetterPage> {
+    pub async fn inquire(&self, inquiry: &Inquiry) -> Result<Reply> {
         let ask = async {
             let mut servers = self.servers.iter().cycle();
             loop {
@@ -130,8 +168,9 @@ impl Bus {
     }
 }
 
+/// It names the format, so that a dispatcher of an older release never misreads an inquiry.
 fn inquiry_subject(shard: Shard) -> String {
-    format!("dispatcher.inquiry.{}", shard.index())
+    format!("dispatcher.inquiry.v2-{}", shard.index())
 }
 
 fn encode(message: &impl Serialize) -> bytes::Bytes {

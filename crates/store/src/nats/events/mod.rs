@@ -15,7 +15,7 @@ mod record;
 mod replica;
 
 pub use backlog::BacklogLimits;
-pub use bus::{Bus, Depth, Heartbeat, Inquiry, Responder};
+pub use bus::{Action, Bus, Depth, Heartbeat, Inquiry, LetterRef, Reply, Responder, Search};
 pub(super) use message::MAX_MESSAGE_BYTES;
 pub use message::{MAX_EVENT_BYTES, MessageSize};
 use model::TenantId;

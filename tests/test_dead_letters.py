@@ -1,0 +1,105 @@
+"""A purge or redrive acts on the dead letters that it names, on all of them, and for good."""
+
+from contextlib import contextmanager
+from signal import SIGCONT, SIGSTOP
+
+import pytest
+import urllib3
+from harness import eventually
+from harness.events import arn, dead_letters, deploy, json_lines, runs, send
+
+PATH = "/lanternfish/v1/dead-letters"
+
+
+def deploy_without_retries(tenant, name="mail", **settings):
+    deploy(tenant, name, **settings)
+    tenant.client.put_function_event_invoke_config(FunctionName=name, MaximumRetryAttempts=0)
+
+
+def dead(tenant):
+    return {letter["id"] for letter in dead_letters(tenant)}
+
+
+@contextmanager
+def paused(cluster, node):
+    cluster.signal(node, SIGSTOP)
+    try:
+        yield
+    finally:
+        cluster.signal(node, SIGCONT)
+
+
+def test_a_purge_that_a_paused_store_delivers_late_spares_later_letters(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    deploy_without_retries(tenant)
+
+    def fail_one():
+        given_up = 'lanternfish_event_attempts_total{result="dead"'
+        before, event = cluster.metric("dispatcher", given_up), send(tenant, {"fail": True})
+        eventually(lambda: cluster.metric("dispatcher", given_up) > before)
+        return event
+
+    fail_one()
+    # Calls go by the first store, and by the next if there is no answer.
+    with paused(cluster, cluster.node("nats-0")):
+        assert len(tenant.http("POST", f"{PATH}/purge", {}).json()["dead_letters"]) == 1
+        later = fail_one()
+
+    eventually(lambda: tenant.http("GET", PATH).json()["unread_stores"] == [])
+    assert dead(tenant) == {later}
+
+
+@pytest.mark.parametrize("action", ["purge", "redrive"])
+def test_a_filter_that_went_astray_does_not_mean_all(tenant, action):
+    deploy_without_retries(tenant)
+    event = send(tenant, {"fail": True})
+    eventually(lambda: dead(tenant))
+
+    for query, body in [("?function=other", {}), ("", b""), ("", {"function": None}), ("", {"function": ""})]:
+        assert tenant.http("POST", f"{PATH}/{action}{query}", body).status == 400
+
+    assert dead(tenant) == {event}
+
+
+def test_dead_letters_are_found_by_alias_and_by_arn(tenant):
+    deploy_without_retries(tenant, Publish=True)
+    tenant.client.create_alias(FunctionName="mail", Name="live", FunctionVersion="1")
+    tenant.client.put_function_event_invoke_config(FunctionName="mail:live", MaximumRetryAttempts=0)
+    latest, live = (send(tenant, {"fail": True}, name) for name in ("mail", "mail:live"))
+    eventually(lambda: dead(tenant) == {latest, live})
+
+    def listed(name):
+        return {letter["id"] for letter in json_lines(tenant, "events", "list", name)}
+
+    assert (listed("mail:live"), listed("mail:$LATEST")) == ({live}, {latest})
+    assert listed(arn(tenant, "mail")) == {latest, live}
+    tenant.cli("events", "purge", "mail:live")
+    assert dead(tenant) == {latest}
+
+
+def test_a_dispatcher_that_wakes_from_a_pause_does_not_undo_a_redrive(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, mail = cluster.new_tenant(), {"FunctionName": "mail"}
+    deploy(tenant, "alarm")
+    deploy(tenant, Environment={"Variables": {"BROKEN": "1"}}, Timeout=6)
+    alarm = {"OnFailure": {"Destination": arn(tenant, "alarm")}}
+    tenant.client.put_function_event_invoke_config(**mail, MaximumRetryAttempts=0, DestinationConfig=alarm)
+
+    def has_it(node):
+        lines = urllib3.request("GET", node["metrics"]).data.decode().splitlines()
+        return any(line.startswith("lanternfish_events_queued") and line.endswith(" 1") for line in lines)
+
+    eventually(lambda: cluster.metric("dispatcher", "lanternfish_event_replicas_whole") == 8 * 3)
+    event = send(tenant, {"sleep": 2})
+    eventually(lambda: runs(tenant))
+    with paused(cluster, eventually(lambda: next(filter(has_it, cluster.nodes("dispatcher")), None))):
+        eventually(lambda: tenant.http("GET", PATH).json().get("dead_letters"))
+        tenant.client.put_function_concurrency(**mail, ReservedConcurrentExecutions=0)
+        tenant.client.update_function_configuration(**mail, Environment={"Variables": {}})
+        tenant.cli("events", "redrive", event)
+    eventually(lambda: cluster.metric("dispatcher", 'lanternfish_event_attempts_total{result="dead"') == 2)
+
+    tenant.client.delete_function_concurrency(**mail)
+    eventually(lambda: tenant.http("GET", PATH).json().get("queued") == 0)
+    assert dead(tenant) == set()
