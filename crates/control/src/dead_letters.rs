@@ -35,13 +35,13 @@ async fn show(caller: Caller, Path(id): Path<RequestId>) -> Result<Json<DeadLett
 }
 
 async fn redrive(caller: Caller, request: Request) -> Result<Json<DeadLetterPage>> {
-    let filter = filter_in_body(request).await?;
+    let filter = filter_in_body(&caller, request).await?;
     let to_new_function = filter.to_new_function;
     change(caller, filter, |letters| Action::Redrive { letters, to_new_function }).await
 }
 
 async fn purge(caller: Caller, request: Request) -> Result<Json<DeadLetterPage>> {
-    let filter = filter_in_body(request).await?;
+    let filter = filter_in_body(&caller, request).await?;
     if filter.to_new_function {
         return Err(Error::invalid("to_new_function is only for a redrive"));
     }
@@ -49,7 +49,8 @@ async fn purge(caller: Caller, request: Request) -> Result<Json<DeadLetterPage>>
 }
 
 /// A filter that names nothing matches everything, so whatever looks like a failed try at naming something is refused.
-async fn filter_in_body(request: Request) -> Result<DeadLetterFilter> {
+async fn filter_in_body(caller: &Caller, request: Request) -> Result<DeadLetterFilter> {
+    caller.check_may_change(&*caller.account().await?)?;
     let advice = r#"send {"function": NAME} or {"id": ID} as the body, or {} for all dead letters"#;
     if request.uri().query().is_some_and(|query| !query.is_empty()) {
         return Err(Error::invalid(format!("This call takes no query string: {advice}")));
@@ -71,13 +72,12 @@ async fn change(
 ) -> Result<Json<DeadLetterPage>> {
     let (caller, search) = search(caller, filter)?;
     let _turn = caller.desk.asking_dispatcher.lock().await;
-    let listed = inquire(&caller, Action::List(search)).await;
-    // Only etcd is sure to know whether the key has been revoked, or the tenant suspended.
-    caller.check_may_change(&*caller.account().await?)?;
-    let Reply { mut page, letters } = listed?;
+    let Reply { mut page, letters } = inquire(&caller, Action::List(search)).await?;
     if letters.is_empty() {
         return Ok(Json(page));
     }
+    // Only etcd is sure to know whether the key was revoked, or the tenant suspended, while this call waited.
+    caller.check_may_change(&*caller.account().await?)?;
     check_client_is_waiting().await?;
     let reply = inquire(&caller, action(letters.clone())).await?;
     let changed: HashSet<_> = reply.letters.into_iter().collect();
