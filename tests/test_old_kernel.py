@@ -1,4 +1,4 @@
-"""Before Linux 6.16 a sandbox can send the worker descriptors, and some are slow to close.
+"""Before Linux 6.16 a sandbox can send descriptors on its channel and its output, and some are slow to close.
 
 A real attack would send gigabytes of a memory file. Here the function is lent something that it can't make, a
 socket that lingers, whose close takes for as long as the test likes.
@@ -6,6 +6,7 @@ socket that lingers, whose close takes for as long as the test likes.
 
 import contextlib
 import os
+import re
 import socket
 import struct
 import sys
@@ -41,7 +42,17 @@ def is_closing(pid):
         with contextlib.suppress(OSError):
             return (thread / "wchan").read_text() in ("sk_stream_wait_close", "wait_woken")
 
-    return any(map(waits, Path(f"/proc/{pid}/task").iterdir()))
+    with contextlib.suppress(OSError):
+        return any(map(waits, Path(f"/proc/{pid}/task").iterdir()))
+
+
+def init_of(door):
+    """That of the sandbox which has this in its /tmp. Init has the same files."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            is_there = (process / "root/tmp" / door).exists()
+            if is_there and re.search(r"^NSpid:.*\t1$", (process / "status").read_text(), re.M):
+                return process.name
 
 
 @pytest.mark.parametrize("through", ["channel", "output"])
@@ -55,15 +66,18 @@ def test_a_descriptor_that_is_slow_to_close_does_not_hold_up_the_worker(through,
     def attack():
         name = uuid.uuid4().hex
         courier.deploy(name, code=code, Timeout=30)
-        with ThreadPoolExecutor() as background:
-            background.submit(courier.invoke, name, {"door": name, "through": through})
-            with socket.socket(socket.AF_UNIX) as giver, slow_to_close(listener) as gift:
-                eventually(lambda: knock(name, giver))
-                socket.send_fds(giver, [b"!"], [gift.fileno()])
-        return is_closing(worker)
+        background.submit(courier.invoke, name, {"door": name, "through": through})
+        with socket.socket(socket.AF_UNIX) as giver, slow_to_close(listener) as gift:
+            eventually(lambda: knock(name, giver))
+            init = init_of(name)
+            socket.send_fds(giver, [b"!"], [gift.fileno()])
+        runtime = Path(f"/proc/{init}/task/{init}/children").read_text().split()[0]
+        closer = eventually(lambda: next(filter(is_closing, [worker, init, runtime]), None))
+        assert closer != worker
+        return closer == init and init
 
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        eventually(attack, within=120)
+    with ThreadPoolExecutor() as background, socket.create_server(("127.0.0.1", 0)) as listener:
+        init = eventually(attack, within=120)
 
         assert neighbour.invoke(event={}).result == "served"
-        assert is_closing(worker)
+        assert is_closing(init) and not is_closing(worker)

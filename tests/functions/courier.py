@@ -1,4 +1,4 @@
-"""Is handed a descriptor through /tmp, and sends it on to the worker. See tests/test_old_kernel.py."""
+"""Is handed a descriptor through /tmp, and sends it towards the worker. See tests/test_old_kernel.py."""
 
 import os
 import socket
@@ -21,6 +21,6 @@ def handler(event, context):
         socket.send_fds(worker, [b"!"], [gift])
         os.close(gift)
 
-    # If the worker is quicker to let go, it is this thread that waits.
+    # If init is quicker to let go, it is this thread that waits.
     threading.Thread(target=send, daemon=True).start()
     time.sleep(0.5)

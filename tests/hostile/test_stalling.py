@@ -74,18 +74,29 @@ def test_descriptors_sent_with_a_reply_do_not_reach_the_worker(fresh, cluster):
     assert held.count("/dev/null") < 250
 
 
-def share_of_thread(cluster, name, attack):
-    """How busy one of the worker's threads is during an attack. The main thread's name is None."""
+def cpu_seconds(cluster, name):
+    """Those of one of the worker's threads. The main thread's name is None."""
     threads = Path(f"/proc/{worker(cluster)}/task")
     named = (thread for thread in threads.iterdir() if (thread / "comm").read_text().strip() == name)
     thread = next(named) if name else threads / str(worker(cluster))
+    return sum(map(int, (thread / "stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
 
-    def cpu_seconds():
-        return sum(map(int, (thread / "stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
 
-    began, before = time.monotonic(), cpu_seconds()
+def share_of_thread(cluster, name, attack):
+    """How busy one of the worker's threads is during an attack."""
+    began, before = time.monotonic(), cpu_seconds(cluster, name)
     attack()
-    return (cpu_seconds() - before) / (time.monotonic() - began)
+    return (cpu_seconds(cluster, name) - before) / (time.monotonic() - began)
+
+
+@pytest.mark.parametrize("what, thread", [("output", None), ("channel", None), ("api", "api-relay")])
+def test_the_tenant_pays_for_waking_a_socket_that_it_has_made_costly(what, thread, cluster, fresh):
+    function = fresh(MemorySize=256, Timeout=100)
+    function.got("nothing")
+
+    share = share_of_thread(cluster, thread, lambda: function.got("be_costly_to_wake", what, 100))
+
+    assert share < 0.12
 
 
 def test_many_sandboxes_that_print_get_only_their_tenants_share_of_the_worker(cluster, snap_start):

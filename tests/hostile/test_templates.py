@@ -126,9 +126,15 @@ def test_socket_buffers_that_dead_clones_leave_behind_count_towards_their_family
     assert family_dies_of(deploy_cheat(cluster, "none"), {"leave": "full sockets"})
 
 
-def test_a_family_that_keeps_a_dead_clones_unread_event_is_killed(cluster):
-    """The kernel charges the event's bytes to the worker, which wrote them."""
-    assert family_dies_of(deploy_cheat(cluster, "none"), {"leave": "channel"}, {"is": "never read"})
+def test_a_family_that_keeps_a_dead_clones_unread_event_keeps_nothing_of_the_workers(cluster):
+    """The kernel charges an event's bytes to whoever wrote them. That is the clone's init, which is in the family."""
+    tenant = deploy_cheat(cluster, "none")
+    assert tenant.invoke(event={"name_senders": True}, Qualifier="1").result == [1, 1, 1]
+
+    for event in {"leave": "channel"}, {"is": "never read"}:
+        tenant.invoke(event=event, Qualifier="1")
+
+    assert tenant.invoke(event={"use_what_was_left": True}, Qualifier="1").result == {"closed": True}
 
 
 def family_dies_of(tenant, *events):

@@ -5,7 +5,7 @@
 //! └─ guard                kills the keeper if the worker dies or misses a deadline
 //!    └─ keeper            pid 1 of a namespace that holds every sandbox
 //!       └─ spawner        one of a few
-//!          └─ init        pid 1 of one sandbox; makes its connections, serves its Runtime API
+//!          └─ init        pid 1 of one sandbox; copies its channel, makes its connections, serves its Runtime API
 //!             └─ runtime  the tenant's code
 //! ```
 //!
@@ -21,7 +21,6 @@ mod compile_cache;
 mod confined;
 mod cpu_shares;
 mod helper;
-mod inlet;
 mod launch;
 mod log_writer;
 mod machine;

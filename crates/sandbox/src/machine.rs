@@ -31,7 +31,7 @@ use crate::output::Log;
 use crate::runtime::InstalledRuntime;
 use crate::template::Cgroups;
 use crate::warden::Warden;
-use crate::{Accounts, LogWriter, Monitor, Sandbox, inlet, message, sys};
+use crate::{Accounts, LogWriter, Monitor, Sandbox, message, sys};
 
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make clones and thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;
@@ -265,7 +265,6 @@ impl Machine {
         channel.set_nonblocking(true)?;
         let channel = UnixStream::from_std(channel)?;
         let pidfd = receipt(&channel).await?.context("the sandbox did not name its init")?;
-        inlet::refuse_descriptors(&channel);
         let init = Arc::new(Init::new(pidfd, self.0.spawners.keeper())?);
         Ok(Blank { machine: self.clone(), tenant, is_template, init, channel, output, cgroup })
     }

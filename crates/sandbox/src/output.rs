@@ -1,18 +1,19 @@
 //! What a sandbox prints: cut into lines and records, and limited in rate.
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use model::{LogContent, LogLevel, TenantId};
+use tokio::io::unix::AsyncFd;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::inlet::{self, Inlet};
-use crate::{LogWriter, ThreadShare};
+use crate::{LogWriter, ThreadShare, sys};
 
 /// Longer lines are split.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -31,34 +32,33 @@ const RECORD_LINE_BREAK: u8 = 0xfe;
 const NO_LEVEL: u8 = b'-';
 
 /// A sandbox's standard output and error. It is read in the background, within the tenant's share of the worker's
-/// thread, until this is dropped. Other processes may still have the sandbox's end then.
+/// thread, until this is dropped.
 pub(crate) struct Log {
     reader: Rc<Reader>,
     _background: AbortOnDropHandle<()>,
 }
 
 struct Reader {
-    inlet: Inlet,
+    socket: AsyncFd<OwnedFd>,
     lines: RefCell<Lines>,
     share: Rc<ThreadShare>,
     total_bytes: Cell<u64>,
 }
 
 impl Log {
-    /// The worker's end and the sandbox's. Never a pipe: its ends share a lock that a writer can be made to
-    /// sleep with, and the worker's loop would then sleep too, `O_NONBLOCK` or not.
+    /// The reader's end and the writer's. Never a pipe: its ends share a lock that a writer can be made to
+    /// sleep with, and the reader would then sleep too, `O_NONBLOCK` or not.
     pub fn pair() -> io::Result<(UnixStream, UnixStream)> {
         let (ours, theirs) = UnixStream::pair()?;
         // The kernel doubles this, and lets the last write go over.
         rustix::net::sockopt::set_socket_send_buffer_size(&theirs, CHUNK_BYTES / 2)?;
-        inlet::refuse_descriptors(&ours);
         Ok((ours, theirs))
     }
 
     pub fn follow(socket: UnixStream, writer: LogWriter, tenant: TenantId) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let reader = Rc::new(Reader {
-            inlet: Inlet::new(socket.into())?,
+            socket: sys::watch(socket.into())?,
             lines: RefCell::new(Lines::new(writer)),
             share: ThreadShare::of(tenant),
             total_bytes: Cell::new(0),
@@ -78,7 +78,7 @@ impl Log {
     pub async fn catch_up(&self, end: Duration) {
         let reader = &self.reader;
         // Most often there is nothing. Any error will reach the background reader.
-        if let Ok(unread @ 1..) = rustix::io::ioctl_fionread(reader.inlet.socket()) {
+        if let Ok(unread @ 1..) = rustix::io::ioctl_fionread(&reader.socket) {
             let goal = reader.total_bytes.get() + unread;
             let read = async {
                 while reader.total_bytes.get() < goal
@@ -99,7 +99,7 @@ impl Drop for Log {
 
 impl Reader {
     async fn read_to_end(self: Rc<Self>) {
-        while let Ok(mut ready) = self.inlet.socket().readable().await
+        while let Ok(mut ready) = self.socket.readable().await
             && let Ok(Ok(1..)) | Err(_) = self.share.in_turn(|| ready.try_io(|_| self.read())).await
         {}
     }
@@ -109,7 +109,7 @@ impl Reader {
         CHUNK.with_borrow_mut(|chunk| {
             let mut lines = self.lines.borrow_mut();
             let room = if lines.refill(Instant::now()) { TURN_BYTES } else { CHUNK_BYTES };
-            let length = self.inlet.read(&mut chunk[..room])?;
+            let length = rustix::io::read(&self.socket, &mut chunk[..room])?;
             self.total_bytes.update(|total| total + length as u64);
             lines.take(&chunk[..length]);
             Ok(length)

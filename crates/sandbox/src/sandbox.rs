@@ -1,7 +1,6 @@
 //! One initialized sandbox, as the worker sees it. Nothing that comes out of it is trusted.
 
 use std::cell::RefMut;
-use std::io::ErrorKind;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
@@ -327,9 +326,8 @@ impl Sandbox {
             tokio::task::yield_now().await;
         }
         let _charge = (!bytes.is_empty()).then(|| self.ward.cgroup().charge(bytes.capacity() as u64));
-        match self.channel.read(bytes).await.map_err(|error| error.kind()) {
+        match self.channel.read(bytes).await {
             Ok(1..) => Ok(()),
-            Err(ErrorKind::InvalidData) => Err(Failure::Garbled(Garbled::UnknownKind)),
             _ => {
                 let init_ended = timeout(CLOSED_CHANNEL_TIMEOUT, self.init.ended()).await.is_ok();
                 Err(if init_ended { Failure::Exited(None) } else { Failure::ChannelClosed })
@@ -401,14 +399,6 @@ impl Sandbox {
             }
             None if outcome.ending == Ending::Success => RunStatus::Success,
             None => RunStatus::HandlerError,
-        }
-    }
-}
-
-impl Drop for Sandbox {
-    fn drop(&mut self) {
-        if let Some(membership) = &mut self.membership {
-            membership.unread_channel = self.channel.copy_if_unread();
         }
     }
 }

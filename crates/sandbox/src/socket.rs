@@ -1,14 +1,14 @@
-//! The worker's end of a running sandbox's channel.
+//! The worker's end of a running sandbox's channel. The other end is its init's, and never the tenant's.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::fd::OwnedFd;
 
 use bytes::Buf;
+use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::task::yield_now;
 
-use crate::inlet::Inlet;
 use crate::sys;
 
 /// The most that one system call reads or writes. While the sandbox keeps up, the kernel would otherwise copy
@@ -17,17 +17,17 @@ const MAX_TRANSFER_BYTES: usize = 128 << 10;
 
 /// Watched for reading alone. A `UnixStream` is also watched for room to write, so the kernel would wake
 /// the worker, for nothing, whenever a sandbox took an event.
-pub(crate) struct Socket(Inlet);
+pub(crate) struct Socket(AsyncFd<OwnedFd>);
 
 impl Socket {
     pub fn new(stream: UnixStream) -> io::Result<Self> {
-        Inlet::new(stream.into_std()?.into()).map(Self)
+        sys::watch(stream.into_std()?.into()).map(Self)
     }
 
     /// A large body is written in parts, and the worker's other tasks run between them.
     pub async fn write_all(&self, head: &[u8], body: &[u8]) -> io::Result<()> {
         let first_part = [head, &body[..body.len().min(MAX_TRANSFER_BYTES)]].map(IoSlice::new);
-        let written = match rustix::io::writev(self.0.socket(), &first_part) {
+        let written = match rustix::io::writev(&self.0, &first_part) {
             Err(rustix::io::Errno::AGAIN) => 0,
             written => written?,
         };
@@ -36,7 +36,7 @@ impl Socket {
         if !rest.has_remaining() {
             return Ok(());
         }
-        let mut watched = UnixStream::from_std(self.0.socket().get_ref().try_clone()?.into())?;
+        let mut watched = UnixStream::from_std(self.0.get_ref().try_clone()?.into())?;
         while rest.has_remaining() {
             yield_now().await;
             watched.write_all_buf(&mut (&mut rest).take(MAX_TRANSFER_BYTES)).await?;
@@ -49,9 +49,9 @@ impl Socket {
         bytes.reserve(2048);
         let (filled, room) = (bytes.len(), MAX_TRANSFER_BYTES.min(bytes.capacity() - bytes.len()));
         loop {
-            let mut ready = self.0.socket().readable().await?;
+            let mut ready = self.0.readable().await?;
             bytes.resize(filled + room, 0);
-            let count = self.0.read(&mut bytes[filled..]);
+            let count = self.read_now(&mut bytes[filled..]);
             bytes.truncate(filled + count.as_ref().unwrap_or(&0));
             if bytes.len() < filled + room {
                 // A short read emptied the socket, which saves asking again.
@@ -63,15 +63,13 @@ impl Socket {
         }
     }
 
-    /// Returns a copy of the socket, if the other end has not read all that was written to it.
-    pub fn copy_if_unread(&self) -> Option<OwnedFd> {
-        let socket = self.0.socket().get_ref();
-        sys::has_unread_writes(socket).then(|| socket.try_clone().ok())?
+    fn read_now(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::io::read(&self.0, buffer)?)
     }
 
     /// False if the other end has said anything, or closed.
     pub fn is_silent(&self) -> bool {
-        let read = self.0.socket().try_io(Interest::READABLE, |_| self.0.read(&mut [0]));
+        let read = self.0.try_io(Interest::READABLE, |_| self.read_now(&mut [0]));
         read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 }

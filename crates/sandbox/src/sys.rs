@@ -322,13 +322,6 @@ pub fn wait_status(pidfd: impl AsFd) -> io::Result<Option<i32>> {
     Ok((info.mask & u64::from(libc::PIDFD_INFO_EXIT) != 0).then_some(info.exit_code))
 }
 
-/// Whether a Unix socket has written bytes that are still waiting at its other end.
-pub fn has_unread_writes(socket: impl AsFd) -> bool {
-    let mut bytes: libc::c_int = 0;
-    // SAFETY: this call writes one integer.
-    unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &mut bytes) == 0 && bytes > 0 }
-}
-
 pub fn set_socket_option(socket: impl AsFd, level: i32, name: i32, value: &[u8]) -> io::Result<()> {
     let length = value.len() as libc::socklen_t;
     // SAFETY: the kernel reads at most `length` bytes.

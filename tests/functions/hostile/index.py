@@ -10,11 +10,13 @@ import fcntl
 import json
 import mmap
 import os
+import select
 import signal
 import socket
 import struct
 import sys
 import tempfile
+import termios
 import threading
 import time
 import uuid
@@ -459,6 +461,27 @@ def make_a_socket_linger():
     stuck = socket.socket()
     stuck.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 20))
     return bool(stuck.getsockopt(socket.SOL_SOCKET, socket.SO_LINGER))
+
+
+def be_costly_to_wake(what, wakes):
+    """Whoever uses the other end of a socket walks through all of its watches, in the kernel."""
+    api = socket.create_connection(("127.0.0.1", 902))
+    copies = [os.dup({"output": 1, "channel": 3, "api": api.fileno()}[what]) for _ in range(500)]
+    for _ in range(400):
+        kept.append(watcher := select.epoll())
+        for copy in copies:
+            watcher.register(copy, select.EPOLLPRI)
+    answer = reply({"got": "x" * wakes}, token())
+    for index in range(wakes):
+        if what == "api":
+            api.sendall(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+            assert api.recv(4096)
+        else:
+            os.write(copies[0], answer[index : index + 1])
+            while fcntl.ioctl(copies[0], termios.TIOCOUTQ, bytes(4)) != bytes(4):
+                time.sleep(0.001)
+    os.write(3, answer[wakes if what == "channel" else 0 :])
+    os._exit(0)
 
 
 def pass_descriptors():

@@ -41,6 +41,11 @@ def handler(event, context):
         if event["leave"] == "channel":
             answer_and_await_next_event()
         os._exit(0)
+    if "name_senders" in event:
+        ends = [socket.socket(fileno=os.dup(fd)) for fd in (1, 2, 3)]
+        return [
+            struct.unpack("3i", end.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0] for end in ends
+        ]
     if "use_what_was_left" in event:
         return {"closed": is_closed(socket.recv_fds(mailbox, 1, 1)[1][0])}
     return {"type": os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"], **findings}

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
@@ -14,9 +14,10 @@ use anyhow::{Context, anyhow};
 use rustix::process::{self, Pid, PidfdFlags};
 use rustix::thread::{CapabilitySet, UnshareFlags};
 
+use super::bridge::Bridge;
 use super::calls::{self, Calls};
 use super::init::{self, Running};
-use super::network::{NAME_SERVER, Network, PlatformAccess};
+use super::network::{NAME_SERVER, Network, PLATFORM_API, PlatformAccess};
 use super::{Mould, jail};
 use crate::launch::Launch;
 use crate::{message, sys};
@@ -71,9 +72,10 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
 
     // The template forks meanwhile.
     init::mount_tmp(launch)?;
-    let (network_namespace, name_server) = make_network().context("making a network namespace")?;
+    let (network_namespace, services) = make_network().context("making a network namespace")?;
     let namespaces = [File::open("/proc/self/ns/mnt")?, network_namespace];
     let intercepted = inheritance.intercepted.try_clone_to_owned()?;
+    let mut bridge = Bridge::new(channel, output)?;
     // An ordinary init may inspect its runtime as the owner of its user namespace. This one is inside that namespace.
     jail::keep_capabilities(CapabilitySet::SYS_PTRACE)?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
@@ -94,17 +96,19 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     if let Some(fault) = find_fault(runtime, &namespaces).context("inspecting the clone")? {
         return Err(anyhow!("{FAILED_CHECK}{fault}"));
     }
+    bridge.spawn().context("starting init's thread")?;
     message::send_bytes(channel, &[0], &[])?;
 
     // The worker answers once it has checked the cgroups. Until the clone has the channel, it can't forge a receipt.
     let ((log_stream, pages_to_prefetch, key), []) = message::receive::<(String, Vec<u8>, _), 0>(channel)?;
     let platform = PlatformAccess { key, ..launch.platform_access };
-    let network =
-        Network::new(intercepted, name_server, mould.setup.egress.clone(), launch.tenant, platform)?;
+    let network = Network::new(intercepted, services, mould.setup.egress.clone(), launch.tenant, platform)?;
+    bridge.open();
     // If the clone has ended, its exit status is reported like any other.
-    let _ = message::send_bytes(&clone, log_stream.as_bytes(), &[channel.as_fd(), output]);
+    let _ =
+        message::send_bytes(&clone, log_stream.as_bytes(), &[bridge.channel.as_fd(), bridge.output.as_fd()]);
     let _ = message::send_bytes(&clone, &pages_to_prefetch, &[]);
-    Ok(Running { runtime, children, network, calls: Calls::Forwarded(calls), api: None, relay: None })
+    Ok(Running { runtime, bridge, children, network, calls: Calls::Forwarded(calls), api: None, relay: None })
 }
 
 fn send_receipt_naming(pid: Pid, channel: &UnixStream) -> io::Result<()> {
@@ -112,11 +116,14 @@ fn send_receipt_naming(pid: Pid, channel: &UnixStream) -> io::Result<()> {
 }
 
 /// Uses a thread, because init must stay in the machine's network and would not be allowed back into it.
-fn make_network() -> io::Result<(File, UdpSocket)> {
+fn make_network() -> io::Result<(File, (UdpSocket, TcpListener))> {
     let make = || {
         sys::unshare(UnshareFlags::NEWNET)?;
         sys::bring_up_loopback()?;
-        Ok((File::open("/proc/thread-self/ns/net")?, UdpSocket::bind(NAME_SERVER)?))
+        Ok((
+            File::open("/proc/thread-self/ns/net")?,
+            (UdpSocket::bind(NAME_SERVER)?, TcpListener::bind(PLATFORM_API)?),
+        ))
     };
     std::thread::Builder::new().spawn(make)?.join().expect("it does not panic")
 }

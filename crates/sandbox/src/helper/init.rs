@@ -19,6 +19,7 @@ use rustix::mount::{self, MountFlags, MoveMountFlags, OpenTreeFlags};
 use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, WaitOptions};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, ThreadNameSpaceType, UnshareFlags};
 
+use super::bridge::Bridge;
 use super::calls::{Calls, Router};
 use super::clone_init::Inheritance;
 use super::extensions::Extensions;
@@ -41,6 +42,7 @@ const SHIELDING_CAPABILITY: CapabilitySet = CapabilitySet::LEASE;
 
 pub(super) struct Running {
     pub runtime: Pid,
+    pub bridge: Bridge,
     pub children: File,
     pub network: Arc<Network>,
     pub calls: Calls,
@@ -61,13 +63,19 @@ pub(super) fn serve_and_report(built: &anyhow::Result<Running>, mut channel: &Un
                 api.report_exit(status)?;
                 running.relay.as_deref().map_or(Ok(()), Relay::finish)
             }
-            None => channel::write_reply(channel, Kind::Exited, &status.to_le_bytes(), Token::NONE),
+            None => channel::write_reply(
+                &running.bridge.channel,
+                Kind::Exited,
+                &status.to_le_bytes(),
+                Token::NONE,
+            ),
         }),
     };
     // Clones outlive their template, and need its init until the worker kills it.
     if let Ok(running @ Running { calls: Calls::Routed(_), .. }) = built {
         while running.serve().is_ok() {}
     }
+    built.iter().for_each(|running| running.bridge.finish());
     // The function may have shut the channel down. Init outlives the worker's wait, so that the error says so.
     if reported.is_err() {
         std::thread::sleep(2 * crate::sandbox::CLOSED_CHANNEL_TIMEOUT);
@@ -82,21 +90,22 @@ fn build(
     output: BorrowedFd,
 ) -> anyhow::Result<Running> {
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
-    rustix::stdio::dup2_stdout(output)?;
-    rustix::stdio::dup2_stderr(output)?;
     process::setsid()?;
     cgroup.join_legacy()?;
     if !mould.setup.rootless {
         become_own_user().context("taking a user ID of its own")?;
     }
+    let mut bridge = Bridge::new(channel, output)?;
+    rustix::stdio::dup2_stdout(&bridge.output)?;
+    rustix::stdio::dup2_stderr(&bridge.output)?;
     sys::set_ignored(libc::SIGCHLD, false);
     let children = sys::child_signals()?;
 
     // The runtime's process shuts itself in, and hands out the sockets that init is to serve for it.
     let (jail, far_jail) = UnixStream::pair()?;
-    let keep = [mould.root.as_raw_fd(), far_jail.as_raw_fd(), channel.as_raw_fd()];
+    let keep = [mould.root.as_raw_fd(), far_jail.as_raw_fd(), bridge.channel.as_raw_fd()];
     let template_cgroup = template.as_ref().map(Cgroup::open_unified).transpose()?;
-    let shut_in = || jail::run(mould, template.as_ref(), &far_jail, channel);
+    let shut_in = || jail::run(mould, template.as_ref(), &far_jail, &bridge.channel);
     let runtime = sys::fork(UnshareFlags::empty(), template_cgroup.as_ref(), &keep, shut_in)
         .context("starting the runtime's process")?;
     drop((far_jail, template_cgroup));
@@ -104,7 +113,7 @@ fn build(
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     let (built, []) = message::receive::<Result<(), String>, 0>(&jail)?;
     built.map_err(|reason| anyhow!(reason))?;
-    let ((), [calls, name_server, api_listener]) = message::receive(&jail)?;
+    let ((), [calls, name_server, api_listener, platform_listener]) = message::receive(&jail)?;
     // The first receipt gives the worker the means to kill us.
     let this = process::pidfd_open(Pid::INIT, PidfdFlags::empty())?;
     message::send_bytes(channel, &[0], &[this.as_fd()])?;
@@ -114,7 +123,7 @@ fn build(
     let (launch, []) = message::receive::<Launch, 0>(channel)?;
     let network = Network::new(
         calls,
-        name_server.into(),
+        (name_server.into(), platform_listener.into()),
         mould.setup.egress.clone(),
         launch.tenant,
         launch.platform_access,
@@ -138,24 +147,27 @@ fn build(
     };
     jail::keep_capabilities(SHIELDING_CAPABILITY)?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
+    bridge.spawn().context("starting init's thread")?;
     let extensions = Arc::new(Extensions::new(&launch));
-    let relay = launch.extensions.as_ref().map(|_| Relay::new(channel.try_clone()?, extensions.clone()));
+    let relay =
+        launch.extensions.as_ref().map(|_| Relay::new(bridge.channel.try_clone()?, extensions.clone()));
     let (relay, relayed_channel) = relay.transpose()?.unzip();
     let mut api = None;
     // With any runtime, an extension may answer the invokes itself.
     if launch.uses_runtime_api || relay.is_some() {
-        let channel = relayed_channel.as_ref().unwrap_or(channel).try_clone()?;
+        let channel = relayed_channel.as_ref().unwrap_or(&bridge.channel).try_clone()?;
         let served = RuntimeApi::with_extensions(channel, &launch.function_arn, Some(extensions));
         api = Some((api_listener.into(), served));
     }
     // The second must come before any tenant code runs, which this message to the runtime's process starts.
     message::send_bytes(channel, &[0], &[])?;
+    bridge.open();
     message::send(&jail, &launch, &[])?;
     if let (Some(relay), Some(relayed_channel)) = (&relay, relayed_channel) {
         message::send(&jail, &(), &[relayed_channel.as_fd()])?;
         relay.start(jail, launch.extensions.unwrap_or_default())?;
     }
-    Ok(Running { runtime, children, network, calls, api, relay })
+    Ok(Running { runtime, bridge, children, network, calls, api, relay })
 }
 
 /// Being root is not enough: the root of a user namespace, as in an unprivileged container, has only a few.

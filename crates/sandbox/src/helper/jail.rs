@@ -16,7 +16,7 @@ use rustix::mount::MountFlags;
 use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, Resource, Rlimit};
 use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, UnshareFlags};
 
-use super::network::NAME_SERVER;
+use super::network::{NAME_SERVER, PLATFORM_API};
 use super::root::{CODE_DIR, HOST_NAME, LAYERS_DIR, USER};
 use super::{Mould, RUNTIME_API};
 use crate::cgroup::Cgroup;
@@ -83,8 +83,8 @@ pub(super) fn run(mould: &Mould, template: Option<&Cgroup>, init: &UnixStream, c
     let _ = channel::write_reply(channel, Kind::Fatal, &error.payload, Token::NONE);
 }
 
-/// Returns what init is to serve: intercepted system calls, the name server and the Runtime API.
-fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd; 3]> {
+/// Returns what init is to serve: intercepted system calls, the name server, the Runtime API and the platform's API.
+fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd; 4]> {
     template.map_or(Ok(()), Cgroup::join_legacy)?;
     // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
     process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
@@ -100,6 +100,7 @@ fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd;
     sys::bring_up_loopback().context("bringing up the loopback interface")?;
     let name_server = UdpSocket::bind(NAME_SERVER)?;
     let api = TcpListener::bind(RUNTIME_API)?;
+    let platform = TcpListener::bind(PLATFORM_API)?;
 
     enter_user_namespace(&proc, UnshareFlags::empty(), USER, USER).context("making a user namespace")?;
     for (resource, limit) in LIMITS {
@@ -110,7 +111,7 @@ fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd;
     let kept = template.map_or(CapabilitySet::empty(), |_| TEMPLATE_CAPABILITIES);
     keep_capabilities(kept).context("dropping capabilities")?;
     let calls = mould.filters.install_for_tenant(template.is_some()).context("filtering system calls")?;
-    Ok([calls, name_server.into(), api.into()])
+    Ok([calls, name_server.into(), api.into(), platform.into()])
 }
 
 pub fn mount_proc() -> anyhow::Result<()> {

@@ -1,8 +1,11 @@
 //! The processes that the worker starts: the guard here, then the spawners, then each sandbox's init.
 
+mod api_proxy;
+mod bridge;
 mod calls;
 mod clone_init;
 mod clone_spawner;
+mod copier;
 mod egress;
 mod epoll;
 mod extensions;

@@ -8,7 +8,7 @@
 //! If it let the kernel go on after a check, another of the tenant's threads could change either in between.
 
 use std::io::{Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,12 +21,13 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
 use serde::{Deserialize, Serialize};
 
+use super::api_proxy::ApiProxy;
 use super::{EgressPolicy, epoll};
 use crate::AccountKey;
 use crate::sys::{self, Intercepted};
 
 pub const NAME_SERVER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 53)), 53);
-/// Where a function finds the platform's own API. Nothing listens there: init redirects the connection.
+/// Where a function finds the platform's own API. Init listens there, and passes connections on to the worker.
 pub const PLATFORM_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 902);
 const DNS_MESSAGE_BYTES: usize = 4096;
 const DNS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,6 +59,7 @@ pub struct PlatformAccess {
 pub struct Network {
     calls: Intercepted,
     name_server: UdpSocket,
+    api_proxy: ApiProxy,
     /// Tells the sandbox's sockets from the machine's.
     inner_namespace: Vec<u8>,
     policy: EgressPolicy,
@@ -68,7 +70,7 @@ pub struct Network {
 impl Network {
     pub fn new(
         calls: OwnedFd,
-        name_server: UdpSocket,
+        (name_server, api_listener): (UdpSocket, TcpListener),
         policy: EgressPolicy,
         tenant: TenantId,
         platform: PlatformAccess,
@@ -77,6 +79,7 @@ impl Network {
         Ok(Arc::new(Self {
             calls: Intercepted(calls),
             name_server,
+            api_proxy: ApiProxy::new(api_listener),
             inner_namespace,
             policy,
             tenant,
@@ -127,16 +130,15 @@ impl Network {
         let address = caller.address(second, third as u32 as usize)?;
         let is_tcp = sockopt::socket_protocol(&socket)? == Some(net::ipproto::TCP);
         let wanted = parse_address(&address).filter(|_| name == libc::SYS_connect && is_tcp);
-        if let Some(wanted) =
-            wanted.filter(|to| SocketAddr::new(to.ip().to_canonical(), to.port()) == PLATFORM_API)
-        {
-            if !is_inner {
+        if let Some(wanted) = wanted.filter(|to| to.port() == PLATFORM_API.port() && is_loopback(to.ip())) {
+            if wanted.ip().to_canonical() != PLATFORM_API.ip() {
+                return Err(Errno::CONNREFUSED.into());
+            }
+            if !is_inner || net::getpeername(&socket).is_ok() {
                 return Err(Errno::ISCONN.into());
             }
-            let outer = self.connect_to_platform(wanted)?;
-            imitate(&socket, &outer)?;
-            let registrations = self.replace(&caller, call, &socket, &outer)?;
-            return epoll::transfer(&registrations, fd as RawFd, &socket, &outer);
+            let connect = || sys::call_with_address(name, &socket, &address);
+            return self.api_proxy.join(self.connect_to_platform()?, connect);
         }
         let outside = |to: &SocketAddr| *to == NAME_SERVER || !is_loopback(to.ip());
         match (wanted.filter(outside), is_inner) {
@@ -171,11 +173,10 @@ impl Network {
         Ok(registrations)
     }
 
-    /// The key is sent before the tenant has the socket, so nothing of the tenant's can come first. The
+    /// The key is sent before anything of the tenant's. The
     /// worker answers in the tenant's turn, so a tenant can't connect faster than its share of the worker allows.
-    fn connect_to_platform(&self, wanted: SocketAddr) -> io::Result<OwnedFd> {
-        // Both are on 127.0.0.1, which a dual-stack socket names in its IPv6 form.
-        let relay = SocketAddr::new(wanted.ip(), self.platform.relay.port());
+    fn connect_to_platform(&self) -> io::Result<TcpStream> {
+        let relay = self.platform.relay;
         let mut outer = TcpStream::from(outer_socket(relay, SocketType::STREAM)?);
         self.connect(&outer, relay)?;
         outer.write_all(&self.platform.key)?;
@@ -183,7 +184,7 @@ impl Network {
             thread::sleep(REFUSAL_DELAY);
             return Err(Errno::CONNREFUSED.into());
         }
-        Ok(outer.into())
+        Ok(outer)
     }
 
     fn connect(&self, outer: impl AsFd, destination: SocketAddr) -> io::Result<()> {

@@ -1,6 +1,5 @@
 //! A template and its clones, as one unit. It lives until the template and all of the clones have been dropped.
 
-use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
@@ -164,14 +163,12 @@ pub(crate) struct Membership {
     family: Arc<Family>,
     init: Arc<Init>,
     is_sharing: bool,
-    /// Set as the clone is dropped, if it has not read all that the worker sent it.
-    pub unread_channel: Option<OwnedFd>,
 }
 
 impl Membership {
     pub(super) fn new(family: Arc<Family>, init: Arc<Init>) -> Self {
         family.clones.fetch_add(1, Relaxed);
-        Self { family, init, is_sharing: false, unread_channel: None }
+        Self { family, init, is_sharing: false }
     }
 
     /// Gives this clone a share of the family's memory. A spare has none, because nobody would measure it.
@@ -188,7 +185,7 @@ impl Membership {
 impl Drop for Membership {
     fn drop(&mut self) {
         self.init.kill();
-        let (family, init, channel) = (self.family.clone(), self.init.clone(), self.unread_channel.take());
+        let (family, init) = (self.family.clone(), self.init.clone());
         let is_sharing = self.is_sharing;
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         runtime.spawn(async move {
@@ -199,13 +196,7 @@ impl Drop for Membership {
             }
             family.clones.fetch_sub(1, Relaxed);
             family.sharing_clones.fetch_sub(is_sharing.into(), Relaxed);
-            spawn_blocking(move || {
-                // Those bytes are charged to the worker, so no limit would cover them if the family kept the channel.
-                if channel.is_some_and(crate::sys::has_unread_writes) {
-                    family.init.kill();
-                }
-                family.enforce_memory_limit();
-            });
+            spawn_blocking(move || family.enforce_memory_limit());
         });
     }
 }

@@ -19,7 +19,7 @@ use crate::cgroup::OwnedCgroup;
 use crate::helper::FAILED_CHECK;
 use crate::machine::{Init, receipt};
 use crate::output::Log;
-use crate::{inlet, message, sys};
+use crate::{message, sys};
 
 /// How long a clone may take to enter its namespaces. An ordinary one needs less than a millisecond of CPU.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -79,7 +79,6 @@ pub(super) async fn make_clone(
         .context("the clone's init has ended")?;
     drop(files);
     let pidfd = check(&channel, &init, &cgroup).await?;
-    inlet::refuse_descriptors(&channel);
     Ok(Checked { init, membership, pidfd, channel, output, cgroup })
 }
 

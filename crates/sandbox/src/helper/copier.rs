@@ -1,0 +1,89 @@
+//! Copying from one stream socket to another without blocking, so that one thread can serve many pairs.
+
+use std::os::fd::BorrowedFd;
+
+use rustix::buffer::spare_capacity;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+use rustix::net::{self, RecvFlags, SendFlags, Shutdown};
+
+/// The state of one direction. When either socket closes or fails, the other is shut down in that direction.
+pub struct Copier {
+    buffer: Vec<u8>,
+    /// How much of the buffer has been sent.
+    sent: usize,
+    total_sent: u64,
+    is_done: bool,
+}
+
+impl Copier {
+    pub fn new(buffer_bytes: usize) -> Self {
+        Self { buffer: Vec::with_capacity(buffer_bytes), sent: 0, total_sent: 0, is_done: false }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.is_done
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.sent < self.buffer.len()
+    }
+
+    pub fn total_sent(&self) -> u64 {
+        self.total_sent
+    }
+
+    pub fn total_received(&self) -> u64 {
+        self.total_sent + (self.buffer.len() - self.sent) as u64
+    }
+
+    /// What it must wait for, unless it is done.
+    pub fn interest<'a>(&self, from: BorrowedFd<'a>, to: BorrowedFd<'a>) -> Option<PollFd<'a>> {
+        let (socket, flags) = if self.has_unsent() { (to, PollFlags::OUT) } else { (from, PollFlags::IN) };
+        (!self.is_done).then(|| PollFd::from_borrowed_fd(socket, flags))
+    }
+
+    pub fn copy(&mut self, from: BorrowedFd, to: BorrowedFd) {
+        self.receive(from);
+        self.send(from, to);
+    }
+
+    /// Does nothing while it has unsent bytes.
+    pub fn receive(&mut self, from: BorrowedFd) {
+        if self.is_done || self.has_unsent() {
+            return;
+        }
+        self.buffer.clear();
+        self.sent = 0;
+        let received = net::recv(from, spare_capacity(&mut self.buffer), RecvFlags::DONTWAIT);
+        self.is_done = !matches!(received, Ok((_, 1..)) | Err(Errno::AGAIN | Errno::INTR));
+    }
+
+    /// Passes on what was received, which may be the end of the stream.
+    pub fn send(&mut self, from: BorrowedFd, to: BorrowedFd) {
+        // A shutdown fails only if the connection has ended already.
+        if self.is_done {
+            let _ = net::shutdown(to, Shutdown::Write);
+        } else if self.has_unsent() {
+            match net::send(to, &self.buffer[self.sent..], SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
+                Ok(count) => {
+                    (self.sent, self.total_sent) = (self.sent + count, self.total_sent + count as u64)
+                }
+                Err(Errno::AGAIN | Errno::INTR) => {}
+                Err(_) => {
+                    (self.is_done, self.sent) = (true, self.buffer.len());
+                    let _ = net::shutdown(from, Shutdown::Read);
+                }
+            }
+        }
+    }
+}
+
+/// Waits for any of these, and says of each whether it is ready.
+pub fn wait_for_any(interests: &[Option<PollFd>]) -> Vec<bool> {
+    let mut waited_for: Vec<_> = interests.iter().flatten().cloned().collect();
+    // After an error none is ready, and the caller asks again.
+    let _ = poll(&mut waited_for, None);
+    let mut results = waited_for.iter().map(|source| !source.revents().is_empty());
+    interests.iter().map(|interest| interest.is_some() && results.next() == Some(true)).collect()
+}
