@@ -184,6 +184,26 @@ def test_records_for_a_paused_destination_stay_within_the_quota_and_none_is_lost
     assert dead_letters(tenant) == []
 
 
+def test_records_overtake_an_event_that_waits_for_the_room_that_they_hold(own_cluster):
+    cluster = own_cluster("--workers", 1, "--set", "event_backlog_mb=2")
+    tenant = cluster.new_tenant()
+    tenant.deploy("first", code=zip_of({"index.py": "def handler(event, context): return 'x' * 360_000"}))
+    for name in "second", "third":
+        tenant.deploy(name, code=zip_of({"index.py": "def handler(event, context): return 1"}))
+    on_success(tenant, "first", "second")
+    on_success(tenant, "second", "third")
+    reserve(tenant, "second", 0)
+    send(tenant, name="second")
+    for _ in range(3):
+        send(tenant, name="first")
+    succeeded = 'lanternfish_event_attempts_total{result="succeeded"'
+    eventually(lambda: cluster.metric("dispatcher", succeeded) == 3)
+
+    reserve(tenant, "second", 1)
+
+    eventually(lambda: queued(tenant) == 0)
+
+
 def test_an_event_whose_record_exceeds_the_quota_becomes_a_dead_letter(own_cluster):
     tenant = own_cluster("--set", "event_backlog_mb=1").new_tenant()
     deploy(tenant, "first")

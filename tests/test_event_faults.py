@@ -132,6 +132,46 @@ def test_full_disks_refuse_events_lose_none_and_recover_by_themselves(scene, war
         eventually(lambda: accepts(scene, pad="x" * 500_000))
 
 
+def give_destination(scene, name):
+    destination = {"OnSuccess": {"Destination": arn(scene.tenant, name)}}
+    scene.tenant.client.put_function_event_invoke_config(FunctionName="mail", DestinationConfig=destination)
+
+
+def test_full_disks_drain_though_every_event_makes_a_record(scene):
+    code = "def handler(event, context): print('ran \"%s\"' % event['requestContext']['requestId'])"
+    scene.tenant.deploy("receipts", code=zip_of({"index.py": code}))
+    give_destination(scene, "receipts")
+
+    with small_disks(scene):
+        eventually(lambda: not accepts(scene, pad="x" * 500_000))
+        scene.release()
+
+        eventually(lambda: scene.sent <= set(runs(scene.tenant, "receipts")))
+        eventually(lambda: accepts(scene, pad="x" * 500_000))
+
+
+def test_a_record_that_two_stores_refuse_is_stored_once(scene):
+    deploy(scene.tenant, "receipts")
+    scene.tenant.client.put_function_concurrency(FunctionName="receipts", ReservedConcurrentExecutions=0)
+    give_destination(scene, "receipts")
+
+    with small_disks(scene):
+        scene.send(1)
+        hogs = [scene.disk(store) / "hog" for store in STORES[1:]]
+        for hog in hogs:
+            hog.write_bytes(bytes(shutil.disk_usage(hog.parent).free - (1 << 20)))
+        eventually(lambda: scene.metric("nats", "lanternfish_nats_disk_full") == 2)
+        scene.tenant.client.delete_function_concurrency(FunctionName="mail")
+        failures = 'lanternfish_upkeep_failures_total{task="repair_events"'
+        eventually(lambda: scene.metric("dispatcher", failures) >= 2)
+        for hog in hogs:
+            hog.unlink()
+
+        succeeded = 'lanternfish_event_attempts_total{result="succeeded"'
+        eventually(lambda: scene.metric("dispatcher", succeeded))
+        assert scene.tenant.http("GET", "/lanternfish/v1/dead-letters").json()["queued"] == 1
+
+
 def test_a_dead_letter_does_not_keep_later_events_on_disk(scene):
     scene.tenant.client.put_function_event_invoke_config(FunctionName="mail", MaximumRetryAttempts=0)
     dead = send(scene.tenant, {"fail": True})

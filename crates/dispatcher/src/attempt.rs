@@ -5,12 +5,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use model::{Answer, Cause, Event, FunctionId, Invocation, InvokeError, Pass, Target};
-use store::nats::events::{BacklogLimits, Failure, Progress, Slot};
+use store::nats::events::{BacklogLimits, Failure, Progress, Record, Slot, Written};
 use tokio::time::{sleep, timeout};
 use wire::unix_ms;
 
 use crate::Services;
-use crate::bodies::load_event;
+use crate::bodies::{adopt, load_event};
 use crate::desk::Desk;
 use crate::destination::{NO_FUNCTION, Report};
 use crate::policy::{self, Failed, Terms};
@@ -24,6 +24,8 @@ const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
 const VET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait after the stores failed to give an event or to take a record.
 const STORE_RETRY: Duration = Duration::from_secs(1);
+/// How often a record whose write was not confirmed is looked at.
+const UNCONFIRMED_POLL: Duration = Duration::from_millis(250);
 const ERROR_BYTES: usize = 512;
 
 pub async fn attempt(desk: &Desk, slot: Slot) -> End {
@@ -52,6 +54,21 @@ pub async fn attempt(desk: &Desk, slot: Slot) -> End {
     };
     desk.ledger.borrow_mut().set_running(slot, false);
     end
+}
+
+/// Waits until a record whose write was not confirmed has been copied to a majority of the stores, or has run. Full stores
+/// get room only when events finish, so the record runs from memory meanwhile. Its event is still on disk.
+async fn until_safe(desk: &Desk, slot: Slot, batch: &Record) {
+    let _pinned = adopt(desk, batch);
+    while !desk.ledger.borrow().is_safe(slot) {
+        sleep(UNCONFIRMED_POLL).await;
+        // On its event's turn, since events that wait here may hold all the tenant's turns.
+        if desk.is_working() {
+            Box::pin(attempt(desk, slot)).await;
+        }
+    }
+    // The schedule may have passed it over while it was being tried here.
+    desk.run_at(slot, 0);
 }
 
 struct Attempt<'a> {
@@ -167,8 +184,12 @@ impl Attempt<'_> {
             return false;
         }
         record.function_id = Some(self.function_named(&record.target, terms).await.unwrap_or(NO_FUNCTION));
-        while services.queue.store(record.clone()).await.is_err() {
-            sleep(STORE_RETRY).await;
+        loop {
+            match services.queue.store(record.clone()).await {
+                Ok(Written::Confirmed) => break,
+                Ok(Written::Unconfirmed(slot, batch)) => break until_safe(self.desk, slot, &batch).await,
+                Err(_) => sleep(STORE_RETRY).await,
+            }
         }
         true
     }

@@ -3,7 +3,7 @@
 
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
@@ -13,6 +13,7 @@ use store::nats::events::{BatchId, Record, Slot};
 use tokio::sync::{Mutex, Semaphore};
 
 use crate::desk::Desk;
+use crate::ledger::Part;
 
 const CACHE_WEIGHT: u64 = 32 << 20;
 const CACHE_AGE: Duration = Duration::from_secs(30);
@@ -21,11 +22,14 @@ const FETCHES_AT_ONCE: usize = 32;
 const MAX_FETCHES_PER_TENANT: usize = 8;
 
 /// A batch's events, by index.
-pub type Body = Rc<[(u16, Event)]>;
+type Events = [(u16, Event)];
+pub type Body = Rc<Events>;
 
 #[derive(Default)]
 pub struct Bodies {
     cache: RefCell<Cache>,
+    /// Batches that perhaps no server has.
+    pinned: RefCell<HashMap<BatchId, Weak<Events>>>,
     /// All who want one batch queue at the same lock, so it is fetched once.
     fetching: [Mutex<()>; FETCHES_AT_ONCE],
     fetch_permits: RefCell<HashMap<TenantId, Rc<Semaphore>>>,
@@ -65,8 +69,27 @@ impl Bodies {
     }
 
     fn cached(&self, batch: BatchId) -> Option<Body> {
-        self.cache.borrow().batches.get(&batch).cloned()
+        self.cache.borrow().batches.get(&batch).cloned().or_else(|| self.pinned(batch))
     }
+
+    fn pinned(&self, batch: BatchId) -> Option<Body> {
+        self.pinned.borrow().get(&batch)?.upgrade()
+    }
+}
+
+/// Enters a batch whose write was not confirmed in the ledger. Its events can then run, and keepers copy it to the servers
+/// that lack it, for as long as the result is held.
+pub fn adopt(desk: &Desk, batch: &Record) -> Option<Body> {
+    let Record::Batch(id, events) = batch else { return None };
+    desk.bodies.pinned(*id).or_else(|| {
+        let body: Body = events.iter().map(|(index, _, event)| (*index, event.clone())).collect();
+        let mut pinned = desk.bodies.pinned.borrow_mut();
+        pinned.retain(|_, body| body.strong_count() > 0);
+        pinned.insert(*id, Rc::downgrade(&body));
+        desk.ledger.borrow_mut().merge_batch(*id, events, Part::News, Instant::now());
+        desk.stir();
+        Some(body)
+    })
 }
 
 /// One event with its payload, on its tenant's behalf. `None` if it has finished, or no server that is up can give it.

@@ -14,7 +14,7 @@ use wire::unix_ms;
 
 use crate::bodies::Bodies;
 use crate::ledger::Ledger;
-use crate::schedule::{Schedule, Turn};
+use crate::schedule::{LaneId, Schedule, Turn};
 use crate::{Services, attempt, dead_letters, keeper, policy};
 
 /// How much one shard does before it lets the others, and the heartbeats, have the thread.
@@ -145,8 +145,9 @@ impl Desk {
             if event.progress.not_before_unix_ms > now_ms {
                 later.insert((event.progress.not_before_unix_ms, slot));
             } else {
-                let target = &event.target;
-                self.schedule.borrow_mut().push(target.tenant, &target.function, slot, event.weight, now);
+                let lane =
+                    LaneId { function: event.target.function.as_str().into(), has_records: event.is_record };
+                self.schedule.borrow_mut().push(event.target.tenant, lane, slot, event.weight, now);
             }
         }
         if has_more {

@@ -52,7 +52,7 @@ pub struct Unfinished {
     pub target: Target,
     pub function_id: Option<FunctionId>,
     /// Whether it carries a record for a destination.
-    is_record: bool,
+    pub is_record: bool,
     pub accepted_unix_ms: u64,
     pub weight: u64,
     pub progress: Progress,
@@ -259,6 +259,11 @@ impl Ledger {
         self.views.iter().enumerate().filter_map(copy).collect()
     }
 
+    /// Whether the event has finished, or is on a majority of the servers.
+    pub fn is_safe(&self, slot: Slot) -> bool {
+        self.event(slot).is_none() || self.copies(slot.batch).len() * 2 > self.views.len()
+    }
+
     /// A new copy of a batch: those of its events that are unfinished, as they now stand.
     pub fn copy(&self, batch: BatchId, events: &[(u16, Event)]) -> Option<Record> {
         let unfinished = |(index, event): &(u16, Event)| {
@@ -291,7 +296,13 @@ impl Ledger {
         }
     }
 
-    fn merge_batch(&mut self, batch: BatchId, events: &[(u16, Progress, Event)], part: Part, now: Instant) {
+    pub fn merge_batch(
+        &mut self,
+        batch: BatchId,
+        events: &[(u16, Progress, Event)],
+        part: Part,
+        now: Instant,
+    ) {
         if self.retired.contains(batch) {
             return;
         }

@@ -40,12 +40,19 @@ pub enum Room {
     Suspended,
 }
 
+/// A function's destination records have a lane of their own. Its other events may be waiting for the room that they make.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LaneId {
+    pub function: Rc<str>,
+    pub has_records: bool,
+}
+
 /// One event's turn. It must come back to [`Schedule::ended`].
 #[derive(Debug)]
 pub struct Turn {
     pub slot: Slot,
     tenant: TenantId,
-    function: Rc<str>,
+    lane: LaneId,
     bytes: u64,
     shared: bool,
 }
@@ -61,10 +68,10 @@ pub enum End {
 }
 
 struct Tenant {
-    lanes: HashMap<Rc<str>, Lane>,
+    lanes: HashMap<LaneId, Lane>,
     /// Each lane with a waiting event is in one of these two. The alarm opens the blocked ones again.
-    open: VecDeque<Rc<str>>,
-    blocked: VecDeque<Rc<str>>,
+    open: VecDeque<LaneId>,
+    blocked: VecDeque<LaneId>,
     has_turn: bool,
     alarm: Option<Instant>,
     next_start: Instant,
@@ -83,14 +90,12 @@ impl Schedule {
         }
     }
 
-    pub fn push(&mut self, id: TenantId, function: &str, slot: Slot, weight: u64, now: Instant) {
+    pub fn push(&mut self, id: TenantId, lane_id: LaneId, slot: Slot, weight: u64, now: Instant) {
         let tenant = self.tenants.entry(id).or_insert_with(|| Tenant::new(now));
-        let name =
-            tenant.lanes.get_key_value(function).map_or_else(|| function.into(), |(name, _)| name.clone());
-        let lane = tenant.lanes.entry(name.clone()).or_insert_with(|| Lane::new(now));
+        let lane = tenant.lanes.entry(lane_id.clone()).or_insert_with(|| Lane::new(now));
         lane.waiting.push_back((slot, weight + RUN_OVERHEAD_BYTES));
         if lane.waiting.len() == 1 {
-            tenant.open.push_back(name);
+            tenant.open.push_back(lane_id);
             self.give_turn(id);
         }
     }
@@ -131,15 +136,15 @@ impl Schedule {
 
     pub fn ended(&mut self, turn: Turn, end: End, now: Instant) {
         let tenant = self.tenants.get_mut(&turn.tenant).expect("a tenant stays while it has a run");
-        let lane = tenant.lanes.get_mut(&turn.function).expect("a lane stays while it has a run");
+        let lane = tenant.lanes.get_mut(&turn.lane).expect("a lane stays while it has a run");
         self.running_bytes -= turn.bytes;
         tenant.running_bytes -= turn.bytes;
         tenant.running_shared -= u32::from(turn.shared);
         lane.ended((turn.slot, turn.bytes), end, now);
         if end != End::Done && lane.waiting.len() == 1 {
-            tenant.blocked.push_back(turn.function);
+            tenant.blocked.push_back(turn.lane);
         } else if lane.running == 0 && lane.waiting.is_empty() {
-            tenant.lanes.remove(&turn.function);
+            tenant.lanes.remove(&turn.lane);
         }
         if tenant.lanes.is_empty() {
             tenant.alarm.map(|time| self.alarms.remove(&(time, turn.tenant)));
@@ -197,17 +202,19 @@ impl Tenant {
         room: impl Fn(TenantId, &str) -> Room,
     ) -> (Option<Turn>, Option<Instant>) {
         let mut alarm = None;
-        while let Some(function) = self.open.pop_front() {
-            let lane = self.lanes.get_mut(&function).expect("a lane stays while it has events");
+        while let Some(lane_id) = self.open.pop_front() {
+            let other = LaneId { has_records: !lane_id.has_records, ..lane_id.clone() };
+            let running_in_other = self.lanes.get(&other).map_or(0, |lane| lane.running);
+            let lane = self.lanes.get_mut(&lane_id).expect("a lane stays while it has events");
             // Even with no room at all one event tries, so that its age is looked at.
-            let (shared, full) = match room(id, &function) {
-                Room::Reserved(limit) => (false, lane.running >= limit.max(1)),
+            let (shared, full) = match room(id, &lane_id.function) {
+                Room::Reserved(limit) => (false, lane.running + running_in_other >= limit.max(1)),
                 Room::Shared(limit) => (true, self.running_shared >= limit.max(1)),
                 Room::Suspended => (false, true),
             };
             if let Some(time) = if full { Some(now + RECHECK) } else { lane.held_back_until(now) } {
                 alarm = Some(time.min(alarm.unwrap_or(time)));
-                self.blocked.push_back(function);
+                self.blocked.push_back(lane_id);
                 continue;
             }
             let (slot, bytes) = lane.waiting.pop_front().expect("an open lane has events");
@@ -215,9 +222,9 @@ impl Tenant {
             self.running_bytes += bytes;
             self.running_shared += u32::from(shared);
             if !lane.waiting.is_empty() {
-                self.open.push_back(function.clone());
+                self.open.push_back(lane_id.clone());
             }
-            return (Some(Turn { slot, tenant: id, function, bytes, shared }), alarm);
+            return (Some(Turn { slot, tenant: id, lane: lane_id, bytes, shared }), alarm);
         }
         (None, alarm)
     }

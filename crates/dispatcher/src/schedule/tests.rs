@@ -16,7 +16,8 @@ impl Day {
     }
 
     fn queue(&mut self, tenant: TenantId, function: &str, events: usize, weight: u64) {
-        (0..events).for_each(|_| self.schedule.push(tenant, function, Slot::default(), weight, self.now));
+        let lane = LaneId { function: function.into(), has_records: false };
+        (0..events).for_each(|_| self.schedule.push(tenant, lane.clone(), Slot::default(), weight, self.now));
     }
 
     fn next(&mut self) -> Option<Turn> {
@@ -88,7 +89,7 @@ fn functions_that_share_a_limit_take_turns_at_it() {
         day.now += MILLISECOND;
         day.schedule.ended(running, End::Done, day.now);
         running = day.next().unwrap();
-        order.push(running.function.to_string());
+        order.push(running.lane.function.to_string());
     }
 
     assert_eq!(order, ["mail", "refund", "mail", "refund"]);

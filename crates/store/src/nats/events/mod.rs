@@ -19,7 +19,7 @@ pub use bus::{Action, Bus, Depth, Heartbeat, Inquiry, LetterRef, Reply, Responde
 pub(super) use message::MAX_MESSAGE_BYTES;
 pub use message::{MAX_EVENT_BYTES, MessageSize};
 use model::TenantId;
-pub use queue::{AcceptError, EventQueue};
+pub use queue::{AcceptError, EventQueue, Written};
 pub use record::{BatchId, Failure, Progress, Record, Slot, Writer};
 pub use replica::{Entry, Replica, Replicas};
 

@@ -11,7 +11,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::backlog::{BacklogLimits, Backlogs};
 use super::fair_queue::{FairQueue, Position};
-use super::{BatchId, Bus, MAX_EVENT_BYTES, MessageSize, Progress, Purpose, Record, Shard, Writer, record};
+use super::{
+    BatchId, Bus, MAX_EVENT_BYTES, MessageSize, Progress, Purpose, Record, Shard, Slot, Writer, record,
+};
 use crate::nats::servers::{Servers, spawn};
 use crate::nats::session::Session;
 
@@ -48,6 +50,15 @@ pub enum AcceptError {
     NotStored,
 }
 
+/// What became of an event that was sent to the servers.
+#[derive(Debug)]
+pub enum Written {
+    /// A majority has synced it to disk.
+    Confirmed,
+    /// Any number of servers may have its batch, or may yet get it.
+    Unconfirmed(Slot, Arc<Record>),
+}
+
 /// One shard's state.
 struct Intake {
     waiting: Mutex<FairQueue<Pending>>,
@@ -55,8 +66,8 @@ struct Intake {
     backlogs: Mutex<Backlogs>,
 }
 
-/// An event, and where to say whether it was stored.
-type Pending = (Event, oneshot::Sender<bool>);
+/// An event, and where to say what became of it, if it was sent.
+type Pending = (Event, oneshot::Sender<Written>);
 
 /// An event's share of the write queue. Dropping it withdraws the event, unless its write has begun.
 struct Admission<'a> {
@@ -93,7 +104,11 @@ impl EventQueue {
         let (tenant, weight) = (event.target.tenant, event.weight());
         let backlogs = &self.shards[Shard::of(tenant).index()].backlogs;
         lock(backlogs).add(tenant, weight, self.limits)?;
-        self.store(event).await.inspect_err(|_| lock(backlogs).refund(tenant, weight))
+        let confirmed = self.store(event).await.and_then(|written| match written {
+            Written::Confirmed => Ok(()),
+            Written::Unconfirmed(..) => Err(AcceptError::NotStored),
+        });
+        confirmed.inspect_err(|_| lock(backlogs).refund(tenant, weight))
     }
 
     /// Whether the tenant's events come to this process faster than they are written.
@@ -102,7 +117,8 @@ impl EventQueue {
     }
 
     /// Like [`accept`](Self::accept), but whatever the backlog: for what follows from an accepted event.
-    pub async fn store(&self, event: Event) -> Result<(), AcceptError> {
+    /// After an error, no server has the event.
+    pub async fn store(&self, event: Event) -> Result<Written, AcceptError> {
         if event.payload.len() > MAX_EVENT_BYTES {
             return Err(AcceptError::TooLarge);
         }
@@ -117,9 +133,9 @@ impl EventQueue {
         let (confirm, confirmed) = oneshot::channel();
         admission.position = Some(lock(&intake.waiting).push(tenant, weight, (event, confirm)));
         intake.arrived.notify_one();
-        let stored = confirmed.await == Ok(true);
+        let written = confirmed.await.map_err(|_not_sent| AcceptError::NotStored);
         drop(admission);
-        if stored { Ok(()) } else { Err(AcceptError::NotStored) }
+        written
     }
 }
 
@@ -149,23 +165,29 @@ async fn write_batches(servers: Servers, shard: Shard, writer: Writer, intake: A
         let mut size = MessageSize::default();
         let (batch, has_more) = intake.take(|event| !connected || size.try_add(event));
         let (events, confirms): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let mut stored = false;
         // Batch numbers must have no gaps, so only a batch that is sent gets one.
         if connected && !events.is_empty() {
             let events = (0..).zip(events).map(|(index, event)| (index, Progress::default(), event));
-            stored = write(&servers, shard, Record::Batch(id, events.collect())).await;
+            let batch = Arc::new(Record::Batch(id, events.collect()));
+            let stored = write(&servers, shard, &batch).await;
+            if stored { &accepted } else { &refused }.increment(confirms.len() as u64);
+            for (index, confirm) in (0..).zip(confirms) {
+                let unconfirmed = || Written::Unconfirmed(Slot { batch: id, index }, batch.clone());
+                _ = confirm.send(if stored { Written::Confirmed } else { unconfirmed() });
+            }
             id.number += 1;
+        } else {
+            refused.increment(confirms.len() as u64);
+            drop(confirms);
         }
-        if stored { &accepted } else { &refused }.increment(confirms.len() as u64);
-        confirms.into_iter().for_each(|confirm| _ = confirm.send(stored));
         if !has_more {
             sleep_until(next_batch).await;
         }
     }
 }
 
-async fn write(servers: &Servers, shard: Shard, batch: Record) -> bool {
-    let message = record::encode(&[batch]);
+async fn write(servers: &Servers, shard: Shard, batch: &Record) -> bool {
+    let message = record::encode(std::slice::from_ref(batch));
     let append = move |session: Session| {
         let message = message.clone();
         async move { session.append(shard.subject(Purpose::Add), message).await.map(drop) }
