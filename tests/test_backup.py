@@ -1,8 +1,17 @@
 """`lanternfish backup` and `restore`."""
 
 import os
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import contextmanager
 
-from harness import returning, zip_of
+import urllib3
+from harness import SAMPLE, Caller, at_once, eventually, returning, zip_of
+from harness.etcd import SMALL
+
+KEYS = "/lanternfish/v1/keys"
 
 
 def test_a_backup_brings_tenants_functions_and_code_to_a_new_cluster(own_cluster, tmp_path):
@@ -42,3 +51,127 @@ def test_a_backup_brings_tenants_functions_and_code_to_a_new_cluster(own_cluster
     stranger = old.operator
     stranger.cluster = new
     assert stranger.http("GET", "/lanternfish/v1/status").status == 403
+
+
+@contextmanager
+def restoring(cluster, arguments, until):
+    """Lets a restore go on in small steps until the condition holds, and keeps it paused there."""
+    with subprocess.Popen([cluster.binary, *arguments, "--dir", cluster.dir]) as restore:
+        try:
+            restore.send_signal(signal.SIGSTOP)
+            while restore.poll() is None and not until():
+                restore.send_signal(signal.SIGCONT)
+                time.sleep(0.002)
+                restore.send_signal(signal.SIGSTOP)
+                time.sleep(0.01)
+            yield restore
+        finally:
+            restore.send_signal(signal.SIGCONT)
+
+
+def back_up_and_stop(cluster, folder):
+    """Gives the arguments that restore it."""
+    cluster.cli("backup", folder / "backup")
+    cluster.down()
+    return ["restore", folder / "backup", "--seal-key", cluster.dir / "secrets/seal.key"]
+
+
+def follow(caller, cluster):
+    caller.cluster = cluster
+    caller.client = caller.connect()
+
+
+def zip_of_function(tenant, name):
+    location = tenant.client.get_function(FunctionName=name)["Code"]["Location"]
+    return urllib3.request("GET", location, retries=False).data
+
+
+def test_a_restore_that_outlasts_the_retention_of_unused_code_loses_none(own_cluster, tmp_path):
+    old = own_cluster(*SMALL)
+    tenant = old.new_tenant()
+    zips = {f"f{index}": zip_of({"index.py": "", "bulk": os.urandom(2 << 20)}) for index in range(8)}
+    for name, code in zips.items():
+        tenant.deploy(name, code=code)
+    arguments = back_up_and_stop(old, tmp_path)
+    new = own_cluster(*SMALL, "--set=unused_code_retention_s=1")
+
+    def has_some_code():
+        return sum(block.stat().st_size for block in new.dir.glob("data/nats-0/**/CODE/msgs/*.blk")) > 3 << 20
+
+    with restoring(new, arguments, until=has_some_code) as restore:
+        time.sleep(4)
+
+    assert restore.returncode == 0
+    follow(tenant, new)
+    assert all(zip_of_function(tenant, name) == code for name, code in zips.items())
+
+
+def test_repeating_a_restore_that_was_cut_short_undoes_no_change(own_cluster, tmp_path):
+    old = own_cluster(*SMALL)
+
+    def tenant_with_keys(_):
+        tenant = old.new_tenant()
+        tenant.deploy(code=returning("monday"))
+        return [Caller(old, tenant.http("POST", KEYS).json()) for _ in range(19)]
+
+    # Keys are restored last, in order, and a hundred at a time.
+    first = min(sum(at_once(20, tenant_with_keys), []), key=lambda caller: caller.access_key_id)
+    arguments = back_up_and_stop(old, tmp_path)
+    new = own_cluster(*SMALL)
+    follow(first, new)
+    path = "/2015-03-31/functions/sample/configuration"
+    with restoring(new, arguments, until=lambda: first.http("GET", path).status == 200) as restore:
+        restore.kill()
+
+    status = first.http("PUT", path, {"Description": "tuesday"}).status
+    new.cli(*arguments, check=status != 200)
+
+    assert (status, first.http("GET", path).json()["Description"]) in [(503, ""), (200, "tuesday")]
+    assert first.http("PUT", path, {"Description": "wednesday"}).status == 200
+
+
+def restore_in_place(cluster, file, without=()):
+    nodes = [node for node in cluster.description["nodes"] if node["name"] not in without]
+    for node in reversed(nodes):
+        cluster.cli("node", "stop", node["name"])
+        shutil.rmtree(node["data_dir"], ignore_errors=True)
+    cluster.cli("machine", "bootstrap")
+    stores = [node["name"] for node in nodes if node["role"] in ("etcd", "nats")]
+    for name in stores:
+        cluster.cli("node", "start", name)
+    for name in stores:
+        cluster.until_ready(name)
+    cluster.cli("restore", file)
+    for node in nodes:
+        cluster.cli("node", "start", node["name"])
+    for node in nodes:
+        cluster.until_ready(node["name"])
+
+
+def test_a_node_that_slept_through_a_restore_stops(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.signal(cluster.node("control-1"), signal.SIGSTOP)
+    restore_in_place(cluster, tmp_path / "backup", without=["control-1"])
+
+    cluster.signal(cluster.node("control-1"), signal.SIGCONT)
+
+    eventually(
+        lambda: {node["name"]: node["state"] for node in cluster.status()["nodes"]}["control-1"] == "down"
+    )
+    assert "has been restored" in (cluster.dir / "logs/control-1.log").read_text()
+    cluster.cli("node", "restart", "control-1")
+    assert tenant.client.get_function(**SAMPLE)
+
+
+def test_a_restore_keeps_the_operators_present_key_and_not_the_revoked_one(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    leaked = cluster.operator
+    cluster.cli("key", "rotate")
+    cluster.cli("backup", tmp_path / "backup")
+
+    restore_in_place(cluster, tmp_path / "backup")
+
+    assert (leaked.http("GET", KEYS).status, cluster.operator.http("GET", KEYS).status) == (403, 200)

@@ -1,7 +1,6 @@
 //! Access keys. Tenants and operators manage their own, and an operator may manage a tenant's.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use axum::Json;
@@ -32,6 +31,15 @@ pub fn routes() -> Routes {
         .route("/lanternfish/v1/keys/{id}", delete(revoke))
 }
 
+tokio::task_local! {
+    pub static SIGNING_KEY: Option<String>;
+}
+
+/// The key that signed the call which this task serves. The platform's own changes have none.
+pub fn key_of_this_call() -> Option<String> {
+    SIGNING_KEY.try_with(Clone::clone).ok().flatten()
+}
+
 /// A front-end that is cut off from etcd vouches for revoked keys. This needs no etcd for a key that is good.
 pub async fn refuse_revoked(
     State(control): State<Arc<Control>>,
@@ -42,7 +50,7 @@ pub async fn refuse_revoked(
     if let Some(key) = key.filter(|key| !control.mirror.catalog().keys.contains_key(*key)) {
         check_unrevoked(&*control.catalog().await?, key)?;
     }
-    Ok(next.run(request).await)
+    Ok(SIGNING_KEY.scope(key.map(str::to_owned), next.run(request)).await)
 }
 
 pub fn signing_key(headers: &HeaderMap) -> Option<&str> {
@@ -114,10 +122,7 @@ pub async fn enter_operator_key(control: &Control, credentials: &std::path::Path
     anyhow::ensure!(model::is_name(&pair.access_key_id, 128), "operator.json has a malformed key ID");
     let key =
         AccessKey { holder: Principal::Operator, secret: pair.secret_access_key, created_unix_ms: unix_ms() };
-    while let Err(error) = control.etcd.commit(Change::enter_key_once(&pair.access_key_id, &key)).await {
-        tracing::warn!("can't enter the operator's key yet: {error:#}");
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+    control.commit_patiently(|| Change::enter_key_once(&pair.access_key_id, &key)).await;
     Ok(())
 }
 

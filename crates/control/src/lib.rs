@@ -49,6 +49,7 @@ const UPLOADS_AT_ONCE: usize = 8;
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let identity = wire::Identity::load(&config)?;
     let code = CodeStore::connect(&config)?;
+    let mirror = Mirror::start(&config).await?;
     let control = Arc::new(Control {
         quotas: Arc::new(quotas::Quotas::new(config.settings.clone(), code.watch_room())),
         owners: owners::Owners::link(&config.topology, &identity),
@@ -56,8 +57,8 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         logs: LogReader::connect(&config)?,
         log_retention_hours: config.settings.log_retention_hours,
         dispatchers: Bus::connect(&config)?,
-        etcd: Etcd::connect(&config).await?,
-        mirror: Mirror::start(&config).await?,
+        etcd: mirror.writer(&config).await?,
+        mirror,
         desks: caller::Desks::default(),
         uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
         compilers: compile::CompilerSlots::default(),
@@ -70,6 +71,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     tokio::task::spawn_local(control.quotas.clone().measure_catalog(control.mirror.clone()));
     // This comes before our first write, which a full etcd would refuse.
     tokio::task::spawn_local(control.etcd.clone().manage_space());
+    control.commit_patiently(Change::first_incarnation).await;
     keys::enter_operator_key(&control, &config.credentials_dir).await?;
     tokio::spawn(runtimes::prepare_in_background(control.clone()));
     tokio::spawn(compile::compile_in_background(control.clone()));
@@ -135,7 +137,10 @@ impl Control {
     /// given up once that client has gone.
     async fn transact<T>(&self, plan: impl Fn(&Catalog) -> Result<(Change, T)>) -> Result<(Revision, T)> {
         for races in 0..MOST_RACES {
-            let (change, answer) = plan(&*self.catalog().await?)?;
+            let catalog = self.catalog().await?;
+            let (mut change, answer) = plan(&catalog)?;
+            fence(&mut change, &catalog)?;
+            drop(catalog);
             liveness::check_client_is_waiting().await?;
             match self.commit(change).await? {
                 Some(revision) => return Ok((revision, answer)),
@@ -150,6 +155,28 @@ impl Control {
         committed
             .map_err(|cause| unavailable("The change may or may not have been saved; read it back", &cause))
     }
+
+    /// For a change that every node makes as it starts, and that only the first one commits.
+    async fn commit_patiently(&self, change: impl Fn() -> Change) {
+        while let Err(error) = self.etcd.commit(change()).await {
+            tracing::warn!("can't write to etcd yet: {error:#}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+}
+
+/// Keeps a change from being saved during a restore, or after the key that signed its call has been revoked. Neither
+/// writes the change's own guard, so a check of the catalog alone could be overtaken.
+fn fence(change: &mut Change, catalog: &Catalog) -> Result<()> {
+    if catalog.is_being_restored {
+        return Err(Error::unavailable("A backup is being restored, and nothing was changed; retry later."));
+    }
+    change.require_no_restore_since(catalog.revision);
+    if let Some(key) = keys::key_of_this_call() {
+        keys::check_unrevoked(catalog, &key)?;
+        change.require_key(&key);
+    }
+    Ok(())
 }
 
 /// The services that are not Lambda share one path.

@@ -47,9 +47,9 @@ pub async fn check_client_is_waiting() -> Result<()> {
     Err(Error::unavailable("The call was interrupted, and nothing was changed; retry."))
 }
 
-/// For bookkeeping that must be saved whether or not the client is still waiting.
+/// For bookkeeping that must be saved whether or not the client is still waiting, or its key is still good.
 pub async fn regardless_of_client<T>(work: impl Future<Output = T>) -> T {
-    QUESTIONS.scope(None, work).await
+    QUESTIONS.scope(None, crate::keys::SIGNING_KEY.scope(None, work)).await
 }
 
 /// A front-end's connection, with the call that awaits an answer on it. Closing the connection drops the question.

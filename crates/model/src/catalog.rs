@@ -21,6 +21,9 @@ pub struct Catalog {
     /// Where an operator has sent a host. The others belong where the topology says.
     pub host_moves: OrdMap<HostId, PartitionId>,
     pub runtimes: Arc<AddedRuntimes>,
+    /// From the start of a restore to its end. Code is then stored before the records that name it, and any record may
+    /// yet be overwritten, so nothing is collected or changed.
+    pub is_being_restored: bool,
 }
 
 impl Catalog {

@@ -16,7 +16,7 @@ use balancing::Balancing;
 use lease::time::OWNER_TICK;
 use model::{NodeConfig, READY_GAUGE, Role};
 use node::Node;
-use store::{Etcd, Mirror};
+use store::Mirror;
 use tokio::task::spawn_local;
 use tokio::time::{MissedTickBehavior, interval};
 use wire::{Identity, Listener};
@@ -25,7 +25,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let identity = Identity::load(&config)?;
     let mirror = Mirror::start(&config).await?;
     let mut changes = mirror.subscribe();
-    let node = Node::new(&config, changes.borrow_and_update().clone(), Etcd::connect(&config).await?)?;
+    let node = Node::new(&config, changes.borrow_and_update().clone(), mirror.writer(&config).await?)?;
     let mut listener = Listener::bind(&identity, config.node.address)?;
     spawn_local(gauges::publish(node.clone(), config.topology.partitions));
     spawn_local(node.clone().serve_queued());

@@ -9,22 +9,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp};
 use model::*;
 use wire::unix_ms;
 use zip::write::SimpleFileOptions;
 use zip::{CompressionMethod, ZipArchive, ZipWriter};
 
-use crate::Etcd;
-use crate::etcd::revision_of;
 use crate::layout::{self, Key};
 use crate::nats::CodeStore;
 use crate::seal::Seal;
+use crate::{Change, Etcd};
 
 const RECORDS_FILE: &str = "records.json";
-const RECORDS_PER_READ: i64 = 2000;
 /// Well within what etcd takes in one transaction.
 const RECORDS_PER_WRITE: usize = 100;
 const BYTES_PER_WRITE: usize = 512 << 10;
@@ -36,6 +33,7 @@ type Records = BTreeMap<String, Vec<u8>>;
 pub async fn save(config: &NodeConfig, file: impl Write + Seek) -> Result<Catalog> {
     let (etcd, store) = (Etcd::connect(config).await?, CodeStore::connect(config)?);
     let (records, catalog) = read_all(&etcd).await?;
+    ensure!(!catalog.is_being_restored, "a restore of this cluster has not finished");
     let mut archive = ZipWriter::new(file);
     let text: BTreeMap<_, _> =
         records.iter().map(|(key, value)| (key, BASE64_STANDARD.encode(value))).collect();
@@ -51,9 +49,19 @@ pub async fn save(config: &NodeConfig, file: impl Write + Seek) -> Result<Catalo
     Ok(catalog)
 }
 
+/// Reads a backup of this cluster as [`restore`] would, and fails wherever that would.
+pub fn verify(config: &NodeConfig, file: impl Read + Seek) -> Result<()> {
+    read_backup(&mut ZipArchive::new(file)?, &Seal::load(&config.credentials_dir)?).map(drop)
+}
+
 /// Fills a cluster that has no tenants, and returns what the backup held. If it is cut short, run it again.
-/// `old_seal_key` is that of the cluster that was saved.
-pub async fn restore(config: &NodeConfig, file: impl Read + Seek, old_seal_key: &Path) -> Result<Catalog> {
+/// `old_seal_key` is that of the cluster that was saved, and `operator` is the key that is to run this one.
+pub async fn restore(
+    config: &NodeConfig,
+    file: impl Read + Seek,
+    old_seal_key: &Path,
+    operator: &KeyPair,
+) -> Result<Catalog> {
     let mut archive = ZipArchive::new(file).context("this is not a backup")?;
     let old_seal = Seal::from_file(old_seal_key)?;
     let (records, saved) = read_backup(&mut archive, &old_seal)?;
@@ -65,35 +73,63 @@ pub async fn restore(config: &NodeConfig, file: impl Read + Seek, old_seal_key: 
         ensure!(highest.0 < config.topology.partitions, "the backup needs {} partitions", highest.0 + 1);
     }
 
+    ensure!(
+        !is_revoked(&records, &operator.access_key_id),
+        "the key in operator.json had been revoked when this backup was taken; put the present one there, or a new one"
+    );
+
     let (etcd, store) = (Etcd::connect(config).await?, CodeStore::connect(config)?);
-    let restore = Restore::begin(&etcd, &records).await?;
+    let mut restore = Restore::begin(&etcd, &records).await?;
     raise_epochs(&etcd, config.topology.partitions, &saved).await?;
     for (name, code) in code_in(&saved) {
-        let zip = read_entry(&mut archive, &name)?;
-        ensure!(package::hash(&zip) == code.hash, "{name} in the backup does not match its hash");
-        store.put(code, zip.into()).await?;
+        store.put(code, read_code(&mut archive, &name, code)?.into()).await?;
     }
+
+    let (present, catalog) = read_all(&etcd).await?;
+    // A runtime that has been added to this cluster stays as it is.
+    let mut runtimes = AddedRuntimes::clone(&saved.runtimes);
+    runtimes.extend(AddedRuntimes::clone(&catalog.runtimes));
+    restore.next.set_runtimes(&runtimes);
+    let id = &operator.access_key_id;
+    if !present.contains_key(&Key::Entered(id).to_string()) {
+        let secret = operator.secret_access_key.clone();
+        let key = AccessKey { holder: Principal::Operator, secret, created_unix_ms: unix_ms() };
+        restore.next.set_access_key(id, Some(&key));
+        restore.next.mark_entered(id);
+    }
+    restore.write().await?;
+
     // Access keys go last, so that no tenant sees half of its functions.
     let is_a_tenants = |id: &str| saved.keys[id].holder != Principal::Operator;
     let accounts = records
         .iter()
-        .filter(|(key, _)| ["name/", "runtimes#", "tenant/"].iter().any(|prefix| key.starts_with(prefix)));
+        .filter(|(key, _)| ["entered/", "name/", "tenant/"].iter().any(|prefix| key.starts_with(prefix)));
     let keys = records
         .iter()
         .filter(|(key, _)| matches!(Key::mirrored(key), Some(Key::Access(id)) if is_a_tenants(id)));
-    let (mut batch, mut bytes) = (Vec::new(), 0);
+    let (mut count, mut bytes) = (0, 0);
     for (key, sealed) in accounts.chain(keys) {
-        if batch.len() == RECORDS_PER_WRITE || bytes + sealed.len() > BYTES_PER_WRITE {
-            restore.write(std::mem::take(&mut batch)).await?;
-            bytes = 0;
+        if count == RECORDS_PER_WRITE || bytes + sealed.len() > BYTES_PER_WRITE {
+            restore.write().await?;
+            (count, bytes) = (0, 0);
         }
-        bytes += sealed.len();
-        let record = without_bytecode(key, old_seal.open(key, sealed)?)?;
-        batch.push(TxnOp::put(key.as_str(), etcd.seal.seal(key, record), None));
+        (count, bytes) = (count + 1, bytes + sealed.len());
+        restore.next.put_record(key, without_bytecode(key, old_seal.open(key, sealed)?)?);
     }
-    restore.write(batch).await?;
+    restore.write().await?;
+    // From now on the marks keep a control node from entering a revoked key from its `operator.json`. One that runs
+    // has done so already.
+    for id in read_all(&etcd).await?.1.keys.keys().filter(|id| is_revoked(&records, id)) {
+        restore.next.set_access_key(id, None);
+    }
+    restore.write().await?;
     restore.finish().await?;
     Ok(saved)
+}
+
+/// Whether this was once an operator's key, and is one no more.
+fn is_revoked(records: &Records, id: &str) -> bool {
+    records.contains_key(&Key::Entered(id).to_string()) && !records.contains_key(&Key::Access(id).to_string())
 }
 
 fn without_bytecode(key: &str, json: Vec<u8>) -> Result<Vec<u8>> {
@@ -128,68 +164,61 @@ async fn raise_epochs(etcd: &Etcd, partitions: u16, saved: &Catalog) -> Result<(
     Ok(())
 }
 
-/// A mark in etcd, from the start of a restore to its end. It lets the same backup carry on after a failure,
-/// and keeps a write that was delayed from undoing a tenant's later change.
+/// A mark in etcd, from the start of a restore to its end. While it is set, control nodes refuse changes and collect no
+/// code, so the same backup can be written again after a failure. Each write is a compare-and-swap on the mark, so none
+/// can land late.
 struct Restore<'a> {
     etcd: &'a Etcd,
-    key: String,
+    fingerprint: u32,
+    /// Of the last write.
+    revision: Revision,
+    next: Change,
 }
 
 impl<'a> Restore<'a> {
     async fn begin(etcd: &'a Etcd, backup: &Records) -> Result<Self> {
         let fingerprint = backup.values().fold(0, |sum, value| crc32c::crc32c_append(sum, value));
-        let restore = Self { etcd, key: Key::Restoring(fingerprint).to_string() };
-        let (present, catalog) = read_all(etcd).await?;
-        if present.contains_key(&restore.key) {
-            return Ok(restore);
+        let (present, Catalog { revision, accounts, .. }) = read_all(etcd).await?;
+        let mut restore =
+            Self { etcd, fingerprint, revision, next: Change::restore(revision, Some(fingerprint)) };
+        let key = Key::Restore.to_string();
+        let under_way = match present.get(&key) {
+            Some(mark) => layout::decode(&etcd.seal.open(&key, mark)?)?,
+            None => None,
+        };
+        if under_way != Some(fingerprint) {
+            ensure!(accounts.is_empty(), "this cluster has tenants; a backup is restored into a new one");
+            restore.next.require_no_tenants();
         }
-        ensure!(catalog.accounts.is_empty(), "this cluster has tenants; a backup is restored into a new one");
-        let mark = TxnOp::put(&*restore.key, etcd.seal.seal(&restore.key, Vec::new()), None);
-        let still_empty = Compare::version("tenant/", CompareOp::Equal, 0).with_prefix();
-        restore.commit(Txn::new().when([still_empty]).and_then([mark])).await?;
+        restore.write().await?;
         Ok(restore)
     }
 
-    async fn write(&self, operations: Vec<TxnOp>) -> Result<()> {
-        let marked = Compare::version(&*self.key, CompareOp::Greater, 0);
-        if !self.commit(Txn::new().when([marked]).and_then(operations)).await? {
-            bail!("something else is changing this cluster's tenants");
-        }
+    async fn write(&mut self) -> Result<()> {
+        let change = std::mem::replace(&mut self.next, Change::restore(self.revision, None));
+        self.revision = self.etcd.commit(change).await?.context(INTERFERENCE)?;
+        self.next = Change::restore(self.revision, Some(self.fingerprint));
         Ok(())
     }
 
     async fn finish(self) -> Result<()> {
-        self.commit(Txn::new().and_then([TxnOp::delete(&*self.key, None)])).await.map(drop)
-    }
-
-    async fn commit(&self, transaction: Txn) -> Result<bool> {
-        let transaction = &transaction;
-        let answer = self.etcd.ask(|mut member| async move { member.txn(transaction.clone()).await }).await?;
-        Ok(answer.succeeded())
+        self.etcd.commit(Change::restore(self.revision, None)).await?.context(INTERFERENCE).map(drop)
     }
 }
+
+const INTERFERENCE: &str = "something else is restoring this cluster, or has made a tenant in it";
 
 async fn read_all(etcd: &Etcd) -> Result<(Records, Catalog)> {
-    let (mut records, mut catalog, mut from) = (Records::new(), Catalog::default(), "\0".to_owned());
-    loop {
-        // Revision zero means the newest, and later pages keep to the one that the first found.
-        let page =
-            GetOptions::new().with_from_key().with_limit(RECORDS_PER_READ).with_revision(catalog.revision.0);
-        let page = etcd.get(&from, page).await?;
-        if catalog.revision == Revision(0) {
-            catalog.revision = revision_of(page.header());
-        }
-        for record in page.kvs() {
-            layout::put(&mut catalog, &etcd.seal, record)?;
-            records.insert(record.key_str()?.into(), record.value().into());
-        }
-        match records.last_key_value().filter(|_| page.more()) {
-            Some((last, _)) => from = format!("{last}\0"),
-            None => return Ok((records, catalog)),
-        }
+    let (revision, everything) = etcd.read_everything().await?;
+    let (mut records, mut catalog) = (Records::new(), Catalog { revision, ..Catalog::default() });
+    for record in everything {
+        layout::put(&mut catalog, &etcd.seal, &record)?;
+        records.insert(layout::key_of(&record)?.into(), record.value().into());
     }
+    Ok((records, catalog))
 }
 
+/// Checks all of it, so that a restore does not begin what it can't finish.
 fn read_backup(archive: &mut ZipArchive<impl Read + Seek>, seal: &Seal) -> Result<(Records, Catalog)> {
     let text: BTreeMap<String, String> = serde_json::from_slice(&read_entry(archive, RECORDS_FILE)?)?;
     let (mut records, mut catalog) = (Records::new(), Catalog::default());
@@ -203,7 +232,16 @@ fn read_backup(archive: &mut ZipArchive<impl Read + Seek>, seal: &Seal) -> Resul
         }
         records.insert(name, sealed);
     }
+    for (name, code) in code_in(&catalog) {
+        read_code(archive, &name, code)?;
+    }
     Ok((records, catalog))
+}
+
+fn read_code(archive: &mut ZipArchive<impl Read + Seek>, name: &str, code: Code) -> Result<Vec<u8>> {
+    let zip = read_entry(archive, name)?;
+    ensure!(package::hash(&zip) == code.hash, "{name} in the backup does not match its hash");
+    Ok(zip)
 }
 
 fn read_entry(archive: &mut ZipArchive<impl Read + Seek>, name: &str) -> Result<Vec<u8>> {

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
-use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, Txn, TxnOp};
+use etcd_client::{Compare, CompareOp, DeleteOptions, Txn, TxnOp};
 use model::*;
 use serde::Serialize;
 
@@ -75,6 +74,35 @@ impl Change {
         change
     }
 
+    /// Gives the cluster its [`Key::Incarnation`], unless it has one.
+    pub fn first_incarnation() -> Self {
+        Self::guarded_by(Key::Incarnation, &(), Revision(0))
+    }
+
+    /// One step of the restore of the backup with this fingerprint. `None` ends the restore.
+    pub(crate) fn restore(seen: Revision, backup: Option<u32>) -> Self {
+        Self::guarded_by(Key::Restore, &backup, seen)
+    }
+
+    /// Fails to commit if any tenant exists.
+    pub(crate) fn require_no_tenants(&mut self) {
+        self.also_if.push(Compare::version("tenant/", CompareOp::Equal, 0).with_prefix());
+    }
+
+    /// Fails to commit if a restore has begun, gone on or ended since `seen`.
+    pub fn require_no_restore_since(&mut self, seen: Revision) {
+        self.also_if.push(Compare::mod_revision(Key::Restore.to_string(), CompareOp::Less, seen.0 + 1));
+    }
+
+    /// Fails to commit if this access key has been revoked.
+    pub fn require_key(&mut self, id: &str) {
+        self.also_if.push(Compare::version(Key::Access(id).to_string(), CompareOp::Greater, 0));
+    }
+
+    pub(crate) fn put_record(&mut self, key: &str, json: Vec<u8>) {
+        self.writes.push(Write::Put(key.to_owned(), json));
+    }
+
     /// Makes [`Self::enter_key_once`] pass over this key.
     pub fn mark_entered(&mut self, id: &str) {
         self.put(Key::Entered(id), &());
@@ -132,6 +160,11 @@ impl Etcd {
     pub async fn commit(&self, change: Change) -> Result<Option<Revision>> {
         let Change { guard: (guard, value), seen, mut also_if, writes } = change;
         let value = self.seal.seal(&guard, value);
+        // A search for our write need not go back beyond this, into history that may have been compacted.
+        let before = if seen == Revision(0) { self.revision().await? } else { seen };
+        if let Some(incarnation) = self.incarnation.get() {
+            also_if.push(Compare::value(Key::Incarnation.to_string(), CompareOp::Equal, &**incarnation));
+        }
         also_if.push(Compare::mod_revision(&*guard, CompareOp::Less, seen.0 + 1));
         let mut operations = vec![TxnOp::put(&*guard, &*value, None)];
         operations.extend(writes.into_iter().map(|write| match write {
@@ -141,29 +174,28 @@ impl Etcd {
         }));
         let transaction = Txn::new().when(also_if).and_then(operations);
 
-        let copies = AtomicUsize::new(0);
-        let send = |mut member: etcd_client::KvClient| {
-            copies.fetch_add(1, Ordering::Relaxed);
-            let transaction = transaction.clone();
-            async move { member.txn(transaction).await }
-        };
-        let answer = self.ask(send).await?;
-        match (answer.succeeded(), copies.into_inner()) {
-            (true, _) => Ok(Some(revision_of(answer.header()))),
-            (false, 1) => Ok(None),
-            (false, _) => self.find_write(&guard, &value, seen).await,
+        let transaction = &transaction;
+        let answer =
+            self.ask_one(|mut member| async move { Ok(member.txn(transaction.clone()).await?) }).await?;
+        // The transaction is in every member's log now, but only two members together can say what came of it.
+        let claimed = revision_of(answer.header());
+        if answer.succeeded()
+            && let Some(write) = self.get(&guard, claimed).await?.filter(|write| write.value() == value)
+        {
+            return Ok(Some(Revision(write.mod_revision())));
         }
+        self.find_write(&guard, &value, before).await
     }
 
-    /// A transaction sent twice may have lost the race to itself. Sealing makes each value unique,
-    /// so the guard's history tells.
+    /// A transaction that is said to have failed may have lost the race to a copy of itself, or have failed on a damaged
+    /// member alone. Sealing makes each value unique, so the guard's history tells.
     async fn find_write(&self, key: &str, value: &[u8], after: Revision) -> Result<Option<Revision>> {
-        let mut options = GetOptions::new();
+        let mut revision = self.revision().await?;
         loop {
-            match self.get(key, options).await?.kvs().first() {
+            match self.get(key, revision).await? {
                 Some(write) if write.value() == value => return Ok(Some(Revision(write.mod_revision()))),
-                Some(write) if write.mod_revision() > after.0 && write.version() > 1 => {
-                    options = GetOptions::new().with_revision(write.mod_revision() - 1);
+                Some(write) if write.mod_revision() - 1 > after.0 && write.version() > 1 => {
+                    revision = Revision(write.mod_revision() - 1);
                 }
                 _ => return Ok(None),
             }
@@ -186,11 +218,14 @@ impl Etcd {
 
     /// The partition's epoch at some moment during this call.
     pub async fn read_epoch(&self, partition: PartitionId) -> Result<Epoch> {
-        let key = Key::Cell(partition).to_string();
-        match self.get(&key, GetOptions::new()).await?.kvs().first() {
-            Some(record) => Ok(layout::decode::<Cell>(&self.seal.open(&key, record.value())?)?.epoch),
-            None => Ok(Epoch(0)),
-        }
+        let key = &Key::Cell(partition).to_string();
+        let read = |mut member: etcd_client::KvClient| async move {
+            match member.get(&**key, None).await?.kvs().first() {
+                Some(record) => Ok(layout::decode::<Cell>(&self.seal.open(key, record.value())?)?.epoch),
+                None => Ok(Epoch(0)),
+            }
+        };
+        Ok(self.ask_two(read, Epoch::eq).await?[0])
     }
 }
 

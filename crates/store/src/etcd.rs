@@ -1,19 +1,26 @@
-//! A client for an etcd cluster that never waits for one slow member.
+//! A client for an etcd cluster that never waits for one slow member, and never believes one member alone.
+//!
+//! Raft keeps the members' logs alike, but each answers from its own database, which has no checksums. One whose disk
+//! has changed serves wrong records, and judges transactions differently from then on. So an answer counts only when
+//! two members give it. etcd needs two members to answer at all, so this takes none that it did not need already.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use etcd_client::{
-    Certificate, Client, ConnectOptions, GetOptions, GetResponse, Identity, KvClient, MaintenanceClient,
+    Certificate, Client, ConnectOptions, GetOptions, Identity, KeyValue, KvClient, MaintenanceClient,
     ResponseHeader, TlsOptions, WatchClient,
 };
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use model::{NodeConfig, Revision, Role};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::layout::Key;
+use crate::nats::report_failure;
 use crate::seal::Seal;
 
 /// How long a member has to answer before the next one is asked as well.
@@ -23,14 +30,23 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// While no member answers, each is dialled afresh this often. After a cut has healed, TCP may keep an old
 /// connection silent for as long again.
 const REDIAL_EVERY: Duration = Duration::from_secs(1);
+/// How long a member that owes us data may show no sign of life.
+pub(crate) const STALL: Duration = Duration::from_secs(1);
+
+/// This node has followed a cluster that a restore has since replaced, so all that it remembers is void.
+#[derive(Debug, thiserror::Error)]
+#[error("etcd has been restored or set back since this node started; start the node again")]
+pub(crate) struct Superseded;
 
 /// The configuration store. Cheap to clone; its connections live on the runtime that made it.
 #[derive(Clone)]
 pub struct Etcd {
     members: Arc<[Member]>,
-    /// The member that last answered first.
-    pub(crate) preferred: watch::Sender<usize>,
+    /// The member to ask first. The one after it is asked for the second answer.
+    preferred: watch::Sender<usize>,
     pub(crate) seal: Arc<Seal>,
+    /// The sealed value of [`Key::Incarnation`], as it was first seen.
+    pub(crate) incarnation: Arc<OnceLock<Vec<u8>>>,
 }
 
 impl Etcd {
@@ -43,63 +59,154 @@ impl Etcd {
         }
         anyhow::ensure!(!members.is_empty(), "the topology has no etcd node");
         let preferred = watch::Sender::new(rand::random_range(0..members.len()));
-        Ok(Self { members: members.into(), preferred, seal })
+        Ok(Self { members: members.into(), preferred, seal, incarnation: Arc::default() })
     }
 
-    /// The newest revision, linearizably.
+    /// A revision that includes every change that committed before this call.
     pub async fn revision(&self) -> Result<Revision> {
-        self.ask(revision_at).await
+        let known = self.incarnation.get();
+        let read = |mut member: KvClient| async move {
+            let answer = member.get(Key::Incarnation.to_string(), None).await?;
+            Ok((revision_of(answer.header()), answer.kvs().first().map(|record| record.value().to_vec())))
+        };
+        let [(one, incarnation), (other, _)] = self.ask_two(read, |one, other| one.1 == other.1).await?;
+        if known.is_some() && known != incarnation.as_ref() {
+            bail!(Superseded);
+        }
+        incarnation.map(|incarnation| self.incarnation.set(incarnation));
+        Ok(one.max(other))
     }
 
-    pub(crate) async fn get(&self, key: &str, options: GetOptions) -> Result<GetResponse> {
-        let options = &options;
-        self.ask(|mut member| async move { member.get(key, Some(options.clone())).await }).await
+    /// A key's record as it was at `revision`.
+    pub(crate) async fn get(&self, key: &str, revision: Revision) -> Result<Option<KeyValue>> {
+        let read = |mut member: KvClient| async move {
+            Ok(member.get(key, Some(GetOptions::new().with_revision(revision.0))).await?.take_kvs())
+        };
+        let [mut records, _] = self.ask_two(read, |one, other| are_same(one, other)).await?;
+        Ok(records.pop())
     }
 
-    /// Asks one member after another, without giving up on the earlier ones, and takes the first answer.
-    /// So `request` must be harmless to repeat, even long after this has returned.
-    pub(crate) async fn ask<T, F>(&self, request: impl Fn(KvClient) -> F) -> Result<T>
+    /// Every record, as of one recent revision. The answers are large, so a third is asked for only if it is needed.
+    pub(crate) async fn read_everything(&self) -> Result<(Revision, Vec<KeyValue>)> {
+        let revision = self.revision().await?;
+        let (first, size) = (*self.preferred.borrow(), self.size());
+        let mut untried = (first..first + size).map(|member| read_all_at(self.kv(member % size), revision));
+        let mut reads: FuturesUnordered<_> = untried.by_ref().take(self.majority()).collect();
+        let (mut answers, mut failure) = (Vec::<Vec<KeyValue>>::new(), None);
+        while let Some(read) = reads.next().await {
+            match read {
+                Ok(records) if size == 1 || answers.iter().any(|other| are_same(other, &records)) => {
+                    return Ok((revision, records));
+                }
+                Ok(records) => {
+                    answers.push(records);
+                    if answers.len() > 1 {
+                        report_disagreement(revision);
+                    }
+                }
+                Err(error) => failure = Some(error),
+            }
+            if answers.len() + reads.len() < self.majority() || reads.is_empty() {
+                reads.extend(untried.next());
+            }
+        }
+        Err(failure.unwrap_or_else(|| anyhow!("they differ")))
+            .context("no two etcd members gave the same records")
+    }
+
+    /// The first answer of any member, which may be wrong. `request` must be harmless to repeat, even long after this
+    /// has returned.
+    pub(crate) async fn ask_one<T, F>(&self, request: impl Fn(KvClient) -> F) -> Result<T>
     where
-        F: Future<Output = Result<T, etcd_client::Error>>,
+        F: Future<Output = Result<T>>,
     {
-        let (first, size) = (*self.preferred.borrow(), self.members.len());
+        let take = |member, answer| {
+            self.preferred.send_replace(member);
+            Some(answer)
+        };
+        self.ask(1, request, take).await.context("no etcd member answered")
+    }
+
+    /// The first answers of two members that `agree`. A cluster of one member is its own second.
+    pub(crate) async fn ask_two<T: Clone, F>(
+        &self,
+        request: impl Fn(KvClient) -> F,
+        agree: impl Fn(&T, &T) -> bool,
+    ) -> Result<[T; 2]>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut answers = vec![None; self.size()];
+        let take = |member: usize, answer: T| {
+            answers[member] = Some(answer.clone());
+            let mut others = (0..self.size()).filter(|other| *other != member || self.size() == 1);
+            let other =
+                others.find(|other| answers[*other].as_ref().is_some_and(|its| agree(its, &answer)))?;
+            self.preferred.send_replace(if (other + 1) % self.size() == member { other } else { member });
+            Some([answers[other].take()?, answer])
+        };
+        self.ask(self.majority(), request, take).await.context("no two etcd members gave the same answer")
+    }
+
+    /// Asks so many members `at_once`, and then one more after another without giving up on the earlier ones, until
+    /// `take` has what it needs.
+    async fn ask<T, R, F>(
+        &self,
+        at_once: usize,
+        request: impl Fn(KvClient) -> F,
+        mut take: impl FnMut(usize, T) -> Option<R>,
+    ) -> Result<R>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (first, size) = (*self.preferred.borrow(), self.size());
         let (mut asked, mut next_try) = (0, Instant::now());
         let deadline = next_try + PATIENCE;
         let mut failure = None;
         let mut pending = FuturesUnordered::new();
+        let ask = |member: usize| request(self.kv(member)).map(move |answer| (member, answer));
         loop {
             tokio::select! {
                 biased;
-                Some((member, outcome)) = pending.next() => match outcome {
-                    Ok(answer) => {
-                        if member != first {
-                            self.preferred.send_replace(member);
-                        }
-                        return Ok(answer);
+                Some((member, outcome)) = pending.next() => {
+                    let outcome: Result<T> = outcome;
+                    let has_failed = outcome.is_err();
+                    match outcome.map(|answer| take(member, answer)) {
+                        Ok(Some(result)) => return Ok(result),
+                        Ok(None) => {}
+                        Err(error) => failure = Some(error),
                     }
-                    Err(error) => {
-                        failure = Some(anyhow::Error::new(error));
-                        if asked < size {
-                            next_try = Instant::now();
-                        }
+                    if asked < size && (has_failed || pending.is_empty()) {
+                        next_try = Instant::now();
                     }
-                },
-                () = sleep_until(deadline) => {
-                    return Err(failure.unwrap_or_else(|| anyhow!("timed out"))).context("no etcd member answered");
                 }
-                () = sleep_until(next_try) => {
+                () = sleep_until(deadline) => return Err(failure.unwrap_or_else(|| anyhow!("timed out"))),
+                () = until(next_try) => {
                     let member = (first + asked) % size;
                     if asked >= size {
-                        self.members[member].redial().await?;
+                        self.redial(member).await?;
                     }
-                    let answer = request(self.kv(member));
-                    pending.push(async move { (member, answer.await) });
+                    pending.push(ask(member));
                     asked += 1;
-                    // Later rounds are slower: if all members are late, more requests won't help.
-                    next_try = Instant::now() + HEDGE * (1 + asked / size) as u32;
+                    if asked >= at_once {
+                        // Later rounds are slower: if all members are late, more requests won't help.
+                        next_try = Instant::now() + HEDGE * (1 + asked / size) as u32;
+                    }
                 }
             }
         }
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.members.len()
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.size() / 2 + 1
+    }
+
+    pub(crate) async fn redial(&self, member: usize) -> Result<()> {
+        self.members[member].redial().await
     }
 
     pub(crate) fn kv(&self, member: usize) -> KvClient {
@@ -114,14 +221,12 @@ impl Etcd {
     pub(crate) fn maintenance(&self) -> impl Iterator<Item = (SocketAddr, MaintenanceClient)> {
         self.members.iter().map(|member| (member.address, member.line().client.maintenance_client()))
     }
+}
 
-    /// Stops preferring a member that answers reads but failed at something else.
-    pub(crate) fn pass_over(&self, member: usize) {
-        self.preferred.send_modify(|preferred| {
-            if *preferred == member {
-                *preferred = (member + 1) % self.members.len();
-            }
-        });
+/// A timer would round a moment that has passed up to the next millisecond.
+async fn until(moment: Instant) {
+    if moment > Instant::now() {
+        sleep_until(moment).await;
     }
 }
 
@@ -183,6 +288,36 @@ fn options(config: &NodeConfig) -> Result<ConnectOptions> {
 pub(crate) async fn revision_at(mut member: KvClient) -> Result<Revision, etcd_client::Error> {
     let answer = member.get("revision", Some(GetOptions::new().with_count_only())).await?;
     Ok(revision_of(answer.header()))
+}
+
+/// One member's records. Their length is unknown, so this may take as long as the member shows that it lives.
+pub(crate) async fn read_all_at(member: KvClient, revision: Revision) -> Result<Vec<KeyValue>> {
+    let alive = async {
+        sleep(HEDGE).await;
+        while let Ok(Ok(_)) = timeout(STALL, revision_at(member.clone())).await {
+            sleep(HEDGE).await;
+        }
+    };
+    let mut reader = member.clone().max_decoding_message_size(usize::MAX);
+    let everything = GetOptions::new().with_all_keys().with_revision(revision.0);
+    tokio::select! {
+        biased;
+        everything = reader.get("", Some(everything)) => Ok(everything?.take_kvs()),
+        () = alive => bail!("the member does not answer"),
+    }
+}
+
+/// All of a record that a reader or a transaction goes by.
+pub(crate) fn contents(record: &KeyValue) -> (&[u8], &[u8], i64, i64) {
+    (record.key(), record.value(), record.mod_revision(), record.version())
+}
+
+fn are_same(one: &[KeyValue], other: &[KeyValue]) -> bool {
+    one.iter().map(contents).eq(other.iter().map(contents))
+}
+
+pub(crate) fn report_disagreement(revision: Revision) {
+    report_failure("compare_etcd", "etcd", &anyhow!("two members differ at revision {revision}"));
 }
 
 pub(crate) fn revision_of(header: Option<&ResponseHeader>) -> Revision {

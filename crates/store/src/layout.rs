@@ -32,8 +32,11 @@ pub(crate) enum Key<'a> {
     /// Says that a key from a file has been entered, so that it is not entered again once revoked.
     /// Not mirrored.
     Entered(&'a str),
-    /// Marks the restore of the backup with this fingerprint as under way. Not mirrored.
-    Restoring(u32),
+    /// The fingerprint of the backup that is being restored, or null once that is done.
+    Restore,
+    /// Written once. Sealing makes its value unique, so it tells this cluster from one that is made later at the same
+    /// addresses, whose revisions begin again. Not mirrored.
+    Incarnation,
     /// Puts the changes that belong to no tenant in one order. Not mirrored.
     Operator,
 }
@@ -70,7 +73,8 @@ impl<'a> Key<'a> {
             Self::Runtimes => "runtimes".to_owned(),
             Self::TenantName(name) => format!("name/{name}"),
             Self::Entered(id) => format!("entered/{id}"),
-            Self::Restoring(backup) => format!("restoring/{backup:08x}"),
+            Self::Restore => "restore".to_owned(),
+            Self::Incarnation => "incarnation".to_owned(),
             Self::Operator => "operator".to_owned(),
         }
     }
@@ -91,6 +95,7 @@ impl<'a> Key<'a> {
             ["host", host] => Self::HostOrder(host.parse().ok()?),
             ["host", host, "partition"] => Self::HostMove(host.parse().ok()?),
             ["runtimes"] => Self::Runtimes,
+            ["restore"] => Self::Restore,
             _ => return None,
         })
     }
@@ -98,11 +103,17 @@ impl<'a> Key<'a> {
 
 /// Applies one of etcd's records to a catalog.
 pub(crate) fn put(catalog: &mut Catalog, seal: &Seal, record: &etcd_client::KeyValue) -> Result<()> {
-    let Ok(text) = record.key_str() else { return Ok(()) };
+    let text = key_of(record)?;
     let Some(key) = Key::mirrored(text) else { return Ok(()) };
     seal.open(text, record.value())
         .and_then(|json| insert(catalog, key, &json, Revision(record.mod_revision())))
         .with_context(|| format!("reading {text}"))
+}
+
+/// A damaged key must not pass for a kind of record that a catalog doesn't hold.
+pub(crate) fn key_of(record: &etcd_client::KeyValue) -> Result<&str> {
+    let key = record.key_str().ok().filter(|key| is_intact(key));
+    key.with_context(|| format!("the key {} is damaged", record.key().escape_ascii()))
 }
 
 pub(crate) fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Revision) -> Result<()> {
@@ -136,14 +147,15 @@ pub(crate) fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Rev
         Key::HostOrder(host) => _ = catalog.host_orders.insert(host, decode(json)?),
         Key::HostMove(host) => _ = catalog.host_moves.insert(host, decode(json)?),
         Key::Runtimes => catalog.runtimes = decode(json)?,
-        Key::TenantName(_) | Key::Entered(_) | Key::Restoring(_) | Key::Operator => {}
+        Key::Restore => catalog.is_being_restored = decode::<Option<u32>>(json)?.is_some(),
+        Key::TenantName(_) | Key::Entered(_) | Key::Incarnation | Key::Operator => {}
     }
     Ok(())
 }
 
 /// Applies the deletion of one of etcd's records to a catalog.
-pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) {
-    match record.key_str().ok().and_then(Key::mirrored) {
+pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) -> Result<()> {
+    match Key::mirrored(key_of(record)?) {
         Some(Key::Tenant(tenant)) => _ = catalog.accounts.remove(&tenant),
         Some(Key::Function(tenant, name)) => {
             account(catalog, tenant).map(|account| account.functions.remove(name));
@@ -161,8 +173,10 @@ pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) {
         Some(Key::HostOrder(host)) => _ = catalog.host_orders.remove(&host),
         Some(Key::HostMove(host)) => _ = catalog.host_moves.remove(&host),
         Some(Key::Runtimes) => catalog.runtimes = Arc::default(),
-        Some(Key::TenantName(_) | Key::Entered(_) | Key::Restoring(_) | Key::Operator) | None => {}
+        Some(Key::Restore) => catalog.is_being_restored = false,
+        Some(Key::TenantName(_) | Key::Entered(_) | Key::Incarnation | Key::Operator) | None => {}
     }
+    Ok(())
 }
 
 fn account(catalog: &mut Catalog, tenant: TenantId) -> Option<&mut Account> {

@@ -1,31 +1,35 @@
-//! A copy of all that etcd holds, kept up to date by one ordered watch.
+//! A copy of all that etcd holds. It watches every member, and applies a transaction once two have sent the same one.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
-use etcd_client::{EventType, GetOptions, GetResponse, WatchOptions, WatchResponse};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use etcd_client::{Event, EventType, WatchOptions};
+use futures::future::select_all;
 use model::{Catalog, NodeConfig, Revision};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::etcd::{Etcd, revision_at, revision_of};
+use crate::etcd::{Etcd, STALL, Superseded, contents, report_disagreement};
 use crate::layout;
 
-/// How often etcd is asked for its revision. A member that is slow to answer loses our watch too.
+/// How often etcd is asked for its revision.
 const PROBE_EVERY: Duration = Duration::from_millis(200);
-/// How long a member that owes us data may send nothing.
-const STALL: Duration = Duration::from_secs(1);
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(4);
 const MOST_WAITING: usize = 4096;
 
 /// Each snapshot is etcd as it was at one revision, and later than the one before. While etcd is
 /// down, the last one stays. A thread of its own does the work, and ends with the last clone.
+///
+/// It ends the process if etcd turns out to have been restored, since revisions then begin again.
 #[derive(Clone)]
 pub struct Mirror {
     catalog: watch::Receiver<Arc<Catalog>>,
     asks: mpsc::Sender<oneshot::Sender<Revision>>,
+    incarnation: Arc<OnceLock<Vec<u8>>>,
 }
 
 impl Mirror {
@@ -33,12 +37,15 @@ impl Mirror {
     pub async fn start(config: &NodeConfig) -> Result<Self> {
         let (publisher, mut catalog) = watch::channel(Arc::default());
         let (asks, asked) = mpsc::channel(MOST_WAITING);
-        let config = config.clone();
+        let (config, incarnation) = (config.clone(), Arc::<OnceLock<_>>::default());
+        let shared_incarnation = incarnation.clone();
         let thread = std::thread::Builder::new().name("mirror".into()).spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(async {
-                let etcd = Etcd::connect(&config).await?;
-                let follower = Follower { etcd, publisher, newest: watch::Sender::default() };
+                let mut etcd = Etcd::connect(&config).await?;
+                etcd.incarnation = shared_incarnation;
+                let unconfirmed = RefCell::new(vec![VecDeque::new(); etcd.size()]);
+                let follower = Follower { etcd, publisher, newest: watch::Sender::default(), unconfirmed };
                 tokio::select! {
                     () = follower.probe(asked) => Ok(()),
                     error = follower.follow() => Err(error),
@@ -48,7 +55,14 @@ impl Mirror {
         if catalog.changed().await.is_err() {
             thread.join().map_err(|_| anyhow!("the mirror's thread panicked"))??;
         }
-        Ok(Self { catalog, asks })
+        Ok(Self { catalog, asks, incarnation })
+    }
+
+    /// A client for changes that are worked out from this mirror. None of them can commit after a restore.
+    pub async fn writer(&self, config: &NodeConfig) -> Result<Etcd> {
+        let mut etcd = Etcd::connect(config).await?;
+        etcd.incarnation = self.incarnation.clone();
+        Ok(etcd)
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
@@ -77,6 +91,22 @@ struct Follower {
     publisher: watch::Sender<Arc<Catalog>>,
     /// The revision that the last probe found.
     newest: watch::Sender<Revision>,
+    /// For each member, the transactions that it has sent and that the catalog lacks, oldest first.
+    unconfirmed: RefCell<Vec<VecDeque<Transaction>>>,
+}
+
+#[derive(Clone)]
+struct Transaction {
+    revision: Revision,
+    events: Vec<Event>,
+}
+
+impl PartialEq for Transaction {
+    fn eq(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other]
+            .map(|it| it.events.iter().map(|event| (event.event_type(), event.kv().map(contents))));
+        ours.eq(theirs)
+    }
 }
 
 impl Follower {
@@ -88,7 +118,12 @@ impl Follower {
             if timeout(PROBE_EVERY, asked.recv_many(&mut waiting, MOST_WAITING)).await == Ok(0) {
                 return;
             }
+            let ours = self.revision();
             let newest = self.etcd.revision().await;
+            if newest.as_ref().map_or_else(|error| error.is::<Superseded>(), |newest| *newest < ours) {
+                tracing::error!("{Superseded}");
+                std::process::exit(1);
+            }
             metrics::gauge!("lanternfish_etcd_reachable").set(u8::from(newest.is_ok()));
             if let Ok(newest) = newest {
                 self.newest.send_replace(newest);
@@ -102,101 +137,129 @@ impl Follower {
         if let Err(error) = self.load().await {
             return error;
         }
-        let mut preferred = self.etcd.preferred.subscribe();
-        let mut complained_at = None;
         loop {
-            let member = *preferred.borrow();
-            let watched = tokio::select! {
-                watched = self.watch_until_compacted(member) => watched,
-                _ = preferred.wait_for(|preferred| *preferred != member) => continue,
-            };
-            let outcome = match watched {
-                Ok(()) => self.load().await,
-                failed => failed,
-            };
-            if let Err(error) = outcome {
-                if complained_at.replace(self.revision()) != Some(self.revision()) {
-                    tracing::warn!(member, "lost the watch on etcd, trying another member: {error:#}");
-                }
-                self.etcd.pass_over(member);
-                sleep(PROBE_EVERY / 4).await;
+            select_all((0..self.etcd.size()).map(|member| Box::pin(self.watch_until_compacted(member))))
+                .await;
+            if let Err(error) = self.load().await {
+                tracing::warn!("can't load the catalog again: {error:#}");
+                sleep(STALL).await;
             }
         }
     }
 
     async fn load(&self) -> Result<()> {
-        let everything = loop {
-            let member = *self.etcd.preferred.borrow();
-            match self.read_everything(member).await {
+        let (revision, records) = loop {
+            match self.etcd.read_everything().await {
                 Ok(everything) => break everything,
-                Err(error) => tracing::info!(member, "waiting for etcd: {error:#}"),
+                Err(error) => tracing::info!("waiting for etcd: {error:#}"),
             }
-            self.etcd.pass_over(member);
             sleep(PROBE_EVERY).await;
         };
-        let mut catalog = Catalog { revision: revision_of(everything.header()), ..Catalog::default() };
-        for record in everything.kvs() {
+        let mut catalog = Catalog { revision, ..Catalog::default() };
+        for record in &records {
             layout::put(&mut catalog, &self.etcd.seal, record)?;
         }
         self.publish(catalog);
         Ok(())
     }
 
-    /// Too large to ask of several members at once, and of unknown length, so it may take as long as
-    /// the member shows that it lives.
-    async fn read_everything(&self, member: usize) -> Result<GetResponse> {
-        let alive = async {
-            while let Ok(Ok(_)) = timeout(STALL, revision_at(self.etcd.kv(member))).await {
-                sleep(PROBE_EVERY).await;
+    /// Returns when the member no longer has the transaction that the catalog needs next.
+    async fn watch_until_compacted(&self, member: usize) {
+        let mut has_complained = false;
+        loop {
+            let watched = self.watch(member, &mut has_complained).await;
+            self.unconfirmed.borrow_mut()[member].clear();
+            match watched {
+                Ok(oldest) if oldest.0 > self.revision().0 + 1 => return,
+                Ok(_) => {}
+                Err(error) => {
+                    if !std::mem::replace(&mut has_complained, true) {
+                        tracing::warn!(member, "lost the watch on an etcd member: {error:#}");
+                    }
+                    sleep(PROBE_EVERY / 2).await;
+                    _ = self.etcd.redial(member).await;
+                }
             }
-        };
-        let mut client = self.etcd.kv(member);
-        tokio::select! {
-            biased;
-            everything = client.get("", Some(GetOptions::new().with_all_keys())) => Ok(everything?),
-            () = alive => bail!("the member does not answer"),
         }
     }
 
     /// Watches all keys, ours or not, so that every revision arrives and a stall can't pass for quiet.
-    async fn watch_until_compacted(&self, member: usize) -> Result<()> {
-        let options = WatchOptions::new().with_all_keys().with_start_revision(self.revision().0 + 1);
+    /// After a compaction it returns the oldest revision that the member still has.
+    async fn watch(&self, member: usize, has_complained: &mut bool) -> Result<Revision> {
+        let mut sent = self.revision();
+        let options = WatchOptions::new().with_all_keys().with_start_revision(sent.0 + 1);
         let mut client = self.etcd.watcher(member);
         let mut stream = timeout(STALL, client.watch("", Some(options))).await??;
         loop {
             let response = tokio::select! {
                 biased;
                 response = stream.message() => response?.context("the stream ended")?,
-                Err(stalled) = self.stall() => return Err(stalled),
+                Err(stalled) = self.stall(sent) => return Err(stalled),
             };
             if response.compact_revision() > 0 {
-                return Ok(());
+                return Ok(Revision(response.compact_revision()));
             }
-            anyhow::ensure!(!response.canceled(), "cancelled: {}", response.cancel_reason());
-            self.apply(&response)?;
+            ensure!(!response.canceled(), "cancelled: {}", response.cancel_reason());
+            // etcd never splits a transaction between two responses.
+            let revision_of = |event: &Event| Revision(event.kv().map_or(0, |record| record.mod_revision()));
+            for events in response.events().chunk_by(|one, next| revision_of(one) == revision_of(next)) {
+                sent = revision_of(&events[0]);
+                let transaction = Transaction { revision: sent, events: events.to_vec() };
+                self.unconfirmed.borrow_mut()[member].push_back(transaction);
+            }
+            self.apply_confirmed()?;
+            // Reading no further until then bounds what is held for one member.
+            let mut catalog = self.publisher.subscribe();
+            let confirmed =
+                timeout(STALL, catalog.wait_for(|catalog| catalog.revision >= sent)).await.is_ok();
+            ensure!(confirmed, "no other member confirms revision {sent}");
+            *has_complained &= response.events().is_empty();
         }
     }
 
-    async fn stall(&self) -> Result<Infallible> {
-        let ours = self.revision();
-        self.newest.subscribe().wait_for(|newest| *newest > ours).await?;
+    async fn stall(&self, sent: Revision) -> Result<Infallible> {
+        self.newest.subscribe().wait_for(|newest| *newest > sent).await?;
         sleep(STALL).await;
-        bail!("it sends nothing after revision {ours}")
+        bail!("it sends nothing after revision {sent}")
     }
 
-    /// etcd never splits a transaction between two responses.
-    fn apply(&self, response: &WatchResponse) -> Result<()> {
+    fn apply_confirmed(&self) -> Result<()> {
         let mut catalog = Catalog::clone(&self.publisher.borrow());
-        for event in response.events() {
-            let record = event.kv().context("an event without a key")?;
-            match event.event_type() {
-                EventType::Put => layout::put(&mut catalog, &self.etcd.seal, record)?,
-                EventType::Delete => layout::delete(&mut catalog, record),
+        let mut unconfirmed = self.unconfirmed.borrow_mut();
+        let mut apply_next = || {
+            for sent in unconfirmed.iter_mut() {
+                while sent.pop_front_if(|old| old.revision <= catalog.revision).is_some() {}
             }
-            catalog.revision = Revision(record.mod_revision());
-        }
+            let revision = Revision(catalog.revision.0 + 1);
+            let offers: Vec<_> =
+                unconfirmed.iter().filter_map(VecDeque::front).filter(|it| it.revision == revision).collect();
+            let votes = |offer: &Transaction| offers.iter().filter(|other| **other == offer).count();
+            let Some(next) = offers.iter().find(|offer| votes(offer) >= self.etcd.majority()) else {
+                if offers.len() > 1 {
+                    report_disagreement(revision);
+                }
+                return Ok(false);
+            };
+            // A transaction that can't be read must leave no part of itself behind.
+            let mut changed = Catalog { revision, ..catalog.clone() };
+            for event in &next.events {
+                let record = event.kv().context("an event without a key")?;
+                match event.event_type() {
+                    EventType::Put => layout::put(&mut changed, &self.etcd.seal, record)?,
+                    EventType::Delete => layout::delete(&mut changed, record)?,
+                }
+            }
+            catalog = changed;
+            anyhow::Ok(true)
+        };
+        let outcome = loop {
+            match apply_next() {
+                Ok(true) => {}
+                end => break end.map(drop),
+            }
+        };
         self.publish(catalog);
-        Ok(())
+        outcome
     }
 
     fn publish(&self, catalog: Catalog) {

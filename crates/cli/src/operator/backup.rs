@@ -9,9 +9,9 @@ use anyhow::{Context, Result};
 use clap::Args;
 use model::Catalog;
 
-use crate::Folder;
 use crate::output::say;
 use crate::plan::{self, Plan};
+use crate::{Folder, files};
 
 #[derive(Args)]
 pub struct Backup {
@@ -32,6 +32,7 @@ impl Backup {
         let mut writer = BufWriter::new(draft.as_file());
         let saved = store::backup::save(&config, &mut writer).await?;
         writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
+        store::backup::verify(&config, BufReader::new(draft.reopen()?)).context("reading the backup back")?;
         draft.persist(&path)?;
         File::open(folder)?.sync_all()?;
         say!("Saved {} to {}.", contents(&saved), self.file.display());
@@ -60,7 +61,8 @@ impl Restore {
         let config = Plan::read(dir)?.act_as_control(dir, scratch.path())?;
         let file = File::open(&self.file).with_context(|| format!("reading {}", self.file.display()))?;
         let seal_key = self.seal_key.unwrap_or_else(|| plan::seal_key_in(dir));
-        let restored = store::backup::restore(&config, BufReader::new(file), &seal_key).await?;
+        let operator = files::read_json(&config.credentials_dir.join(plan::OPERATOR_KEY_FILE))?;
+        let restored = store::backup::restore(&config, BufReader::new(file), &seal_key, &operator).await?;
         say!("Restored {}.", contents(&restored));
         Ok(())
     }

@@ -15,7 +15,6 @@ use store::Change;
 use super::{Destination, existing};
 use crate::caller::{Caller, Operator};
 use crate::error::{Error, Result};
-use crate::liveness::check_client_is_waiting;
 use crate::request::{Body, Path, in_range, plain_name};
 use crate::{Control, Routes, keys};
 
@@ -55,13 +54,15 @@ async fn create(
         tenant.id = TenantId(rand::random_range(100_000_000_000..1_000_000_000_000));
     }
     let (pair, key) = keys::draw(Principal::Tenant(tenant.id));
-    let mut change = Change::new_tenant(&tenant);
-    change.set_access_key(&pair.access_key_id, Some(&key));
-    // Nobody would get the tenant's key, and a retry would find the name taken.
-    check_client_is_waiting().await?;
-    if control.commit(change).await?.is_none() {
-        return Err(Error::conflict(format!("A tenant named {} exists already", tenant.name)));
-    }
+    let plan = |catalog: &Catalog| {
+        if catalog.accounts.values().any(|account| account.tenant.name == tenant.name) {
+            return Err(Error::conflict(format!("A tenant named {} exists already", tenant.name)));
+        }
+        let mut change = Change::new_tenant(&tenant);
+        change.set_access_key(&pair.access_key_id, Some(&key));
+        Ok((change, ()))
+    };
+    control.transact(plan).await?;
     let tenant = summary(&Account { tenant, ..Account::default() });
     Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, key: pair })))
 }

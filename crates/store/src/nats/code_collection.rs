@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use model::{Code, Settings};
+use model::Settings;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -37,12 +37,27 @@ pub(super) struct Garbage {
 impl CodeUpkeep<'_> {
     /// Deletes the zips that were unused in every round of a retention period. An upload of the same zip meanwhile has
     /// higher sequence numbers, and so is spared. Returns whether every step succeeded.
-    pub async fn collect(&self, session: &Session, used: &HashSet<Code>, garbage: &mut Garbage) -> bool {
-        let used: HashSet<_> = used.iter().map(|&code| Blob(Parcel::of(code)).name()).collect();
+    pub async fn collect(&self, session: &Session, garbage: &mut Garbage) -> bool {
+        // Whatever holds this node up from here on must not count as time for which a zip was unused.
+        let now = Instant::now();
+        // The mirror has each record from two of etcd's members, and has just heard from two that it lacks none.
+        let catalog = match self.mirror.catch_up().await {
+            Ok(catalog) => catalog,
+            Err(error) => return self.succeeded("collect_code", Err(error.context("reading the catalog"))),
+        };
+        if catalog.is_being_restored {
+            *garbage = Garbage::default();
+            return true;
+        }
+        let accounts = catalog.accounts.values();
+        let used = accounts.flat_map(|account| account.zips().into_iter().chain(account.compiled_zips()));
+        let used = used.chain(catalog.runtimes.values().map(|added| added.archive));
+        let used: HashSet<_> = used.map(|code| Blob(Parcel::of(code)).name()).collect();
+        drop(catalog);
         garbage.zips.retain(|name, _| !used.contains(name));
         let mut is_done = true;
         for (name, (unused_since, last)) in garbage.zips.clone() {
-            if unused_since.elapsed() < self.retention {
+            if now.duration_since(unused_since) < self.retention {
                 continue;
             }
             let its_chunks = json!({ "filter": format!("{name}.*"), "seq": last + 1 });
@@ -70,7 +85,8 @@ impl Garbage {
             .keys()
             .filter(|subject| *subject != runtime_list::SUBJECT)
             .filter_map(|subject| Some(subject.rsplit_once('.')?.0));
-        for name in names.filter(|name| !used.contains(*name)) {
+        // To JetStream, a purge up to the first sequence number has no bound.
+        for name in names.filter(|name| last > 0 && !used.contains(*name)) {
             self.zips.entry(name.to_owned()).or_insert((Instant::now(), last));
         }
         self.searched_at = Some(Instant::now());

@@ -66,7 +66,7 @@ impl CodeUpkeep<'_> {
 
             let is_repaired = self.repair_all(session, (&used, &uploads), &mut verified).await && is_current;
             is_whole.set(u8::from(is_repaired));
-            let is_collected = is_current && self.collect(session, &used, &mut garbage).await;
+            let is_collected = is_current && self.collect(session, &mut garbage).await;
             sleep(if is_repaired && is_collected { interval } else { RETRY_DELAY }).await;
         }
     }

@@ -41,16 +41,18 @@ pub(super) async fn keep_published(server: &Server, mirror: &Mirror) {
         let ours = RuntimeList { revision: catalog.revision, runtimes: catalog.runtimes.clone() };
         drop(catalog);
         if !ours.runtimes.is_empty()
-            && let Err(error) = publish(&session, &ours).await
+            && let Err(error) = publish(&session, &ours, mirror).await
         {
             report_failure("publish_runtimes", &server.name, &error);
         }
     }
 }
 
-async fn publish(session: &Session, ours: &RuntimeList) -> Result<()> {
+async fn publish(session: &Session, ours: &RuntimeList, mirror: &Mirror) -> Result<()> {
     let stored = RuntimeList::read(session).await?;
     if stored.revision < ours.revision && stored.runtimes != ours.runtimes {
+        // A list from before a restore would have a higher revision than any that follows it.
+        mirror.catch_up().await?;
         within(REQUEST_TIMEOUT, session.append(SUBJECT.into(), serde_json::to_vec(ours)?.into())).await?;
     }
     Ok(())

@@ -11,7 +11,7 @@ use model::{
 };
 use sandbox::InstalledRuntime;
 use store::nats::CodeStore;
-use store::{Change, Etcd, Mirror};
+use store::{Change, Mirror};
 
 use super::oci;
 use crate::output::{note, say};
@@ -71,12 +71,14 @@ impl Add {
 }
 
 async fn record(config: &NodeConfig, runtime: Runtime, added: AddedRuntime) -> Result<Revision> {
-    let (etcd, mirror) = (Etcd::connect(config).await?, Mirror::start(config).await?);
-    let catalog = mirror.catch_up().await?;
+    let mirror = Mirror::start(config).await?;
+    let (etcd, catalog) = (mirror.writer(config).await?, mirror.catch_up().await?);
+    anyhow::ensure!(!catalog.is_being_restored, "a restore of this cluster has not finished");
     let mut runtimes = Arc::unwrap_or_clone(catalog.runtimes.clone());
     runtimes.insert(runtime, added);
     let mut change = Change::operator(catalog.revision);
     change.set_runtimes(&runtimes);
+    change.require_no_restore_since(catalog.revision);
     etcd.commit(change).await?.context("another operator's change came first; try again")
 }
 
