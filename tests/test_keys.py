@@ -1,8 +1,13 @@
 """Access keys: whose they are, what they open, and how they are replaced."""
 
+import itertools
 import json
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import INVOKE, Caller, eventually
+from harness import INVOKE, Caller, Http2, dial, eventually
 
 KEYS = "/lanternfish/v1/keys"
 
@@ -90,3 +95,44 @@ def test_an_operators_revoked_keys_stay_revoked_after_a_restart(own_cluster):
 
     assert is_refused_everywhere(first) and is_refused_everywhere(second)
     assert len(colleague.http("GET", KEYS).json()["keys"]) == 1
+
+
+def test_rotating_into_a_pipe_that_nobody_reads_keeps_the_old_key(cluster, tenant):
+    reader, writer = os.pipe()
+    os.close(reader)
+
+    with open(writer) as pipe:
+        command = [cluster.binary, "key", "rotate", "--json"]
+        done = subprocess.run(command, env=os.environ | tenant.env, stdout=pipe)
+
+    assert done.returncode == 1
+    assert [key["access_key_id"] for key in tenant.http("GET", KEYS).json()["keys"]] == [tenant.access_key_id]
+
+
+def test_an_operators_calls_that_are_under_way_are_not_saved_after_the_revocation(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, operator = cluster.new_tenant(), cluster.operator
+    thief = Caller(cluster, operator.http("POST", KEYS).json())
+    limits, saved, is_over = itertools.count(1000), [], threading.Event()
+
+    def flood(client):
+        while not is_over.is_set():
+            bodies = [json.dumps({"concurrency": next(limits)}).encode() for _ in range(10)]
+            calls = [thief.sign("PUT", f"/lanternfish/v1/tenants/{tenant.name}", body) for body in bodies]
+            statuses = [client.finish(call).status for call in [client.start(call) for call in calls]]
+            saved.extend(status for status in statuses if status == 200)
+
+    def limit():
+        tenants = operator.http("GET", "/lanternfish/v1/tenants").json()["tenants"]
+        return next(each["concurrency"] for each in tenants if each["name"] == tenant.name)
+
+    with ThreadPoolExecutor(12) as pool:
+        try:
+            pool.map(flood, [Http2(dial(cluster.endpoints[0])) for _ in range(12)])
+            eventually(lambda: len(saved) > 200)
+            assert operator.http("DELETE", f"{KEYS}/{thief.access_key_id}").status == 204
+            as_revoked = limit()
+        finally:
+            is_over.set()
+
+    assert limit() == as_revoked

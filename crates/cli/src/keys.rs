@@ -86,7 +86,13 @@ impl Holder {
                 self.output
                     .print(&json!({ "access_key_id": id }), || say!("{} now holds {id}.", file.display()))?;
             }
-            None => self.show(&new)?,
+            None => {
+                if let Err(error) = self.show(&new) {
+                    // Nobody has its secret, and it would take up one of the holder's places.
+                    _ = api.delete(&self.path(&format!("/{}", new.access_key_id))).await;
+                    return Err(error.context(format!("{old} was not revoked")));
+                }
+            }
         }
         let revoked = api.delete(&self.path(&format!("/{old}"))).await;
         revoked.with_context(|| format!("the old key may still work; run `lanternfish key revoke {old}`"))?;
@@ -100,7 +106,7 @@ impl Holder {
 
     fn show(&self, key: &KeyPair) -> Result<()> {
         let (id, secret) = (&key.access_key_id, &key.secret_access_key.0);
-        self.output.print(key, || say!("export AWS_ACCESS_KEY_ID={id} AWS_SECRET_ACCESS_KEY={secret}"))
+        self.output.print_secret(key, format!("export AWS_ACCESS_KEY_ID={id} AWS_SECRET_ACCESS_KEY={secret}"))
     }
 
     fn api(&self) -> Result<Api> {

@@ -11,7 +11,7 @@ use serde::Serialize;
 pub struct Output {
     /// Print JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 impl Output {
@@ -21,6 +21,13 @@ impl Output {
             false => for_people(),
         }
         Ok(())
+    }
+
+    /// For what is shown only once. A reader that has gone is an error here.
+    pub fn print_secret(&self, for_programs: &impl Serialize, for_people: impl fmt::Display) -> Result<()> {
+        let printed =
+            if self.json { try_line(serde_json::to_string(for_programs)?) } else { try_line(for_people) };
+        printed.map_err(|error| anyhow::anyhow!("can't print the new key: {error}"))
     }
 }
 

@@ -1,6 +1,6 @@
 //! `lanternfish tenant`
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use http::Method;
 use model::PartitionId;
@@ -90,10 +90,16 @@ impl TenantCommand {
             Self::Create { name, concurrency, partition, folder, output } => {
                 let cluster = Manifest::read(&folder.dir)?;
                 let created = create_tenant(&api, &name, concurrency, partition).await?;
-                output.print(&created, || {
-                    eprintln!("Created {name}. Its secret is shown only this once; these lines make a shell act as it.");
-                    say!("{}", api::exports(&cluster, &created.key));
-                })
+                let printed = output.print_secret(&created, api::exports(&cluster, &created.key));
+                printed.with_context(|| {
+                    format!("{name} exists, but needs `lanternfish key create --tenant {name}`")
+                })?;
+                if !output.json {
+                    eprintln!(
+                        "Created {name}. Its secret is shown only this once; these lines make a shell act as it."
+                    );
+                }
+                Ok(())
             }
             Self::List { output, .. } => {
                 let mut listed: Value = api.get(TENANTS).await?;
