@@ -7,7 +7,7 @@ database, a function was lost too. (Starting all three together, and B alone, ha
 no gate, because its servers don't vote: see [replication.md](replication.md).
 
 One constraint shaped the rest: a node's pid must be the engine's, so that pausing it pauses etcd. The gate therefore
-decides everything beforehand and then `exec`s. Nothing is left running to correct a mistake.
+decides everything beforehand and then `exec`s. A companion process stays beside it, and can only send it through the gate again.
 
 ## Who may start
 
@@ -56,7 +56,8 @@ compaction that a crash cut short. For a while the test stepped round both, whic
 Every key now ends in a checksum of its own, which closes both with less code, and the test has its neighbouring keys
 and unfinished compactions back.
 
-Damage under a running member is not looked for; the seal keeps such a value from being believed, but a rejoining node may copy it.
+Damage under a running member was at first not looked for. That [lost code](bugs/flipped_key_deletes_code.md), and
+[spread to the other disks](bugs/rolling_restart_spreads_etcd_damage.md). Members are now scrubbed.
 
 ## Results
 

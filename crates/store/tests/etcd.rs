@@ -203,8 +203,7 @@ impl Cluster {
         };
         authority.issue(&Node { role: Role::Control, ..config.node.clone() }, folder.path()).unwrap();
         let program = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../target/release/etcd");
-        let mut members = Vec::new();
-        for node in &config.topology.nodes {
+        let start = async |node: &Node| {
             let (data_dir, credentials_dir) =
                 (folder.path().join(&node.name), folder.path().join(&node.name));
             authority.issue(node, &credentials_dir).unwrap();
@@ -215,8 +214,9 @@ impl Cluster {
                 .args(gate::wait(&member, &program).await.unwrap())
                 .arg("--unsafe-no-fsync")
                 .stderr(Stdio::null());
-            members.push(command.spawn().expect("target/release/etcd is missing; run `make build`"));
-        }
+            command.spawn().expect("target/release/etcd is missing; run `make build`")
+        };
+        let members = futures::future::join_all(config.topology.nodes.iter().map(start)).await;
         let cluster = Self { config, members, _folder: folder };
         let mirror = tokio::time::timeout(Duration::from_secs(60), Mirror::start(&cluster.config)).await;
         let etcd = Etcd::connect(&cluster.config).await.unwrap();

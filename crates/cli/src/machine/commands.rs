@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use clap::Subcommand;
+use model::Role;
 use store::gate::Permit;
 
 use super::Machine;
@@ -53,7 +54,7 @@ pub enum NodeCommand {
     Run(NodeIn),
     /// Let an etcd node start once without comparing its disk with the others'. This can lose changes
     TrustDisk(NodeIn),
-    /// Be the companion of a NATS server
+    /// Be the companion of an etcd or NATS server
     #[command(hide = true)]
     Monitor(NodeIn),
 }
@@ -73,6 +74,7 @@ impl NodeCommand {
             Restart(_) => restart(&machine, name).await,
             Run(_) => node::run(&machine, name, worker).await,
             TrustDisk(_) => Permit::TrustDisk.grant(&config.data_dir),
+            Monitor(_) if config.node.role == Role::Etcd => node::etcd::monitor(&machine, &config).await,
             Monitor(_) => node::nats::monitor(&config).await,
         }
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use model::Role;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::manifest::{Entry, Health, Manifest};
 use super::process::Process;
@@ -55,7 +55,30 @@ impl Machine {
 
     /// The same, but every invoke that is under way may finish.
     pub fn stop_gently(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
-        self.stop_within(LONGEST_RUN, chosen)
+        self.stop_within(LONGEST_RUN, &chosen)?;
+        // A companion may have restarted its engine meanwhile.
+        self.stop(|node| node.role.is_engine() && chosen(node))
+    }
+
+    /// For a node's companion: kills the node, and starts it again unless that is left to systemd. `outlive` must untie
+    /// the caller from the node. Until then it dies with it, so a node that an operator has stopped stays down.
+    pub fn restart_from_within(
+        &self,
+        name: &str,
+        pid: Pid,
+        outlive: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let _alone = files::lock(&self.dir.join(".lock"))?;
+        let mut manifest = self.manifest()?;
+        let is_it = |process: Process| process.pid == pid.as_raw_pid() as u32 && process.is_alive();
+        let Some(node) = manifest.nodes.iter_mut().find(|node| node.process.is_some_and(is_it)) else {
+            return Ok(kill_process(pid, Signal::KILL)?);
+        };
+        outlive()?;
+        node.process.inspect(|process| process.signal(Signal::KILL));
+        ensure!(Process::all_end(node.process.as_slice(), TIME_TO_DIE), "{name} won't die");
+        node.process = Some(Process::of(&self.spawn(name)?)?);
+        manifest.write(&self.dir)
     }
 
     /// A node that systemd runs would only be started again, so it is left for that to stop.
@@ -99,13 +122,19 @@ impl Machine {
     pub async fn until_ready(&self, chosen: impl Fn(&Entry) -> bool) -> Result<()> {
         let http = crate::api::plain_http().build()?;
         let deadline = Instant::now() + TIME_TO_START;
-        let nodes: Vec<Entry> = self.manifest()?.nodes.into_iter().filter(chosen).collect();
-        let mut late: Vec<_> = nodes.iter().collect();
+        let read = || anyhow::Ok(self.manifest()?.nodes.into_iter().filter(&chosen).collect::<Vec<_>>());
+        let is_dead = |node: &Entry| node.process.is_some() && !node.is_running();
+        let (mut nodes, mut late) = (read()?, read()?);
         loop {
             let mut health = join_all(late.iter().map(|node| node.health(&http))).await.into_iter();
             late.retain(|_| health.next() != Some(Health::Ready));
-            if let Some(dead) = nodes.iter().find(|node| node.process.is_some() && !node.is_running()) {
-                bail!("{} has died. {}", dead.name, self.last_words(&dead.name));
+            if nodes.iter().any(is_dead) {
+                // Its companion may be restarting it, and holds the lock until it has.
+                let _alone = files::lock(&self.dir.join(".lock"))?;
+                (nodes, late) = (read()?, read()?);
+                if let Some(dead) = nodes.iter().find(|node| is_dead(node)) {
+                    bail!("{} has died. {}", dead.name, self.last_words(&dead.name));
+                }
             }
             let Some(first) = late.first() else { return Ok(()) };
             ensure!(

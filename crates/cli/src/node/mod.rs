@@ -1,5 +1,6 @@
 //! Being one node. A role that has work to finish listens for SIGTERM itself; the others just die of it.
 
+pub mod etcd;
 pub mod nats;
 mod telemetry;
 
@@ -9,8 +10,11 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use model::Role;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use model::{NodeConfig, Role};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getpgid, getpgrp, getppid, getrlimit, set_parent_process_death_signal,
+    setrlimit,
+};
 
 use crate::WorkerRole;
 use crate::machine::{Machine, presence};
@@ -37,7 +41,7 @@ pub async fn run(machine: &Machine, name: &str, worker: WorkerRole) -> Result<()
     match node.role {
         Role::Control => control::run(config).await,
         Role::Dispatcher => dispatcher::run(config).await,
-        Role::Etcd => become_engine("etcd", None, store::gate::wait(&config, &engine_path("etcd")?)).await,
+        Role::Etcd => become_engine("etcd", None, etcd::prepare(machine, &config)).await,
         Role::Nats => become_engine("nats-server", Some(nats::THRIFT), nats::prepare(machine, &config)).await,
         Role::Frontend => frontend::run(config).await,
         Role::Placement => placement::run(config).await,
@@ -65,6 +69,20 @@ async fn become_engine(
     // etcd refuses to start if a variable and a flag both give the same setting.
     let failure = Command::new(&program).args(arguments).env_clear().envs(environment).exec();
     Err(failure).with_context(|| format!("running {}", program.display()))
+}
+
+/// Starts `lanternfish node monitor`, which stays beside the engine that this process is about to become.
+fn start_companion(machine: &Machine, config: &NodeConfig) -> Result<()> {
+    let mut companion = Command::new(std::env::current_exe()?);
+    companion.args(["node", "monitor", &config.node.name, "--dir"]).arg(&machine.dir).spawn()?;
+    Ok(())
+}
+
+/// Makes a companion die with its engine, and returns the engine's pid unless it has died already.
+fn tie_to_engine() -> Result<Option<Pid>> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    // The engine may have died before that call, and left us to a parent of another process group.
+    Ok(getppid().filter(|parent| getpgid(Some(*parent)).ok() == Some(getpgrp())))
 }
 
 /// Only the engines that ship beside this program will do: the gate reads their disks.

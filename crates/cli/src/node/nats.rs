@@ -4,17 +4,15 @@
 
 use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
 use metrics::gauge;
 use model::{Node, NodeConfig, READY_GAUGE};
-use rustix::process::{Signal, getpgid, getpgrp, getppid, set_parent_process_death_signal};
 use serde_json::Value;
 use store::nats::Warden;
 
-use super::telemetry;
+use super::{start_companion, telemetry, tie_to_engine};
 use crate::machine::Machine;
 
 /// The server caches 8 MB blocks, and lets go of them only when Go collects garbage, so it should do that
@@ -35,18 +33,13 @@ const FIGURES: [(&str, &str); 6] = [
 /// there is no vote for a start gate to guard.
 pub async fn prepare(machine: &Machine, config: &NodeConfig) -> Result<Vec<OsString>> {
     let path = warden(config).first_config()?;
-    let mut companion = Command::new(std::env::current_exe()?);
-    companion.args(["node", "monitor", &config.node.name, "--dir"]).arg(&machine.dir).spawn()?;
+    start_companion(machine, config)?;
     Ok(vec!["--config".into(), path.into()])
 }
 
 /// Be the companion. It dies with the server.
 pub async fn monitor(config: &NodeConfig) -> Result<()> {
-    set_parent_process_death_signal(Some(Signal::KILL))?;
-    // The server may have died before that call, and left us to a parent of another process group.
-    let Some(server) = getppid().filter(|parent| getpgid(Some(*parent)).ok() == Some(getpgrp())) else {
-        return Ok(());
-    };
+    let Some(server) = tie_to_engine()? else { return Ok(()) };
     telemetry::start_logging();
     telemetry::serve_metrics(config)?;
     tokio::task::spawn_local(warden(config).watch(server));

@@ -3,7 +3,6 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -22,8 +21,7 @@ pub struct Database {
 }
 
 impl Database {
-    pub fn open(path: &Path) -> Result<Self> {
-        let file = File::open(path)?;
+    pub fn read(file: File) -> Result<Self> {
         let meta = |offset: u64| -> Result<_> {
             let mut meta = [0; 64];
             file.read_exact_at(&mut meta, offset + SLOT as u64)?;

@@ -1,6 +1,8 @@
 //! What a stopped member's disk holds, read without starting etcd on it.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +16,8 @@ use crate::{layout, seal};
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Disk {
     Empty,
+    /// Empty, with [`super::Permit::Bootstrap`].
+    New,
     Damaged(String),
     /// It may still be old.
     Sound(Position),
@@ -25,7 +29,7 @@ impl Disk {
         if !member.exists() {
             return Self::Empty;
         }
-        let position = wal::last_position(&member.join("wal")).context("in its log").and_then(|end| {
+        let position = log(data_dir).context("in its log").and_then(|wal::Log { end, .. }| {
             check_database(&member.join("snap/db"), end).context("in its database").map(|()| end)
         });
         position.map_or_else(|error| Self::Damaged(format!("{error:#}")), Self::Sound)
@@ -34,7 +38,7 @@ impl Disk {
     pub fn position(&self) -> Option<Position> {
         match self {
             Self::Sound(position) => Some(*position),
-            Self::Empty | Self::Damaged(_) => None,
+            Self::Empty | Self::New | Self::Damaged(_) => None,
         }
     }
 }
@@ -43,6 +47,7 @@ impl fmt::Display for Disk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Empty => write!(f, "an empty disk"),
+            Self::New => write!(f, "the empty disk of a new cluster"),
             Self::Damaged(why) => write!(f, "a damaged disk ({why})"),
             Self::Sound(Position { term, index }) => {
                 write!(f, "a log that ends at term {term}, index {index}")
@@ -55,12 +60,88 @@ pub fn member_dir(data_dir: &Path) -> PathBuf {
     data_dir.join("member")
 }
 
-/// Renames first, so that a crash leaves all of the member or none.
-pub fn wipe(data_dir: &Path) -> io::Result<()> {
-    let unless_absent = |done: io::Result<()>| match done {
+pub fn log(data_dir: &Path) -> Result<wal::Log> {
+    wal::read(&member_dir(data_dir).join("wal"))
+}
+
+/// Checks the files that a running member only writes, and returns their size. It must have `applied` an entry by now.
+pub fn check_log_and_snapshots(data_dir: &Path, applied: u64) -> Result<u64> {
+    let log = log(data_dir).context("its log is damaged")?;
+    ensure!(log.end.index >= applied, "its log breaks off at entry {}", log.end.index);
+    for entry in fs::read_dir(member_dir(data_dir).join("snap"))? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "snap") {
+            let is_intact =
+                |file: SnapshotFile| !file.data.is_empty() && crc32c::crc32c(&file.data) == file.checksum;
+            ensure!(
+                SnapshotFile::decode(&*fs::read(&path)?).is_ok_and(is_intact),
+                "{} is damaged",
+                path.display()
+            );
+        }
+    }
+    Ok(log.bytes)
+}
+
+/// etcd's `snappb.Snapshot`.
+#[derive(Message)]
+struct SnapshotFile {
+    #[prost(uint32, tag = "1")]
+    checksum: u32,
+    #[prost(bytes, tag = "2")]
+    data: Vec<u8>,
+}
+
+/// For the operator: the file's time is when the last scrub began that found this disk sound.
+pub fn record_scrub(data_dir: &Path, began: SystemTime) -> io::Result<()> {
+    let draft = tempfile::NamedTempFile::new_in(data_dir)?;
+    draft.as_file().set_modified(began)?;
+    Ok(draft.persist(data_dir.join("SCRUBBED")).map(drop)?)
+}
+
+/// Holds the membership that this node was last given, until the new member has a log.
+const JOIN_FILE: &str = "JOINING";
+
+pub fn record_join(data_dir: &Path, id: u64, members: &str) -> io::Result<()> {
+    write(data_dir, JOIN_FILE, &serde_json::to_vec(&(id, members))?)
+}
+
+/// The membership of a join that was cut short before the new member had been sent anything.
+pub fn unfinished_join(data_dir: &Path) -> Option<String> {
+    let (id, members): (u64, String) =
+        serde_json::from_slice(&fs::read(data_dir.join(JOIN_FILE)).ok()?).ok()?;
+    let has_no_log = !member_dir(data_dir).join("wal").exists()
+        || log(data_dir).is_ok_and(|log| log.member != id || log.end.index == 0);
+    has_no_log.then_some(members)
+}
+
+pub fn forget_join(data_dir: &Path) -> io::Result<()> {
+    remove(data_dir, JOIN_FILE)
+}
+
+/// Durably, and all of it or none.
+pub fn write(data_dir: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let mut draft = tempfile::NamedTempFile::new_in(data_dir)?;
+    draft.write_all(contents)?;
+    draft.as_file().sync_all()?;
+    draft.persist(data_dir.join(name))?;
+    fs::File::open(data_dir)?.sync_all()
+}
+
+/// Durably.
+pub fn remove(data_dir: &Path, name: &str) -> io::Result<()> {
+    unless_absent(fs::remove_file(data_dir.join(name)).and_then(|()| fs::File::open(data_dir)?.sync_all()))
+}
+
+fn unless_absent(done: io::Result<()>) -> io::Result<()> {
+    match done {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         done => done,
-    };
+    }
+}
+
+/// Renames first, so that a crash leaves all of the member or none.
+pub fn wipe(data_dir: &Path) -> io::Result<()> {
     let disowned = data_dir.join("disowned");
     unless_absent(fs::remove_dir_all(&disowned))?;
     unless_absent(fs::rename(member_dir(data_dir), &disowned))?;
@@ -79,9 +160,12 @@ struct Record {
     value: Vec<u8>,
 }
 
-/// etcd has no checksum on what it has applied, and would serve a flipped bit. Every key and value of ours has one.
 pub fn check_database(path: &Path, log_end: Position) -> Result<()> {
-    let database = Database::open(path)?;
+    check_records(&Database::read(fs::File::open(path)?)?, log_end.index)
+}
+
+/// etcd has no checksum on what it has applied, and would serve a flipped bit. Every key and value of ours has one.
+pub fn check_records(database: &Database, last_entry: u64) -> Result<()> {
     database.walk(b"members", |id, member| {
         let named = serde_json::from_slice::<serde_json::Value>(member)?["id"].as_u64();
         ensure!(named == Some(u64::from_str_radix(str::from_utf8(id)?, 16)?), "a member has another's ID");
@@ -94,7 +178,7 @@ pub fn check_database(path: &Path, log_end: Position) -> Result<()> {
             b"finishedCompactRev" => _ = revision_in(value)?,
             b"consistent_index" => {
                 let applied = u64::from_be_bytes(value.try_into()?);
-                ensure!(applied <= log_end.index, "it claims entry {applied}, which the log lacks");
+                ensure!(applied <= last_entry, "it claims entry {applied}, which the log lacks");
             }
             _ => {}
         }

@@ -4,18 +4,23 @@
 //! that lacks acknowledged writes, and nothing on the disk says that it is old. So a node starts etcd only
 //! in one of these ways, which lose nothing as long as at most one of the three disks is bad:
 //!
-//! 1. **The other two commit without it.** It gives up its membership and its disk, and joins as a new member.
+//! 1. **The other two commit without it, and are sound.** It gives up its membership and its disk, and joins as a new
+//!    member. If one of them is bad, then this disk is not, and it starts from that.
 //! 2. **Its log is ahead of that of another node that waits at the gate.** Of three, the one that is furthest
 //!    behind never starts this way. If a bad disk gets through, it holds all that the node behind it held, and
 //!    the third has the rest.
-//! 3. **An operator gave a [`Permit`].**
+//! 3. **It was cut short while it joined, and another node has lost its disk.** Then this disk is not old, so the new
+//!    member has indeed promised nothing.
+//! 4. **An operator gave a [`Permit`].**
 //!
 //! `journal/start-gate.md` has the reasoning, and the designs that this replaced.
 
+mod audit;
 mod bolt;
 mod disk;
 mod launch;
 mod rejoin;
+mod scrub;
 mod trial;
 mod wal;
 
@@ -27,15 +32,18 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use futures::future::select_all;
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, pending, select_all};
 use model::{Node, NodeConfig, Role};
+use rustix::fs::{FlockOperation, flock};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use self::disk::Disk;
 use self::launch::Launch;
+use self::rejoin::{Others, Verdict};
+pub use self::scrub::until_repair_is_due;
 
 const POLL: Duration = Duration::from_millis(50);
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
@@ -45,32 +53,26 @@ pub async fn wait(config: &NodeConfig, etcd: &Path) -> Result<Vec<OsString>> {
     let identity = wire::Identity::load(config)?;
     // Taking etcd's own port also proves that this node isn't running already.
     let listener = wire::Listener::bind(&identity, config.node.address)?;
-    let launch = if Permit::Bootstrap.take(&config.data_dir)? {
-        take_turns(config).await;
-        Launch::NewCluster
-    } else {
-        let disk = examine(config, etcd).await?;
-        tracing::info!("at the start gate with {disk}");
-        let gate = Gate { config, identity, disk, heard: RefCell::default() };
-        gate.open(listener, Permit::TrustDisk.take(&config.data_dir)?).await?
-    };
+    let disk = examine(config, etcd).await?;
+    tracing::info!("at the start gate with {disk}");
+    let is_trusted = Permit::TrustDisk.is_for(&disk, &config.data_dir);
+    let gate = Gate { config, identity, disk, is_trusted, heard: RefCell::default() };
+    let launch = gate.open(listener).await?;
+    // Also one that was not needed, which would otherwise wait for a start that it was never meant for.
+    for permit in [Permit::Bootstrap, Permit::TrustDisk] {
+        disk::remove(&config.data_dir, permit.file_name())?;
+    }
     Ok(launch.arguments(config))
-}
-
-/// A new member waits a second for each peer that listens but is itself still starting, so they start in turn.
-async fn take_turns(config: &NodeConfig) {
-    let earlier = config.topology.with_role(Role::Etcd).take_while(|node| node.name != config.node.name);
-    let Some(previous) = earlier.last() else { return };
-    let has_started = async {
-        while TcpStream::connect(previous.metrics).await.is_err() {
-            sleep(POLL / 5).await;
-        }
-    };
-    let _ = timeout(PEER_PATIENCE, has_started).await;
 }
 
 async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {
     let disk = Disk::examine(&config.data_dir);
+    if Permit::Bootstrap.is_for(&disk, &config.data_dir) {
+        return Ok(Disk::New);
+    }
+    if disk::unfinished_join(&config.data_dir).is_some() {
+        return Ok(Disk::Empty);
+    }
     if disk.position().is_none() {
         return Ok(disk);
     }
@@ -79,31 +81,49 @@ async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {
     Ok(death.map_or(disk, |cause| Disk::Damaged(format!("etcd dies of it: {cause}"))))
 }
 
-/// An operator's word, good for one start. It lies on the node's disk, so losing the disk loses it too.
+/// An operator's word, good for one start. It lies on the node's disk, so losing the disk loses it too, and an old copy
+/// of the disk brings it back.
 #[derive(Clone, Copy)]
 pub enum Permit {
-    /// The cluster is new, so an empty disk is not a lost one.
+    /// The cluster is new, so an empty disk is not a lost one. It counts only if both other members are new as well.
     Bootstrap,
-    /// Start without comparing disks. If this one is old, changes that were acknowledged may be lost.
+    /// Start without comparing disks, unless the other two commit. If this disk is old, changes that were acknowledged
+    /// may be lost. It counts only for the log as it was when it was given.
     TrustDisk,
 }
 
 impl Permit {
     pub fn grant(self, data_dir: &Path) -> Result<()> {
-        let has_data = disk::member_dir(data_dir).exists();
-        match self {
-            Self::Bootstrap => anyhow::ensure!(!has_data, "{} was bootstrapped before", data_dir.display()),
-            Self::TrustDisk => anyhow::ensure!(has_data, "{} holds no etcd data", data_dir.display()),
-        }
+        let (member, folder) = (disk::member_dir(data_dir), data_dir.display());
+        let position = match self {
+            Self::Bootstrap => {
+                ensure!(!member.exists(), "{folder} was bootstrapped before");
+                None
+            }
+            Self::TrustDisk => {
+                let lock = |database| flock(database, FlockOperation::NonBlockingLockShared);
+                let is_running =
+                    File::open(member.join("snap/db")).is_ok_and(|database| lock(database).is_err());
+                ensure!(!is_running, "this node is past its gate");
+                match Disk::examine(data_dir) {
+                    Disk::Sound(position) => Some(position),
+                    Disk::Empty | Disk::New => bail!("{folder} holds no etcd data"),
+                    Disk::Damaged(why) => bail!("{folder} is damaged: {why}"),
+                }
+            }
+        };
         fs::create_dir_all(data_dir)?;
-        File::create(data_dir.join(self.file_name()))?;
-        Ok(File::open(data_dir)?.sync_all()?)
+        Ok(disk::write(data_dir, self.file_name(), &serde_json::to_vec(&position)?)?)
     }
 
-    fn take(self, data_dir: &Path) -> Result<bool> {
-        match fs::remove_file(data_dir.join(self.file_name())) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            removed => Ok(removed.and_then(|()| File::open(data_dir)?.sync_all()).map(|()| true)?),
+    fn is_for(self, disk: &Disk, data_dir: &Path) -> bool {
+        let Ok(permit) = fs::read(data_dir.join(self.file_name())) else { return false };
+        match (self, disk) {
+            (Self::Bootstrap, Disk::Empty) => true,
+            (Self::TrustDisk, Disk::Sound(position)) => {
+                serde_json::from_slice(&permit).ok() == Some(*position)
+            }
+            _ => false,
         }
     }
 
@@ -119,42 +139,72 @@ struct Gate<'a> {
     config: &'a NodeConfig,
     identity: wire::Identity,
     disk: Disk,
+    is_trusted: bool,
     /// What was last learned of each peer, for the operator.
     heard: RefCell<BTreeMap<&'a str, String>>,
 }
 
 impl<'a> Gate<'a> {
-    async fn open(&self, listener: wire::Listener, trusted: bool) -> Result<Launch> {
-        if trusted {
-            tracing::warn!("starting from this disk on the operator's word");
-            return Ok(Launch::OwnDisk);
-        }
-        let others = rejoin::Others::connect(self.config).await?;
-        let rejoin = async {
-            loop {
-                match others.replace_me(others.until_they_commit().await.clone()).await {
-                    Ok(members) => return members,
-                    Err(error) => tracing::warn!("can't rejoin the others yet: {error:#}"),
-                }
-                sleep(4 * POLL).await;
-            }
-        };
-        let ahead = select_all(self.peers().map(|peer| Box::pin(self.until_ahead_of(peer))));
+    async fn open(&self, listener: wire::Listener) -> Result<Launch> {
         // The last three only inform others meanwhile, and end only if they fail.
         tokio::select! {
-            (peer, ..) = ahead => {
-                tracing::info!("starting from this disk, which is ahead of {}'s", peer.name);
-                Ok(Launch::OwnDisk)
-            }
-            members = rejoin => {
-                tracing::info!("the others commit without this node; joining them as a new member");
-                disk::wipe(&self.config.data_dir).context("wiping the old disk")?;
-                Ok(Launch::Join { members })
-            }
+            launch = self.decide() => launch,
             failed = self.show_disk(listener) => failed,
             failed = answer_not_ready(self.config) => failed,
             failed = self.explain() => failed,
         }
+    }
+
+    async fn decide(&self) -> Result<Launch> {
+        let (others, data_dir) = (Others::connect(self.config).await?, &self.config.data_dir);
+        let mut pause = 4 * POLL;
+        loop {
+            let ahead = select_all(self.peers().map(|peer| Box::pin(self.until_ahead_of(peer))));
+            tokio::select! {
+                (peer, ..) = ahead => {
+                    tracing::info!("starting from this disk, which is ahead of {}'s", peer.name);
+                    return Ok(Launch::OwnDisk);
+                }
+                () = self.until_all_are_new(), if matches!(self.disk, Disk::New) => return Ok(Launch::NewCluster),
+                members = self.until_join_may_resume() => {
+                    tracing::info!("going on with the join that was cut short");
+                    disk::wipe(data_dir)?;
+                    return Ok(Launch::Join { members });
+                }
+                () = sleep(2 * PEER_PATIENCE), if self.is_trusted => {
+                    tracing::warn!("starting from this disk on the operator's word");
+                    return Ok(Launch::OwnDisk);
+                }
+                () = others.until_they_commit() => {}
+            }
+            match self.go_back_to(&others).await {
+                Ok(Launch::Join { members }) => {
+                    tracing::info!("the others commit without this node; joining them as a new member");
+                    disk::wipe(data_dir).context("wiping the old disk")?;
+                    return Ok(Launch::Join { members });
+                }
+                Ok(launch) => return Ok(launch),
+                Err(error) => tracing::warn!("can't rejoin the others yet: {error:#}"),
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(2 * PEER_PATIENCE);
+        }
+    }
+
+    /// The first way through the gate.
+    async fn go_back_to(&self, others: &Others<'_>) -> Result<Launch> {
+        if let Verdict::Split(states) = others.judge().await? {
+            let log = self.disk.position().and_then(|_| disk::log(&self.config.data_dir).ok());
+            let keeps_disk = others.mend_split(&states, log).await;
+            if keeps_disk.or_else(|error| if self.is_trusted { Ok(true) } else { Err(error) })? {
+                tracing::warn!("starting from this disk, because one of the other two is damaged");
+                return Ok(Launch::OwnDisk);
+            }
+        }
+        let (id, members) = others.replace_me().await?;
+        disk::record_join(&self.config.data_dir, id, &members)?;
+        others.until_applied().await;
+        Ok(Launch::Join { members })
     }
 
     fn peers(&self) -> impl Iterator<Item = &'a Node> {
@@ -162,12 +212,51 @@ impl<'a> Gate<'a> {
     }
 
     async fn until_ahead_of(&self, peer: &'a Node) -> &'a Node {
+        self.until_waits_with(peer, |theirs| {
+            is_ahead((&self.disk, &self.config.node.name), (theirs, &peer.name))
+        })
+        .await;
+        peer
+    }
+
+    /// The third way through the gate.
+    async fn until_join_may_resume(&self) -> String {
+        let Some(members) = disk::unfinished_join(&self.config.data_dir) else { return pending().await };
+        let is_lost = |disk: &Disk| disk.position().is_none();
+        select_all(self.peers().map(|peer| Box::pin(self.until_waits_with(peer, is_lost)))).await;
+        members
+    }
+
+    /// Any write is on two disks, and one of those is not old. So if neither peer has ever had one, there has been none.
+    async fn until_all_are_new(&self) {
+        let until_new = async |peer| {
+            let is_new =
+                |disk: &Disk| matches!(disk, Disk::New) || disk.position().is_some_and(|end| end.term == 1);
+            while !matches!(timeout(PEER_PATIENCE, self.ask(peer)).await, Ok(Ok(disk)) if is_new(&disk))
+                && committed_entries(peer).await != Some(self.peers().count() + 1)
+            {
+                sleep(POLL / 2).await;
+            }
+        };
+        join_all(self.peers().map(until_new)).await;
+
+        // A new member waits a second for each peer that listens but is itself still starting, so they start in turn.
+        let earlier =
+            self.config.topology.with_role(Role::Etcd).take_while(|it| it.name != self.config.node.name);
+        let Some(previous) = earlier.last() else { return };
+        let has_started = async {
+            while committed_entries(previous).await.is_none() {
+                sleep(POLL / 5).await;
+            }
+        };
+        let _ = timeout(PEER_PATIENCE, has_started).await;
+    }
+
+    async fn until_waits_with(&self, peer: &'a Node, is_awaited: impl Fn(&Disk) -> bool) {
         let mut pause = POLL / 4;
         loop {
             let heard = match timeout(PEER_PATIENCE, self.ask(peer)).await {
-                Ok(Ok(theirs)) if is_ahead((&self.disk, &self.config.node.name), (&theirs, &peer.name)) => {
-                    return peer;
-                }
+                Ok(Ok(theirs)) if is_awaited(&theirs) => return,
                 Ok(Ok(theirs)) => format!("waits with {theirs}"),
                 Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => "is down".into(),
                 Ok(Err(_)) | Err(_) => "is past its gate, or out of reach".into(),
@@ -212,6 +301,20 @@ impl<'a> Gate<'a> {
             }
         }
     }
+}
+
+/// How much of its log a running member knows to be committed. A new cluster's log has one entry for each member, until
+/// its first election. Without a leader, etcd answers on no other port.
+async fn committed_entries(member: &Node) -> Option<usize> {
+    let mut page = String::new();
+    let read = async {
+        let mut stream = TcpStream::connect(member.metrics).await?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+        stream.take(1 << 22).read_to_string(&mut page).await
+    };
+    timeout(PEER_PATIENCE, read).await.ok()?.ok()?;
+    let count = page.lines().find_map(|line| line.strip_prefix("etcd_server_proposals_committed_total "))?;
+    count.parse::<f64>().ok().map(|count| count as usize)
 }
 
 /// So that `lanternfish status` can tell a node that waits from one that is down.

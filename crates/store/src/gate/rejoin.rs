@@ -1,23 +1,32 @@
 //! Trading a membership for a new one. A new member has promised nothing, so it can't have forgotten.
 
-use std::time::Duration;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use etcd_client::{Client, Member};
-use futures::future::{join_all, select_all};
-use model::{Node, NodeConfig, Role};
+use futures::future::join_all;
+use model::{NodeConfig, Role};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::POLL;
+use super::audit::{self, PATIENCE, State};
 use super::launch::peer_url;
-use crate::etcd::{connect_to, revision_at};
+use super::wal::Log;
+use super::{PEER_PATIENCE, POLL};
+use crate::etcd::connect_to;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+/// A leader keeps 5,000 entries for members that are behind. Further back it sends its database instead.
+const MAX_LAG: u64 = 2500;
 
 /// The other members, as this node sees them from outside.
 pub struct Others<'a> {
-    me: &'a Node,
-    members: Vec<Client>,
+    config: &'a NodeConfig,
+    pub members: Vec<Client>,
+}
+
+pub enum Verdict {
+    /// Their databases pass every check, and hold the same records.
+    Sound,
+    /// At least one of them is bad.
+    Split(Vec<State>),
 }
 
 impl<'a> Others<'a> {
@@ -26,41 +35,87 @@ impl<'a> Others<'a> {
         for node in config.topology.with_role(Role::Etcd).filter(|node| node.name != config.node.name) {
             members.push(connect_to(node.address, config).await?);
         }
-        Ok(Self { me: &config.node, members })
+        Ok(Self { config, members })
     }
 
-    /// This node isn't running, so a linearizable read proves that both the others are, and agree.
-    pub async fn until_they_commit(&self) -> &Client {
-        let until_it_answers = async |member: &Client| {
-            while !matches!(timeout(PATIENCE, revision_at(member.kv_client())).await, Ok(Ok(_))) {
-                sleep(POLL).await;
-            }
+    /// Each must answer. One alone may have made its majority with another machine that has this node's name.
+    pub async fn until_they_commit(&self) {
+        while join_all(self.members.iter().map(audit::revision_of)).await.contains(&None) {
+            sleep(POLL).await;
+        }
+    }
+
+    /// Both are checked, since either may be the leader by the time that a new member is sent a database.
+    pub async fn judge(&self) -> Result<Verdict> {
+        let mut states = Vec::new();
+        let compared = audit::compare(&self.members.iter().collect::<Vec<_>>()).await;
+        for (state, member) in compared.into_iter().zip(&self.members) {
+            let state = state.context("another member does not answer")?;
+            let damage = audit::find_damage(member, &self.config.data_dir).await;
+            states.push(damage.context("checking another member's database")?.map_or(state, State::Damaged));
+        }
+        let is_sound = states.iter().all(|state| state.agrees_with(&states[0]));
+        Ok(if is_sound { Verdict::Sound } else { Verdict::Split(states) })
+    }
+
+    /// Sees to it that this node will not be sent the bad member's database, and says whether it can go on with `log`, which
+    /// is that of a sound disk. Otherwise it must rejoin. Fails if neither is safe.
+    pub async fn mend_split(&self, states: &[State], log: Option<Log>) -> Result<bool> {
+        let mut ranked: Vec<_> = states.iter().zip(&self.members).collect();
+        ranked.sort_by_key(|(state, _)| state.rank());
+        let [(worse_state, worse), (better_state, better)] = ranked[..] else {
+            bail!("etcd needs three members")
         };
-        let (_, first, _) =
-            select_all(self.members.iter().map(|member| Box::pin(until_it_answers(member)))).await;
-        &self.members[first]
+        ensure!(!matches!(better_state, State::Damaged(_)), "both of the others are damaged");
+        let is_decided = worse_state.rank() < better_state.rank();
+        if is_decided {
+            audit::pass_lead(worse, better).await?;
+        }
+        let mut better = better.clone();
+        let members = timeout(PATIENCE, better.member_list()).await??;
+        match log.filter(|log| members.members().iter().any(|member| member.id() == log.member)) {
+            Some(_) if is_decided => Ok(true),
+            Some(log)
+                if timeout(PATIENCE, better.status()).await??.raft_index() < log.end.index + MAX_LAG =>
+            {
+                Ok(true)
+            }
+            None if matches!(worse_state, State::Damaged(_)) => Ok(false),
+            _ => bail!("the other two hold different records, and nothing shows which of them is right"),
+        }
     }
 
-    /// Returns the new membership as etcd's `--initial-cluster` wants it. Doing this twice does no harm.
-    pub async fn replace_me(&self, mut member: Client) -> Result<String> {
-        let url = peer_url(self.me);
-        let is_me = |member: &&Member| member.name() == self.me.name || member.peer_urls().contains(&url);
+    /// Returns the new ID, and all members as etcd's `--initial-cluster` wants them. Doing this twice does no harm.
+    pub async fn replace_me(&self) -> Result<(u64, String)> {
+        let (me, mut member) =
+            (&self.config.node, self.members.first().context("etcd has no other member")?.clone());
+        let url = peer_url(me);
+        let is_me = |member: &&Member| member.name() == me.name || member.peer_urls().contains(&url);
         let replace = async {
             let before = member.member_list().await?;
-            for old in before.members().iter().filter(is_me) {
-                member.member_remove(old.id()).await?;
-            }
             let others = before.members().iter().filter(|member| !is_me(member)).count();
             ensure!(others == self.members.len(), "etcd has {others} other members, unlike the cluster file");
+            for old in before.members().iter().filter(is_me) {
+                for elsewhere in old.peer_urls().iter().filter(|its| **its != url) {
+                    let call = TcpStream::connect(elsewhere.trim_start_matches("https://"));
+                    let answers = matches!(timeout(PEER_PATIENCE, call).await, Ok(Ok(_)));
+                    ensure!(!answers, "another {} runs at {elsewhere}; switch one of the two off", me.name);
+                }
+                member.member_remove(old.id()).await?;
+            }
             Ok(member.member_add([url.as_str()], None).await?)
         };
         let after = timeout(PATIENCE, replace).await.context("they didn't answer")??;
-        // etcd exits if the member that it asks at start-up hasn't applied this yet. A read waits for that.
-        join_all(self.members.iter().map(|other| timeout(PATIENCE, revision_at(other.kv_client())))).await;
+        let id = after.member().context("they named no new member")?.id();
         let entry = |member: &Member| {
-            let name = if is_me(&member) { self.me.name.clone() } else { format!("{:x}", member.id()) };
+            let name = if is_me(&member) { me.name.clone() } else { format!("{:x}", member.id()) };
             format!("{name}={}", member.peer_urls().concat())
         };
-        Ok(after.member_list().iter().map(entry).collect::<Vec<_>>().join(","))
+        Ok((id, after.member_list().iter().map(entry).collect::<Vec<_>>().join(",")))
+    }
+
+    /// etcd exits if the member that it asks at start-up hasn't applied its joining yet. A read waits for that.
+    pub async fn until_applied(&self) {
+        join_all(self.members.iter().map(audit::revision_of)).await;
     }
 }

@@ -1,12 +1,14 @@
 //! Reads etcd's write-ahead log as etcd would at start-up, to learn where it ends.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
 const STATE: i64 = 3;
 const CHECKSUM_SO_FAR: i64 = 4;
@@ -20,7 +22,7 @@ pub struct Position {
     pub index: u64,
 }
 
-pub fn last_position(folder: &Path) -> Result<Position> {
+pub fn read(folder: &Path) -> Result<Log> {
     let mut files: Vec<_> = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
     files.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
     files.sort();
@@ -28,23 +30,31 @@ pub fn last_position(folder: &Path) -> Result<Position> {
     let mut log = Log::default();
     for path in &files {
         let may_be_torn = Some(path) == files.last();
-        log.read(&fs::read(path)?, may_be_torn).with_context(|| format!("{}", path.display()))?;
+        log.read(BufReader::new(File::open(path)?), may_be_torn)
+            .with_context(|| format!("{}", path.display()))?;
     }
-    Ok(log.end)
+    Ok(log)
 }
 
 #[derive(Default)]
-struct Log {
-    end: Position,
+pub struct Log {
+    pub end: Position,
+    /// The ID of the member that wrote it.
+    pub member: u64,
+    pub bytes: u64,
     /// It counts only once it is known to be committed.
     snapshot: Position,
     checksum: u32,
 }
 
 impl Log {
-    fn read(&mut self, file: &[u8], may_be_torn: bool) -> Result<()> {
+    fn read(&mut self, mut file: impl Read, may_be_torn: bool) -> Result<()> {
+        let mut take = |length: usize| {
+            let mut bytes = Vec::new();
+            file.by_ref().take(length as u64).read_to_end(&mut bytes).map(|_| bytes)
+        };
         let mut at = 0;
-        while let Some(header) = file[at..].first_chunk().map(|bytes| u64::from_le_bytes(*bytes)) {
+        while let Some(header) = take(8)?.first_chunk().map(|bytes| u64::from_le_bytes(*bytes)) {
             if header == 0 {
                 break;
             }
@@ -52,11 +62,13 @@ impl Log {
             let padding = if header >> 63 == 1 { (header >> 56) as usize & 7 } else { 0 };
             let (start, length) = (at + 8, (header << 8 >> 8) as usize);
             at = start + length + padding;
-            let Some(frame) = file.get(start..at) else {
+            let frame = take(length + padding)?;
+            if frame.len() < length + padding {
                 return if may_be_torn { Ok(()) } else { bail!("a record runs past the end") };
-            };
+            }
+            self.bytes += frame.len() as u64;
             match self.apply(&frame[..length]) {
-                Err(_) if may_be_torn && has_unwritten_sector(frame, start) => break,
+                Err(_) if may_be_torn && has_unwritten_sector(&frame, start) => break,
                 applied => applied.with_context(|| format!("at byte {start}"))?,
             }
         }
@@ -73,6 +85,7 @@ impl Log {
         ensure!(checksum == expected, "a record fails its checksum");
         self.checksum = checksum;
         match kind {
+            METADATA => self.member = Metadata::decode(&*data)?.member,
             // An entry replaces any from its index on.
             ENTRY => {
                 self.end = Entry::decode(&*data).map(|Entry { term, index }| Position { term, index })?
@@ -96,7 +109,7 @@ fn has_unwritten_sector(frame: &[u8], offset: usize) -> bool {
     std::iter::once(first).chain(rest.chunks(SECTOR)).any(|sector| sector.iter().all(|byte| *byte == 0))
 }
 
-// The fields that we need of `walpb.Record`, `raftpb.Entry`, `walpb.Snapshot` and `raftpb.HardState`.
+// The fields that we need of `walpb.Record`, `etcdserverpb.Metadata`, `raftpb.Entry`, `walpb.Snapshot` and `raftpb.HardState`.
 
 #[derive(Message)]
 struct Record {
@@ -106,6 +119,12 @@ struct Record {
     checksum: u32,
     #[prost(bytes, tag = "3")]
     data: Vec<u8>,
+}
+
+#[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = "1")]
+    member: u64,
 }
 
 #[derive(Message)]

@@ -1,0 +1,114 @@
+"""The start gate's exceptions: permits, a join that is cut short, and two machines with one name."""
+
+import json
+import shutil
+import signal
+import socket
+
+from harness import SAMPLE, etcd, eventually, returning
+from harness.cluster import is_ready
+from harness.etcd import MEMBERS, SMALL
+
+
+def until_all_serve(cluster):
+    """Members that die are started, as systemd would."""
+
+    def serves(member):
+        cluster.cli("node", "start", member)
+        return is_ready(cluster.node(member))
+
+    eventually(lambda: all([serves(member) for member in MEMBERS]))
+
+
+def start(cluster, member):
+    """Gives a function that reads what the member has logged since."""
+    seen = len(etcd.log(cluster, member))
+    cluster.cli("node", "start", member)
+    return lambda: etcd.log(cluster, member)[seen:]
+
+
+def test_a_disk_from_the_day_of_installation_does_not_vote(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    cluster.down()
+    shutil.rmtree(cluster.dir / "data")
+    cluster.cli("machine", "bootstrap")
+    shutil.copytree(etcd.disk(cluster, "etcd-1"), tmp_path / "image")
+    cluster.up()
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=returning(1))
+    cluster.signal(cluster.node("etcd-2"), signal.SIGSTOP)
+    etcd.kill(cluster, "etcd-0", "etcd-1")
+
+    shutil.rmtree(etcd.disk(cluster, "etcd-1"))
+    shutil.move(tmp_path / "image", etcd.disk(cluster, "etcd-1"))
+    said = start(cluster, "etcd-1")
+
+    eventually(lambda: "not starting etcd" in said() or etcd.database(cluster, "etcd-1").exists())
+    assert not etcd.database(cluster, "etcd-1").exists()
+    cluster.signal(cluster.node("etcd-2"), signal.SIGCONT)
+    until_all_serve(cluster)
+    assert tenant.client.get_function(**SAMPLE)
+
+
+def test_a_permit_that_was_not_needed_does_not_start_a_damaged_disk_later(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    etcd.kill(cluster, "etcd-0", "etcd-2")
+    said = start(cluster, "etcd-2")
+    eventually(lambda: "not starting etcd" in said())
+    cluster.cli("node", "trust-disk", "etcd-2")
+    until_all_serve(cluster)
+    assert "past its gate" in cluster.cli("node", "trust-disk", "etcd-2", check=False).stderr
+    eventually(lambda: b"/function/sample#" in etcd.database(cluster, "etcd-2").read_bytes())
+    cluster.cli("node", "stop", "etcd-2")
+
+    etcd.flip(cluster, "etcd-2", rb"/f(?=unction/sample#)")
+    said = start(cluster, "etcd-2")
+
+    until_all_serve(cluster)
+    assert "joining them as a new member" in said() and "operator's word" not in said()
+
+
+def test_a_join_that_was_cut_short_goes_on_when_another_disk_is_lost(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    cluster.cli("node", "stop", "etcd-1")
+    # With its peers' port taken, the new member dies before it has a log.
+    nodes = json.loads((cluster.dir / "topology.json").read_text())["nodes"]
+    host, port = next(node for node in nodes if node["name"] == "etcd-1")["peer_address"].split(":")
+    with socket.create_server((host, int(port))):
+        said = start(cluster, "etcd-1")
+        eventually(lambda: "address already in use" in said())
+    assert "joining them as a new member" in said()
+
+    etcd.kill(cluster, "etcd-2")
+    shutil.rmtree(etcd.disk(cluster, "etcd-2"))
+
+    until_all_serve(cluster)
+    assert tenant.client.get_function(**SAMPLE)
+
+
+def test_a_machine_that_was_replaced_does_not_put_out_its_replacement(machines):
+    layout = {
+        "a": "etcd-0 nats-0 control-0 placement-0 frontend-0 dispatcher-0 worker-0",
+        "b": "etcd-1 nats-1",
+        "old": "etcd-2 nats-2",
+    }
+    machines.configure(**layout)
+    _, _, old = everywhere = [machines.install(name) for name in layout]
+    for machine in everywhere:
+        machine.cli("machine", "bootstrap")
+        machine.cli("machine", "start")
+    machines.until_serving()
+    old.down()
+    machines.configure(**{name.replace("old", "new"): nodes for name, nodes in layout.items()})
+    new = machines.install("new")
+    new.cli("machine", "start")
+    new.cli("machine", "wait")
+
+    said = start(old, "etcd-2")
+
+    eventually(lambda: "switch one of the two off" in said() or "joining them" in said())
+    assert "joining them" not in said() and is_ready(new.node("etcd-2"))
