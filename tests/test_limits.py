@@ -5,6 +5,7 @@ import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from botocore.exceptions import ClientError
 from harness import Hold, at_once, eventually, refused
 
@@ -102,3 +103,25 @@ def test_reservations_may_add_up_to_the_tenants_limit_and_no_more(cluster, tenan
     settings = client.get_account_settings()
     assert settings["AccountUsage"] == {"FunctionCount": 2, "TotalCodeSize": size}
     assert settings["AccountLimit"]["UnreservedConcurrentExecutions"] == 5
+
+
+@pytest.mark.parametrize("way", ["lowered", "deleted"])
+def test_runs_count_against_the_account_after_their_reservation_is_gone(cluster, way):
+    tenant = cluster.new_tenant(concurrency=4)
+    reserve = tenant.client.put_function_concurrency
+    tenant.deploy("old")
+    tenant.deploy("new")
+    reserve(FunctionName="old", ReservedConcurrentExecutions=4)
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        runs = [pool.submit(tenant.invoke, "old", hold.event) for _ in range(3)]
+        eventually(lambda: hold.runs == 3)
+        if way == "deleted":
+            tenant.client.delete_function(FunctionName="old")
+        else:
+            reserve(FunctionName="old", ReservedConcurrentExecutions=0)
+        reserve(FunctionName="new", ReservedConcurrentExecutions=4)
+
+        assert rush(tenant, ["new"] * 4) == {"ran": 1, ACCOUNT_AT_LIMIT: 3}
+
+    assert all(run.result().result for run in runs)
+    assert rush(tenant, ["new"] * 4) == {"ran": 4}

@@ -59,6 +59,10 @@ impl Claim {
     pub fn pool(self) -> Pool {
         if self.reserved { Pool::Reserved(self.function) } else { Pool::Shared(self.tenant) }
     }
+
+    pub fn account(self) -> Pool {
+        Pool::Account(self.tenant)
+    }
 }
 
 /// What a limit applies to.
@@ -67,6 +71,8 @@ pub enum Pool {
     Reserved(FunctionId),
     /// All of a tenant's functions that have no reserved concurrency.
     Shared(TenantId),
+    /// All of a tenant's runs. Its other limits add up to this one, but a run outlives the limit that it was granted under.
+    Account(TenantId),
 }
 
 /// Chosen by a caller, to match an answer to its question.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use model::HostId;
+use model::{FunctionId, HostId, TenantId};
 
 use crate::message::Pool;
 
@@ -32,7 +32,8 @@ pub struct Spread {
 
 impl Spread {
     pub fn new(pool: Pool, limit: u32, ring_size: usize) -> Self {
-        let (Pool::Reserved(model::FunctionId(id)) | Pool::Shared(model::TenantId(id))) = pool;
+        let (Pool::Reserved(FunctionId(id)) | Pool::Shared(TenantId(id)) | Pool::Account(TenantId(id))) =
+            pool;
         let first = ((u128::from(scatter(id)) * ring_size as u128) >> 64) as usize;
         let total = SLACK * u64::from(limit);
         let width = total.max(NARROWEST).min(ring_size as u64);
@@ -60,8 +61,6 @@ fn scatter(id: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use model::FunctionId;
-
     use super::*;
 
     fn allowances(function: u64, limit: u32, hosts: usize) -> Vec<u32> {

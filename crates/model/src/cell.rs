@@ -40,6 +40,9 @@ pub struct Allowances {
     /// The longest timeout of the deleted functions that were dropped from `reserved`, and may still have runs.
     #[serde(default)]
     pub deleted_timeout_s: u32,
+    /// The sum of their limits.
+    #[serde(default)]
+    pub deleted_limit: u32,
 }
 
 impl Allowances {

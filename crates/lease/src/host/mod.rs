@@ -237,8 +237,9 @@ impl Host {
 
     /// Counts all of the tenant's runs if the limit is shared, since a function's runs follow it out of a reservation.
     fn overdue(&self, pool: Pool, now: Time) -> u32 {
-        let counts =
-            |claim: Claim| [Pool::Reserved(claim.function), Pool::Shared(claim.tenant)].contains(&pool);
+        let counts = |claim: Claim| {
+            [Pool::Reserved(claim.function), Pool::Shared(claim.tenant), claim.account()].contains(&pool)
+        };
         let is_overdue = |&(seat, &deadline): &(&SeatReport, &Time)| matches!(seat.state, SeatState::Running { claim, .. } if now >= deadline && counts(claim));
         self.seats.iter().zip(&self.deadlines).filter(is_overdue).count() as u32
     }

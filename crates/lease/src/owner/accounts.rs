@@ -40,16 +40,28 @@ pub struct Accounts {
 pub struct Terms {
     pub account: Arc<Account>,
     shared_limit: u32,
-    /// Functions that have given up their reserved concurrency, and may still have runs from before.
+    /// The sum of its pools' limits.
+    pub account_limit: u32,
+    /// The pools that may have runs from under a higher limit, each with the limit that it has now.
+    pub lowered: Vec<(Pool, u32)>,
+    /// The most runs that deleted functions may have, besides those in `lowered`.
+    pub deleted_limit: u32,
+    /// Functions that have given up their reserved concurrency, and may still have runs from before. It is sorted.
     pub lapsed: Vec<FunctionId>,
     /// The runs of the shared pool that may be left in the partition that the tenant came from.
     shared_left_behind: u32,
+    /// The same for all of its pools.
+    pub all_left_behind: u32,
 }
 
 impl Terms {
     pub fn claim(&self, function: &Function) -> Claim {
         let reserved = function.reserved_concurrency.is_some();
         Claim { tenant: self.account.tenant.id, function: function.id, reserved }
+    }
+
+    pub fn has_lapsed(&self, pool: Pool) -> bool {
+        matches!(pool, Pool::Reserved(function) if self.lapsed.binary_search(&function).is_ok())
     }
 
     /// That of the pool which the function runs in.
@@ -202,11 +214,20 @@ impl Accounts {
         let unreserved =
             account.functions.values().filter(|function| function.reserved_concurrency.is_none());
         let lapsed = unreserved.map(|function| function.id).filter(|id| recorded.reserved.contains_key(id));
+        let mut lapsed: Vec<_> = lapsed.collect();
+        lapsed.sort_unstable();
+        let shared_limit = account.unreserved_concurrency();
+        let reservations = account.functions.values().filter_map(|function| function.reserved_concurrency);
+        let left_behind = account.left_behind().into_iter().flat_map(|left| left.runs.values());
         let terms = Terms {
             account: account.clone(),
-            shared_limit: account.unreserved_concurrency(),
-            lapsed: lapsed.collect(),
+            shared_limit,
+            account_limit: reservations.fold(shared_limit, u32::saturating_add),
+            lowered: lowered(&recorded, account),
+            deleted_limit: recorded.deleted_limit,
+            lapsed,
             shared_left_behind: shared_left_behind(account),
+            all_left_behind: left_behind.map(|runs| runs.all).sum(),
         };
         self.put_in_force(tenant, Some(terms));
     }
@@ -275,6 +296,14 @@ pub fn widened(record: &Allowances, account: &Account) -> Allowances {
             function.versions().map(|version| version.timeout_s).fold(bound.timeout_s, u32::max);
     }
     wider
+}
+
+fn lowered(record: &Allowances, account: &Account) -> Vec<(Pool, u32)> {
+    let present = needed(account);
+    let limit_of = |id| present.reserved.get(id).map_or(0, |bound| bound.limit);
+    let reserved = record.reserved.iter().map(|(id, was)| (Pool::Reserved(*id), was.limit, limit_of(id)));
+    let shared = (Pool::Shared(account.tenant.id), record.shared.limit, account.unreserved_concurrency());
+    reserved.chain([shared]).filter(|(_, was, is)| was > is).map(|(pool, _, is)| (pool, is)).collect()
 }
 
 /// A run counts in the pool that it was granted in, and in the one that its function is in now.

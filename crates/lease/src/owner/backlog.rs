@@ -156,7 +156,7 @@ impl Owner {
 
     fn serve(&mut self, Waiter { caller, acquire, .. }: Waiter, turn: &mut Turn) {
         // Its limit may have changed meanwhile. A 429 speaks of the moment of asking, so it must ask again.
-        if self.answer(caller, &acquire, Place::Newcomer, turn).is_err() {
+        if self.answer(caller, &acquire, Place::NotRecounted, turn).is_err() {
             turn.out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow)));
         }
     }

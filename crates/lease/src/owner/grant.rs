@@ -14,18 +14,18 @@ use crate::spread::Spread;
 use crate::time::{LEASE_SLACK, surely_over};
 use crate::{CallerId, Effect};
 
-/// Where an acquire stands in the queue of those that found their pool full.
+/// What an acquire has been through in the queue of those that found a pool full.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Place {
-    Newcomer,
-    First,
-    /// First, and the pool has been recounted since it arrived, in this round.
+    NotRecounted,
+    /// It is first, and the pool has been recounted since it arrived, in this round.
     Recounted {
+        pool: Pool,
         round: u64,
         overdue: u32,
     },
     /// There is no room for it, behind this many.
-    TurnedAway(usize),
+    TurnedAway(Pool, usize),
 }
 
 /// An acquire with its names looked up.
@@ -52,7 +52,7 @@ impl Owner {
     pub fn acquire(&mut self, caller: CallerId, acquire: Acquire, turn: &mut Turn) {
         let held = Effect::Respond(caller, Response::Held(acquire.ticket));
         let Some(acquire) = self.hold_back(caller, acquire, turn) else { return turn.out.push(held) };
-        if let Err(pool) = self.answer(caller, &acquire, Place::Newcomer, turn) {
+        if let Err(pool) = self.answer(caller, &acquire, Place::NotRecounted, turn) {
             turn.out.push(held);
             self.await_recount(pool, caller, acquire, turn);
         }
@@ -164,60 +164,87 @@ impl Owner {
         Ok(Wish { terms, function, version, claim: terms.claim(function), limit: terms.limit(function) })
     }
 
+    /// An invoke needs room in its own pool, and in its account. A queue that is being served has no waiters meanwhile.
     fn admit(&self, wish: &Wish, place: Place, turn: &Turn) -> Result<(), Setback> {
-        let pool = wish.claim.pool();
-        let others_wait =
-            matches!(place, Place::Newcomer | Place::TurnedAway(_)) && self.recounts.has_waiters(pool);
-        if !others_wait && self.room(wish, turn) > 0 {
+        let (own, account) = (wish.claim.pool(), wish.claim.account());
+        let (full, limit) = if self.recounts.has_waiters(own) || self.room_in_pool(wish, turn) == 0 {
+            (own, wish.limit)
+        } else if self.recounts.has_waiters(account) || self.room_in_account(wish, turn) == 0 {
+            (account, wish.terms.account_limit)
+        } else {
             return Ok(());
-        }
+        };
         // A 429 tells the client that it asked for too much, so it rests only on invokes we know to be alive.
         let alive = match place {
-            Place::Newcomer | Place::First => return Err(Setback::Full(pool)),
-            Place::TurnedAway(waiters) => waiters as u32,
-            Place::Recounted { round, overdue } => {
+            Place::TurnedAway(pool, waiters) if pool == full => waiters as u32,
+            Place::Recounted { pool, round, overdue } if pool == full => {
                 let unheard =
-                    self.hosts_of(wish).filter(|&(index, _)| !self.members[index].is_heard_in(round));
-                self.known_runs(wish)
+                    self.hosts_of(wish, full).filter(|&(index, _)| !self.members[index].is_heard_in(round));
+                self.known_runs(wish, full)
                     .saturating_sub(unheard.map(|(_, runs)| runs).sum())
                     .saturating_sub(overdue)
             }
+            _ => return Err(Setback::Full(full)),
         };
-        Err(Setback::Denied(Denial::Because(match pool {
-            _ if alive < wish.limit => InvokeError::HostsSilent,
+        Err(Setback::Denied(Denial::Because(match full {
+            _ if alive < limit => InvokeError::HostsSilent,
             Pool::Reserved(_) => InvokeError::FunctionAtLimit,
-            Pool::Shared(_) => InvokeError::TenantAtLimit,
+            Pool::Shared(_) | Pool::Account(_) => InvokeError::TenantAtLimit,
         })))
     }
 
-    /// How many more runs the limit allows, counting those that we can't rule out.
+    /// How many more runs the limits allow, counting those that we can't rule out.
     pub(super) fn room(&self, wish: &Wish, turn: &Turn) -> u32 {
+        self.room_in_pool(wish, turn).min(self.room_in_account(wish, turn))
+    }
+
+    fn room_in_pool(&self, wish: &Wish, turn: &Turn) -> u32 {
         let inherited =
             self.inheritance.charge(wish.terms, wish.function, self.authority.alone_for(turn.now));
         let unknown = inherited.saturating_add(wish.terms.left_behind(wish.function));
-        wish.limit.saturating_sub(self.known_runs(wish).saturating_add(unknown))
+        wish.limit.saturating_sub(self.known_runs(wish, wish.claim.pool()).saturating_add(unknown))
+    }
+
+    fn room_in_account(&self, wish @ Wish { terms, claim, .. }: &Wish, turn: &Turn) -> u32 {
+        let limit = terms.account_limit.saturating_sub(terms.all_left_behind);
+        let Some(charge) = self.inheritance.charges(claim.tenant, self.authority.alone_for(turn.now)) else {
+            return limit.saturating_sub(self.seats.runs_in(claim.account()));
+        };
+        // The charges of all pools can add up to twice the limit. But a pool whose limit has never been higher is within
+        // it, so it is enough to take the other pools for full, and to leave room for what they may have beyond that.
+        let is_other = |pool| pool != claim.pool() && (claim.reserved || !terms.has_lapsed(pool));
+        let beyond =
+            |&(pool, limit)| self.seats.runs_in(pool).saturating_add(charge(pool)).saturating_sub(limit);
+        let excess = terms.lowered.iter().filter(|(pool, _)| is_other(*pool)).map(beyond);
+        let excess = excess.chain([terms.deleted_limit, terms.all_left_behind]).fold(0, u32::saturating_add);
+        self.room_in_pool(wish, turn).saturating_sub(excess)
     }
 
     /// A function that has changed pool brings along the runs that it had, and they count in both.
-    fn known_runs(&self, wish: &Wish) -> u32 {
-        if wish.claim.reserved {
+    fn known_runs(&self, wish: &Wish, pool: Pool) -> u32 {
+        if let Pool::Reserved(_) = pool {
             return self.seats.runs_of(wish.claim);
         }
-        self.pools_of(wish).filter_map(|pool| self.seats.usage(pool)).map(|usage| usage.total).sum()
+        self.pools_of(wish, pool).map(|pool| self.seats.runs_in(pool)).sum()
     }
 
     /// The hosts that hold those runs, and how many each has at most.
-    pub(super) fn hosts_of(&self, wish: &Wish) -> impl Iterator<Item = (MemberIndex, u32)> {
-        let usages = self.pools_of(wish).filter_map(|pool| self.seats.usage(pool));
+    pub(super) fn hosts_of(&self, wish: &Wish, pool: Pool) -> impl Iterator<Item = (MemberIndex, u32)> {
+        let usages = self.pools_of(wish, pool).filter_map(|pool| self.seats.usage(pool));
         usages.flat_map(|usage| usage.by_host.iter().map(|(&index, &runs)| (index, runs)))
     }
 
-    pub(super) fn pools_of(&self, Wish { claim, terms, .. }: &Wish) -> impl Iterator<Item = Pool> {
-        let in_own_pool = || self.seats.usage(claim.pool()).map_or(0, |usage| usage.total);
-        let left_shared = claim.reserved && self.seats.runs_of(*claim) > in_own_pool();
-        let lapsed =
-            terms.lapsed.iter().filter(|_| !claim.reserved).map(|&function| Pool::Reserved(function));
-        [claim.pool()].into_iter().chain(left_shared.then_some(Pool::Shared(claim.tenant))).chain(lapsed)
+    /// The pools that those runs were granted in.
+    pub(super) fn pools_of(
+        &self,
+        Wish { claim, terms, .. }: &Wish,
+        pool: Pool,
+    ) -> impl Iterator<Item = Pool> {
+        let left_shared =
+            matches!(pool, Pool::Reserved(_)) && self.seats.runs_of(*claim) > self.seats.runs_in(pool);
+        let lapsed = if matches!(pool, Pool::Shared(_)) { &terms.lapsed[..] } else { &[] };
+        let lapsed = lapsed.iter().map(|&function| Pool::Reserved(function));
+        [pool].into_iter().chain(left_shared.then_some(Pool::Shared(claim.tenant))).chain(lapsed)
     }
 
     /// Whether a host may be given another of the pool's runs.

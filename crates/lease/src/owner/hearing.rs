@@ -69,6 +69,7 @@ impl Owner {
         };
         if let State::Leased(run) = self.seats.set(id, serial, state) {
             self.work_off(run.claim.pool(), run.version, turn);
+            self.serve_waiters(run.claim.account(), turn);
             self.serve_waiters(run.claim.pool(), turn);
         }
     }

@@ -9,6 +9,7 @@ use model::{Account, Allowances, Bound, Catalog, Function, HostId, PartitionId, 
 use super::accounts::Terms;
 use crate::message::Pool;
 use crate::spread::{self, Spread};
+use crate::table::Table;
 use crate::time::{LEASE_SLACK, surely_over};
 
 #[derive(Clone, Debug, Hash)]
@@ -20,6 +21,8 @@ pub struct Inheritance {
     ring_sizes: Vec<usize>,
     /// For each host that has not reported, its position on each of those.
     unheard: BTreeMap<HostId, Vec<Option<usize>>>,
+    /// Each tenant's longest.
+    timeouts_s: Table<TenantId, u32>,
     longest_timeout_s: u32,
 }
 
@@ -33,12 +36,16 @@ impl Inheritance {
             Some(runs) if runs.partition == partition => Some(runs.timeout_s),
             _ => record_in(partition, account.tenant.id, catalog).map(Allowances::longest_timeout_s),
         };
+        let mut timeouts_s = Table::default();
+        timeouts_s
+            .extend(catalog.accounts.iter().filter_map(|(&id, account)| Some((id, timeout_s(account)?))));
         Self {
             partition,
             catalog: Some(catalog.clone()),
             ring_sizes: rings.iter().map(Vec::len).collect(),
             unheard: cell.roster.iter().map(|&host| (host, positions(host))).collect(),
-            longest_timeout_s: catalog.accounts.values().filter_map(timeout_s).max().unwrap_or(0),
+            longest_timeout_s: timeouts_s.values().copied().max().unwrap_or(0),
+            timeouts_s,
         }
     }
 
@@ -61,6 +68,18 @@ impl Inheritance {
         reserved(&function.id).saturating_add(if existed && !stood_apart { shared() } else { 0 })
     }
 
+    /// The most runs that unheard hosts may have been granted in each of a tenant's pools, or `None` if they have none.
+    pub fn charges(&self, tenant: TenantId, alone_for: Option<Duration>) -> Option<impl Fn(Pool) -> u32> {
+        let catalog = self.catalog.as_ref().filter(|_| !self.is_settled())?;
+        let record = record_in(self.partition, tenant, catalog)?;
+        let charge = move |pool| {
+            let bound =
+                if let Pool::Reserved(id) = pool { record.reserved.get(&id) } else { Some(&record.shared) };
+            bound.map_or(0, |bound| self.allowances(pool, bound, alone_for))
+        };
+        (!has_ended(self.timeouts_s.count(&tenant), alone_for)).then_some(charge)
+    }
+
     pub fn account_for(&mut self, host: HostId) {
         self.unheard.remove(&host);
     }
@@ -69,6 +88,7 @@ impl Inheritance {
     pub fn expire(&mut self, alone_for: Option<Duration>) {
         if self.is_settled() || has_ended(self.longest_timeout_s, alone_for) {
             self.unheard.clear();
+            self.timeouts_s = Table::default();
             self.catalog = None;
         }
     }

@@ -156,12 +156,13 @@ impl Owner {
 }
 
 /// Drops the entries of deleted functions, so that a record never has more entries than its account has functions.
-/// No successor grants a lease for a deleted function, so it needs to know only how long their runs may last.
+/// No successor grants a lease for a deleted function, so it needs to know only how many runs they may have, and for how long.
 fn without_deleted(mut record: Allowances, account: &Account) -> Allowances {
     let existing: BTreeSet<_> = account.functions.values().map(|function| function.id).collect();
-    let deleted = record.reserved.iter().filter(|(id, _)| !existing.contains(id));
-    record.deleted_timeout_s =
-        deleted.map(|(_, bound)| bound.timeout_s).fold(record.deleted_timeout_s, u32::max);
+    for (_, bound) in record.reserved.iter().filter(|(id, _)| !existing.contains(id)) {
+        record.deleted_timeout_s = record.deleted_timeout_s.max(bound.timeout_s);
+        record.deleted_limit = record.deleted_limit.saturating_add(bound.limit);
+    }
     record.reserved.retain(|id, _| existing.contains(id));
     record.moving.retain(|id| existing.contains(id));
     record

@@ -63,7 +63,7 @@ impl Owner {
         if waiters.len() < MOST_WAITERS {
             waiters.push_back((caller, acquire));
             self.serve_waiters(pool, turn);
-        } else if self.answer(caller, &acquire, Place::TurnedAway(MOST_WAITERS), turn).is_err() {
+        } else if self.answer(caller, &acquire, Place::TurnedAway(pool, MOST_WAITERS), turn).is_err() {
             turn.out.push(Effect::Respond(caller, Response::Denied(acquire.ticket, Denial::NotNow)));
         }
     }
@@ -97,11 +97,15 @@ impl Owner {
         while let Some((caller, acquire)) = recount.waiters.front() {
             let is_over = recount.awaited.is_empty();
             let place = if is_over && recount.covered > 0 {
-                Place::Recounted { round: recount.round, overdue: recount.overdue }
+                Place::Recounted { pool, round: recount.round, overdue: recount.overdue }
             } else {
-                Place::First
+                Place::NotRecounted
             };
-            if self.answer(*caller, acquire, place, turn).is_ok() {
+            let full = self.answer(*caller, acquire, place, turn).err();
+            if full != Some(pool) {
+                // Another limit is in its way now. A 429 speaks of the moment of asking, so it must ask again.
+                let again = Effect::Respond(*caller, Response::Denied(acquire.ticket, Denial::NotNow));
+                turn.out.extend(full.map(|_| again));
                 recount.waiters.pop_front();
                 recount.covered = recount.covered.saturating_sub(1);
             } else if is_over && turn.now >= recount.not_before {
@@ -123,18 +127,15 @@ impl Owner {
         // A function that has changed pool has runs in more than one.
         let mut pools = Vec::new();
         if let Ok(wish) = self.resolve(&recount.waiters[0].1) {
-            let hosts = self.hosts_of(&wish).map(|(index, _)| index);
+            let hosts = self.hosts_of(&wish, pool).map(|(index, _)| index);
             recount.awaited = hosts.filter(|&index| self.members[index].is_heard()).collect();
-            pools.extend(self.pools_of(&wish));
+            pools.extend(self.pools_of(&wish, pool));
         }
         recount.not_before =
             now + PAUSE_PER_HOST * recount.awaited.len().saturating_sub(UNPACED_HOSTS) as u32;
+        let counts = |claim: Claim| pools.contains(&claim.pool()) || pool == claim.account();
         for &index in &recount.awaited {
-            self.revoke_where(
-                index,
-                |run| pools.contains(&run.claim.pool()) && now - run.granted_at >= STRAY_AFTER,
-                turn,
-            );
+            self.revoke_where(index, |run| counts(run.claim) && now - run.granted_at >= STRAY_AFTER, turn);
             self.order(index, Order::Recount { pool, round: recount.round }, turn);
         }
     }

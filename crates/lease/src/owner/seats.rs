@@ -256,13 +256,17 @@ impl Seats {
         self.pools.get(&pool)
     }
 
+    pub fn runs_in(&self, pool: Pool) -> u32 {
+        self.usage(pool).map_or(0, |usage| usage.total)
+    }
+
     pub fn runs_of(&self, claim: Claim) -> u32 {
         self.functions.count(&(claim.tenant, claim.function))
     }
 
     pub fn runs_of_tenant(&self, tenant: TenantId) -> BTreeMap<FunctionId, Runs> {
         let split = |(&(_, function), &all): (&(TenantId, FunctionId), &u32)| {
-            let reserved = self.usage(Pool::Reserved(function)).map_or(0, |usage| usage.total);
+            let reserved = self.runs_in(Pool::Reserved(function));
             (function, Runs { all, shared: all - reserved })
         };
         self.functions.iter().filter(|((of, _), _)| *of == tenant).map(split).collect()
@@ -454,19 +458,23 @@ impl Seats {
     }
 
     fn count(&mut self, member: MemberIndex, run: &Run) {
-        let usage = self.pools.entry(run.claim.pool()).or_default();
-        usage.total += 1;
-        usage.by_host.increment(member);
+        for pool in [run.claim.pool(), run.claim.account()] {
+            let usage = self.pools.entry(pool).or_default();
+            usage.total += 1;
+            usage.by_host.increment(member);
+        }
         self.functions.increment((run.claim.tenant, run.claim.function));
         self.versions.entry(run.version).or_default().running += 1;
     }
 
     fn uncount(&mut self, member: MemberIndex, run: &Run) {
-        let usage = self.pools.get_mut(&run.claim.pool()).expect("a run is counted in its pool");
-        usage.total -= 1;
-        usage.by_host.decrement(&member);
-        if usage.total == 0 {
-            self.pools.remove(&run.claim.pool());
+        for pool in [run.claim.pool(), run.claim.account()] {
+            let usage = self.pools.get_mut(&pool).expect("a run is counted in its pool");
+            usage.total -= 1;
+            usage.by_host.decrement(&member);
+            if usage.total == 0 {
+                self.pools.remove(&pool);
+            }
         }
         self.functions.decrement(&(run.claim.tenant, run.claim.function));
         self.versions.entry(run.version).or_default().running -= 1;

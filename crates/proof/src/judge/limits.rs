@@ -26,7 +26,9 @@ impl Judge {
             !self.history.between(tenant, record.floor, run.ceiling).any(|account| {
                 let Some((pool, limit)) = pool_of(record.name, account) else { return false };
                 let earlier = runs.iter().filter(|(_, _, other)| other.rank <= run.rank);
-                earlier.filter(|(_, _, other)| is_in(pool, other.lease.claim, account)).count() <= limit
+                earlier.clone().count() <= account_limit(account)
+                    && earlier.filter(|(_, _, other)| is_in(pool, other.lease.claim, account)).count()
+                        <= limit
             })
         });
         if let Some(&(call, record, _)) = excess {
@@ -63,11 +65,15 @@ impl Judge {
             let mut accounts = self.history.since(name.tenant, rival.floor);
             accounts.any(|account| matches!(pool_of(rival.name, account), Some((Pool::Shared(_), _))))
         };
-        let mut pools = self.history.since(name.tenant, floor).filter_map(|account| pool_of(name, account));
+        let whole = |account| (Pool::Account(name.tenant), account_limit(account));
+        let accounts = self.history.since(name.tenant, floor);
+        let mut pools =
+            accounts.flat_map(|account| pool_of(name, account).into_iter().chain([whole(account)]));
         let is_full = |(pool, limit)| {
             let contends = |rival: &&Record| match pool {
                 Pool::Reserved(_) => rival.name == name,
                 Pool::Shared(tenant) => rival.name.tenant == tenant && may_be_shared(rival),
+                Pool::Account(tenant) => rival.name.tenant == tenant,
             };
             rivals.iter().map(|&rival| self.call(rival)).filter(contends).count() >= limit
         };
@@ -124,6 +130,12 @@ fn pool_of(name: Name, account: &Account) -> Option<(Pool, usize)> {
         Some(limit) => (Pool::Reserved(function.id), limit as usize),
         None => (Pool::Shared(name.tenant), account.unreserved_concurrency() as usize),
     })
+}
+
+/// Control refuses reservations beyond the tenant's concurrency. Here they are let through, and raise it.
+fn account_limit(account: &Account) -> usize {
+    let reserved: u32 = account.functions.values().filter_map(|function| function.reserved_concurrency).sum();
+    reserved.max(account.tenant.concurrency) as usize
 }
 
 /// A run counts in the pool that it was granted in, and in the one that its function is in now.

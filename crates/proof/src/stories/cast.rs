@@ -88,6 +88,14 @@ impl World {
         self.wait(secs(1));
     }
 
+    /// Sets the unreserved concurrency. A large reservation that is never used keeps the account's limit out of the way.
+    pub fn share_only(&mut self, limit: u32) {
+        const SPARE: Name = Name { tenant: TOLLGATE, function: "spare" };
+        self.change(Change::Tenant { id: TOLLGATE, concurrency: limit + 100 });
+        self.change(Change::Deploy { name: SPARE, timeout_s: 1 });
+        self.change(Change::Reserve(SPARE, Some(100)));
+    }
+
     pub fn order(&mut self, workers: &[Node], order: Option<HostOrder>) {
         for &worker in workers {
             self.change(Change::Order(HostId(worker.index().into()), order));

@@ -101,7 +101,7 @@ fn a_function_takes_its_runs_along_into_a_reservation() {
 #[test]
 fn a_function_takes_its_runs_along_out_of_a_reservation() {
     let mut world = two_runs_on_one_host(Some(8));
-    world.change(Change::Tenant { id: TOLLGATE, concurrency: 2 });
+    world.share_only(2);
     world.reserve(None);
     assert_eq!(world.try_to_buy(), Err(TenantAtLimit));
 }

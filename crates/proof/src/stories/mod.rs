@@ -3,6 +3,8 @@
 //! Set `TRACE=1` and pass `--nocapture` to see all that happens in one.
 
 #[cfg(test)]
+mod accounts;
+#[cfg(test)]
 mod cast;
 #[cfg(test)]
 mod holes;

@@ -25,6 +25,7 @@ fn a_tenant_at_its_limit_moves_without_one_failed_invoke() {
 #[test]
 fn runs_that_are_left_behind_count_in_the_new_partition() {
     let mut world = two_cells(1, 10);
+    world.share_only(1);
     world.occupy();
     world.move_tollgate(NEXT);
     assert_eq!(world.try_to_buy(), Err(HostsSilent));
@@ -33,6 +34,7 @@ fn runs_that_are_left_behind_count_in_the_new_partition() {
 #[test]
 fn they_count_in_whichever_pool_their_function_is_in() {
     let mut world = two_cells(1, 10);
+    world.share_only(1);
     world.occupy();
     world.move_tollgate(NEXT);
     world.reserve(None);
