@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::Fuse;
-use lease::{Call, CallEvent, Hedge, HedgeEvent, HedgeStep};
+use lease::{Budget, Call, CallEvent, Hedge, HedgeEvent, HedgeStep};
 use model::{Invocation, Pass, Qualifier, Target};
 use tokio::time::timeout;
 
@@ -18,7 +18,7 @@ impl Invoker {
     pub(crate) async fn send_hedged(
         &self,
         call: &Call,
-        (budget, time_left): (Duration, Duration),
+        (budget, time_left): (Budget, Duration),
         target: &Target,
         pass: &Pass,
         invocation: &Invocation,

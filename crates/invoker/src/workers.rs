@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lease::message::*;
 use lease::time::WORKER_LINK_SILENCE;
-use lease::{CallEvent, Hedge, Reach, Time};
+use lease::{Budget, CallEvent, Hedge, Reach, Time};
 use model::{Invocation, Outcome};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, watch};
@@ -114,7 +114,7 @@ impl Worker {
         CallEvent::TimeUp
     }
 
-    pub async fn run(&self, grant: &Grant, budget: Duration, invocation: &Invocation) -> CallEvent {
+    pub async fn run(&self, grant: &Grant, budget: Budget, invocation: &Invocation) -> CallEvent {
         // What was never sent is as good as refused.
         let Some(sent) = self.send(grant, budget, invocation) else {
             return CallEvent::Refused(Refusal::Overbooked);
@@ -127,7 +127,7 @@ impl Worker {
     pub async fn run_or_stream(
         &self,
         grant: &Grant,
-        budget: Duration,
+        budget: Budget,
         time_left: Duration,
         invocation: &Invocation,
         sender: Option<&StreamSender>,
@@ -157,14 +157,15 @@ impl Worker {
     }
 
     /// `None` if there is no link, or no room on it.
-    fn send(&self, grant: &Grant, budget: Duration, invocation: &Invocation) -> Option<Sent<'_>> {
+    fn send(&self, grant: &Grant, budget: Budget, invocation: &Invocation) -> Option<Sent<'_>> {
         let State { link, runs, last_ticket, .. } = &mut *self.state.borrow_mut();
         let fits =
             |link: &&Sender<_>| !link.is_closed() && link.room() > invocation.payload.len() + HEADROOM_BYTES;
         let link = link.as_ref().filter(fits)?;
         *last_ticket += 1;
         let (ticket, lease, start) = (*last_ticket, grant.lease, grant.start.clone());
-        let run = Run { ticket, lease, start, budget, invocation: invocation.without_payload() };
+        let Budget { run_for: budget, start_by } = budget;
+        let run = Run { ticket, lease, start, budget, start_by, invocation: invocation.without_payload() };
         link.send_with_cargo(&Errand::Run(Box::new(run)), &invocation.payload);
         runs.insert(ticket, Waker::noop().clone());
         Some(Sent { worker: self, ticket })

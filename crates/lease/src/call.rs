@@ -8,6 +8,7 @@ use model::{Answer, Ending, InvokeError, Outcome, PartitionId, RequestId, Versio
 
 use crate::Time;
 use crate::message::*;
+use crate::time::{LEASE_SLACK, at_least};
 
 /// The worker times a run out this long before the deadline, so that its word arrives first.
 const RETURN_TRIP: Duration = Duration::from_millis(50);
@@ -37,6 +38,7 @@ pub struct Call {
     timeout: Duration,
     kind: Kind,
     grant: Option<Grant>,
+    granted_at: Time,
     sent: bool,
     was_admitted: bool,
     pleas: u32,
@@ -70,10 +72,17 @@ pub enum Step {
     },
     /// Send the lease and the payload, once.
     Send {
-        budget: Duration,
+        budget: Budget,
         until: Time,
     },
     Finish(Result<Answer, InvokeError>),
+}
+
+/// A [`Run`]'s `budget` and `start_by`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub run_for: Duration,
+    pub start_by: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -106,6 +115,7 @@ impl Call {
             timeout,
             kind: Kind::Synchronous,
             grant: None,
+            granted_at: now,
             sent: false,
             was_admitted: false,
             pleas: 0,
@@ -155,7 +165,7 @@ impl Call {
             }
             CallEvent::Granted(grant) => {
                 self.timeout = Duration::from_secs(grant.timeout_s.into());
-                (self.grant, self.was_admitted) = (Some(grant), true);
+                (self.grant, self.granted_at, self.was_admitted) = (Some(grant), now, true);
                 let patience = OFFER_PATIENCE * (1 << self.lapsed_offers.min(4));
                 Step::Offer { until: self.last_start().min(now + patience) }
             }
@@ -168,14 +178,19 @@ impl Call {
             }
             CallEvent::Ready if now < self.last_start() => {
                 self.sent = true;
+                let end = self.grant.as_ref().expect("an offer follows a grant").lease.end;
                 if self.kind == Kind::Event {
                     return Step::Send {
-                        budget: self.timeout,
+                        budget: Budget { run_for: self.timeout, start_by: end },
                         until: now + self.timeout + EVENT_ANSWER_GRACE,
                     };
                 }
+                // The lease's end tells the least that the host's clock showed at the grant, and so when we got it.
+                let deadline = self.before_deadline(RETURN_TRIP);
+                let start_by =
+                    end.earlier_by(self.timeout + LEASE_SLACK) + at_least(deadline - self.granted_at);
                 Step::Send {
-                    budget: self.before_deadline(RETURN_TRIP) - now,
+                    budget: Budget { run_for: deadline - now, start_by },
                     until: self.before_deadline(LAST_MOMENT),
                 }
             }

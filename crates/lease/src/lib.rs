@@ -23,7 +23,7 @@ pub mod time;
 pub mod tuning;
 pub mod window;
 
-pub use call::{Call, CallEvent, Step};
+pub use call::{Budget, Call, CallEvent, Step};
 pub use hedge::{Hedge, HedgeEvent, HedgeStep};
 pub use overload::{AcquireWindow, Admission};
 pub use placement::{CallerId, Effect, Placement, PlacementConfig};

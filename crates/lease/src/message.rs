@@ -164,12 +164,18 @@ pub struct Run {
     pub start: Option<Arc<Version>>,
     /// The run times out this long after it arrives, or at the end of its lease if that is sooner.
     pub budget: Duration,
+    /// On the host's clock. From then on its caller may have answered, so it must not begin (rule 10).
+    pub start_by: Time,
     pub invocation: Invocation,
 }
 
 impl Run {
     pub fn deadline(&self, arrived: Time) -> Time {
         self.lease.end.min(arrived + self.budget)
+    }
+
+    pub fn is_too_late(&self, arrived: Time, now: Time) -> bool {
+        now >= self.deadline(arrived).min(self.start_by)
     }
 }
 

@@ -197,6 +197,8 @@ pub const CLAUSES: &[Clause] = &[
     // Rule 10: one deadline.
     clause("one-deadline", SEEDS, "lease/src/call.rs",
         "until: «self.before_deadline(LAST_MOMENT)»", "now + self.timeout"),
+    clause("nothing-starts-late", "reaches_its_worker_after_its_deadline", "lease/src/message.rs",
+        ".min(«self.start_by»)", "self.lease.end"),
 
     // Rule 11: a move is one write.
     clause("count-what-is-left-behind", "runs_that_are_left_behind_count", "lease/src/owner/grant.rs",

@@ -122,7 +122,7 @@ impl<B: Backend> Worker<B> {
         // guard that was already set would end the run in time.
         let watch = self.guard.watch(run.lease.end, &self.backend);
         let (began, deadline) = (now(), run.deadline(arrived));
-        if began >= deadline {
+        if run.is_too_late(arrived, began) {
             self.finish(run, id, sandbox, RunEnd::Reusable);
             return Err(Failure::Refused(Refusal::Expired));
         }

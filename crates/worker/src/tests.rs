@@ -215,7 +215,7 @@ impl Rig {
         };
         let invocation = Invocation { payload: takes.as_millis().to_string().into(), ..Default::default() };
         let start = Some(Arc::new(Version { id: lease.version, timeout_s: 1, ..Version::default() }));
-        Box::new(Run { ticket: 0, lease, start, budget, invocation })
+        Box::new(Run { ticket: 0, lease, start, budget, start_by: lease.end, invocation })
     }
 
     /// Says which sandbox answered.
@@ -267,6 +267,17 @@ async fn a_run_is_killed_at_its_deadline_and_its_sandbox_replaced() {
 
         until(|| matches!(rig.holds(0), Holding::Idle { .. })).await;
         assert_ne!(rig.invoke(0, 1).await, first);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "local")]
+async fn a_run_that_is_read_after_its_callers_deadline_never_begins() {
+    with_admitted_worker(async |rig| {
+        rig.invoke(0, 1).await;
+        let run = Box::new(Run { start_by: now(), ..*rig.lease(0, 1, Duration::ZERO, AMPLE) });
+
+        assert_eq!(rig.worker.begin(run, None).await, Reply::Refused(0, Refusal::Expired));
     })
     .await;
 }

@@ -40,7 +40,7 @@ use crate::table::Table;
 /// - to carry out effects in order, and before it replies to any caller;
 /// - to call [`finish`](Self::finish) once for each sandbox that a lease is given, when the code has answered,
 ///   is dead or will never be given the payload;
-/// - to start no run after its lease's end, to kill a run by then, and to have the kernel do so by
+/// - to start no run that is [too late](Run::is_too_late), to kill a run by its lease's end, and to have the kernel do so by
 ///   [`GUARD_GRACE`](crate::time::GUARD_GRACE) later if the worker itself can't.
 #[derive(Clone, Debug, Hash)]
 pub struct Scheduler {

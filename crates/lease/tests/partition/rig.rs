@@ -281,7 +281,14 @@ impl Rig {
 }
 
 fn run_of(Grant { lease, start, .. }: Grant) -> Run {
-    Run { ticket: 0, lease, start, budget: Duration::from_secs(900), invocation: Invocation::default() }
+    Run {
+        ticket: 0,
+        lease,
+        start,
+        budget: Duration::from_secs(900),
+        start_by: lease.end,
+        invocation: Invocation::default(),
+    }
 }
 
 fn name(version: VersionId) -> String {

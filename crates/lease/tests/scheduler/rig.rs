@@ -124,6 +124,7 @@ impl Rig {
             lease,
             start: Some(version.clone()),
             budget: BUDGET,
+            start_by: Time(u64::MAX),
             invocation: Invocation::default(),
         };
         match self.step(|scheduler, now, out| scheduler.admit(&run, now, out)) {

@@ -109,6 +109,7 @@ impl Model for LyingOwner {
                     lease,
                     start,
                     budget: Duration::from_secs(1),
+                    start_by: Time(u64::MAX),
                     invocation: Default::default(),
                 };
                 if let Ok(idle) = state.scheduler.admit(&run, NOW, &mut out) {

@@ -30,6 +30,7 @@ pub enum Promise {
     NoFalse429,
     NothingStale,
     OneAnswerInTime,
+    NothingStartsLate,
     TrueAnswers,
     NeverTwice,
     NoRunCutShort,
@@ -154,7 +155,7 @@ impl Judge {
     }
 
     /// A sandbox that holds `version` has been given the call's payload.
-    pub fn started(&mut self, call: CallId, lease: &Lease, version: VersionId) {
+    pub fn started(&mut self, call: CallId, lease: &Lease, version: VersionId, now: Time) {
         let record = self.record(call);
         let granted = *record.leases.iter().find(|it| it.lease == *lease).expect("no lease is forged");
         let (name, floor) = (record.name, record.floor);
@@ -163,6 +164,13 @@ impl Judge {
         }
         if let Some(Err(error)) = self.call(call).answer {
             self.condemn(Promise::TrueAnswers, format!("{call} ran after it was answered {error:?}"));
+        }
+        let Record { arrived, timeouts: (_, timeout), .. } = *self.call(call);
+        if now - arrived > timeout + timeout / DRIFT {
+            self.condemn(
+                Promise::NothingStartsLate,
+                format!("{call} began {:?} into its {timeout:?}", now - arrived),
+            );
         }
         if version != lease.version {
             self.condemn(Promise::OneRunASandbox, format!("{call} ran in a sandbox of version {version}"));

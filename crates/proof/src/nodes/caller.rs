@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lease::message::*;
-use lease::{AcquireWindow, Admission, Call, CallEvent, Reach, Step, Time};
+use lease::{AcquireWindow, Admission, Budget, Call, CallEvent, Reach, Step, Time};
 use model::{Epoch, InvokeError, PartitionId, Pass};
 
 use super::hedge::Hedged;
@@ -286,10 +286,17 @@ impl World {
                 self.offer(node, worker);
                 until
             }
-            Step::Send { budget, until } => {
+            Step::Send { budget: Budget { run_for: budget, start_by }, until } => {
                 let Grant { lease, worker, start, .. } = grant();
                 open.waits_for = Wait::Run(Node::at(worker));
-                let run = Run { ticket: open.ticket, lease, start, budget, invocation: Default::default() };
+                let run = Run {
+                    ticket: open.ticket,
+                    lease,
+                    start,
+                    budget,
+                    start_by,
+                    invocation: Default::default(),
+                };
                 self.send_to(node, Node::at(worker), Packet::Errand(Errand::Run(Box::new(run))));
                 self.hedge_if_allowed(node, call, until)
             }

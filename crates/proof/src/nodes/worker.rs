@@ -102,12 +102,12 @@ impl World {
                 return self
                     .schedule(node, |scheduler, now, out| scheduler.replace(&run, id, arrived, now, out));
             }
-            Phase::NotBegun if self.now >= times_out => {
+            Phase::NotBegun if self.now >= times_out || run.is_too_late(arrived, self.clock(node)) => {
                 (Reply::Refused(ticket, Refusal::Expired), RunEnd::Reusable)
             }
             Phase::NotBegun => {
                 self.note(node, format_args!("{call} runs version {}", sandbox.version));
-                self.judge.started(call, &run.lease, sandbox.version);
+                self.judge.started(call, &run.lease, sandbox.version, self.now);
                 self.sandbox(node, id).has_run = self.setup.memory.is_some();
                 self.enter(node, seat, Phase::Running);
                 self.after(self.judge.call(call).runs_for, Event::HandlerAnswers(node, seat));

@@ -237,3 +237,16 @@ fn a_tenant_that_provisions_the_whole_cell_leaves_seats_for_its_neighbour() {
     assert_eq!(world.outcome(call), Ok(Success));
     assert_eq!(world.sandboxes(), 9 + 1);
 }
+
+#[test]
+fn an_invoke_that_reaches_its_worker_after_its_deadline_never_begins() {
+    let mut world = World::selling(workers(1), 1, 2);
+    assert_eq!(world.try_to_buy(), Ok(Success));
+    world.lag(CALLER, A, ms(2200));
+
+    let late = world.buy(ms(1));
+
+    assert_eq!(world.outcome(late), Ok(PlatformError));
+    world.wait(secs(1));
+    assert_eq!(world.judge.call(late).host(), None);
+}
