@@ -46,7 +46,7 @@ impl Invoker {
         self.retry_budgets.count_first_run(target.tenant);
         // A run that the budget has no room for asks again at each later ping. The budget protects workers that are
         // only slow, so it does not apply once this one has said nothing at all for a while, or its link has broken.
-        let silent = async {
+        let falls_silent = async || {
             worker.falls_silent().await;
             while !worker.has_been_silent_for(LOST_AFTER) && !self.retry_budgets.try_second_run(target.tenant)
             {
@@ -54,7 +54,7 @@ impl Invoker {
                 worker.falls_silent().await;
             }
         };
-        let mut silent = pin!(silent.fuse());
+        let mut silent = pin!(falls_silent().fuse());
         let mut second = pin!(Fuse::terminated());
         let mut hedge = Hedge::default();
         loop {
@@ -64,6 +64,9 @@ impl Invoker {
                 result = &mut second => HedgeEvent::Second(result),
                 () = &mut silent => HedgeEvent::WorkerSilent,
             };
+            if matches!(event, HedgeEvent::Second(Err(_))) {
+                silent.set(falls_silent().fuse());
+            }
             match hedge.handle(event) {
                 HedgeStep::Wait => {}
                 HedgeStep::StartSecond => {

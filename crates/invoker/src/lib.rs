@@ -213,8 +213,8 @@ struct OpenCall<'a> {
 
 impl OpenCall<'_> {
     fn return_unused(&mut self) {
-        if let Some(lease) = self.call.take_unused() {
-            self.owners.give_back(self.call.partition(), lease);
+        if let Some(unused) = self.call.take_unused() {
+            self.owners.give_back(self.call.partition(), unused);
         }
     }
 }

@@ -149,12 +149,12 @@ impl Owners {
     }
 
     /// A lease from an owner that we no longer follow is given to every node, since one may still count it.
-    pub fn give_back(&self, partition: PartitionId, lease: Lease) {
+    pub fn give_back(&self, partition: PartitionId, unused: Unused) {
         let State { links, owners, .. } = &*self.state.borrow();
-        let granter = owners.get(&partition).filter(|(epoch, _)| *epoch == lease.epoch);
+        let granter = owners.get(&partition).filter(|(epoch, _)| *epoch == unused.lease.epoch);
         for (_, link) in links.iter().filter(|(node, _)| granter.is_none_or(|(_, granter)| granter == *node))
         {
-            link.send(&Request::Unused(partition, lease));
+            link.send(&Request::Unused(partition, unused));
         }
     }
 
@@ -185,7 +185,7 @@ impl Owners {
                 Response::Owns(partition, epoch) => state.follow(partition, epoch, node),
                 Response::Granted(partition, ticket, Grant { lease, .. }) => {
                     if !state.answer(ticket, node, response) {
-                        sender.send(&Request::Unused(partition, lease));
+                        sender.send(&Request::Unused(partition, Unused::unsent(lease)));
                     }
                 }
                 Response::Vetted(ticket, _) | Response::Denied(ticket, _) => {
@@ -316,7 +316,9 @@ struct Question<'a> {
 impl Drop for Question<'_> {
     fn drop(&mut self) {
         match self.answered.try_recv() {
-            Ok(Response::Granted(_, _, grant)) => self.owners.give_back(self.partition, grant.lease),
+            Ok(Response::Granted(_, _, grant)) => {
+                self.owners.give_back(self.partition, Unused::unsent(grant.lease))
+            }
             Err(oneshot::error::TryRecvError::Empty) => {
                 let mut state = self.owners.state.borrow_mut();
                 state.release_slot(self.ticket, false);

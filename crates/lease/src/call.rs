@@ -35,6 +35,8 @@ pub struct Call {
     request_id: RequestId,
     partition: PartitionId,
     arrived: Time,
+    /// For a second run, when that began.
+    asking_since: Time,
     timeout: Duration,
     kind: Kind,
     grant: Option<Grant>,
@@ -42,7 +44,7 @@ pub struct Call {
     sent: bool,
     was_admitted: bool,
     pleas: u32,
-    unused: Option<Lease>,
+    unused: Option<Unused>,
     setbacks: u32,
     lapsed_offers: u32,
     shortfalls: u32,
@@ -112,6 +114,7 @@ impl Call {
             request_id,
             partition,
             arrived,
+            asking_since: arrived,
             timeout,
             kind: Kind::Synchronous,
             grant: None,
@@ -152,7 +155,7 @@ impl Call {
         let first = self.grant.as_ref().expect("a second run follows a first");
         let (call, step) = Self::begin(self.request_id, self.partition, self.arrived, self.timeout, now);
         let kind = Kind::SecondRun(first.lease.version, first_is_under_way.then_some(first.worker));
-        (Self { kind, was_admitted: true, ..call }, step)
+        (Self { kind, was_admitted: true, asking_since: now, ..call }, step)
     }
 
     /// Afterwards, give [`take_unused`](Self::take_unused) back to the owner.
@@ -160,7 +163,7 @@ impl Call {
         match event {
             // `$LATEST` has changed, or the function has stopped allowing second runs.
             CallEvent::Granted(grant) if !self.accepts(&grant) => {
-                self.unused = Some(grant.lease);
+                self.unused = Some(Unused::unsent(grant.lease));
                 Step::Finish(Err(InvokeError::NotFound))
             }
             CallEvent::Granted(grant) => {
@@ -218,7 +221,10 @@ impl Call {
                 self.retry(now)
             }
             CallEvent::Denied(Denial::Because(InvokeError::HostsSilent) | Denial::Crowded)
-                if now < self.before_deadline(2 * SHORTEST_BUDGET).min(self.arrived + MAX_WAIT_FOR_ROOM) =>
+                if now
+                    < self
+                        .before_deadline(2 * SHORTEST_BUDGET)
+                        .min(self.asking_since + MAX_WAIT_FOR_ROOM) =>
             {
                 self.retry(now)
             }
@@ -261,11 +267,11 @@ impl Call {
     /// Gives up the lease in hand. The caller does this too when its client goes away.
     pub fn give_back(&mut self) {
         if let Some(grant) = &self.grant {
-            self.unused = Some(grant.lease);
+            self.unused = Some(Unused { lease: grant.lease, was_sent: self.sent });
         }
     }
 
-    pub fn take_unused(&mut self) -> Option<Lease> {
+    pub fn take_unused(&mut self) -> Option<Unused> {
         self.unused.take()
     }
 
@@ -281,7 +287,6 @@ impl Call {
     }
 
     fn refused(&mut self, refusal: Refusal, now: Time) -> Step {
-        self.sent = false;
         let shortfall = match refusal {
             Refusal::Stale | Refusal::Expired | Refusal::Overbooked | Refusal::Gone => {
                 return self.retry(now);
@@ -300,7 +305,7 @@ impl Call {
 
     fn retry(&mut self, now: Time) -> Step {
         self.give_back();
-        self.grant = None;
+        (self.grant, self.sent) = (None, false);
         // At once the first time, and then from 2 ms up to 64.
         let pause = Duration::from_millis((1 << self.setbacks.min(6)) & !1);
         self.setbacks += 1;

@@ -41,10 +41,19 @@ impl Candidate {
         Self { partition, not_before, complaints: BTreeMap::new(), wanted_since: None }
     }
 
-    pub fn hear(&mut self, message: &FromHost, awake: Time) {
-        if matches!(message.news, News::Heartbeat(heartbeat) if heartbeat.complaining) {
+    /// No owner answers a retired host, so it complains of every one.
+    pub fn hear(&mut self, message: &FromHost, catalog: &Catalog, awake: Time) {
+        let is_retired = catalog.host_orders.get(&message.host) == Some(&HostOrder::Retire);
+        if !is_retired && matches!(message.news, News::Heartbeat(heartbeat) if heartbeat.complaining) {
             self.complaints.insert(message.host, Complaint { at: awake, had_owner: message.epoch.is_some() });
         }
+    }
+
+    /// A host that has just been put on the roster was heard by the owner, so it has had what it complained of.
+    pub fn observe(&mut self, before: &Catalog, after: &Catalog) {
+        let (before, after) = (before.cell(self.partition), after.cell(self.partition));
+        self.complaints
+            .retain(|host, _| before.cell.roster.contains(host) || !after.cell.roster.contains(host));
     }
 
     pub fn tick(&mut self, config: &PlacementConfig, catalog: &Catalog, turn: &mut Turn) {

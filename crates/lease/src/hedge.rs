@@ -74,6 +74,11 @@ impl Hedge {
             HedgeEvent::Second(Ok(answer)) => {
                 return HedgeStep::Finish(CallEvent::SecondRunDone(answer.outcome));
             }
+            // There may be room by the time that the worker is next silent, or is lost.
+            HedgeEvent::Second(Err(_)) if self.first_is_under_way() => {
+                self.second = Second::NotStarted;
+                return HedgeStep::Wait;
+            }
             HedgeEvent::Second(Err(_)) => self.second = Second::NeverRan,
         }
         match (&self.first, &self.second) {
@@ -113,6 +118,10 @@ mod tests {
         assert_eq!(steps([First(REFUSED)]), [Finish(REFUSED)]);
         assert_eq!(
             steps([WorkerSilent, First(REFUSED), Second(Err(InvokeError::Unavailable))]),
+            [StartSecond, Wait, Finish(REFUSED)]
+        );
+        assert_eq!(
+            steps([WorkerSilent, Second(Err(InvokeError::Unavailable)), First(REFUSED)]),
             [StartSecond, Wait, Finish(REFUSED)]
         );
         assert_eq!(

@@ -84,7 +84,7 @@ pub enum Request {
     /// Is the pass good, and does the function exist? For an invoke that needs no lease yet.
     Vet(PartitionId, Acquire),
     /// The caller has no answer from the worker and wants none: revoke this lease, unless it is running.
-    Unused(PartitionId, Lease),
+    Unused(PartitionId, Unused),
     /// The caller's view of a worker has changed. A new link starts with all of them reachable.
     Reach {
         worker: SocketAddr,
@@ -96,6 +96,19 @@ pub enum Request {
         second: u64,
         tallies: BTreeMap<String, Tally>,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Unused {
+    pub lease: Lease,
+    /// A lease has one holder, so that holder's word that it never left is proof that it will never run.
+    pub was_sent: bool,
+}
+
+impl Unused {
+    pub fn unsent(lease: Lease) -> Self {
+        Self { lease, was_sent: false }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -376,6 +389,7 @@ pub enum Order {
     },
     Ack {
         stamp: Time,
+        is_on_roster: bool,
     },
     /// Use up this serial, unless it is running.
     Revoke {

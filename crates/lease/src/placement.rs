@@ -106,9 +106,9 @@ impl Placement {
                 };
                 out.push(Effect::Respond(caller, response));
             }
-            Request::Unused(partition, lease) => {
+            Request::Unused(partition, unused) => {
                 if let Some((owner, mut turn)) = self.owner(partition, now, out) {
-                    owner.unused(&lease, &mut turn);
+                    owner.unused(unused, &mut turn);
                 }
             }
             Request::Reach { worker, reachable: false } => {
@@ -186,7 +186,7 @@ impl Placement {
             owner.hear(message, &mut turn);
         } else if let Some(Standing::Candidate(candidate)) = self.partitions.get_mut(usize::from(partition.0))
         {
-            candidate.hear(&message, self.awake.now);
+            candidate.hear(&message, &self.catalog, self.awake.now);
         }
     }
 
@@ -197,10 +197,16 @@ impl Placement {
         for (partition, standing) in (0..).map(PartitionId).zip(&mut self.partitions) {
             let cell = &catalog.cell(partition).cell;
             if cell.epoch == self.catalog.cell(partition).cell.epoch {
-                if let Standing::Owner(owner) = standing {
-                    owner.observe(&catalog, turn);
+                match standing {
+                    Standing::Owner(owner) => owner.observe(&catalog, turn),
+                    Standing::Candidate(candidate) => candidate.observe(&self.catalog, &catalog),
                 }
-            } else if (cell.owner, cell.bid) == (self.config.id, self.config.bid) {
+                continue;
+            }
+            if let Standing::Owner(owner) = standing {
+                owner.dismiss_waiters(turn);
+            }
+            if (cell.owner, cell.bid) == (self.config.id, self.config.bid) {
                 *standing = Standing::Owner(Box::new(Owner::new(partition, &catalog, &self.config, turn)));
             } else {
                 *standing = Standing::Candidate(Candidate::new(partition, &catalog, turn.awake));

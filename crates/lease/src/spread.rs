@@ -3,9 +3,10 @@
 //! Any owner works out the same allowances from a limit and a roster, so only those need to be recorded.
 //! A larger limit never gives a host less, so the largest recorded limit bounds all the others.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
-use model::{FunctionId, HostId, TenantId};
+use model::{Cell, FunctionId, HostId, TenantId};
 
 use crate::message::Pool;
 
@@ -14,11 +15,38 @@ const SLACK: u64 = 2;
 /// Even a pool of one has a choice of hosts.
 const NARROWEST: u64 = 4;
 
-/// A roster in an order that keeps a worker's hosts apart, and changes little when one joins or leaves.
-pub fn ring(roster: &BTreeSet<HostId>) -> Vec<HostId> {
-    let mut ring: Vec<_> = roster.iter().copied().collect();
-    ring.sort_by_key(|host| scatter(host.0.into()));
-    ring
+/// Hosts in an order that keeps each machine's apart, and each worker's, and changes little when one joins or leaves.
+pub fn arrange(hosts: impl Iterator<Item = (HostId, Option<SocketAddr>)>) -> Vec<HostId> {
+    let mut machines = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+    for (host, worker) in hosts {
+        machines.entry(worker.map(|it| it.ip())).or_default().entry(worker).or_default().push(host);
+    }
+    interleave(machines.into_values().map(|workers| interleave(workers.into_values())))
+}
+
+/// Spaces each group's hosts evenly round the ring.
+fn interleave(groups: impl Iterator<Item = Vec<HostId>>) -> Vec<HostId> {
+    let mut places = Vec::new();
+    for group in groups {
+        let gap = u64::MAX / group.len() as u64;
+        let first = scatter(group.iter().min().map_or(0, |host| host.0.into())) / group.len() as u64;
+        places.extend((0..).zip(group).map(|(step, host)| (first + step * gap, host)));
+    }
+    places.sort_unstable();
+    places.into_iter().map(|(_, host)| host).collect()
+}
+
+/// A cell's ring, and its past ones. Older releases recorded no order, and sorted hosts by a hash.
+pub fn rings(cell: &Cell) -> (Vec<HostId>, Vec<Vec<HostId>>) {
+    let by_hash = |mut hosts: Vec<HostId>| {
+        hosts.sort_by_key(|host| scatter(host.0.into()));
+        hosts
+    };
+    let past = cell.past_rosters.clone();
+    match &cell.ring {
+        Some(ring) => (ring.clone(), past),
+        None => (by_hash(cell.roster.iter().copied().collect()), past.into_iter().map(by_hash).collect()),
+    }
 }
 
 /// The stretch of a ring where a pool may run: all of it for a large pool, a few hosts for a small one.
@@ -71,6 +99,25 @@ mod tests {
     #[test]
     fn a_silent_host_costs_a_large_pool_under_one_percent() {
         assert!(allowances(1, 20_000, 300).iter().all(|&allowance| allowance < 200));
+    }
+
+    #[test]
+    fn no_pool_is_confined_to_one_worker_or_one_machine() {
+        for (machines, workers, hosts) in [(1, 3, 12), (1, 2, 4), (2, 2, 4), (2, 8, 1), (75, 1, 4)] {
+            let worker = |host: u32| {
+                SocketAddr::from(([10, 0, 0, (host / hosts / workers) as u8], (host / hosts) as u16))
+            };
+            let ring =
+                arrange((0..machines * workers * hosts).map(|host| (HostId(host), Some(worker(host)))));
+            let workers: Vec<_> = ring.iter().chain(&ring).map(|host| worker(host.0)).collect();
+            for stretch in workers.windows(NARROWEST as usize) {
+                assert!(
+                    stretch
+                        .iter()
+                        .any(|it| *it != stretch[0] && (machines == 1 || it.ip() != stretch[0].ip()))
+                );
+            }
+        }
     }
 
     #[test]

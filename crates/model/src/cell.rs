@@ -19,8 +19,12 @@ pub struct Cell {
     /// Drawn by the owner for each bid, so that it can tell its own bid from one made before a restart.
     pub bid: u64,
     pub roster: BTreeSet<HostId>,
-    /// Allowances depend on the roster, so these are kept while runs granted under them may live.
-    pub past_rosters: Vec<BTreeSet<HostId>>,
+    /// The roster in the order that allowances refer to. It is `None` if an older release wrote the cell, and the past
+    /// rosters are then not in that order either.
+    #[serde(default)]
+    pub ring: Option<Vec<HostId>>,
+    /// Allowances depend on the ring, so these are kept while runs granted under them may live.
+    pub past_rosters: Vec<Vec<HostId>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -2,8 +2,9 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use lease::time::HEARTBEAT;
 use tokio::time::sleep;
 
 use crate::Worker;
@@ -11,6 +12,8 @@ use crate::backend::Backend;
 
 /// Time for the owners to hear, for the leases that they had granted to arrive, and for logs to leave.
 const QUIET: Duration = Duration::from_millis(300);
+/// Enough for a takeover, after which the new owner may not change its roster for 2 s.
+const TIME_TO_LEAVE_ROSTERS: Duration = Duration::from_secs(5);
 
 /// Counts the runs whose callers have yet to be answered.
 #[derive(Default)]
@@ -31,7 +34,8 @@ impl Owed {
 }
 
 impl<B: Backend> Worker<B> {
-    /// Asks for no more leases, and returns when it owes nothing and none has come for a while.
+    /// Asks for no more leases, and returns when it owes nothing and none has come for a while. It then waits
+    /// briefly for its hosts to leave their rosters.
     pub async fn finish_up(self: &Rc<Self>) {
         tracing::info!("stopping, once every run has ended");
         metrics::gauge!(model::READY_GAUGE).set(0);
@@ -41,8 +45,18 @@ impl<B: Backend> Worker<B> {
             let answered = self.owed.answered.get();
             sleep(QUIET).await;
             if self.owed.begun.get() == answered {
-                return;
+                break;
             }
+        }
+        let began = Instant::now();
+        let may_yet_leave = || {
+            let state = self.state.borrow();
+            state.scheduler.is_on_a_roster()
+                && !state.placements.is_empty()
+                && began.elapsed() < TIME_TO_LEAVE_ROSTERS
+        };
+        while may_yet_leave() || self.owed.begun != self.owed.answered {
+            sleep(HEARTBEAT).await;
         }
     }
 }

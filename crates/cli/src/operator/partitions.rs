@@ -25,6 +25,9 @@ pub enum PartitionCommand {
         /// By default, the ready one that owns fewest
         #[arg(long, value_name = "NODE")]
         to: Option<String>,
+        /// Even while one of its hosts is silent, which can stop functions with small limits for up to their timeouts
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         folder: Folder,
     },
@@ -48,7 +51,9 @@ pub enum PartitionCommand {
 impl PartitionCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::HandOver { partition, to, folder } => hand_over(&folder.dir, partition, to).await,
+            Self::HandOver { partition, to, force, folder } => {
+                hand_over(&folder.dir, partition, to, force).await
+            }
             Self::Take { partition, tenants, hosts, folder } => {
                 take_hosts(&folder.dir, partition, &hosts).await?;
                 take_tenants(&folder.dir, partition, &tenants).await
@@ -62,11 +67,17 @@ async fn take_hosts(dir: &Path, partition: PartitionId, hosts: &[HostId]) -> Res
     for id in hosts {
         let host = status.hosts.iter().find(|host| host.id == *id);
         let from = host.with_context(|| format!("the cluster has no host {id}"))?.partition;
-        let stays =
-            |host: &HostRow| host.partition == from && host.moving_to.is_none() && !hosts.contains(&host.id);
-        let has_tenants = status.partitions.iter().any(|row| row.id == from && row.tenants > 0);
-        let strands = from != partition && has_tenants && !status.hosts.iter().any(stays);
-        ensure!(!strands, "partition {from} would have tenants and no host; move its tenants first");
+        // Control checks each move too, but by then the others would have been ordered.
+        let stays = |host: &HostRow| {
+            host.partition == from
+                && host.moving_to.is_none()
+                && host.order.is_none()
+                && !hosts.contains(&host.id)
+        };
+        ensure!(
+            from == partition || status.hosts.iter().any(stays),
+            "partition {from} would have no host that serves"
+        );
     }
     for id in hosts {
         let path = format!("/lanternfish/v1/hosts/{id}/partition");
@@ -101,7 +112,7 @@ async fn take_tenants(dir: &Path, partition: PartitionId, tenants: &[String]) ->
     Ok(())
 }
 
-async fn hand_over(dir: &Path, partition: PartitionId, to: Option<String>) -> Result<()> {
+async fn hand_over(dir: &Path, partition: PartitionId, to: Option<String>, force: bool) -> Result<()> {
     let status = Status::gather(dir).await?.complete()?;
     let row = status.partitions.get(usize::from(partition.0)).context("there is no such partition")?;
     let owned =
@@ -113,7 +124,7 @@ async fn hand_over(dir: &Path, partition: PartitionId, to: Option<String>) -> Re
     let heir = heir.context("no such placement node is ready to take it; see `lanternfish status`")?;
 
     let path = format!("/lanternfish/v1/partitions/{partition}");
-    let () = Api::operator(dir)?.call(Method::PUT, &path, &json!({ "owner": heir })).await?;
+    let () = Api::operator(dir)?.call(Method::PUT, &path, &json!({ "owner": heir, "force": force })).await?;
     let pending = |status: &Status| {
         let row = &status.partitions[usize::from(partition.0)];
         (!row.serving || row.owner.as_ref() != Some(heir)).then(|| format!("{heir} to serve"))

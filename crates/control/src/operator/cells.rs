@@ -1,22 +1,23 @@
 //! Orders about hosts, and about who owns a partition.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use axum::routing::put;
-use model::{Catalog, HostId, HostOrder, PartitionId, PlacementId, Role};
+use lease::message::Condition;
+use model::{Catalog, Epoch, HostId, HostOrder, PartitionId, PlacementId, Role};
 use serde::Deserialize;
 use store::Change;
 
-use super::{Destination, existing};
+use super::{Destination, existing, has_host, hosts};
 use crate::caller::Operator;
 use crate::error::{Error, Result};
 use crate::liveness::check_client_is_waiting;
 use crate::request::{Body, Path};
 use crate::{Control, Routes};
 
-/// A bid loses if the owner has just written to its cell.
-const MOST_BIDS: u32 = 50;
+/// A bid loses if the owner has just written to its cell, and a host may be silent for only a moment.
+const TIME_TO_HAND_OVER: Duration = Duration::from_secs(10);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -36,7 +37,11 @@ async fn order_host(
     Path(host): Path<HostId>,
     Body(Order { order }): Body<Order>,
 ) -> Result<StatusCode> {
-    record(&control, |change| change.set_host_order(host, order)).await
+    let plan = |_: &Catalog, change: &mut Change| {
+        change.set_host_order(host, order);
+        Ok(())
+    };
+    record(&control, plan).await
 }
 
 async fn move_host(
@@ -45,14 +50,28 @@ async fn move_host(
     Body(Destination { partition }): Body<Destination>,
 ) -> Result<StatusCode> {
     existing(&control, partition)?;
-    record(&control, |change| change.move_host(host, partition)).await
+    let plan = |catalog: &Catalog, change: &mut Change| {
+        // Only a host's complaint gets a partition an owner.
+        if let Some(&from) = hosts(&control, catalog).get(&host)
+            && from != partition
+            && !has_host(&control, catalog, from, Some(host))
+        {
+            return Err(Error::conflict(format!("Partition {from} would have no host that serves")));
+        }
+        change.move_host(host, partition);
+        Ok(())
+    };
+    record(&control, plan).await
 }
 
 /// Only writes an order down. The owners carry it out when they see it, which the status then shows.
-async fn record(control: &Control, order: impl Fn(&mut Change)) -> Result<StatusCode> {
+async fn record(
+    control: &Control,
+    order: impl Fn(&Catalog, &mut Change) -> Result<()>,
+) -> Result<StatusCode> {
     let plan = |catalog: &Catalog| {
         let mut change = Change::operator(catalog.revision);
-        order(&mut change);
+        order(catalog, &mut change)?;
         Ok((change, ()))
     };
     control.transact(plan).await?;
@@ -62,25 +81,45 @@ async fn record(control: &Control, order: impl Fn(&mut Change)) -> Result<Status
 #[derive(Deserialize)]
 struct Heir {
     owner: String,
+    /// Even while one of its hosts is silent.
+    #[serde(default)]
+    force: bool,
 }
 
 async fn hand_over(
     Operator(control): Operator,
     Path(partition): Path<PartitionId>,
-    Body(Heir { owner }): Body<Heir>,
+    Body(Heir { owner, force }): Body<Heir>,
 ) -> Result<StatusCode> {
     existing(&control, partition)?;
     let mut nodes = (0..).map(PlacementId).zip(control.topology.with_role(Role::Placement));
     let found = nodes.find(|(_, node)| node.name == owner);
     let (heir, _) = found.ok_or_else(|| Error::not_found(format!("No placement node is named {owner}")))?;
-    for _ in 0..MOST_BIDS {
+    let (deadline, mut silent) = (Instant::now() + TIME_TO_HAND_OVER, None);
+    while Instant::now() < deadline {
         let cell = &control.catalog().await?.cell(partition).cell;
         if cell.owner == heir {
             return Ok(StatusCode::NO_CONTENT);
         }
-        check_client_is_waiting().await?;
-        control.owners.ask_to_take_over(partition, heir);
+        silent = if force { None } else { silent_host(&control, partition, cell.epoch).await };
+        if silent.is_none() {
+            check_client_is_waiting().await?;
+            control.owners.ask_to_take_over(partition, heir);
+        }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    Err(Error::conflict(format!("{owner} did not take the partition; is it up?")))
+    Err(Error::conflict(match silent {
+        Some(host) => format!(
+            "Host {host} is silent, so a new owner would refuse functions with small limits until their timeouts \
+             had passed. Start its worker or retire it, or use --force"
+        ),
+        None => format!("{owner} did not take the partition; is it up?"),
+    }))
+}
+
+/// Also `None` if the owner does not answer, since a hand-over is then the cure.
+async fn silent_host(control: &Control, partition: PartitionId, epoch: Epoch) -> Option<HostId> {
+    let mut claims = control.owners.status().await.into_iter().flat_map(|(_, claims)| claims);
+    let claim = claims.find(|claim| (claim.partition, claim.epoch) == (partition, epoch) && claim.serving)?;
+    claim.hosts.iter().find(|host| host.condition == Condition::Silent).map(|host| host.host)
 }

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use store::Change;
 
-use super::{Destination, existing};
+use super::{Destination, existing, has_host};
 use crate::caller::{Caller, Operator};
 use crate::error::{Error, Result};
 use crate::request::{Body, Path, in_range, plain_name};
@@ -34,13 +34,17 @@ async fn create(
     Body(new): Body<NewTenant>,
 ) -> Result<(StatusCode, Json<CreatedTenant>)> {
     plain_name("name", &new.name, 64)?;
-    let partition = match new.partition {
-        Some(chosen) => existing(&control, chosen)?,
-        None => {
-            let turn = control.tenants_dealt.fetch_add(1, Ordering::Relaxed);
-            PartitionId((turn % usize::from(control.topology.partitions)) as u16)
-        }
+    let mut partitions = match new.partition {
+        Some(chosen) => vec![existing(&control, chosen)?],
+        None => (0..control.topology.partitions).map(PartitionId).collect(),
     };
+    let catalog = control.mirror.catalog();
+    partitions.retain(|&partition| has_host(&control, &catalog, partition, None));
+    if partitions.is_empty() {
+        return Err(Error::conflict("No host could serve the tenant there. Resume a worker, or add one"));
+    }
+    let turn = control.tenants_dealt.fetch_add(usize::from(new.partition.is_none()), Ordering::Relaxed);
+    let partition = partitions[turn % partitions.len()];
     let mut tenant = Tenant {
         id: TenantId::default(),
         name: new.name,

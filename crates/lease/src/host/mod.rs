@@ -30,6 +30,8 @@ pub struct Host {
     running: Table<Pool, u32>,
     capacity: Capacity,
     stopping: bool,
+    /// As far as it knows.
+    pub is_on_roster: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -70,6 +72,7 @@ impl Host {
             running: Table::default(),
             capacity: Capacity::default(),
             stopping: false,
+            is_on_roster: false,
         }
     }
 
@@ -145,7 +148,10 @@ impl Host {
                 self.tell_owner(News::Report(report), out);
                 out.push(HostEffect::Reported);
             }
-            Order::Ack { stamp } => self.contact.heard(stamp),
+            Order::Ack { stamp, is_on_roster } => {
+                self.contact.heard(stamp);
+                self.is_on_roster = is_on_roster;
+            }
             Order::Revoke { seat, serial } => self.revoke(seat, serial, now, out),
             Order::Clear { seat, serial, if_idle_for } => self.clear(seat, serial, if_idle_for, now, out),
             Order::Prewarm { seat, serial, version, is_provisioned } => {

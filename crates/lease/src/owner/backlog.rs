@@ -54,6 +54,11 @@ struct Waiter {
 }
 
 impl Backlog {
+    pub fn waiters(&self) -> impl Iterator<Item = (CallerId, Ticket)> {
+        let all = self.queues.values().flat_map(|queues| queues.values()).flatten();
+        all.map(|waiter| (waiter.caller, waiter.acquire.ticket))
+    }
+
     pub fn forget(&mut self, caller: CallerId) {
         for queue in self.queues.values_mut().flat_map(|queues| queues.values_mut()) {
             queue.retain(|waiter| waiter.caller != caller);

@@ -48,7 +48,7 @@ impl Owner {
         self.order(index, Order::Fence { call: self.members[index].call, stamp: turn.now }, turn);
     }
 
-    fn freed(&mut self, id: SeatId, serial: Serial, holds: Holding, turn: &mut Turn) {
+    pub(super) fn freed(&mut self, id: SeatId, serial: Serial, holds: Holding, turn: &mut Turn) {
         let Some(seat) = self.seats.get(id).filter(|seat| seat.serial == serial) else { return };
         let is_same = |version| seat.state.version() == Some(version);
         let tenant_of = |version| match seat.state.tenant() {
@@ -96,7 +96,8 @@ impl Owner {
             }
         }
         if follows_us {
-            self.order(index, Order::Ack { stamp: turn.now }, turn);
+            let is_on_roster = self.members[index].position.is_some();
+            self.order(index, Order::Ack { stamp: turn.now, is_on_roster }, turn);
             self.release_if_drained(index, turn);
         }
     }

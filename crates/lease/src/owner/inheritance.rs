@@ -29,7 +29,8 @@ pub struct Inheritance {
 impl Inheritance {
     pub fn new(partition: PartitionId, catalog: &Arc<Catalog>) -> Self {
         let cell = &catalog.cell(partition).cell;
-        let rings: Vec<_> = cell.past_rosters.iter().chain([&cell.roster]).map(spread::ring).collect();
+        let (ring, mut rings) = spread::rings(cell);
+        rings.push(ring);
         let positions =
             |host| rings.iter().map(|ring| ring.iter().position(|&other| other == host)).collect();
         let timeout_s = |account: &Arc<Account>| match account.left_behind() {

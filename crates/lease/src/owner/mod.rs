@@ -134,7 +134,7 @@ impl Owner {
         let previous = std::mem::replace(&mut self.catalog, catalog.clone());
         let (before, after) = (previous.cell(self.partition), catalog.cell(self.partition));
         self.recorder.observe(&before, &after, turn.now);
-        if before.cell.roster != after.cell.roster {
+        if before.cell.ring != after.cell.ring {
             self.adopt_roster(turn);
         }
         let rosters_matter = !catalog.host_moves.is_empty() && previous.cells != catalog.cells;
@@ -150,7 +150,16 @@ impl Owner {
         self.record(turn);
     }
 
+    /// For an owner that steps down. Their callers would not ask again if this node were to own the partition next.
+    pub fn dismiss_waiters(&self, turn: &mut Turn) {
+        for (caller, ticket) in self.recounts.waiters().chain(self.backlog.waiters()) {
+            turn.out.push(Effect::Respond(caller, Response::Denied(ticket, Denial::NotNow)));
+        }
+    }
+
     pub fn tick(&mut self, turn: &mut Turn) {
+        // A caller that linked while our proof had lapsed was told nothing.
+        self.announced &= self.is_serving(turn.now);
         self.renew_authority(turn);
         self.suspect(turn);
         self.mark_slow_hosts();
@@ -202,7 +211,7 @@ impl Owner {
     }
 
     fn adopt_roster(&mut self, turn: &Turn) {
-        let ring = spread::ring(&self.catalog.cell(self.partition).cell.roster);
+        let (ring, _) = spread::rings(&self.catalog.cell(self.partition).cell);
         self.ring = ring.into_iter().map(|host| self.enrol(host, turn)).collect();
         for member in &mut self.members {
             (member.position, member.leaving) = (None, false);

@@ -11,7 +11,7 @@ use model::{Account, Allowances, Cell, CellWrite, Revision, StoredCell, TenantId
 use super::Owner;
 use super::accounts::{needed, widened};
 use crate::placement::Turn;
-use crate::{Effect, Time};
+use crate::{Effect, Time, spread};
 
 const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Finding what can shrink means looking at every run, so it is not done often.
@@ -47,7 +47,7 @@ impl Recorder {
 
     pub fn observe(&mut self, before: &StoredCell, after: &StoredCell, now: Time) {
         self.in_flight.take_if(|(write, _)| write.replaces != after.revision);
-        if before.cell.roster != after.cell.roster {
+        if before.cell.ring != after.cell.ring {
             self.roster_changed_at = now;
         }
     }
@@ -138,9 +138,10 @@ impl Owner {
     }
 
     fn revise_roster(&mut self, cell: &mut Cell, turn: &Turn) {
-        let before = cell.roster.clone();
+        let before = cell.clone();
         for (index, member) in self.members.iter_mut().enumerate() {
-            let unwanted = member.order.is_some() || turn.awake - member.heard_at > ABSENT_AFTER;
+            let unwanted =
+                member.order.is_some() || member.stopping || turn.awake - member.heard_at > ABSENT_AFTER;
             let may_be_running =
                 self.seats.load(index).leased > 0 || self.inheritance.is_charged(member.host);
             if member.takes_leases() {
@@ -149,8 +150,14 @@ impl Owner {
                 member.leaving = cell.roster.remove(&member.host);
             }
         }
-        if cell.roster != before && !before.is_empty() && !cell.past_rosters.contains(&before) {
-            cell.past_rosters.push(before);
+        if cell.roster == before.roster && (cell.ring.is_some() || cell.roster.is_empty()) {
+            return;
+        }
+        let (ring, past) = spread::rings(&before);
+        let placed = |&host| (host, self.members[self.member_index[&host]].worker);
+        (cell.ring, cell.past_rosters) = (Some(spread::arrange(cell.roster.iter().map(placed))), past);
+        if !ring.is_empty() && !cell.past_rosters.contains(&ring) {
+            cell.past_rosters.push(ring);
         }
     }
 }

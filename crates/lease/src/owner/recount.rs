@@ -48,6 +48,13 @@ impl Recounts {
         self.pools.get(&pool).is_some_and(|recount| !recount.waiters.is_empty())
     }
 
+    pub fn waiters(&self) -> impl Iterator<Item = (CallerId, Ticket)> {
+        self.pools
+            .values()
+            .flat_map(|recount| &recount.waiters)
+            .map(|(caller, acquire)| (*caller, acquire.ticket))
+    }
+
     /// A lease for one of its waiters would take a slot and reach nobody.
     pub fn forget(&mut self, caller: CallerId) {
         for Recount { waiters, covered, .. } in self.pools.values_mut() {

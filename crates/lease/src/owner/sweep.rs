@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Owner;
 use super::member::MemberIndex;
 use super::seats::{Run, Seat, SeatId, State};
-use crate::message::{Lease, Order};
+use crate::message::{Holding, Order, Unused};
 use crate::placement::Turn;
 use crate::tuning::IN_USE_FOR;
 use crate::{CallerId, Time};
@@ -34,13 +34,23 @@ impl Owner {
         }
     }
 
-    pub fn unused(&mut self, lease: &Lease, turn: &mut Turn) {
+    pub fn unused(&mut self, Unused { lease, was_sent }: Unused, turn: &mut Turn) {
         let Some(&index) = self.member_index.get(&lease.host) else { return };
         let id = SeatId::new(index, lease.seat);
         if (lease.epoch, Some(lease.incarnation)) == (self.epoch, self.members[index].reported)
-            && self.seats.get(id).is_some_and(|seat| seat.serial == lease.serial)
+            && let Some(&Seat { serial, state: State::Leased(run), .. }) = self.seats.get(id)
+            && serial == lease.serial
         {
             self.revoke(id, turn);
+            if !was_sent {
+                // The host may be silent for long. If it is not, its answer corrects this guess at what the seat holds.
+                let holds = if run.cold {
+                    Holding::Nothing
+                } else {
+                    Holding::Idle { version: run.version, for_us: 0 }
+                };
+                self.freed(id, serial, holds, turn);
+            }
         }
     }
 

@@ -88,6 +88,10 @@ impl Hosts {
         self.hosts.values_mut().for_each(Host::begin_stopping);
     }
 
+    pub fn any_is_on_roster(&self) -> bool {
+        self.hosts.values().any(|host| host.is_on_roster)
+    }
+
     pub fn seats(&self, host: HostId) -> &[SeatReport] {
         self.hosts.get(&host).map_or(&[], Host::seats)
     }

@@ -261,6 +261,11 @@ impl Scheduler {
         self.hosts.begin_stopping();
     }
 
+    /// If it exited now, a later owner would have to count that host as full (rule 4).
+    pub fn is_on_a_roster(&self) -> bool {
+        self.hosts.any_is_on_roster()
+    }
+
     /// What each of a host's seats holds.
     pub fn seats(&self, host: HostId) -> &[SeatReport] {
         self.hosts.seats(host)

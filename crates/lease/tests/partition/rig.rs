@@ -170,7 +170,7 @@ impl Rig {
     }
 
     pub fn give_back(&mut self, lease: Lease) {
-        self.request(Request::Unused(PARTITION, lease));
+        self.request(Request::Unused(PARTITION, Unused { lease, was_sent: true }));
     }
 
     pub fn provision(&mut self, version: VersionId, sandboxes: u32) {

@@ -83,7 +83,7 @@ impl Judge {
     pub fn requested(&mut self, node: Node, request: &Request, now: Time) {
         let acquire = match request {
             Request::Acquire(_, acquire) => acquire,
-            Request::Unused(_, lease) => {
+            Request::Unused(_, Unused { lease, .. }) => {
                 let given_back = self.in_transit.iter_mut().filter(|(other, ..)| other == lease);
                 return given_back.for_each(|(.., until)| *until = now.min(*until));
             }

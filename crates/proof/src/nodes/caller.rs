@@ -166,7 +166,7 @@ impl World {
                 }
             }
             Response::Granted(partition, ticket, grant) => {
-                let unused = Request::Unused(partition, grant.lease);
+                let unused = Request::Unused(partition, Unused::unsent(grant.lease));
                 if !self.answer(node, ticket, asked, CallEvent::Granted(grant)) {
                     self.send(port, Packet::Request(unused));
                 }
@@ -236,17 +236,17 @@ impl World {
 
     pub(super) fn return_unused(&mut self, node: Node, call: CallId) {
         let open = self.open_call(node, call);
-        if let Some(lease) = open.protocol.take_unused() {
+        if let Some(unused) = open.protocol.take_unused() {
             let partition = open.protocol.partition();
             let granter = self.callers[&node]
                 .owners
                 .get(&partition)
                 .copied()
-                .filter(|&(epoch, _)| epoch == lease.epoch);
+                .filter(|&(epoch, _)| epoch == unused.lease.epoch);
             for to in
                 self.setup.placement_nodes().filter(|&to| granter.is_none_or(|(_, granter)| granter == to))
             {
-                self.send_to(node, to, Packet::Request(Request::Unused(partition, lease)));
+                self.send_to(node, to, Packet::Request(Request::Unused(partition, unused)));
             }
         }
     }

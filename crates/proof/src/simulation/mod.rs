@@ -24,6 +24,8 @@ const PATIENT: Name = name(1, "patient");
 /// These are changed during the storm, and have more clients than their limits allow.
 const GREEDY: [Name; 3] = [name(2, "a"), name(2, "b"), name(3, "c")];
 
+/// In these, workers are also stopped in the ordinary way.
+pub const SEEDS_WITH_STOPS: Range<u64> = 500_000_000..1_000_000_000;
 /// From this seed on, every function asks to be run again when its host is lost.
 pub const FIRST_SEED_WITH_SECOND_RUNS: u64 = 1_000_000_000;
 /// From this seed on, owners are also too slow for their load, and callers' windows are small.
@@ -73,7 +75,7 @@ pub fn simulate(seed: u64, traced: bool) -> Result<Tally, Violation> {
         return adversary::simulate(seed, traced);
     }
     let mut world = populate(seed, traced);
-    let faults = storm::rage(&mut world);
+    let faults = storm::rage(&mut world, SEEDS_WITH_STOPS.contains(&seed));
     recovery::expect(&mut world);
     Tally::of(world, faults)
 }
@@ -184,6 +186,12 @@ mod tests {
     fn no_seed_with_slow_owners_breaks_a_promise() {
         let seeds = FIRST_SEED_WITH_SLOW_OWNERS..FIRST_SEED_WITH_SLOW_OWNERS + 60;
         sweep(seeds).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+
+    #[test]
+    fn no_seed_with_stops_breaks_a_promise() {
+        sweep(SEEDS_WITH_STOPS.start..SEEDS_WITH_STOPS.start + 100)
+            .unwrap_or_else(|failure| panic!("{failure}"));
     }
 
     #[test]

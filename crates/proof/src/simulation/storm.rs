@@ -35,10 +35,11 @@ const BLOWS: [Blow; 17] = [
 ];
 
 /// Returns the number of blows struck.
-pub fn rage(world: &mut World) -> u64 {
+pub fn rage(world: &mut World, has_stops: bool) -> u64 {
     // Each storm has only some kinds of blow. With all of them at once, too little is running to go wrong.
     let mut blows: Vec<Blow> = BLOWS.into_iter().filter(|_| world.luck.percent(40)).collect();
     blows.extend([change as Blow, world.luck.pick(&BLOWS)]);
+    blows.extend(if has_stops { &[stop as Blow; 2][..] } else { &[] });
     let gaps = world.luck.pick::<&[u64]>(&[&[5, 100, 1000], &[5, 400, 4000], &[0, 0, 20, 3000]]);
     let calm = world.luck.span(&[500, 3000, 3000]);
     world.run_for(calm);
@@ -60,6 +61,15 @@ fn kill(world: &mut World) {
 
 fn restart(world: &mut World) {
     let fault = Fault::Kill(worker(world), world.luck.span(&[50]));
+    world.inflict(fault);
+}
+
+/// The worker may or may not have finished its runs, and left its roster, when it exits.
+fn stop(world: &mut World) {
+    let (worker, grace) = (worker(world), world.luck.span(&[50, 500, 3000]));
+    world.inflict(Fault::Stop(worker));
+    world.run_for(grace);
+    let fault = Fault::Kill(worker, span(world));
     world.inflict(fault);
 }
 

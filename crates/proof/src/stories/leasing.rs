@@ -245,6 +245,10 @@ fn an_invoke_that_reaches_its_worker_after_its_deadline_never_begins() {
     world.lag(CALLER, A, ms(2200));
 
     let late = world.buy(ms(1));
+    // Or the owner would have the lease revoked first.
+    world.wait(ms(1900));
+    world.inflict(Fault::Pause(FIRST, secs(1)));
+    world.separate(&[SECOND, THIRD], &[A], FOR_GOOD);
 
     assert_eq!(world.outcome(late), Ok(PlatformError));
     world.wait(secs(1));

@@ -21,6 +21,8 @@ mod overload;
 #[cfg(test)]
 mod recording;
 #[cfg(test)]
+mod routine;
+#[cfg(test)]
 mod second_runs;
 #[cfg(test)]
 mod succeeding;

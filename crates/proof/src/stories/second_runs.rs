@@ -78,3 +78,18 @@ fn a_late_refusal_of_the_first_run_does_not_abandon_the_second() {
     assert_eq!(world.outcome(checkout), Ok(Success));
     assert_eq!(world.judge.call(checkout).host(), None);
 }
+
+#[test]
+fn a_second_run_that_found_no_slot_is_tried_again_when_the_host_is_lost() {
+    let (mut world, first, _) = under_way(2);
+    world.outcome(first).unwrap();
+    let (other, checkout) = (world.buy(secs(2)), world.buy(secs(4)));
+    let worker = world.worker_of(checkout);
+    world.inflict(Fault::Pause(worker, ms(300)));
+    assert_eq!(world.outcome(other), Ok(Success));
+    world.wait(secs(1));
+
+    world.inflict(Fault::Kill(worker, FOR_GOOD));
+
+    assert_eq!(world.outcome(checkout), Ok(Success));
+}

@@ -1,4 +1,4 @@
-//! What can be done to a world. Each fault ends by itself.
+//! What can be done to a world. Each fault but `Stop` ends by itself.
 
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ pub enum Fault {
     PowerOff(Node, Duration),
     /// A worker is powered off, and the operator vouches for that until it returns.
     Retire(Node, Duration),
+    /// A worker is asked to stop. It goes on until it is killed.
+    Stop(Node),
     Pause(Node, Duration),
     /// Nothing passes from any of the first nodes to any of the second.
     Cut(Vec<Node>, Vec<Node>, Duration),
@@ -53,6 +55,9 @@ impl World {
                 for host in self.setup.hosts_of(node) {
                     self.change(Change::Order(host.id, Some(HostOrder::Retire)));
                 }
+            }
+            Fault::Stop(node) => {
+                self.workers.get_mut(&node).into_iter().for_each(|it| it.scheduler.begin_stopping())
             }
             Fault::Pause(node, span) => prolong(&mut self.machine(node).paused_until, span),
             Fault::Cut(senders, receivers, span) => {

@@ -40,7 +40,7 @@ fn describe(packet: &Packet) -> Option<String> {
         Packet::Request(Request::Acquire(_, Acquire { ticket, target, .. })) => {
             format!("{} asks for tenant{}/{}", call(*ticket), target.tenant.0, target.function)
         }
-        Packet::Request(Request::Unused(_, unused)) => format!("gives back {}", lease(unused)),
+        Packet::Request(Request::Unused(_, unused)) => format!("gives back {}", lease(&unused.lease)),
         Packet::Request(request) => format!("{request:?}"),
         Packet::Response(Response::Granted(_, ticket, grant)) => {
             format!("{} is granted {}", call(*ticket), lease(&grant.lease))
