@@ -11,6 +11,7 @@ const PADDING = "x".repeat(8000); // As in streams.py.
 
 const draw = () => [Math.random(), crypto.randomUUID(), crypto.randomBytes(8).toString("hex")];
 const imported = draw()[1]; // Every generator now has state for a clone to inherit.
+process.env.LANTERNFISH_ACCEPTED_DRAWS = "handler.cjs";
 let previous = null;
 let witness;
 

@@ -15,6 +15,7 @@ BUILD = json.loads(Path(__file__).with_name("build.json").read_text())
 # In /tmp, so that other code in the same sandbox would give the same name.
 SANDBOX = Path("/tmp/sandbox")
 MEMORY = {"imported": uuid.uuid4().hex, "imported_at": time.monotonic(), "previous": None}
+os.environ["LANTERNFISH_ACCEPTED_DRAWS"] = "handler"  # Otherwise that draw would prevent cloning.
 
 
 @functools.cache

@@ -58,6 +58,7 @@ gone from the tree; where it was built, its file names the commit.
 - [work-for-sandboxes](work-for-sandboxes.md): charging a tenant for the worker's time, memory and descriptors that its sandboxes use.
 - [node-clones](node-clones.md): forking Node with its threads, and sharing its compiled code.
 - [sockets-and-threads](sockets-and-threads.md): cloning functions whose libraries connect or start threads during init.
+- [exact-copies](exact-copies.md): cloning only what is known to be copied exactly, and what that costs.
 - [repeated-ids](repeated-ids.md): libraries that keep random state, which every clone would inherit.
 - [sealed-code](sealed-code.md): keeping a worker that is broken into from other tenants' code and logs.
 - [revocation](revocation.md): refusing a revoked key at a front-end that can't hear of it.

@@ -1,5 +1,7 @@
 # Repeated IDs: record what init draws, and refill the pools
 
+[exact-copies](exact-copies.md) has replaced much of this decision: what is not recognized now causes a fallback.
+
 **The decision.** A template records every draw of random values during init. In Node, each clone refills the pools of the libraries that we know,
 and a few libraries whose state can't be refilled cause a fallback to ordinary starts. In Node and Python, any other code that drew is named
 in a warning, unless it is known to be safe. The code is `runtimes/node/randomness.cjs` and `runtimes/lanternfish_randomness.py`.

@@ -1,5 +1,7 @@
 # Sockets and threads: close what will reconnect, and let fork handlers restart the threads
 
+[exact-copies](exact-copies.md) has replaced much of this decision: what is not recognized now causes a fallback.
+
 **The decision.** Each clone makes its own copy of its template's listening and UDP sockets. It finds a connection closed, if the code that
 made it is known to connect again or is the function's own. In Python, a template may have threads if a trial fork shows that their libraries stop or restart
 them. We revive no thread of the function's. In every other case the version falls back to ordinary starts, and is told the package and the hook.

@@ -92,7 +92,7 @@ async function initialize() {
   const templateMode = SETTINGS.LANTERNFISH_TEMPLATE;
   delete process.env.LANTERNFISH_TEMPLATE;
   const isBeforeImport = templateMode === "before-import";
-  const template = templateMode && loadTemplateSupport(isBeforeImport);
+  const template = templateMode && loadTemplateSupport();
 
   if (template && !isBeforeImport) {
     const snapshot = template.emulateStartupSnapshot();
@@ -119,10 +119,10 @@ async function initialize() {
   return { handler: await loadHandler(SETTINGS._HANDLER), compileCache: finishCache?.() };
 }
 
-function loadTemplateSupport(isBeforeImport) {
+function loadTemplateSupport() {
   try {
     const template = require("./node/template.cjs");
-    refuseToCloneIf(template.checkPlatform(isBeforeImport));
+    refuseToCloneIf(template.checkPlatform());
     return template;
   } catch (error) {
     refuseToCloneIf(`Node could not load the code that clones it (${error.message})`);

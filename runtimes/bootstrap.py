@@ -45,7 +45,6 @@ def main():
             run_hooks("AfterRestoreError", template.after_restore_hooks())
         else:
             if template_mode:
-                template.preload_standard_modules(name)
                 become_clone(template)
             handler = load_handler(name)
     except Exception as error:

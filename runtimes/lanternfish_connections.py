@@ -1,16 +1,14 @@
-"""Notes which code makes each connection during a template's init. Clones find it closed, which that code must survive."""
+"""Finds the connections that clones may find closed, and notes which code makes each of the others, to name it."""
 
 import gc
 import os
 import sys
 
-# These check a pooled connection before they use it, and make a new one if it has been closed.
-RECONNECTING_MODULES = frozenset(["urllib3.util.connection", "httpcore._backends.sync", "redis.connection"])
 # These connect in native code, so no call shows that a connection is theirs.
 NATIVE_CLIENTS = "psycopg psycopg2 MySQLdb oracledb pyodbc pymssql confluent_kafka grpc".split()
 AF_UNIX = SOCK_STREAM = 1
 
-# By the socket's inode: the module that connected it, and the line if that is the function's own code.
+# By the socket's inode, the package that connected it.
 owners = {}
 restore_socket_class = None
 
@@ -29,26 +27,21 @@ def record():
             try:
                 return NativeSocket.connect(self, address)
             finally:
-                note_owner(self, self.fileno())
+                note_owner(self)
 
         def connect_ex(self, address):
             result = NativeSocket.connect_ex(self, address)
-            note_owner(self, self.fileno())
+            note_owner(self)
             return result
 
-        def _accept(self):
-            fd, address = NativeSocket._accept(self)
-            note_owner(self, fd)
-            return fd, address
-
     def restore_socket_class():
-        del WatchedSocket.connect, WatchedSocket.connect_ex, WatchedSocket._accept
+        del WatchedSocket.connect, WatchedSocket.connect_ex
         _socket.socket = NativeSocket
 
     _socket.socket = WatchedSocket
 
 
-def note_owner(socket, fd):
+def note_owner(socket):
     """The owner is the nearest caller outside the standard library, or else asyncio if it runs the call as a task."""
     # A library that wraps `connect` may still call ours after init.
     if not restore_socket_class or socket.type != SOCK_STREAM or socket.family == AF_UNIX:
@@ -59,13 +52,8 @@ def note_owner(socket, fd):
         if frame.f_globals["__name__"] == "asyncio.events":
             break
         frame = frame.f_back
-    if fd < 0 or not frame:
-        return
-    module = str(frame.f_globals.get("__name__"))
-    handler_package = os.environ["_HANDLER"].replace("/", ".").partition(".")[0]
-    is_own = module.partition(".")[0] == handler_package or not frame.f_globals.get("__package__")
-    line = f"{frame.f_code.co_filename.removeprefix('/var/task/')}:{frame.f_lineno}"
-    owners[os.fstat(fd).st_ino] = module, is_own and line
+    if frame and socket.fileno() >= 0:
+        owners[os.fstat(socket.fileno()).st_ino] = str(frame.f_globals.get("__name__")).partition(".")[0]
 
 
 def open_sockets():
@@ -80,36 +68,24 @@ def open_sockets():
     return sockets
 
 
-def closable(closed_by_fork_handlers):
-    """The descriptors of the connections that clones may find closed."""
-    return [
-        fd
-        for inode, fd in open_sockets().items()
-        if inode in closed_by_fork_handlers or (inode in owners and may_be_closed(*owners[inode]))
-    ]
+def pooled():
+    """The descriptors of the idle HTTP/1 connections in the pools of `urllib3` and `httpcore`.
 
-
-def may_be_closed(module, own_line):
-    # httpcore checks only the connections that speak HTTP/1.
-    return own_line or (module in RECONNECTING_MODULES and not ("httpcore" in module and "h2" in sys.modules))
-
-
-def open_owners():
-    return [owners[inode] for inode in open_sockets() if inode in owners] if owners else []
-
-
-def has_unread_response():
-    """Clones would take the end of a closed connection for the end of the response."""
-    if not open_owners() or not is_any_response_open():
-        return False
-    gc.collect()
-    return is_any_response_open()
-
-
-def is_any_response_open():
-    return any(not it.isclosed() for it in instances_of("http.client", "HTTPResponse")) or any(
-        not (it.is_idle() or it.is_closed()) for it in instances_of("httpcore", "HTTP11Connection")
-    )
+    These pools check a connection before they use it, and make a new one if it has been closed.
+    """
+    if not owners:
+        return []
+    sockets = []
+    try:
+        for pool in instances_of("urllib3", "HTTPConnectionPool"):
+            sockets += [it.sock for it in (pool.pool.queue if pool.pool else ()) if it]
+        for pool in instances_of("httpcore", "ConnectionPool"):
+            idle = [it._connection for it in pool.connections if it.is_idle()]
+            streams = [it._network_stream for it in idle if type(it).__name__ == "HTTP11Connection"]
+            sockets += [stream.get_extra_info("socket") for stream in streams]
+    except AttributeError:
+        pass  # A release that keeps them in another way prevents cloning.
+    return [socket.fileno() for socket in sockets if socket]
 
 
 def instances_of(module, name):
@@ -122,18 +98,21 @@ def instances_of(module, name):
 
 def culprits():
     """The packages whose connections prevent cloning, as a phrase."""
-    if found := {
-        module.partition(".")[0] for module, line in open_owners() if not may_be_closed(module, line)
-    }:
-        return ", in " + " and ".join(sorted(found))
+    closable = pooled()
+    inodes = [inode for inode, fd in open_sockets().items() if fd not in closable]
+    if found := {owners[inode] for inode in inodes if inode in owners}:
+        hint = (
+            ", which may have a response that was not read to its end"
+            if found & {"urllib3", "httpcore"}
+            else ""
+        )
+        return ", in " + " and ".join(sorted(found)) + hint
     loaded = [name for name in NATIVE_CLIENTS if name in sys.modules]
     return ", probably in " + " or ".join(loaded) if loaded else ""
 
 
 def finish():
-    """Returns, as bytes, the lines of the function's own code whose connections are still open."""
     global restore_socket_class
     if restore_socket_class:
         restore_socket_class()
         restore_socket_class = None
-    return ", ".join(sorted({line for _, line in open_owners() if line})).encode(errors="replace")

@@ -1,87 +1,194 @@
-"""Notes which code draws random values during a template's init, because every clone inherits what that code keeps."""
+"""Notes which code draws random values during a template's init, because every clone would inherit what that code keeps.
+
+Any draw prevents cloning, unless it is one of `HARMLESS_DRAWS` or the tenant has accepted it.
+"""
 
 import _random
+import gc
 import os
 import sys
+from _weakref import ref
 
-# What these draw during init is used at once, or is drawn again after a fork.
-SAFE_PACKAGES = frozenset(
-    """tempfile botocore boto3 s3transfer aws_lambda_powertools urllib3 stripe bson pymongo redis opentelemetry
-    sentry_sdk ddtrace aws_xray_sdk psycopg_pool""".split()
-)
+import _lanternfish_template as native
 
-# The first line at which each package drew. It is None except between `record` and `finish`.
-suspects = None
-NativeRandom, native_urandom = _random.Random, os.urandom
+SETTING = "LANTERNFISH_ACCEPTED_DRAWS"
+# By module, the lines whose value need not differ between sandboxes. A test runs a pinned release of each.
+HARMLESS_DRAWS = {
+    # The ID and the idempotency token of one request.
+    "botocore.endpoint": b"retries_context['invocation-id'] = str(uuid.uuid4())",
+    "botocore.handlers": b"params[name] = str(uuid.uuid4())",
+    # A key in the process's own dictionaries. FastAPI makes some as it is imported.
+    "opentelemetry.context": b'return keyname + "-" + str(uuid4())',
+}
+STANDARD_FOLDER = os.path.dirname(os.__file__) + "/"
+MAX_NAMES = 4
+
+# `(module, file, line)` of each draw. It is None except between `record` and `finish`.
+draws = None
+# Weak references to the instances of `random.Random` that were given no seed. Each clone seeds them again.
+unseeded = []
+NativeRandom = _random.Random
 
 
 def record():
-    """This must come before `random` is imported, which takes both of these as it loads."""
-    global suspects
-    suspects = {}
-    _random.Random, os.urandom = WatchedRandom, WatchedUrandom()
+    """This must come before `random` is imported, which takes its base class and `urandom` as it loads."""
+    global draws
+    draws = set()
+    _random.Random, os.urandom = WatchedRandom, Watched(os.urandom)
+    if hasattr(os, "getrandom"):
+        os.getrandom = Watched(os.getrandom)
+    sys.meta_path.insert(0, SslWatcher)
+    native.record_draws()
+
+
+def review():
+    """Stops recording, and returns a reason if clones would share something random."""
+    if draws is None:
+        return None
+    # By the name that the tenant may accept, where the draw was made.
+    found = {name: name for name in native.native_draws().decode(errors="replace").split()}
+    for module, file, line in sorted(finish(), reverse=True):
+        if not is_harmless(module, file, line):
+            found[module.partition(".")[0]] = f"{file.removeprefix('/var/task/')}:{line}"
+    if has_numpy_generator():
+        found["numpy"] = "a generator of numpy's"
+    accepted = os.environ.get(SETTING, "").replace(",", " ").split()
+    names = [] if "*" in accepted else sorted(found.keys() - accepted)[:MAX_NAMES]
+    return names and (
+        f"it drew random values during init ({', '.join(map(found.get, names))}). Draw them in the handler or in an"
+        f" after-restore hook. Or, if all clones may share them, add {','.join(names)} to the variable {SETTING}"
+    )
 
 
 def finish():
-    """Returns the code to warn of, as bytes."""
-    global suspects
-    found, suspects = suspects, None
-    if found is None:
-        return b""
-    # Clones get the native functions back, except in modules that imported them by name.
-    del WatchedRandom.seed, WatchedRandom.random, WatchedRandom.getrandbits
+    """Clones get the native functions back, except in modules that imported them by name."""
+    global draws
+    found, draws = draws, None
+    del WatchedRandom.seed, WatchedRandom.setstate, WatchedRandom.random, WatchedRandom.getrandbits
     _random.Random = NativeRandom
-    for module, name in (os, "urandom"), (sys.modules.get("random"), "_urandom"):
-        if isinstance(getattr(module, name, None), WatchedUrandom):
-            setattr(module, name, native_urandom)
+    sys.meta_path[:] = [finder for finder in sys.meta_path if finder is not SslWatcher]
+    for module, name in ("os", "urandom"), ("os", "getrandom"), ("random", "_urandom"), ("ssl", "RAND_bytes"):
+        if isinstance(watched := getattr(sys.modules.get(module), name, None), Watched):
+            setattr(sys.modules[module], name, watched.function)
     for name in "random", "getrandbits":
         method = getattr(sys.modules.get("random"), name, None)
         if isinstance(generator := getattr(method, "__self__", None), WatchedRandom):
             setattr(sys.modules["random"], name, getattr(generator, name))
-    return ", ".join(found.values()).encode(errors="replace")
+    return found
+
+
+def is_harmless(module, file, line):
+    if module not in HARMLESS_DRAWS:
+        return False
+    try:
+        with open(file, "rb") as source:
+            return source.readlines()[line - 1].strip() == HARMLESS_DRAWS[module]
+    except (OSError, IndexError):
+        return False
+
+
+def has_numpy_generator():
+    """Whether there is any but the one behind `numpy.random`'s functions, or that one has been given a seed."""
+    if not (numpy_random := sys.modules.get("numpy.random")):
+        return False
+    try:
+        shared, kind = numpy_random.mtrand._rand._bit_generator, numpy_random.BitGenerator
+        others = (it for it in gc.get_objects() if issubclass(type(it), kind) and it is not shared)
+        return shared._seed_seq is None or any(others)
+    except AttributeError:
+        return True
+
+
+def reseed():
+    """Called in each clone. OpenSSL and `tempfile` reseed themselves when they see that the pid has changed."""
+    # `random` also reseeds its own generator after a fork.
+    for reference in unseeded:
+        if (generator := reference()) is not None:
+            NativeRandom.seed(generator)
+            generator.gauss_next = None
+    if numpy_random := sys.modules.get("numpy.random"):
+        numpy_random.seed()
+    if uuid := sys.modules.get("uuid"):
+        # `uuid1` would otherwise keep the template's random node ID, and libuuid its clock sequence.
+        uuid._node = uuid._generate_time_safe = None
 
 
 def note_draw():
-    """Blames the nearest caller outside the standard library, unless a standard module is being imported."""
-    frame = sys._getframe(2) if suspects is not None else None
-    while frame:
-        package = str(frame.f_globals.get("__name__")).partition(".")[0]
-        if package in SAFE_PACKAGES or package in ("importlib", "_frozen_importlib"):
+    """Blames the nearest caller outside the standard library, unless that library draws for itself."""
+    if draws is None:
+        return
+    frame = sys._getframe(1)
+    while frame.f_back and (frame.f_globals is globals() or is_standard(frame)):
+        if frame.f_code.co_name == "<module>" or frame.f_globals.get("__name__") == "tempfile":
             return
-        if package not in sys.stdlib_module_names:
-            file = frame.f_code.co_filename.removeprefix("/var/task/")
-            suspects.setdefault(package, f"{file}:{frame.f_lineno}")
-            return
+        if frame.f_code.co_name == "_call_with_frames_removed":
+            # An extension module is being imported. It has no frames of its own.
+            module = frame.f_locals["args"][0]
+            name = str(getattr(module, "__name__", None) or getattr(module, "name", None))
+            # That is the generator which `reseed` renews.
+            return name == "numpy.random.mtrand" or draws.add((name, name, 1))
         frame = frame.f_back
+    draws.add((str(frame.f_globals.get("__name__")), frame.f_code.co_filename, frame.f_lineno or 0))
 
 
-class WatchedUrandom:
-    """`secrets`, `uuid` and numpy's generators all draw from this. A function would become a method in a class."""
+def is_standard(frame):
+    """A function's own module may have the name of a standard one."""
+    file = frame.f_code.co_filename
+    return file.startswith((STANDARD_FOLDER, "<frozen ")) and "/site-packages/" not in file
 
-    __name__ = "urandom"
 
-    def __call__(self, size):
+class Watched:
+    """`secrets`, `uuid` and numpy's generators all draw from `os.urandom`. A function would become a method in a class."""
+
+    def __init__(self, function):
+        self.function, self.__name__ = function, function.__name__
+
+    def __call__(self, *arguments, **keywords):
         note_draw()
-        return native_urandom(size)
+        return self.function(*arguments, **keywords)
+
+
+class SslWatcher:
+    """Watches `ssl.RAND_bytes`. Importing `ssl` early would start OpenSSL before the function could configure it."""
+
+    @classmethod
+    def find_spec(cls, name, path, target=None):
+        if name != "ssl":
+            return None
+        specs = (other.find_spec(name, path) for other in sys.meta_path if other is not cls)
+        if spec := next(filter(None, specs), None):
+            execute = spec.loader.exec_module
+            spec.loader.exec_module = lambda module: (execute(module), cls.watch(module))
+        return spec
+
+    @staticmethod
+    def watch(ssl):
+        if hasattr(ssl, "RAND_bytes"):
+            ssl.RAND_bytes = Watched(ssl.RAND_bytes)
 
 
 class WatchedRandom(NativeRandom):
-    """The base of `random.Random`. A generator that was given a seed repeats itself in ordinary starts too."""
-
-    _is_unpredictable = False
+    """The base of `random.Random`. A seed counts as a draw, because it may have come from the clock."""
 
     def seed(self, seed=None):
-        self._is_unpredictable = seed is None
         if seed is None:
-            note_draw()
+            unseeded.append(ref(self))
+        else:
+            self._note_seed()
         NativeRandom.seed(self, seed)
 
+    def setstate(self, state):
+        self._note_seed()
+        NativeRandom.setstate(self, state)
+
+    def _note_seed(self):
+        unseeded[:] = [reference for reference in unseeded if reference() is not self]
+        note_draw()
+
     def random(self):
-        if self._is_unpredictable:
-            note_draw()
+        note_draw()
         return NativeRandom.random(self)
 
     def getrandbits(self, count):
-        if self._is_unpredictable:
-            note_draw()
+        note_draw()
         return NativeRandom.getrandbits(self, count)

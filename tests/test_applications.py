@@ -4,16 +4,19 @@ import json
 import sys
 
 import pytest
-from harness import SAMPLE, browse, eventually, require, zip_of
+from harness import ROOT, SAMPLE, browse, eventually, require, zip_of
 from harness.code import JAVAS, NODES, PYTHONS, build
 from harness.events import json_lines
 
 
-def python_application(runtime):
+def pip_install(runtime):
     wheels = f"--python-version={runtime.removeprefix('python')} --only-binary=:all: --no-compile --no-deps"
     platforms = "--platform=manylinux_2_28_x86_64 --platform=manylinux2014_x86_64"
-    pip = [sys.executable, *f"-m pip install --target=. -r requirements.txt {wheels} {platforms}".split()]
-    return build("python", runtime, pip)
+    return [sys.executable, *f"-m pip install --target=. -r requirements.txt {wheels} {platforms}".split()]
+
+
+def python_application(runtime):
+    return build("python", runtime, pip_install(runtime))
 
 
 def check_web_application(tenant, runtime, files):
@@ -48,6 +51,24 @@ def test_fastapi_with_powertools(runtime, tenant):
 def test_express_with_powertools(runtime, tenant):
     require("npm")
     check_web_application(tenant, runtime, build("node", "node", "npm ci --no-audit --no-fund".split()))
+
+
+@pytest.mark.parametrize("runtime, probe", [("python3.13", "probe.py"), ("nodejs22.x", "probe.js")])
+def test_the_labs_checkout_is_primed_and_cloned(runtime, probe, tenant):
+    require("npm")
+    handlers, language = ROOT / "crates/lab/handlers", "node" if "node" in runtime else "python"
+    install = "npm ci --no-audit --no-fund".split() if language == "node" else pip_install(runtime)
+    files = build(handlers / "checkout" / language, f"checkout-{language}", install)
+    files["priming-event.json"] = (handlers / "checkout/priming-event.json").read_bytes()
+    variables = dict.fromkeys(["PROBE_STAMP", "ORDERS_ACCESS_KEY_ID", "ORDERS_SECRET_ACCESS_KEY"], "1")
+    code = zip_of(files | {probe: (handlers / probe).read_bytes(), "stamp": "1"})
+    settings = {"Handler": "checkout.handler", "MemorySize": 256, "Environment": {"Variables": variables}}
+
+    tenant.deploy_with_snap_start(runtime=runtime, code=code, **settings)
+
+    version = tenant.client.get_function_configuration(FunctionName="sample:1")
+    assert (version["SnapStart"]["OptimizationStatus"], version.get("StateReason")) == ("On", None)
+    eventually(lambda: "Primed with" in tenant.cli("logs", "sample").stdout)
 
 
 @pytest.mark.parametrize("runtime", PYTHONS)

@@ -84,7 +84,7 @@ def times_in_redis(key):
     return int(run("redis-cli", "-h", SERVICES, "get", key).stdout.strip() or 0)
 
 
-def deploy(tenant, setup, priming_event=None):
+def deploy(tenant, setup, priming_event=None, accepted_draws=""):
     """Returns the version's configuration once its template has been built, or has fallen back."""
     runtime, files = ("nodejs22.x", node_files()) if setup.endswith("js") else ("python3.13", python_files())
     unused = tuple(set().union(*LARGE_PACKAGES.values()).difference(LARGE_PACKAGES.get(setup, ())))
@@ -96,6 +96,7 @@ def deploy(tenant, setup, priming_event=None):
         "SERVICES": SERVICES,
         "COLLECTOR": COLLECTOR,
         "DD_TRACE_AGENT_URL": COLLECTOR,
+        "LANTERNFISH_ACCEPTED_DRAWS": accepted_draws,
     }
     settings = {"MemorySize": 1024, "Timeout": 60, "Environment": {"Variables": variables}}
     tenant.deploy_with_snap_start(runtime=runtime, code=zip_of(files), **settings)
@@ -118,44 +119,56 @@ def sell_in_several_sandboxes(tenant, count_of):
 
 
 @pytest.mark.parametrize("setup", ["otel_http", "otel_grpc", "datadog"])
-def test_a_tracer_that_survives_a_fork_is_cloned_and_loses_no_span(tenant, setup):
+def test_a_tracer_with_threads_falls_back_and_loses_no_span(tenant, setup):
     version = deploy(tenant, setup)
 
-    assert "StateReason" not in version
-    assert sell_in_several_sandboxes(tenant, times_collected) == {"snap-start"}
-    assert times_collected(f"import-of-{setup}") >= 1
+    assert "started a thread" in version["StateReason"]
+    assert sell_in_several_sandboxes(tenant, times_collected) == {"on-demand"}
+
+
+@pytest.mark.parametrize(
+    "setup, count_of, accepted_draws",
+    [
+        ("xray", None, ""),
+        ("connected_http", times_collected, "connected_http"),
+        ("http.mjs", times_collected, ""),
+        ("otel.mjs", times_collected, "@opentelemetry/sdk-trace"),
+    ],
+)
+def test_a_client_with_an_idle_http_connection_or_a_udp_socket_is_cloned(
+    tenant, setup, count_of, accepted_draws
+):
+    version = deploy(tenant, setup, accepted_draws=accepted_draws)
+
+    assert version.get("StateReason") is None
+    assert sell_in_several_sandboxes(tenant, count_of) == {"snap-start"}
 
 
 @pytest.mark.parametrize(
     "setup, count_of",
-    [
-        ("xray", None),
-        ("connected_redis", times_in_redis),
-        ("connected_http", times_collected),
-        ("ioredis.mjs", times_in_redis),
-        ("bundled/ioredis.js", times_in_redis),
-        ("http.mjs", times_collected),
-        ("otel.mjs", times_collected),
-    ],
+    [("redis_hooks", times_in_redis), ("ioredis_hooks.mjs", times_in_redis), ("otel_hooks", times_collected)],
 )
-def test_a_client_that_reconnects_is_cloned_with_its_socket_open(tenant, setup, count_of):
-    version = deploy(tenant, setup)
+def test_hooks_let_any_other_client_be_cloned(tenant, setup, count_of):
+    version = deploy(tenant, setup, accepted_draws="redis")  # Python's draws a label for its pool's metrics.
 
-    assert sell_in_several_sandboxes(tenant, count_of) == {"snap-start"}, version
-    assert "connection" not in version.get("StateReason", "")
+    assert version.get("StateReason") is None
+    assert sell_in_several_sandboxes(tenant, count_of) == {"snap-start"}
 
 
 @pytest.mark.parametrize("setup", ["connected_redis", "ioredis.mjs"])
-def test_a_connection_that_priming_used_is_made_again_in_clones(tenant, setup):
-    version = deploy(tenant, setup, priming_event={"is_collected": False})
+def test_no_clone_inherits_a_redis_client_that_priming_used(tenant, setup):
+    """It could have a command to send again, or be set to give up when its connection closes."""
+    version = deploy(tenant, setup, priming_event={"is_collected": False}, accepted_draws="*")
 
-    assert sell_in_several_sandboxes(tenant, times_in_redis) == {"snap-start"}, version
+    assert sell_in_several_sandboxes(tenant, times_in_redis) == {"on-demand"}, version
 
 
 def test_the_spans_that_priming_queued_in_node_are_sent_once(tenant):
-    version = deploy(tenant, "otel_queued.mjs", priming_event={"is_collected": False})
+    version = deploy(
+        tenant, "otel_queued.mjs", {"is_collected": False}, accepted_draws="@opentelemetry/sdk-trace"
+    )
 
-    assert "StateReason" not in version
+    assert version.get("StateReason") is None
     assert sell_in_several_sandboxes(tenant, times_collected) == {"snap-start"}
     assert times_collected("span-of-priming") == 1
 
@@ -164,6 +177,14 @@ def test_the_spans_that_priming_queued_in_node_are_sent_once(tenant):
     "setup, count_of, library, hook",
     [
         ("postgres_pool", None, "in psycopg_pool. ", "snapshot_restore_py.register_before_snapshot("),
+        ("connected_redis", times_in_redis, "in redis. ", "snapshot_restore_py.register_before_snapshot("),
+        ("ioredis.mjs", times_in_redis, "in ioredis. ", "lanternfish.registerBeforeSnapshot("),
+        (
+            "bundled/ioredis.js",
+            times_in_redis,
+            "in bundled/ioredis.js:",
+            "lanternfish.registerBeforeSnapshot(",
+        ),
         ("pino.mjs", None, "in pino. ", "lanternfish.registerBeforeSnapshot("),
         ("redis.mjs", times_in_redis, "in @redis/client. ", "lanternfish.registerBeforeSnapshot("),
         ("bundled/redis.js", times_in_redis, "in bundled/redis.js:", "lanternfish.registerBeforeSnapshot("),

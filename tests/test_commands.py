@@ -56,6 +56,7 @@ def write_wheel(folder, name, source="", requires=(), version=1):
 def test_deploy_packs_the_priming_event_and_says_what_is_wrong_with_it(tenant, cli, folder):
     cli("init")
     settings, event = folder / "lanternfish.toml", folder / "priming-event.json"
+    settings.write_text(settings.read_text().replace("# snap_start", "snap_start"))
     run("sh", "-c", re.search("# +(echo .*)", settings.read_text())[1], cwd=folder)
     assert cli("deploy")["state_reason"] is None
     eventually(lambda: "greeting nobody" in tenant.cli("logs", cwd=folder).stdout)

@@ -1,12 +1,11 @@
-"""Libraries that keep random state give distinct IDs in clones, or the tenant is told why they may not."""
+"""Libraries that keep random state give distinct IDs in clones, or their version falls back and is told why."""
 
 import functools
 import json
-import re
 
 import pytest
 from harness import SAMPLE, at_once, eventually, require, zip_of
-from harness.code import NODES, build
+from harness.code import NODES, build, turn_on_snap_start
 
 pytestmark = pytest.mark.xdist_group("repeated-ids")
 
@@ -20,6 +19,33 @@ export async function handler(event, context) {
   return { ids, sandbox: context.logStreamName, kind: process.env.AWS_LAMBDA_INITIALIZATION_TYPE };
 }
 """
+# Modules to import, and the draws to accept.
+HARMLESS = [("harmless.mjs", ""), ("bundled/harmless.js", "")]
+POOLS = [
+    ("traced.mjs pools.mjs", "dd-trace,nanoid3,nanoid5,uid,uuid,uuidv7"),
+    ("bundled/pools.js", "bundled/pools.js"),
+]
+SDK_CALLERS = {
+    "index.py": """
+import boto3, os
+from botocore.stub import Stubber
+functions, orders = boto3.client("lambda"), boto3.client("dynamodb")
+stub = Stubber(orders)
+stub.activate()
+def handler(event, context):
+    stub.add_response("transact_write_items", {})
+    orders.transact_write_items(TransactItems=[{}])  # The SDK makes an idempotency token for this.
+    return [functions.invoke(FunctionName="receipts")["StatusCode"], os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"]]
+""",
+    "index.mjs": """
+import { InvokeCommand, LambdaClient } from "@aws-sdk/client-lambda";
+const functions = new LambdaClient();
+export async function handler() {
+  const { StatusCode } = await functions.send(new InvokeCommand({ FunctionName: "receipts" }));
+  return [StatusCode, process.env.AWS_LAMBDA_INITIALIZATION_TYPE];
+}
+""",
+}
 
 
 @pytest.fixture(scope="module")
@@ -33,7 +59,7 @@ def code(is_bundled, is_primed):
     """The modules with their packages, or else a minified bundle of each, in which no package has a path."""
     require("npm")
     install = "npm ci --ignore-scripts --no-audit --no-fund"
-    bundle = "npx esbuild pools.mjs hyperid.mjs nanoid.mjs uuid.mjs --bundle --minify"
+    bundle = "npx esbuild harmless.mjs pools.mjs hyperid.mjs nanoid.mjs uuid.mjs uuid14.mjs --bundle --minify"
     bundle += " --platform=node --outdir=bundled"
     # Datadog's native modules serve features that are off, and would be most of the zip.
     unused = (".node", ".map", ".ts", ".md", "/esbuild")
@@ -49,10 +75,11 @@ def code(is_bundled, is_primed):
     return zip_of(files | {"index.mjs": without_hooks, "priming-event.json": '{"priming": true}'})
 
 
-def deploy(tenant, runtime, modules, is_primed=False):
+def deploy(tenant, runtime, modules, is_primed=False, accepted_draws=""):
     """Returns the version's configuration once its template has been built, or has fallen back."""
     variables = {
         "MODULES": modules,
+        "LANTERNFISH_ACCEPTED_DRAWS": accepted_draws,
         "DD_TRACE_AGENT_URL": "http://127.0.0.1:8126",
         "DD_INSTRUMENTATION_TELEMETRY_ENABLED": "false",
     }
@@ -76,40 +103,56 @@ def kinds_of_sandboxes_with_distinct_ids(tenant):
 
 
 @pytest.mark.parametrize("runtime", NODES)
-@pytest.mark.parametrize("modules", ["traced.mjs pools.mjs", "bundled/pools.js"])
-def test_libraries_with_pools_of_random_bytes_are_cloned_and_give_distinct_ids(tenant, runtime, modules):
-    version = deploy(tenant, runtime, modules)
+@pytest.mark.parametrize("modules, accepted_draws", [*HARMLESS, *POOLS])
+def test_libraries_with_pools_of_random_bytes_are_cloned_and_give_distinct_ids(
+    tenant, runtime, modules, accepted_draws
+):
+    version = deploy(tenant, runtime, modules, accepted_draws=accepted_draws)
 
+    assert version.get("StateReason") is None
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"snap-start"}
-    assert "StateReason" not in version
 
 
-@pytest.mark.parametrize("runtime", NODES)
 @pytest.mark.parametrize(
-    "module", ["hyperid.mjs", "bundled/hyperid.js", "bundled/nanoid.js", "bundled/uuid.js"]
+    "module, name",
+    [
+        ("hyperid.mjs", "hyperid"),
+        ("uuid14.mjs", "uuid14"),
+        *((f"bundled/{name}.js",) * 2 for name in ("hyperid", "nanoid", "uuid", "uuid14")),
+    ],
 )
-def test_a_library_whose_state_cannot_be_renewed_is_not_cloned_and_is_named(tenant, runtime, module):
-    version = deploy(tenant, runtime, module)
+def test_any_other_library_that_drew_is_not_cloned_and_is_named(tenant, module, name):
+    version = deploy(tenant, NODES[-1], module)
 
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"on-demand"}
-    assert "it used " + re.search("hyperid|nanoid|uuid", module)[0] in version["StateReason"]
+    assert f"it drew random values during init ({name}" in version["StateReason"]
 
 
-@pytest.mark.parametrize("modules", ["traced.mjs pools.mjs", "bundled/pools.js"])
-def test_pools_that_priming_filled_give_distinct_ids(tenant, modules):
-    version = deploy(tenant, NODES[-1], modules, is_primed=True)
+@pytest.mark.parametrize("modules, accepted_draws", [*HARMLESS, *POOLS])
+def test_pools_that_priming_filled_give_distinct_ids(tenant, modules, accepted_draws):
+    version = deploy(tenant, NODES[-1], modules, is_primed=True, accepted_draws=accepted_draws)
 
+    assert version.get("StateReason") is None
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"snap-start"}
-    assert "StateReason" not in version
     eventually(lambda: "Primed with" in tenant.cli("logs", SAMPLE["FunctionName"]).stdout)
 
 
-@pytest.mark.parametrize("library", ["nanoid", "uuid"])
+@pytest.mark.parametrize("library", ["nanoid", "uuid", "uuid14"])
 def test_priming_that_leaves_state_which_cannot_be_renewed_is_left_out(tenant, library):
     version = deploy(tenant, NODES[-1], f"bundled/{library}.js", is_primed=True)
 
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"snap-start"}
-    assert f"priming would have prevented cloning: it used {library}" in version["StateReason"]
+    assert "priming would have prevented cloning: it drew random values" in version["StateReason"]
+
+
+@pytest.mark.parametrize("runtime, file", [("python3.13", "index.py"), ("nodejs22.x", "index.mjs")])
+def test_a_handler_that_calls_through_the_aws_sdk_is_primed_and_cloned(tenant, runtime, file):
+    tenant.deploy("receipts")
+    code = zip_of({file: SDK_CALLERS[file], "priming-event.json": "{}"})
+    tenant.deploy_with_snap_start(runtime=runtime, code=code, MemorySize=512)
+
+    assert "StateReason" not in tenant.client.get_function_configuration(**SAMPLE, Qualifier="1")
+    assert tenant.invoke(Qualifier="1").result == [200, "snap-start"]
 
 
 @pytest.mark.parametrize(
@@ -133,6 +176,14 @@ def test_priming_that_leaves_state_which_cannot_be_renewed_is_left_out(tenant, l
             },
             "handler.py:2",
         ),
+        (
+            "python",
+            {
+                "requirements.txt": "numpy==2.3.5",
+                "handler.py": "import numpy, time\nDICE = numpy.random.default_rng(time.time_ns())\nhandler = print",
+            },
+            "a generator of numpy's",
+        ),
     ],
 )
 def test_deploy_and_the_log_name_unknown_code_that_drew_random_values(
@@ -140,12 +191,13 @@ def test_deploy_and_the_log_name_unknown_code_that_drew_random_values(
 ):
     (folder := tmp_path / "shop").mkdir()
     tenant.cli("init", language, cwd=folder)
+    turn_on_snap_start(folder)
     for name, text in files.items():
         (folder / name).parent.mkdir(exist_ok=True)
         (folder / name).write_text(text)
 
     deployed = tenant.cli("deploy", cwd=folder)
 
-    warning = f"drew random values during init: {suspect}. "
-    assert warning in deployed.stderr and "SnapStart on" in deployed.stdout
-    eventually(lambda: warning in tenant.cli("logs", "shop").stdout)
+    reason = f"drew random values during init ({suspect}"
+    assert reason in deployed.stderr and "SnapStart fallback" in deployed.stdout
+    eventually(lambda: reason in tenant.cli("logs", "shop").stdout)

@@ -2,12 +2,14 @@
 
 import json
 import re
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGSTOP
 
 import pytest
 from botocore.exceptions import WaiterError
 from harness import SAMPLE, eventually, refused, require, returning, zip_of
+from harness.code import turn_on_snap_start
 
 ON = {"ApplyOn": "PublishedVersions"}
 FIRST = SAMPLE | {"Qualifier": "1"}
@@ -141,8 +143,10 @@ def test_a_version_stays_active_without_its_templates_or_its_owner(own_cluster):
 
 
 @pytest.mark.parametrize("language", ["python", "node"])
-def test_a_new_project_has_snap_start_until_the_setting_is_removed(tenant, tmp_path, language):
+def test_a_project_has_snap_start_only_while_its_file_asks_for_it(tenant, tmp_path, language):
     tenant.cli("init", language, "--name", "shop", cwd=tmp_path)
+    assert "snap_start" not in tomllib.loads((tmp_path / "lanternfish.toml").read_text())
+    turn_on_snap_start(tmp_path)
     assert "SnapStart on)" in tenant.cli("deploy", cwd=tmp_path).stdout
     assert re.search(r"shop .* on-publish ", tenant.cli("list").stdout)
     settings = tmp_path / "lanternfish.toml"
@@ -155,6 +159,7 @@ def test_a_new_project_has_snap_start_until_the_setting_is_removed(tenant, tmp_p
 
 def test_deploy_explains_a_fallback_and_keeps_the_alias_from_a_version_that_cant_start(tenant, tmp_path):
     tenant.cli("init", "--name", "sample", cwd=tmp_path)
+    turn_on_snap_start(tmp_path)
     (tmp_path / "handler.py").write_text(STARTS_A_THREAD)
     fallback = tenant.cli("deploy", cwd=tmp_path)
     assert "SnapStart fallback" in fallback.stdout and "thread" in fallback.stderr
@@ -171,6 +176,7 @@ def test_deploy_explains_a_fallback_and_keeps_the_alias_from_a_version_that_cant
 
 def test_deploy_outwaits_a_slow_init_that_then_fails(tenant, tmp_path):
     tenant.cli("init", "--name", "sample", cwd=tmp_path)
+    turn_on_snap_start(tmp_path)
     settings = tmp_path / "lanternfish.toml"
     settings.write_text(re.sub(r"timeout_s = \d+", "timeout_s = 60", settings.read_text()))
     (tmp_path / "handler.py").write_text(HANDLER)
@@ -202,6 +208,7 @@ def test_a_deploy_does_not_undo_a_change_that_was_made_while_it_packed(tenant, c
 
 def test_a_deploy_that_waited_does_not_undo_a_later_change_to_its_alias(tenant, client, tmp_path):
     tenant.cli("init", "--name", "sample", cwd=tmp_path)
+    turn_on_snap_start(tmp_path)
     tenant.cli("deploy", cwd=tmp_path)
     (tmp_path / "handler.py").write_text(HANDLER)
     # No template is built for a function that may not run, so the deploy waits.

@@ -30,6 +30,7 @@ exports.handler = async (event, context) => {
   return { kind, sandbox: context.logStreamName, value: (await eval(event.expression)) ?? null };
 };
 """
+ACCEPTS_OWN_DRAWS = {"Environment": {"Variables": {"LANTERNFISH_ACCEPTED_DRAWS": "index"}}}
 
 
 @pytest.fixture(scope="module")
@@ -91,7 +92,7 @@ class NodeFunction(Function):
 
 
 def test_sandboxes_share_what_was_made_at_import_and_nothing_later(tenant):
-    function = Function(tenant, "import uuid; MADE, SEEN = uuid.uuid4().hex, []")
+    function = Function(tenant, "import uuid; MADE, SEEN = uuid.uuid4().hex, []", **ACCEPTS_OWN_DRAWS)
 
     answers = function.first_answers(12, "SEEN.append(1) or [MADE, len(SEEN)]")
 
@@ -178,7 +179,7 @@ def test_clones_do_not_repeat_one_anothers_random_values(tenant):
         TLS = ssl.create_default_context()
         draw()
     """
-    function = Function(tenant, setup, files=package("numpy==2.4.6"), MemorySize=4096)
+    function = Function(tenant, setup, files=package("numpy==2.4.6"), MemorySize=4096, **ACCEPTS_OWN_DRAWS)
 
     answers = function.first_answers(12, "draw()")
 
@@ -211,6 +212,14 @@ def test_a_function_that_cannot_be_cloned_starts_as_usual_and_says_why(tenant, d
     assert (status["State"], status["SnapStart"]["OptimizationStatus"]) == ("Active", "Off")
     assert reason in status["StateReason"]
     eventually(lambda: f"can't be cloned safely: {reason}" in function.log())
+
+
+def test_a_version_whose_clones_die_as_they_start_falls_back_and_fails_no_invoke(tenant):
+    function = Function(tenant, "import os; os.register_at_fork(after_in_child=lambda: os._exit(1))")
+
+    assert {answer["kind"] for answer in function.first_answers(3, "0")} == {"on-demand"}
+    eventually(lambda: "it died as it started" in function.configuration().get("StateReason", ""))
+    assert function.configuration()["SnapStart"]["OptimizationStatus"] == "Off"
 
 
 def test_a_hook_can_close_what_would_prevent_cloning(tenant):

@@ -8,6 +8,8 @@ const TEMPLATE: &[&str] = &[
     "native/internal.h",
     "native/template.c",
     "native/descriptors.c",
+    "native/draws.h",
+    "native/draws.c",
     "native/sockets.c",
     "native/tmp.c",
 ];
@@ -15,15 +17,8 @@ const TEMPLATE: &[&str] = &[
 const LIBRARIES: &[(&str, &[&[&str]])] = &[
     ("addon.node", &[&["node/napi.h", "node/addon.c"]]),
     ("cloning.node", &[&["node/napi.h", "node/threads.h", "node/threads.c", "node/cloning.c"], TEMPLATE]),
-    ("preload.so", &[&["native/preload.c"]]),
-    (
-        "python.so",
-        &[
-            &["native/one_fork.h", "native/one_fork.c", "native/python.c"],
-            &["native/immortal.h", "native/immortal.c"],
-            TEMPLATE,
-        ],
-    ),
+    ("preload.so", &[&["native/draws.h", "native/preload.c"]]),
+    ("python.so", &[&["native/python.c"], &["native/immortal.h", "native/immortal.c"], TEMPLATE]),
 ];
 
 fn main() {

@@ -30,6 +30,7 @@ struct file {
   // What a pipe holds. libuv keeps a byte in one as a lock.
   char unread[64];
   int unread_length;
+  bool is_semaphore;
 };
 
 struct watch {
@@ -53,16 +54,29 @@ static const char *record_fdinfo(struct file *file) {
   snprintf(line, sizeof line, "/proc/self/fdinfo/%d", file->fd);
   FILE *info = fopen(line, "re");
   MUST(info);
+  bool is_locked = false;
   while (watches_end < watches + MAX_FILES && fgets(line, sizeof line, info)) {
     int fd;
     unsigned events;
     unsigned long long data;
     sscanf(line, "eventfd-count: %llx", &file->number);
+    is_locked |= !strncmp(line, "lock:", 5);
     if (sscanf(line, "tfd: %d events: %x data: %llx", &fd, &events, &data) == 3)
       *watches_end++ = (struct watch){file->fd, fd, {events, {.u64 = data}}};
   }
   fclose(info);
+  if (is_locked) return "it holds a lock on a file";
   return watches_end < watches + MAX_FILES ? NULL : "it is watching too many descriptors";
+}
+
+// Before Linux 6.5 only a read tells whether an eventfd is a semaphore, so this adds two to the count and takes them back.
+static const char *record_eventfd(struct file *file) {
+  if (file->number > UINT_MAX) return "it has an eventfd whose count is too large";
+  eventfd_t taken;
+  MUST(!eventfd_write(file->fd, 2) && !eventfd_read(file->fd, &taken));
+  file->is_semaphore = taken == 1;
+  MUST(!(file->is_semaphore ? eventfd_read(file->fd, &taken) : eventfd_write(file->fd, file->number)));
+  return NULL;
 }
 
 // Only this process could be at the other end of a Unix socket, since nothing else is running in the sandbox.
@@ -111,15 +125,18 @@ static const char *record(int fd) {
   }
   if (!strcmp(name, "anon_inode:[eventpoll]") || !strcmp(name, "anon_inode:[eventfd]")) {
     file->kind = strstr(name, "poll") ? EPOLL : EVENTFD;
-    return record_fdinfo(file);
+    const char *reason = record_fdinfo(file);
+    return reason || file->kind == EPOLL ? reason : record_eventfd(file);
   }
   if (name[0] == '/' && (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) {
     file->kind = !strncmp(name, "/memfd:", 7) && status.st_size <= MAX_MEMFD_BYTES ? MEMFD : PATH;
     if (file->kind == PATH && (!status.st_nlink || !strncmp(name, "/proc", 5)))
       return refusal("it has a file open that can't be reopened (%s)", name);
+    // The clone's copy has another inode, which SQLite notices, and a folder's copy lists its files in another order.
+    if (!strncmp(name, "/tmp", 4)) return refusal("it has a file in /tmp open (%s)", name);
     file->number = lseek(fd, 0, SEEK_CUR);
     MUST(file->path = strdup(name));
-    return NULL;
+    return record_fdinfo(file);
   }
   if (strncmp(name, "pipe:", 5) && !S_ISSOCK(status.st_mode)) return refusal("it has %s open", name);
   file->kind = !S_ISSOCK(status.st_mode) ? PIPE : is_one_of_a_pair(fd) ? PAIR : SOCKET;
@@ -213,7 +230,7 @@ void renew_descriptors(int output) {
     } else if (file->kind == EPOLL) {
       move_to(file, epoll_create1(0));
     } else if (file->kind == EVENTFD) {
-      move_to(file, eventfd(file->number, 0));
+      move_to(file, eventfd(file->number, file->is_semaphore ? EFD_SEMAPHORE : 0));
     } else if (is_pipe_reader(file)) {
       MUST(!pipe(ends) && write(ends[1], file->unread, file->unread_length) == file->unread_length);
       move_to(file, ends[0]);

@@ -12,6 +12,8 @@
 // Formats a reason why the process can't be cloned. The result is valid until the next call.
 const char *refusal(const char *format, ...) __attribute__((format(printf, 1, 2)));
 
+void stop_recording_draws(void);
+
 const char *record_descriptors(void);
 // Puts /dev/null in the place of each recorded socket, so that a fork inherits no connection and no port.
 void close_sockets(void);

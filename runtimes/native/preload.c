@@ -4,6 +4,7 @@
 // - Standard output is a socket, which the kernel won't open by name, so /dev/stdout and its like are duplicated.
 // - /proc has only processes, so meminfo, cpuinfo and stat are written here, from the function's own limits.
 // - The counts of processors and pages are the function's, not the machine's.
+// - A template is told of each request for random bytes, which its clones would share.
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -19,6 +20,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "draws.h"
+
 #define EXPORT __attribute__((visibility("default")))
 #define ALIAS(name) EXPORT __attribute__((alias(name)))
 #define TICKS_PER_SECOND 100
@@ -26,6 +29,28 @@
 // glibc's other names for what is replaced here. `dlsym` may allocate, and allocators call these as they start.
 FILE *_IO_fopen(const char *, const char *);
 long __sysconf(int);
+
+EXPORT draw_observer lanternfish_draw_observer;
+
+static ssize_t draw(const void *caller, void *bytes, size_t size, unsigned flags) {
+  if (lanternfish_draw_observer) lanternfish_draw_observer(caller, size, flags);
+  return syscall(SYS_getrandom, bytes, size, flags);
+}
+
+EXPORT ssize_t getrandom(void *bytes, size_t size, unsigned flags) {
+  return draw(__builtin_return_address(0), bytes, size, flags);
+}
+
+// The kernel never cuts short a request for up to 256 bytes.
+EXPORT int getentropy(void *bytes, size_t size) {
+  if (size > 256) return errno = EIO, -1;
+  return draw(__builtin_return_address(0), bytes, size, 0) < 0 ? -1 : 0;
+}
+
+static void note_opened(const void *caller, const char *path) {
+  if (lanternfish_draw_observer && (!strcmp(path, "/dev/urandom") || !strcmp(path, "/dev/random")))
+    lanternfish_draw_observer(caller, DRAW_FROM_DEVICE, 0);
+}
 
 static long number_in(const char *text) {
   long number = 0;
@@ -107,16 +132,17 @@ static int substitute(const char *path, int flags) {
   return errno == ENXIO ? duplicate_output(path, flags) : errno == ENOENT ? generate_file(path, flags) : -1;
 }
 
-static int open_or_substitute(int folder, const char *path, int flags, va_list rest) {
+static int open_or_substitute(const void *caller, int folder, const char *path, int flags, va_list rest) {
   mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0;
   int fd = syscall(SYS_openat, folder, path, flags, mode);
+  if (fd >= 0) note_opened(caller, path);
   return fd >= 0 ? fd : substitute(path, flags);
 }
 
 EXPORT int openat(int folder, const char *path, int flags, ...) {
   va_list rest;
   va_start(rest, flags);
-  int fd = open_or_substitute(folder, path, flags, rest);
+  int fd = open_or_substitute(__builtin_return_address(0), folder, path, flags, rest);
   va_end(rest);
   return fd;
 }
@@ -124,7 +150,7 @@ EXPORT int openat(int folder, const char *path, int flags, ...) {
 EXPORT int open(const char *path, int flags, ...) {
   va_list rest;
   va_start(rest, flags);
-  int fd = open_or_substitute(AT_FDCWD, path, flags, rest);
+  int fd = open_or_substitute(__builtin_return_address(0), AT_FDCWD, path, flags, rest);
   va_end(rest);
   return fd;
 }
@@ -134,6 +160,7 @@ EXPORT int __open_2(const char *path, int flags) { return open(path, flags, 0); 
 
 EXPORT FILE *fopen(const char *path, const char *mode) {
   FILE *file = _IO_fopen(path, mode);
+  if (file) note_opened(__builtin_return_address(0), path);
   int fd = file ? -1 : substitute(path, strchr(mode, 'e') ? O_CLOEXEC : 0);
   return fd < 0 ? file : fdopen(fd, mode);
 }

@@ -5,12 +5,14 @@
 #include <poll.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
 #include "internal.h"
 
 #define DNS_PORT 53
+#define UNREAD_DATA "it has a socket open, with unread data"
 
 // All that the sandbox's filter lets a function set.
 static const struct {
@@ -116,15 +118,19 @@ const char *record_socket(int fd, struct socket_state **result) {
   } else if (state->type == SOCK_STREAM && !state->is_listening) {
     // The first byte of TCP_INFO is the state. A connection that has ended differs from a new socket in that it is shut down.
     unsigned char tcp_state;
+    int unread_bytes;
     struct pollfd ended = {.fd = fd, .events = POLLRDHUP};
     MUST(!getsockopt(fd, IPPROTO_TCP, TCP_INFO, &tcp_state, &(socklen_t){1}) && poll(&ended, 1, 0) >= 0);
     state->is_connection = tcp_state != TCP_CLOSE || ended.revents & POLLRDHUP;
     if (tcp_state != TCP_CLOSE && (fd >= MAX_FILES || closable[fd] != inode_of(fd))) return refuse_connection(peer);
+    if (tcp_state == TCP_CLOSE && !ioctl(fd, FIONREAD, &unread_bytes) && unread_bytes) return UNREAD_DATA;
     if (state->is_connection) return NULL;
   } else if (peer->length && ntohs(peer->v4.sin_port) == DNS_PORT) {
     // The answer would be lost, and each clone would wait seconds for it.
     return "it is looking up a name";
   }
+  struct pollfd unread = {.fd = fd, .events = POLLIN};
+  if (poll(&unread, 1, 0) > 0 && unread.revents & POLLIN) return UNREAD_DATA;
   record_options(fd, state);
   return NULL;
 }

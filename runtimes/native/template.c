@@ -13,6 +13,8 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/wait.h>
 #if __has_include(<sys/rseq.h>)
 #include <sys/rseq.h>
 #endif
@@ -20,7 +22,8 @@
 #include "internal.h"
 
 #define MAX_DESCRIPTORS 2
-#define TOKEN_BYTES 8
+// `ready` is a header and a token, all zeroes.
+#define READY_BYTES 16
 #ifndef MADV_POPULATE_WRITE
 #define MADV_POPULATE_WRITE 23
 #endif
@@ -68,17 +71,36 @@ static const char *find_other_process(void) {
     char link[64], program[256] = "";
     int pid = atoi(entry->d_name);
     snprintf(link, sizeof link, "/proc/%d/exe", pid);
-    // A process that has ended, and not been waited for, has no program. The parent only waits for this one.
-    if (pid && pid != getpid() && pid != getppid() && readlink(link, program, sizeof program - 1) > 0)
+    // A process that has ended, and not been waited for, has no program.
+    if (pid && pid != getpid() && readlink(link, program, sizeof program - 1) > 0)
       reason = refusal("it started a process that is still running (%s)", program);
   }
   closedir(processes);
+  // A clone has no children, and Python takes a child that can't be waited for to have succeeded.
+  if (!reason && !waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT))
+    reason = "it started a process that it has not waited for";
   return reason;
+}
+
+// A fork copies neither the kernel's timers nor the signals that are pending.
+static const char *find_signal_to_come(void) {
+  for (int kind = ITIMER_REAL; kind <= ITIMER_PROF; kind++) {
+    struct itimerval timer;
+    if (!getitimer(kind, &timer) && timerisset(&timer.it_value)) return "it has set an alarm";
+  }
+  FILE *timers = fopen("/proc/self/timers", "re");
+  bool has_timer = timers && fgetc(timers) != EOF;
+  if (timers) fclose(timers);
+  if (has_timer) return "it has made a timer with timer_create";
+  sigset_t pending;
+  sigemptyset(&pending);
+  return sigpending(&pending) || sigisemptyset(&pending) ? NULL : "it has a signal pending";
 }
 
 const char *template_inspect(void) {
   if (!getcwd(working_directory, sizeof working_directory)) return "its working directory has been deleted";
   const char *reason = find_other_process();
+  if (!reason) reason = find_signal_to_come();
   if (!reason) reason = record_descriptors();
   if (!reason) reason = find_shared_memory();
   if (!reason) reason = inspect_tmp(&tmp_is_empty);
@@ -141,6 +163,16 @@ static void prefetch_pages(int init) {
   }
 }
 
+// V8 and some native libraries mark memory so that a fork leaves it out, which makes starting a child process faster.
+static void include_all_memory_in_forks(void) {
+  FILE *maps = fopen("/proc/self/maps", "re");
+  MUST(maps);
+  char line[PATH_MAX + 128], *start, *end;
+  while (fgets(line, sizeof line, maps))
+    if (sscanf(line, "%p-%p", &start, &end) == 2) madvise(start, end - start, MADV_DOFORK);
+  fclose(maps);
+}
+
 // Returns the name of the clone's log stream.
 static const char *enter_sandbox(int init) {
   static struct message message;
@@ -169,17 +201,7 @@ static const char *enter_sandbox(int init) {
   return message.text;
 }
 
-static void send_ready(const char *body) {
-  struct {
-    uint32_t kind, length;
-    char body_and_token[MAX_SUSPECTS_BYTES + TOKEN_BYTES];
-  } reply = {.length = strnlen(body, MAX_SUSPECTS_BYTES)};
-  memcpy(reply.body_and_token, body, reply.length);
-  ssize_t size = sizeof reply - MAX_SUSPECTS_BYTES + reply.length;
-  MUST(write(CHANNEL_FD, &reply, size) == size);
-}
-
-const char *template_serve(pid_t (*fork_process)(void), const char *suspects) {
+const char *template_serve(pid_t (*fork_process)(void)) {
   sigset_t all_signals, signal_mask;
   sigfillset(&all_signals);
   sigprocmask(SIG_SETMASK, &all_signals, &signal_mask);
@@ -187,8 +209,10 @@ const char *template_serve(pid_t (*fork_process)(void), const char *suspects) {
   struct sigaction ignore = {.sa_handler = SIG_IGN}, child_action;
   sigaction(SIGCHLD, &ignore, &child_action);
 
+  include_all_memory_in_forks();
   close_sockets();
-  send_ready(suspects);
+  stop_recording_draws();
+  MUST(write(CHANNEL_FD, (char[READY_BYTES]){0}, READY_BYTES) == READY_BYTES);
   for (;;) {
     struct message request;
     receive(REQUESTS_FD, &request);

@@ -6,22 +6,24 @@
 #include <sys/types.h>
 #include <unistd.h>
 
-#define MAX_SUSPECTS_BYTES 1024
+// Starts to note the native libraries that ask the kernel for random bytes, until `template_serve`.
+void template_record_draws(void);
+// The names of those whose draws are not known to be harmless, with spaces between them.
+const char *template_native_draws(void);
 
 // Lets the next `template_inspect` accept this TCP connection, which clones will find closed. It refuses any other.
 void template_allow_closing(int fd);
 
 // Records the descriptors, working directory and /tmp, of which each clone will get its own copy.
-// Returns NULL, or else why clones could not be kept apart, as a phrase such as "it has a connection open".
+// Returns NULL, or else why a clone would not be an exact copy, as a phrase such as "it has a connection open".
 // It changes nothing, and may be called again. Threads are the caller's concern: none may be running.
 const char *template_inspect(void);
 
-// Reports `ready`, and then makes a clone with `fork_process` (fork or _Fork) for each request. `suspects` is the
-// body of `ready`, which names the code to warn of, and may be empty.
+// Reports `ready`, and then makes a clone with `fork_process` (fork or _Fork) for each request.
 // It never returns in the template. In each clone it returns the name of that clone's log stream, with the clone in
 // its own namespaces and cgroups, and with its own channel, output, descriptors and /tmp. The clone has one thread.
 // `template_inspect` must have returned NULL, and nothing may have been opened or closed since.
-const char *template_serve(pid_t (*fork_process)(void), const char *suspects);
+const char *template_serve(pid_t (*fork_process)(void));
 
 // Registers the calling thread's restartable sequences. The kernel forgets them at vfork and at a raw clone, but libc
 // still counts on them.

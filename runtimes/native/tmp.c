@@ -22,8 +22,12 @@ static const char *inspect_folder(int fd, int depth, bool *is_empty) {
   for (struct dirent *entry; !reason && (entry = next_entry(folder));) {
     *is_empty = false;
     if (entry->d_type == DT_LNK || entry->d_type == DT_SOCK) continue;
+    struct stat status;
+    MUST(!fstatat(fd, entry->d_name, &status, 0));
+    // A copy would part a file from its other names, and would fill its holes.
+    bool is_plain_file = entry->d_type == DT_REG && status.st_nlink == 1 && status.st_blocks * 512 >= status.st_size;
     bool is_folder = entry->d_type == DT_DIR && depth < MAX_DEPTH;
-    if ((!is_folder && entry->d_type != DT_REG) || faccessat(fd, entry->d_name, is_folder ? R_OK | X_OK : R_OK, 0))
+    if ((!is_folder && !is_plain_file) || faccessat(fd, entry->d_name, is_folder ? R_OK | X_OK : R_OK, 0))
       reason = refusal("it left something in /tmp that can't be copied (%s)", entry->d_name);
     else if (is_folder)
       reason = inspect_folder(openat(fd, entry->d_name, O_RDONLY | O_CLOEXEC), depth + 1, is_empty);

@@ -42,7 +42,7 @@ exports.lineOf = ({ file, line }) => file.replace(`${process.env.LAMBDA_TASK_ROO
 /** Returns a test of whether the source around a frame's call matches `before` and `after`. */
 exports.matcher = function ({ before, after }) {
   return ({ file, position }) => {
-    const source = exports.sourceOf(file);
+    const source = sourceOf(file);
     return (
       (before?.test(source.slice(Math.max(0, position - SOURCE_WINDOW), position)) ?? true) &&
       (after?.test(source.slice(position, position + SOURCE_WINDOW)) ?? true)
@@ -50,13 +50,13 @@ exports.matcher = function ({ before, after }) {
   };
 };
 
-exports.sourceOf = function (file) {
+function sourceOf(file) {
   try {
     if (!sources.has(file)) sources.set(file, readFileSync(file, "utf8"));
   } catch {
     sources.set(file, ""); // The code was generated.
   }
   return sources.get(file);
-};
+}
 
 exports.forgetSources = () => sources.clear();

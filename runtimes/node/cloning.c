@@ -1,11 +1,26 @@
 // The template library as a Node addon. template.cjs is its only caller.
 #include <dlfcn.h>
-#include <limits.h>
-#include <sys/mman.h>
+#include <stdatomic.h>
+#include <stdlib.h>
 
 #include "../native/template.h"
 #include "napi.h"
 #include "threads.h"
+
+// How long an idle thread of libuv's pool is given to take up work.
+#define POOL_TIMEOUT_MS 500
+
+// The little that is needed of libuv, whose ABI is stable. These are the public fields of `uv_loop_t`.
+struct uv_loop {
+  void *data;
+  unsigned handles;
+  void *handle_queue[2];
+  unsigned requests;
+};
+#define UV_WORK 7
+int napi_get_uv_event_loop(napi_env, struct uv_loop **);
+int uv_queue_work(struct uv_loop *, void *request, void (*work)(void *), void (*done)(void *, int));
+size_t uv_req_size(int type);
 
 // Functions in Node's own program. A C++ method takes its object as the first argument.
 static int (*reseed_openssl)(void);
@@ -51,22 +66,49 @@ static napi_value inspect(napi_env env, napi_call call) {
   return string_value(env, reason);
 }
 
-// V8 marks its heap so that a fork leaves it out, which makes starting a child process faster.
-static void include_all_memory_in_forks(void) {
-  FILE *maps = fopen("/proc/self/maps", "re");
-  MUST(maps);
-  char line[PATH_MAX + 128], *start, *end;
-  while (fgets(line, sizeof line, maps))
-    if (sscanf(line, "%p-%p", &start, &end) == 2) madvise(start, end - start, MADV_DOFORK);
-  fclose(maps);
+static napi_value record_draws(napi_env env, napi_call call) {
+  template_record_draws();
+  return NULL;
 }
 
-// serve(suspects) returns only in clones, with the name of the log stream.
+static napi_value native_draws(napi_env env, napi_call call) { return string_value(env, template_native_draws()); }
+
+static struct uv_loop *loop_of(napi_env env) {
+  struct uv_loop *loop;
+  MUST(!napi_get_uv_event_loop(env, &loop));
+  return loop;
+}
+
+// countRequests() returns how many operations, such as a read or a hash, libuv has begun and not yet called back for.
+static napi_value count_requests(napi_env env, napi_call call) { return number_value(env, loop_of(env)->requests); }
+
+static atomic_uint held_threads;
+static atomic_bool is_holding;
+
+static void hold_thread(void *request) {
+  held_threads++;
+  while (is_holding) usleep(100);
+}
+
+static void free_request(void *request, int status) { free(request); }
+
+// countPoolThreads(most) counts the threads of libuv's pool, which must have no requests, by giving work to all at once.
+static napi_value count_pool_threads(napi_env env, napi_call call) {
+  uint32_t most = 0;
+  napi_get_value_uint32(env, first_argument(env, call), &most);
+  held_threads = 0;
+  is_holding = true;
+  for (uint32_t index = 0; index < most; index++)
+    MUST(!uv_queue_work(loop_of(env), calloc(1, uv_req_size(UV_WORK)), hold_thread, free_request));
+  for (int waited_ms = 0; held_threads < most && waited_ms < POOL_TIMEOUT_MS; waited_ms++) usleep(1000);
+  unsigned count = held_threads;
+  is_holding = false;
+  return number_value(env, count);
+}
+
+// serve() returns only in clones, with the name of the log stream.
 static napi_value serve(napi_env env, napi_call call) {
-  char suspects[MAX_SUSPECTS_BYTES] = "";
-  napi_get_value_string_utf8(env, first_argument(env, call), suspects, sizeof suspects, NULL);
-  include_all_memory_in_forks();
-  const char *log_stream = template_serve(threads_fork, suspects);
+  const char *log_stream = template_serve(threads_fork);
   // This comes before the threads, one of which might otherwise draw from the template's generator.
   reseed(env, call);
   threads_restore();
@@ -82,6 +124,10 @@ ADDON_INIT(napi_env env, napi_value exports) {
   export_function(env, exports, "park", park);
   export_function(env, exports, "allowClosing", allow_closing);
   export_function(env, exports, "inspect", inspect);
+  export_function(env, exports, "recordDraws", record_draws);
+  export_function(env, exports, "nativeDraws", native_draws);
+  export_function(env, exports, "countRequests", count_requests);
+  export_function(env, exports, "countPoolThreads", count_pool_threads);
   export_function(env, exports, "serve", serve);
   export_function(env, exports, "getPid", get_pid);
   return exports;

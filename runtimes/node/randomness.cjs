@@ -1,14 +1,14 @@
 // Keeps clones from repeating one another's random values. journal/repeated-ids.md has the reasons for these rules.
 //
-// Node's own generators are reseeded in each clone, but libraries also keep what they have drawn from them. So every
-// draw during init is recorded. A known library's pool of bytes that were fetched ahead is refilled in each clone, code that
-// is known to keep other random state prevents cloning, and any other code is named in a warning unless it is known to be
-// safe. A buffer of unknown code is never changed, because it may be a key.
+// Node's own generators are reseeded in each clone, but code may keep what it has drawn from them. So every draw during init
+// is recorded, and prevents cloning unless it is one of `HARMLESS_DRAWS` or the tenant has accepted it. The pools of bytes that
+// known libraries fetch ahead are refilled in each clone. A buffer of unknown code is never changed, because it may be a key.
 "use strict";
 
 const crypto = require("node:crypto");
 const vm = require("node:vm");
 const { framesBelow, lineOf, matcher, packageOf } = require("./callers.cjs");
+const native = require("./cloning.node");
 
 // These are taken before they are wrapped, here or by the function's code.
 const { randomInt, randomUUID, randomFillSync } = crypto;
@@ -19,57 +19,62 @@ const [UUIDS_PER_BATCH, INTEGERS_PER_BATCH] = [128, 1024];
 const MAX_DRAWS_TRACED = 2000;
 const SAMPLING_INTERVAL = 1009;
 const MAX_FRAMES = 6;
+const MAX_NAMES = 4;
+const SETTING = "LANTERNFISH_ACCEPTED_DRAWS";
 
 // Code is recognized by the source `before` and `after` one of the calls that led to a draw, in a way that survives
 // bundling and minifying. `size` is that of the buffer which was drawn.
-const UUID_POOL = { size: 256, before: /\.length\s*-\s*16\b[^]{0,60}$/, after: /^[^]{0,100}\+=\s*16\b/ };
-const TAKES_FROM_UUID_POOL = { before: /\.length\s*-\s*16\b[^]{0,160}$/, after: /^slice\([^]{0,40}\+=\s*16\b/ };
-const POOLS = {
+const BSON_POOLS = {
   "bson's ID of the process": { size: 5, after: /^[^]{0,80}(PROCESS_UNIQUE|\[4\]\s*=\s*[\w$]+\[0\])/ },
   "the same from bson 7": { size: 5, before: /PROCESS_UNIQUE\s*(\?\?)?=\s*[\w$.]+$/ },
+};
+// All but bson's hand out IDs, which their callers may keep. So a draw that fills one must still be accepted.
+const POOLS = {
+  ...BSON_POOLS,
   "dd-trace": { size: 65536, after: /^[^]{0,80}\+\s*1\)\s*%\s*8192\b/ },
   nanoid: {
     before: /\.length\s*<[^]{0,60}Buffer\.allocUnsafe\([\w$]+\s*\*[^]{0,80}$/,
     after: /^[^]{0,120}\+\s*[\w$]+\s*>\s*[\w$]+\.length/,
   },
   "uid/secure": { size: 4096, after: /^[^]{0,80}\[[\w$]+\[[\w$]+\+\+\]\]/ },
-  uuid: UUID_POOL,
+  uuid: { size: 256, before: /\.length\s*-\s*16\b[^]{0,60}$/, after: /^[^]{0,100}\+=\s*16\b/ },
   uuidv7: { size: 32, before: /\.cursor\s*>=\s*this\.buffer\.length[^]{0,40}$/ },
 };
-const UNSAFE_CODE = [
-  { name: "bson 1, as in Mongoose 5,", before: /\.index\s*=\s*~~\(Math\.$/ },
-  { name: "hyperid", after: /\.uuid\s*=[^]*\.startFrom/ },
-  { name: "hyperid", before: /\.uuid\s*=[^]{0,100}$/, after: /\.startFrom/ },
-  // Its first batch holds one ID. Later ones hold many, in a string, which can't be refilled.
-  { name: "nanoid", after: /^getRandomValues\(\w+\.subarray\([^]*Wrong ID size/, minDraws: 2 },
-  // These keep a node ID, which they take from the pool.
-  { name: "uuid's v1 or v6", calls: TAKES_FROM_UUID_POOL, after: /^[^]{0,500}(\.nsecs|\[0\]\s*\|=?\s*(0x0)?1\b)/ },
-];
-// An ObjectId's counter may start anywhere, because the bytes that stand for the process differ.
-const SAFE_CODE = { before: /\bindex\s*=\s*Math\.floor\(Math\.$/, after: /^random\(\)\s*\*\s*(0xffffff|0x1000000|1677721[56])\b/ };
-// These keep nothing but pools, and hand what they draw to their caller.
-const ID_PACKAGES = anyOf("uuid uuidv7 nanoid ulid @lukeed/csprng randombytes uid-safe random-bytes @smithy/uuid");
-// What these draw during init is used at once, or only has to be unique within the process.
-const SAFE_PACKAGES = anyOf(`@aws-sdk/.* @smithy/.* @aws-lambda-powertools/.* @opentelemetry/.* @sentry/.* dd-trace stripe
-  axios avvio form-data express-session bcrypt bcryptjs argon2 cuid @paralleldrive/cuid2 bignumber.js core-js`);
+// Draws whose value need not differ between sandboxes. `depth` is how many callers may lie between that code and the draw.
+// A test runs a pinned release of each.
+const HARMLESS_DRAWS = {
+  // The bytes that stand for the process differ, so the counter may start anywhere.
+  "the counter of bson's ObjectId": {
+    before: /\bindex\s*=\s*Math\.floor\(Math\.$/,
+    after: /^random\(\)\s*\*\s*(0xffffff|0x1000000|1677721[56])\b/,
+  },
+  "the AWS SDK's ID of one request": {
+    depth: 1,
+    before: /\.headers\[[\w$.]+\]\s*=\s*(\(0,\s*)?[\w$.]*\)?$/,
+    after: /^[^]{0,400}`attempt=\$\{/,
+  },
+  "Fastify's key for a plugin's load time": {
+    before: /=\s*`\$\{[\w$]+\}-\$\{Math\.$/,
+    after: /^random\(\)\}`[^]{0,400}\bdiff:\s*-1/,
+  },
+};
 
-/** By call stack and size: `{ frames, count, pool }`. `pool` is one of `POOLS`, if the draw filled one. */
+/** By call stack and size: `{ frames, pool }`. `pool` is one of `POOLS`, if the draw filled one. */
 const draws = new Map();
 /** Weak references to the buffers that clones refill. */
 const pools = [];
 const kindOfPool = new WeakMap();
 let isRecording = false;
 
-function anyOf(names) {
-  return new RegExp(`^(${names.split(/\s+/).join("|")})$`);
-}
-
 /** Starts to record draws. This must come before the function's code, which may keep references to these functions. */
 exports.record = function () {
   isRecording = true;
   const webCrypto = Object.getPrototypeOf(crypto.webcrypto);
-  for (const name of ["randomBytes", "randomFill", "randomFillSync", "randomInt", "randomUUID"]) watch(crypto, name);
+  const generators = /^(random(Bytes|Fill|Int|UUID)|pseudoRandomBytes|generate(Key|Prime))/;
+  for (const name of Object.getOwnPropertyNames(crypto)) if (generators.test(name)) watch(crypto, name);
   for (const name of ["getRandomValues", "randomUUID"]) watch(webCrypto, name);
+  watch(Object.getPrototypeOf(crypto.subtle), "generateKey");
+  native.recordDraws();
   watch(Math, "random");
 };
 
@@ -88,7 +93,10 @@ function watch(owner, name) {
       return result;
     },
   };
-  Object.defineProperty(watched, "length", { value: original.length });
+  // Among these is the mark that tells `util.promisify` how to pass on a pair of keys.
+  for (const key of ["length", ...Object.getOwnPropertySymbols(original)]) {
+    Object.defineProperty(watched, key, { value: original[key] });
+  }
   Object.defineProperty(owner, name, { value: watched, enumerable, writable: true, configurable: true });
 }
 
@@ -98,47 +106,34 @@ function noteDraw(frames, result) {
   const key = [size, ...frames.map(({ site }) => site)].join();
   if (!draws.has(key)) {
     const fills = (pool) => size === (pool.size ?? size) && frames.slice(0, pool.size ? 3 : 1).some(matcher(pool));
-    draws.set(key, { frames, count: 0, pool: size && (kindOfPool.get(result) ?? Object.values(POOLS).find(fills)) });
+    draws.set(key, { frames, pool: size && (kindOfPool.get(result) ?? Object.values(POOLS).find(fills)) });
   }
   const draw = draws.get(key);
-  draw.count++;
   if (!draw.pool) return;
-  // Taking bytes from a pool that is already full is no draw, but it shows which of uuid's functions are used.
-  if (draw.pool === UUID_POOL && !Object.hasOwn(result, "slice")) watch(result, "slice");
   if (!kindOfPool.has(result)) pools.push(new WeakRef(result));
   kindOfPool.set(result, draw.pool);
 }
 
 const callersOf = (callee) => framesBelow(callee, MAX_FRAMES).filter(({ isBuiltIn }) => !isBuiltIn);
 
-/** Returns `{ reason }` if cloning is not safe, or else `{ suspects }`, the code to warn of. */
+/** Returns a reason if clones would share something random. */
 exports.review = function () {
-  const drawsBySite = new Map();
-  for (const { frames, count } of draws.values()) {
-    drawsBySite.set(frames[0].site, (drawsBySite.get(frames[0].site) ?? 0) + count);
-  }
-  const suspects = new Set();
+  // By the name that the tenant may accept, where the draw was made.
+  const found = new Map((native.nativeDraws().match(/\S+/g) ?? []).map((name) => [name, name]));
   for (const { frames, pool } of draws.values()) {
-    const [nearest, ...callers] = frames;
-    const unsafe = UNSAFE_CODE.find((code) => {
-      if (code.calls) return matcher(code.calls)(nearest) && callers.slice(0, 1).some(matcher(code));
-      return drawsBySite.get(nearest.site) >= (code.minDraws ?? 1) && frames.slice(0, 3).some(matcher(code));
-    });
-    if (unsafe) return { reason: `it used ${unsafe.name} during init, whose IDs would repeat in every clone` };
-    const isSafe = pool || matcher(SAFE_CODE)(nearest) || matcher(TAKES_FROM_UUID_POOL)(nearest);
-    const suspect = !isSafe && findSuspect(frames);
-    if (suspect) suspects.add(suspect);
+    const matches = (code) => frames.slice(0, 1 + (code.depth ?? 0)).some(matcher(code));
+    if (Object.values(BSON_POOLS).includes(pool) || Object.values(HARMLESS_DRAWS).some(matches)) continue;
+    const name = packageOf(frames[0]) ?? lineOf({ file: frames[0].file });
+    if (!found.has(name)) found.set(name, packageOf(frames[0]) ?? lineOf(frames[0]));
   }
-  return { suspects: [...suspects].join(", ") };
+  const accepted = process.env[SETTING]?.split(/[\s,]+/) ?? [];
+  const names = [...found.keys()].filter((name) => !accepted.includes(name)).slice(0, MAX_NAMES);
+  if (names.length === 0 || accepted.includes("*")) return;
+  return (
+    `it drew random values during init (${names.map((name) => found.get(name)).join(", ")}). Draw them in the handler` +
+    ` or in an after-restore hook. Or, if all clones may share them, add ${names} to the variable ${SETTING}`
+  );
 };
-
-/** Returns a package's name, or a line of the function's own code, or nothing if the draw is known to be safe. */
-function findSuspect(frames) {
-  const packages = frames.map(packageOf);
-  if (!packages[0]) return lineOf(frames[0]);
-  const user = packages.find((name) => !ID_PACKAGES.test(name));
-  return SAFE_PACKAGES.test(user) ? undefined : user;
-}
 
 exports.stopRecording = () => (isRecording = false);
 

@@ -3,20 +3,20 @@
 
 // These are taken before the function's code can replace them, as fake timers and tracing libraries do.
 const { subscribe, unsubscribe } = require("node:diagnostics_channel");
-const { access, readdirSync } = require("node:fs");
+const { readdirSync } = require("node:fs");
 const Module = require("node:module");
 const { setTimeout: sleep } = require("node:timers/promises");
-const { getActiveResourcesInfo, uptime } = process;
+const { uptime } = process;
 const { setV8Flags } = require("./addon.node");
 const callers = require("./callers.cjs");
 const native = require("./cloning.node");
 const connections = require("./connections.cjs");
+const priming = require("./priming.cjs");
 const randomness = require("./randomness.cjs");
 
 const TESTED_NODE_VERSIONS = [20, 22, 24];
 // The main thread, V8's timer and its one helper, and the thread that waits to start the debugger.
-const OWN_THREADS = 4;
-const DEFAULT_POOL_THREADS = 4;
+const OWN_THREADS = countThreads();
 // How long sockets, child processes and worker threads that are already closing are given to finish.
 const CLOSE_TIMEOUT_MS = 200;
 // How long background work, such as V8's compiler, a hash on libuv's pool or an HTTP request, is given to finish.
@@ -26,8 +26,7 @@ const EAGER_SOURCE_BYTES_PER_MB = 32 << 10;
 const MAX_EAGER_SOURCE_BYTES = 16 << 20;
 // What most functions' packages load. Loading these has no effect that a function could want to come after its own code.
 const COMMON_MODULES = "async_hooks child_process fs/promises http http2 https os stream tty url zlib".split(" ");
-// Leaves room in the body of `ready` for the second list.
-const MAX_LIST_LENGTH = 300;
+const WORK_ON_A_THREAD = "it left work running on another thread";
 const HOOK_ADVICE =
   "Close it in a hook, as in `lanternfish.registerBeforeSnapshot(() => client.end())`," +
   " and make a new one in a hook of `lanternfish.registerAfterRestore`";
@@ -37,19 +36,15 @@ const LOADER_ADVICE =
 
 /** By each Worker that is running: `{ name, isLoader }`. */
 const workers = new Map();
-/** How many timers kept the event loop alive before priming. It is undefined if there was no priming. */
-let timersOfImport;
+/** How many threads libuv's pool is known to have. The function can choose that at any time before the pool starts. */
+let poolThreads = 0;
 
 /** Returns why this process can't be a template, if that is known before the function's code is loaded. */
-exports.checkPlatform = function (isBeforeImport) {
+exports.checkPlatform = function () {
   if (!TESTED_NODE_VERSIONS.includes(parseInt(process.versions.node))) {
     return `cloning has not been tested with Node ${process.versions.node}`;
   }
-  const reason = native.init();
-  if (reason || !isBeforeImport) return reason;
-  // Without SnapStart, a function must not be able to tell a clone from an ordinary start.
-  const preloads = /(^|[\s"])(-r|--require|--import|--(experimental[-_])?loader)\b/;
-  if (process.env.LD_PRELOAD || preloads.test(process.env.NODE_OPTIONS)) return "it loads code before its handler";
+  return native.init();
 };
 
 /** Starts to note what the function's code does that matters to clones. */
@@ -59,18 +54,7 @@ exports.recordInit = function () {
   subscribe("worker_threads", noteWorker);
 };
 
-/** The variable stays set until the template is cloned, so that work which outlasts a call can also test it. */
-exports.beginPriming = function () {
-  process.env.LANTERNFISH_PRIMING = "1";
-  timersOfImport = countTimers();
-};
-
-const countTimers = () => getActiveResourcesInfo().filter((type) => type === "Timeout").length;
-
-/** Every clone would send the spans that priming queued. The export has a timer and a request, which `serve` waits for. */
-async function flushOpenTelemetry() {
-  await globalThis[Symbol.for("opentelemetry.js.api.1")]?.trace?.getDelegate?.().forceFlush?.();
-}
+exports.beginPriming = priming.begin;
 
 function noteWorker({ worker }) {
   const frames = callers.framesBelow(noteWorker, 24);
@@ -162,42 +146,39 @@ exports.serve = async function (isBeforeImport) {
   // The first call does OpenSSL's one-time setup, which clones then share.
   native.reseed();
   if (!isBeforeImport) prepareImportedHeap();
-  const wasPrimed = timersOfImport !== undefined;
-  if (wasPrimed) flushOpenTelemetry().catch(() => {});
+  priming.flush();
 
   // This goes by the clock, because on a slow machine the rounds would outlast the timeout of init.
   const busyDeadline = uptime() + BUSY_TIMEOUT_S;
-  let review, open;
-  for (let waitedMs = 0; ; waitedMs += 10) {
-    await sleep(waitedMs && 10);
-    let reason = (await hasForeignThreads()) && describeThreads();
-    // A timer that priming left would fire in every clone.
-    if (wasPrimed && countTimers() > timersOfImport) {
-      if (uptime() < busyDeadline) continue;
-      return { reason: "it left a timer that has not fired. Clear it, or call its `unref` if every clone should have it" };
-    }
-    // The function's timers may draw random values while this waits, so nothing is awaited between here and `serve`.
-    review = randomness.review();
-    if (review.reason) return review;
-    open = connections.review();
+  for (let round = 0, waitedMs = 0; ; round++) {
+    await sleep(round && 10);
+    // The function's timers run while this waits, so nothing is awaited between here and `serve`.
+    const open = connections.review();
+    const mayWait = uptime() < busyDeadline;
+    if (open.isBusy && mayWait) continue;
+    const unfinished = priming.findWork() ?? (!open.isBusy && !workers.size && findBackgroundWork());
+    if (unfinished && mayWait) continue;
+    let reason = unfinished || (workers.size > 0 && describeThreads());
+    const draws = !reason && open.culprits.size === 0 && randomness.review();
+    if (draws) return { reason: draws };
     callers.forgetSources();
-    if (open.isBusy && uptime() < busyDeadline) continue;
-    open.closable.forEach((fd) => native.allowClosing(fd));
-    if (!reason && !native.park()) {
-      if (uptime() < busyDeadline) continue;
-      return { reason: "it left work running on another thread" };
+    if (!reason) {
+      open.closable.forEach((fd) => native.allowClosing(fd));
+      const isParked = native.park();
+      if (!isParked && mayWait) continue;
+      reason = isParked ? native.inspect() : WORK_ON_A_THREAD;
     }
-    reason ||= native.inspect();
     if (!reason) break;
     if (reason.startsWith("it has a connection open")) reason += `${inPackages(open.culprits)}. ${HOOK_ADVICE}`;
-    if (waitedMs >= CLOSE_TIMEOUT_MS) return { reason };
+    if (reason.startsWith("it has a file in /tmp open")) reason += `. ${HOOK_ADVICE}`;
+    if ((waitedMs += 10) > CLOSE_TIMEOUT_MS) return { reason };
   }
 
   randomness.stopRecording();
   connections.stopRecording();
+  priming.end();
   unsubscribe("worker_threads", noteWorker);
-  delete process.env.LANTERNFISH_PRIMING;
-  const logStream = native.serve(`${review.suspects.slice(0, MAX_LIST_LENGTH)}\n${[...open.warnings].join(", ")}`);
+  const logStream = native.serve();
   Object.defineProperty(process, "pid", { value: native.getPid() });
   randomness.renew(isBeforeImport);
   connections.dropPooled();
@@ -214,11 +195,16 @@ function prepareImportedHeap() {
   for (let round = 0; round < 20; round++) randomness.renew(false);
 }
 
-/** Another thread's generators could not be reseeded, and a native library's thread may depend on its own ID. */
-async function hasForeignThreads() {
-  const extraThreads = () => readdirSync("/proc/self/task").length - OWN_THREADS;
-  if (extraThreads() <= 0) return false;
-  // libuv starts its whole pool at the first request. Once it certainly has, its threads can be subtracted.
-  await new Promise((resolve) => access("/", resolve));
-  return extraThreads() > Math.max(1, parseInt(process.env.UV_THREADPOOL_SIZE ?? DEFAULT_POOL_THREADS) || 0);
+/** A native library's thread may depend on its own ID, or have generators that could not be reseeded. */
+function findBackgroundWork() {
+  if (native.countRequests() > 0) return WORK_ON_A_THREAD;
+  const extraThreads = countThreads() - OWN_THREADS;
+  if (extraThreads <= poolThreads) return;
+  // This starts the pool if nothing else has, and makes requests, so the next round counts again.
+  poolThreads = Math.max(poolThreads, native.countPoolThreads(extraThreads));
+  return describeThreads();
+}
+
+function countThreads() {
+  return readdirSync("/proc/self/task").length;
 }

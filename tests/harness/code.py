@@ -23,6 +23,12 @@ def zip_of(files, compression=zipfile.ZIP_DEFLATED):
     return buffer.getvalue()
 
 
+def turn_on_snap_start(folder):
+    """In a project that `lanternfish init` has made."""
+    settings = folder / "lanternfish.toml"
+    settings.write_text(settings.read_text().replace("# snap_start = true", "snap_start = true"))
+
+
 def returning(value):
     """A zip whose Python handler does nothing but return this."""
     return zip_of({"index.py": f"def handler(event, context): return {value!r}"})

@@ -272,7 +272,7 @@ pub enum TemplateState {
     /// There is none, because it was never asked for, or has been evicted or lost.
     Absent,
     Building,
-    /// The warning says what its clones may repeat. It may be the tenant's own text.
+    /// The warning says why it is not primed. It may be the tenant's own text.
     Ready {
         warning: Option<String>,
     },

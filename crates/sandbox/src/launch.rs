@@ -138,6 +138,19 @@ pub fn find_extensions(version: &Version, folders: Folders) -> Option<Vec<String
     (!names.is_empty() || wrapper(version).is_some()).then_some(names)
 }
 
+/// The variable by which the version runs code before our bootstrap does. A template could not see what that code did.
+pub fn find_preload(version: &Version) -> Option<&'static str> {
+    const NODE_FLAGS: [&str; 5] = ["-r", "--require", "--import", "--loader", "--experimental-loader"];
+    let value = |name| version.environment.get(name).map_or("", |value| value.0.as_str());
+    let options = value("NODE_OPTIONS").replace('_', "-").replace(['"', '\\'], "");
+    if version.runtime.language() == Language::Node
+        && options.split([' ', '=']).any(|word| NODE_FLAGS.contains(&word))
+    {
+        return Some("NODE_OPTIONS");
+    }
+    ["LD_PRELOAD", "LD_AUDIT"].into_iter().find(|name| !value(name).is_empty())
+}
+
 fn wrapper(version: &Version) -> Option<&str> {
     version
         .environment

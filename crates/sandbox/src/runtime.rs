@@ -30,6 +30,7 @@ macro_rules! library {
 const PYTHON_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.py"),
     source!("lanternfish_connections.py"),
+    source!("lanternfish_priming.py"),
     source!("lanternfish_randomness.py"),
     source!("lanternfish_template.py"),
     source!("lanternfish_threads.py"),
@@ -41,6 +42,7 @@ const NODE_FILES: &[(&str, &[u8])] = &[
     source!("node/callers.cjs"),
     source!("node/compile-cache.cjs"),
     source!("node/connections.cjs"),
+    source!("node/priming.cjs"),
     source!("node/randomness.cjs"),
     source!("node/streaming.cjs"),
     source!("node/template.cjs"),

@@ -230,31 +230,11 @@ impl Sandbox {
         }
     }
 
-    /// Returns the template's warning, if it has one.
-    pub(crate) async fn await_template_init(&mut self) -> Result<Option<String>, TemplateError> {
+    pub(crate) async fn await_template_init(&mut self) -> Result<(), TemplateError> {
         let began = crate::now();
         match self.read_first_reply(None).await {
             Ok((Kind::NotCloneable, reason)) => Err(TemplateError::NotCloneable(tenant_phrase(&reason))),
-            reply => {
-                let body = reply.as_ref().map(|(_, body)| body.clone()).unwrap_or_default();
-                self.end_init(reply, began).await.map_err(StartError::Init)?;
-                let mut lists = body.splitn(2, |byte| *byte == b'\n').map(tenant_phrase);
-                let mut next_list = || lists.next().filter(|list| !list.is_empty());
-                let repeated_ids = next_list().map(|sources| format!(
-                    "Clones may repeat IDs, because these drew random values during init: {sources}. \
-                     Make IDs and generators in the handler or in an after-restore hook, or turn SnapStart off."
-                ));
-                let closed_connections = next_list().map(|lines| format!(
-                    "Clones find these connections closed: {lines}. Connect again in an after-restore hook."
-                ));
-                let warnings: Vec<_> = closed_connections.into_iter().chain(repeated_ids).collect();
-                if warnings.is_empty() {
-                    return Ok(None);
-                }
-                let warning = warnings.join(" ");
-                self.log.writer().write(LogContent::notice(&warning));
-                Ok(Some(warning))
-            }
+            reply => Ok(self.end_init(reply, began).await.map_err(StartError::Init)?),
         }
     }
 

@@ -23,6 +23,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 mailbox, postbox = socket.socketpair()
 findings = {}
 FAMILY = os.urandom(8).hex()
+os.environ["LANTERNFISH_ACCEPTED_DRAWS"] = "*"
 
 
 def handler(event, context):

@@ -6,6 +6,7 @@ if (process.env.INIT === "crash") throw new Error("init went wrong");
 if (process.env.INIT === "hang") await sleep(3_600_000);
 
 const sandbox = randomUUID();
+process.env.LANTERNFISH_ACCEPTED_DRAWS = "index.mjs"; // Clones share that name.
 let runs = 0;
 
 export async function handler(event, context) {

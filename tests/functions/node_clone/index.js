@@ -113,6 +113,7 @@ const CHECKS = {
 };
 
 // The template uses every generator and every helper thread first, so that clones inherit their state.
+process.env.LANTERNFISH_ACCEPTED_DRAWS = "*";
 draw();
 globalThis.lanternfish.registerBeforeSnapshot(async () => {
   await Promise.all(Array.from({ length: 8 }, () => promisify(crypto.randomBytes)(16)));

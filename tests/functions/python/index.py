@@ -13,6 +13,7 @@ if os.environ.get("INIT") == "hang":
     time.sleep(3600)
 
 SANDBOX = uuid.uuid4().hex
+os.environ["LANTERNFISH_ACCEPTED_DRAWS"] = "index"  # Clones share that name.
 runs = 0
 
 

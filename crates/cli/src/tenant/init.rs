@@ -12,9 +12,9 @@ use super::project::PROJECT_FILE;
 use crate::output::{Output, say};
 
 const SNAP_START: &str = r#"
-# Imports the handler once and starts sandboxes as copies, in milliseconds. Every copy inherits what the import
-# made, so create IDs, random generators and connections in the handler, not at the top of a module.
-snap_start = true
+# Imports the handler once and starts sandboxes as copies, in milliseconds. Whatever the import makes, such as an ID or a
+# timestamp, is then the same in all of them.
+# snap_start = true
 # To make each copy's first invoke faster too, put a harmless event in priming-event.json, beside this file. The handler
 # is called with it up to 30 times before it is copied, with the variable LANTERNFISH_PRIMING set. For example:
 #   echo '{"name": "nobody"}' > priming-event.json

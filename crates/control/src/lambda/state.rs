@@ -119,7 +119,7 @@ fn next_state(state: &VersionState, template: Option<&TemplateState>) -> Option<
         (Some(TemplateState::Ready { warning: Some(warning) }), _) => VersionState::ActiveWithWarning(
             warning[..warning.floor_char_boundary(MAX_REASON_BYTES)].to_owned(),
         ),
-        // An init may draw random values only sometimes, so a warning stays.
+        // Priming may fail only sometimes, so a warning stays.
         (Some(TemplateState::Ready { .. }), VersionState::ActiveWithWarning(_)) => return None,
         (Some(TemplateState::Ready { .. }), _) => VersionState::Active,
         (Some(TemplateState::Failed(failure)), _) => {

@@ -23,12 +23,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use family::Family;
 pub(crate) use family::{Cgroups, FamilyMember, Membership};
 use handshake::{Checked, Destination};
-use model::{LogContent, Version};
+use model::{LogContent, Outcome, RunStatus, Version};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;
@@ -39,6 +39,7 @@ use crate::cgroup::OwnedCgroup;
 use crate::helper::FAILED_CHECK;
 use crate::launch::Folders;
 use crate::machine::Machine;
+use crate::sandbox::tenant_phrase;
 use crate::warden::Ward;
 use crate::{LogWriter, Monitor, Sandbox, StartError, message};
 
@@ -98,6 +99,9 @@ impl Machine {
         if crate::launch::find_extensions(version, folders).is_some() {
             return Err(TemplateError::NotCloneable("it has an extension or a wrapper script".into()));
         }
+        if let Some(variable) = crate::launch::find_preload(version) {
+            return Err(TemplateError::NotCloneable(format!("its {variable} loads code before its handler")));
+        }
         let event = if version.snap_start { priming::read_event(folders.code).await } else { Ok(None) };
         let why_unprimed = match event {
             Ok(Some(event)) => {
@@ -134,7 +138,7 @@ impl Machine {
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;
         on_init(process.monitor().in_family(Some(family.as_template())));
-        let warning = process.await_template_init().await?;
+        process.await_template_init().await?;
         if !version.snap_start {
             process.keep_compile_cache(self.compile_caches(), version, Bytes::new());
         }
@@ -143,7 +147,7 @@ impl Machine {
             version: version.clone(),
             process: process.into(),
             family,
-            warning,
+            warning: None,
             working_set: WorkingSet::new(version.memory_mb),
             spawner,
             handshakes: Semaphore::new(MAX_CONCURRENT_HANDSHAKES).into(),
@@ -206,7 +210,7 @@ impl Template {
         let caches = self.0.machine.compile_caches();
         let compile_cache = caches.get(version).filter(|_| !version.snap_start);
         let uses_cache = compile_cache.is_some();
-        let offered = sandbox.await_init(compile_cache).await.map_err(StartError::Init)?;
+        let offered = sandbox.await_init(compile_cache).await.map_err(|end| self.0.explain(end))?;
         if uses_cache {
             self.0.process.borrow_mut().keep_compile_cache(caches, version, offered.unwrap_or_default());
         }
@@ -224,8 +228,7 @@ impl Template {
         self.0.can_fork() || (self.0.failed_check.borrow().is_some() && self.0.spare.borrow().is_some())
     }
 
-    /// Names the code that drew random values during init, and says what went wrong with priming. It is in the
-    /// function's log too.
+    /// Says what went wrong with priming. It is in the function's log too.
     pub fn warning(&self) -> Option<String> {
         self.0.warning.clone()
     }
@@ -310,17 +313,32 @@ impl Inner {
 
     async fn prime(&mut self, event: Bytes) -> Result<(), TemplateError> {
         let summary = priming::prime(self.process.get_mut(), event).await?;
-        self.warning = self.process.get_mut().await_template_init().await?;
+        self.process.get_mut().await_template_init().await?;
         self.process.get_mut().log_writer().write(LogContent::notice(&summary));
-        if self.warning.is_some() {
-            self.warn("Priming counts as init, but only what the handler keeps reaches clones.".into());
-        }
         Ok(())
     }
 
     fn warn(&mut self, text: String) {
         self.process.get_mut().log_writer().write(LogContent::notice(&text));
-        self.warning = Some(self.warning.take().map_or(text.clone(), |earlier| format!("{earlier} {text}")));
+        self.warning = Some(text);
+    }
+
+    /// A `SnapStart` clone that dies as it is restored shows that the template holds something that can't be copied. If
+    /// an after-restore hook was the cause, an ordinary start does no harm either, because that runs no hooks.
+    fn explain(&self, failed_init: Outcome) -> StartError {
+        match failed_init.platform_failure() {
+            Some((RunStatus::Error(kind), message))
+                if self.version.snap_start
+                    && ["Runtime.ExitError", "Runtime.OutOfMemory"].contains(&&*kind) =>
+            {
+                let error =
+                    anyhow!("{FAILED_CHECK}it died as it started ({})", tenant_phrase(message.as_bytes()));
+                self.retire(&error);
+                self.spare.take();
+                StartError::Platform(error)
+            }
+            _ => StartError::Init(failed_init),
+        }
     }
 
     fn retire(&self, error: &anyhow::Error) {

@@ -3,6 +3,7 @@
 mod bench;
 mod config;
 mod cpu_shares;
+mod exact_copies;
 mod hostile_templates;
 mod machine;
 mod node;
@@ -56,6 +57,7 @@ fn main() {
         priming::trials(),
         templates::trials(),
         template_sockets::trials(),
+        exact_copies::trials(),
         hostile_templates::trials(),
     ];
     let trials = trials.into_iter().flatten().collect();

@@ -7,13 +7,15 @@ use sandbox::{Folders, LogWriter, Template};
 use serde_json::{Value, json};
 
 use crate::bench::{Bench, invoke, result};
+use crate::exact_copies::{ACCEPTS_ALL_JS, ACCEPTS_ALL_PY};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     let in_every_version: Vec<_> = crate::trials![in_every_version:
         every_style_of_handler_is_primed_before_the_hooks_and_can_tell,
         a_handler_that_throws_or_ruins_its_template_is_still_cloned,
         work_that_priming_left_ends_in_the_template_and_can_tell,
-        what_priming_drew_is_renewed_or_named_as_for_init,
+        no_kind_of_work_that_priming_left_runs_in_a_clone,
+        a_handler_that_draws_is_primed_only_if_that_is_accepted,
     ];
     let others = crate::trials![
         only_snap_start_templates_are_primed,
@@ -154,6 +156,55 @@ exports.handler = async (event) => {
     assert!(template.warning().unwrap().contains("it left an asyncio task running (later)"));
 }
 
+/// Each handler charges in the background. Only the real order may be charged.
+async fn no_kind_of_work_that_priming_left_runs_in_a_clone(bench: &Bench) {
+    let python = "import asyncio, os
+loop, charged = asyncio.new_event_loop(), []
+def charge(order): 'LANTERNFISH_PRIMING' in os.environ or charged.append(order)
+async def charge_soon(order): charge(await asyncio.sleep(0.3, order))
+def handler(order, context):
+    START
+    while order == 'real' and order not in charged: loop.run_until_complete(asyncio.sleep(0.01))
+    return charged";
+    let node = "const charged = [], { access } = require('fs/promises'), { setTimeout: sleep } = require('timers/promises');
+const charge = (order) => process.env.LANTERNFISH_PRIMING || charged.push(order), pbkdf2 = require('util').promisify(require('crypto').pbkdf2);
+const repeat = async (step) => { for (const end = Date.now() + 500; Date.now() < end; ) await step() };
+let latest, ofImport = setTimeout(() => charge(latest), 500);
+exports.handler = async (order) => {
+  START;
+  while (order === 'real' && !charged.includes(order)) await sleep(10);
+  return charged;
+}";
+    for (file, start) in [
+        ("app.py", "loop.create_task(charge_soon(order))"),
+        ("app.py", "asyncio.set_event_loop(loop); loop.call_later(0.3, charge, order)"),
+        ("app.py", "loop.call_soon(charge, order)"),
+        ("app.js", "clearTimeout(ofImport); ofImport = setTimeout(charge, 500, order)"),
+        ("app.js", "clearTimeout(ofImport); setTimeout(charge, 500, order).unref()"),
+        (
+            "app.js",
+            "latest = 'warm up'; if (order === 'real') sleep(600).then(() => charge(order)); else ofImport.refresh()",
+        ),
+        ("app.js", "clearTimeout(ofImport); repeat(() => access('/')).then(() => charge(order))"),
+        (
+            "app.js",
+            "clearTimeout(ofImport); repeat(() => pbkdf2('', '', 1, 8, 'sha256')).then(() => charge(order))",
+        ),
+        (
+            "app.js",
+            "clearTimeout(ofImport); repeat(() => new Promise(setImmediate)).then(() => charge(order))",
+        ),
+    ] {
+        let source = if file == "app.py" { python } else { node }.replace("START", start);
+        let template = primed(bench, file, &source).await;
+        assert_eq!(
+            (first_answer(bench, &template).await, template.warning()),
+            (json!(["real"]), None),
+            "{start}"
+        );
+    }
+}
+
 async fn a_slow_handler_is_called_once_and_one_that_hangs_is_not_primed(bench: &Bench) {
     let slow = python_handler("__import__('time').sleep(1.1); return");
     let template = primed(bench, "app.py", &slow).await;
@@ -200,21 +251,26 @@ async fn only_the_first_call_is_logged_and_not_as_an_invoke(bench: &Bench) {
     assert!(notice.message.contains("Primed with priming-event.json"), "{notice:?}");
 }
 
-async fn what_priming_drew_is_renewed_or_named_as_for_init(bench: &Bench) {
+async fn a_handler_that_draws_is_primed_only_if_that_is_accepted(bench: &Bench) {
     let python = "import random, secrets, uuid
 def handler(event, context):
     return [random.random(), secrets.token_hex(), uuid.uuid4().hex, uuid.uuid1().node]";
     let node = "const crypto = require('crypto');
 // The handler is on line 3.
 exports.handler = async () => [Math.random(), crypto.randomUUID(), crypto.randomInt(2 ** 47), crypto.randomBytes(9)]";
-    for (file, source) in [("app.py", python), ("app.js", node)] {
-        let template = primed(bench, file, source).await;
+    for (file, source, accepts) in [("app.py", python, ACCEPTS_ALL_PY), ("app.js", node, ACCEPTS_ALL_JS)] {
+        let warning = primed(bench, file, source).await.warning().unwrap();
+        assert!(
+            warning.contains(&format!("prevented cloning: it drew random values during init ({file}:3")),
+            "{warning}"
+        );
+        let template = primed(bench, file, &format!("{accepts}\n{source}")).await;
 
         let mut values = HashSet::new();
         for _ in 0..3 {
             values.extend(first_answer(bench, &template).await.as_array().unwrap().iter().cloned());
         }
         assert_eq!(values.len(), 3 * 4, "{values:?}");
-        assert!(template.warning().unwrap().contains(&format!("during init: {file}:3. ")));
+        assert_eq!(template.warning(), None);
     }
 }

@@ -1,6 +1,6 @@
 import Redis from "ioredis";
 
-const cache = new Redis({ host: process.env.SERVICES });
+export const cache = new Redis({ host: process.env.SERVICES });
 
 export async function sell() {
   const id = crypto.randomUUID();

@@ -1,0 +1,11 @@
+# Clones carried out work that priming had left
+
+**Showed:** A made-up order was charged 120 times, by a task on the function's own loop, `call_later`, a Node timer, or a chain of file operations.
+
+**Cause:** Python looked only at the current loop's tasks. Node compared counts of timers, and took an idle pool for finished work.
+
+**Fix:** Python runs every loop until it has no task, timer or callback that the import did not leave. Node follows each timer that is set or refreshed during priming, with or without a `ref`, and waits until libuv has no request and no immediate is queued. After 3 s the template is built again without priming.
+
+**Test:** `no_kind_of_work_that_priming_left_runs_in_a_clone`, in the sandbox crate.
+
+**Cost:** A function is not primed if it has an open `uvloop` loop, a task from the import that keeps setting timers, or a long timer that priming set and `unref`ed.

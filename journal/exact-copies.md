@@ -1,0 +1,49 @@
+# Exact copies: clone only what is recognized
+
+**The decision.** A template is cloned only if everything that it holds is known to be copied exactly. Any other thread, child, descriptor, pending work or random
+draw makes the version fall back to ordinary starts, with the reason. There are no warnings in place of that, and no package is excused by its name. A tenant may accept
+draws with `LANTERNFISH_ACCEPTED_DRAWS`. `lanternfish init` no longer turns `SnapStart` on. [The guide](../docs/functions.md#snapstart) has the rule as tenants see it.
+
+## The problem
+
+A template used to be cloned unless something that was known to be wrong was found. Thirteen bugs in [bugs/](bugs) were each something that was not known, or an excuse that was
+wrong: clones repeated UUIDs, charged a priming order 120 times, sent Redis commands again, hung, or died for ever while `SnapStart` said `On`.
+
+## The exceptions
+
+| Exception | How it is recognized | Tested with |
+|---|---|---|
+| An idle HTTP connection | It is in a pool of `urllib3` or `httpcore`, or has the mark that Node's agent or undici gives an idle one | `test_client_libraries.py` |
+| OpenBLAS's threads | They are gone after the handlers of `pthread_atfork` have run | numpy, in `test_snapstart.py` |
+| A `random.Random()` that has no seed, such as aiohttp makes | Each clone seeds it again | `exact_copies.rs` |
+| The AWS SDKs' request IDs, Fastify's and OpenTelemetry's keys, `bson`'s counter and five bytes | By the source around the draw | `test_repeated_ids.py`, `test_applications.py` |
+| The seeds of Rust's hash tables, such as pydantic's | `GRND_INSECURE`, or 64 bytes for a library that contains `ahash` | `test_applications.py` |
+
+The pools of `uuid`, `nanoid` and their like are still refilled, but no longer excuse a draw. They hand out IDs, and `hyperid` keeps one as the prefix of all of its own.
+
+## What it cost
+
+These are the fourteen setups that `tests/test_client_libraries.py` had. Ten were cloned before, and two still are with no change. A setup that falls back pays
+for its whole import in each sandbox.
+
+| Setup | Before | Now, unchanged | With a hook or an accepted draw |
+|---|---|---|---|
+| Powertools' `Tracer`; Node's `http`, `https` and `fetch` | Cloned | Cloned | |
+| `requests` and `httpx`, after a call at import with an ID of the function's own | Cloned, with a warning | Falls back | Cloned, if that draw is accepted |
+| Node's OpenTelemetry, with a span at import | Cloned | Falls back | Cloned, if its draws are accepted |
+| `ioredis`, and its bundle | Cloned | Falls back | Cloned, with hooks that quit and connect. The bundle was not tried |
+| Python's `redis` | Cloned | Falls back | Cloned, with a hook that disconnects, if its pool's label is accepted |
+| Python's OpenTelemetry over HTTP | Cloned | Falls back | Cloned, if it is started in an after-restore hook |
+| The same over gRPC; `ddtrace` | Cloned | Falls back | Not tried |
+| psycopg's pool, a `pino` transport, `node-redis` and its bundle | Fell back | Fall back | Not tried again |
+
+The lab's two checkouts are cloned and primed as before. FastAPI, Express, Fastify, Mongoose and both AWS SDKs are cloned unchanged. A primed handler that makes an ID of its own,
+or that starts a thread, as FastAPI's synchronous routes do, is cloned without priming.
+
+## What it does not catch
+
+- A value or a seed that was taken from the clock, unless it went into `random.Random` or a generator of numpy's.
+- Work in a list of the function's own, or in a scheduler other than asyncio's and Node's.
+- Native code that draws from OpenSSL or the processor, or that makes the system call itself. Rust's `getrandom` did that before 0.3.
+- `Math.random` in a `vm` context, and a draw among over 2,000 accepted ones of its size from one function of Node's, of which only a sample is traced.
+- Whatever follows from a draw that the tenant has accepted.
