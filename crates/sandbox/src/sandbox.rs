@@ -146,8 +146,11 @@ impl Sandbox {
     /// by leaving the kernel much to free or by starving init, whose exit is what kills the others.
     pub async fn halt(&self) {
         self.init.kill();
-        if timeout(USUAL_DEATH, self.init.ended()).await.is_err() && !self.ward.kill_all().await {
-            self.init.ended().await;
+        if timeout(USUAL_DEATH, self.init.ended()).await.is_err() {
+            tokio::select! {
+                () = self.init.ended() => {}
+                () = self.ward.kill_all() => {}
+            }
         }
     }
 

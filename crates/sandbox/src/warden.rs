@@ -12,6 +12,9 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+
 use crate::Monitor;
 use crate::cgroup::OwnedCgroup;
 
@@ -117,12 +120,23 @@ impl Ward {
         matches!(tokio::task::spawn_blocking(move || cgroup.oom_kills()).await, Ok(Ok(1..)))
     }
 
-    /// Says whether every process has been sent `SIGKILL`.
-    pub async fn kill_all(&self) -> bool {
-        let cgroup = self.shared.cgroup.clone();
+    /// Returns when every process has been sent `SIGKILL`, which may be never. The kernel's own way is quicker, but waits
+    /// for its cgroup lock.
+    pub async fn kill_all(&self) {
+        /// Threads that wait for that lock must not fill the pool.
+        static LOCK_WAITERS: Semaphore = Semaphore::const_new(8);
+        let (cgroup, same) = (self.shared.cgroup.clone(), self.shared.cgroup.clone());
         // What is this slow to die may leave more behind than we can see.
         cgroup.set_reusable(false);
-        matches!(tokio::task::spawn_blocking(move || cgroup.kill()).await, Ok(Ok(())))
+        let at_once = async {
+            let permit = LOCK_WAITERS.acquire().await;
+            spawn_blocking(move || (cgroup.kill(), permit).0).await
+        };
+        tokio::select! {
+            Ok(Ok(())) = at_once => {}
+            Ok(Ok(())) = spawn_blocking(move || same.kill_each()) => {}
+            else => std::future::pending().await,
+        }
     }
 
     fn ask(&self, request: Request) {

@@ -8,12 +8,15 @@
 mod janitor;
 mod tree;
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use serde::{Deserialize, Serialize};
 pub use tree::{Charge, OwnedCgroup, SANDBOXES_CPU_WEIGHT, in_own_cgroup, make_root, remove_recorded};
 
@@ -152,6 +155,36 @@ impl Cgroup {
 
     pub fn kill(&self) -> anyhow::Result<()> {
         write(&self.unified, "cgroup.kill", 1)
+    }
+
+    /// Kills the processes of a cgroup that has no children one by one, which needs no lock that others hold. It blocks
+    /// until none can run again.
+    pub fn kill_each(&self) -> anyhow::Result<()> {
+        /// A child that was being forked as its parent was killed is listed a moment later.
+        const QUIET_TIME: Duration = Duration::from_millis(200);
+        let members = || -> anyhow::Result<HashSet<Pid>> {
+            let listing = read(&self.unified, "cgroup.procs")?;
+            Ok(listing.lines().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect())
+        };
+        write(&self.pids, "pids.max", 0)?;
+        let (mut killed, mut last_found) = (HashSet::new(), Instant::now());
+        loop {
+            let (is_quiet, listed) = (last_found.elapsed() >= QUIET_TIME, members()?);
+            if listed.is_empty() || (is_quiet && listed.is_subset(&killed)) {
+                return Ok(());
+            }
+            for pid in &listed - &killed {
+                // Its pid may be a stranger's by the time it is opened, so it must still be a member afterwards.
+                match pidfd_open(pid, PidfdFlags::empty()) {
+                    Ok(process) if members()?.contains(&pid) => _ = pidfd_send_signal(process, Signal::KILL),
+                    Ok(_) | Err(Errno::SRCH | Errno::INVAL | Errno::NOENT) => {}
+                    Err(error) => return Err(error.into()),
+                }
+                killed.insert(pid);
+                last_found = Instant::now();
+            }
+            std::thread::sleep(QUIET_TIME / 20);
+        }
     }
 
     /// All that the kernel charges to it and to its descendants.

@@ -24,7 +24,7 @@ mod spawners;
 mod syscalls;
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -161,6 +161,11 @@ fn guard(worker: BorrowedFd) -> anyhow::Result<()> {
         let _ = rustix::io::read(&deadline, &mut [0; 8]);
         process::kill_process(keeper, Signal::KILL)?;
         process::waitpid(Some(keeper), WaitOptions::empty())?;
+        if !causes[1].revents().is_empty() {
+            let text =
+                "killed every sandbox, because a run was not known to be dead when its lease had ended";
+            let _ = writeln!(io::stderr(), "{PROGRAM_NAME}: {text}");
+        }
         if !causes[0].revents().is_empty() {
             return mould.setup.cgroup.remove();
         }
