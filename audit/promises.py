@@ -186,13 +186,14 @@ def success_is_true(record):
 
 @promise
 def errors_are_true(record):
-    """A handler is said to have thrown or exited only if it did, and to have timed out only at its timeout."""
+    """A handler is said to have thrown or exited only if it did, and to have timed out only if it had not finished."""
     for call in (call for call in synchronous(record) if call.status == 200 and call.error):
         runs = record.runs_by_token[call.token]
+        was_early = any(run.step == "finished" and run.at < call.sent + TIMEOUT_S - 1 for run in runs)
         truths = {
             "RuntimeError": any(run.step == "failed" for run in runs),
             "Runtime.ExitError": call.act == "exit" and bool(runs),
-            "Sandbox.Timedout": call.done - call.sent >= TIMEOUT_S - RETURN_S,
+            "Sandbox.Timedout": call.done - call.sent >= TIMEOUT_S - RETURN_S and not was_early,
             "Lanternfish.OutcomeUnknown": True,
         }
         yield (call, runs), truths.get(call.error, False)

@@ -181,6 +181,7 @@ PLANTED = [
     ("retries_wait", lambda s: s.run("poison", "mail/send/1", at=16)),
     ("errors_are_true", lambda s: s.alter_run("threw", step="finished")),
     ("errors_are_true", lambda s: s.alter_call("overran", done=19.8)),
+    ("errors_are_true", lambda s: s.run("overran", f"{DIARY}/1", at=16)),
     ("errors_are_true", lambda s: s.alter_call("page", error="Runtime.ExitError")),
     ("requests_can_be_traced", lambda s: s.alter_run("page", request_id="another")),
     ("requests_can_be_traced", lambda s: s.alter_call("overran", request_id="page")),

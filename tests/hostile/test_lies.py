@@ -15,7 +15,7 @@ pytestmark = pytest.mark.xdist_group("hostile")
         ("huge", "Function.ResponseSizeTooLarge"),
         ("half", "Runtime.InvalidResponse"),
         ("a start", "Runtime.ExitError"),
-        ("an exit without a status", "Runtime.ExitError"),
+        ("an exit without a status", "Runtime.InvalidResponse"),
     ],
 )
 def test_a_false_reply_fails_its_own_invoke_and_no_other(lie, error, fresh):

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lease::message::{Errand, Ticket};
 use lease::window;
-use model::{Answer, Ending, Outcome, Tally, Target, TenantId, TokenBucket};
+use model::{Answer, Outcome, Tally, Target, TenantId, TokenBucket};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until};
@@ -92,8 +92,8 @@ pub(crate) struct Relay {
     pub link: Sender<Errand>,
     pub ticket: Ticket,
     pub sent: Instant,
-    /// When to stop waiting for the worker, and the outcome in that case.
-    pub deadline: (Instant, Outcome),
+    /// When to stop waiting for the worker.
+    pub deadline: Instant,
 }
 
 impl Relay {
@@ -121,7 +121,7 @@ impl Relay {
         credits: mpsc::UnboundedSender<usize>,
         returned: &mut mpsc::UnboundedReceiver<usize>,
     ) -> Option<Outcome> {
-        let mut deadline = std::pin::pin!(sleep_until(self.deadline.0.into()));
+        let mut deadline = std::pin::pin!(sleep_until(self.deadline.into()));
         let mut in_flight = 0;
         let mut owed = 0;
         // Credit that waits for `pace`, because the tenant is over its rate.
@@ -156,7 +156,7 @@ impl Relay {
                 Some(bytes) = returned.recv() => owed += bytes,
                 () = &mut pace, if delayed > 0 => in_flight -= self.return_credit(std::mem::take(&mut delayed)),
                 () = self.sender.parts.closed() => return None,
-                () = &mut deadline => return Some(Outcome { ending: Ending::PlatformError, ..self.deadline.1.clone() }),
+                () = &mut deadline => return Some(Outcome::unanswered()),
             }
         }
     }

@@ -144,10 +144,7 @@ impl Worker {
             link: self.state.borrow().link.clone().expect("the run has just been sent on it"),
             ticket: sent.ticket,
             sent: Instant::now(),
-            deadline: (
-                Instant::now() + time_left,
-                Outcome::timed_out(invocation.request_id, grant.timeout_s),
-            ),
+            deadline: Instant::now() + time_left,
         };
         let event = poll_fn(|context| sent.poll_ending(context)).await;
         if matches!(&event, CallEvent::Done(outcome) if outcome.is_streaming) {

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use model::{Answer, Ending, InvokeError, Outcome, PartitionId, RequestId, VersionId};
+use model::{Answer, InvokeError, Outcome, PartitionId, RequestId, VersionId};
 
 use crate::Time;
 use crate::message::*;
@@ -208,8 +208,7 @@ impl Call {
             }
             CallEvent::TimeUp if self.sent => {
                 self.give_back();
-                let timed_out = Outcome::timed_out(self.request_id, self.timeout.as_secs() as u32);
-                self.answer(Outcome { ending: Ending::PlatformError, ..timed_out })
+                self.answer(Outcome::unanswered())
             }
             CallEvent::Ready | CallEvent::LinkLost | CallEvent::TimeUp => {
                 self.lapsed_offers += u32::from(event == CallEvent::TimeUp);

@@ -121,6 +121,11 @@ impl Outcome {
         Self::error(Ending::PlatformError, "Lanternfish.OutcomeUnknown", &message)
     }
 
+    /// A worker reports a timeout before the deadline, so its silence says nothing about the function.
+    pub fn unanswered() -> Self {
+        Self::unknown("Its worker had not answered by the deadline")
+    }
+
     /// The status and message of an error that the platform wrote, rather than the function's runtime.
     pub fn platform_failure(&self) -> Option<(RunStatus, String)> {
         let error = self.small_error()?;

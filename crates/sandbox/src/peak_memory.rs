@@ -29,6 +29,11 @@ impl PeakMemory {
         Self { inherited_bytes: cgroup.peak_memory_bytes().unwrap_or(0), bytes: 0, read_at: None }
     }
 
+    /// As of the last reading.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// The figure, in megabytes, for a run that took `duration` and has ended `now`.
     pub fn after_run(&mut self, cgroup: &Cgroup, duration: Duration, must_read: bool, now: Duration) -> u32 {
         let is_due =

@@ -1,8 +1,11 @@
 //! One initialized sandbox, as the worker sees it. Nothing that comes out of it is trusted.
 
-use std::cell::RefMut;
+use std::cell::{Cell, RefMut};
+use std::ops::Range;
 use std::os::unix::process::ExitStatusExt;
+use std::pin::pin;
 use std::process::ExitStatus;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
@@ -18,9 +21,11 @@ use crate::account::OpenAccount;
 use crate::channel::{self, Garbled, Kind, Reply, Token};
 use crate::compile_cache::{CompileCaches, KeptCache};
 use crate::machine::{Init, StartError};
+use crate::oom::{OomCounts, OomKill};
 use crate::output::Log;
 use crate::peak_memory::PeakMemory;
 use crate::socket::Socket;
+use crate::stalls::Stalls;
 use crate::template::{Membership, Recorder, TemplateError};
 use crate::warden::Ward;
 use crate::{LogWriter, Monitor, ResponseSink};
@@ -29,8 +34,12 @@ const LARGE_REPLY_BYTES: usize = 512 << 10;
 /// Text from a template that goes into a warning or an error is cut to this length.
 const MAX_REASON_BYTES: usize = 400;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
-/// It must be well under the 45 ms that a caller waits for the answer of a run that timed out.
-const USUAL_DEATH: Duration = Duration::from_millis(15);
+/// It must be well under the 25 ms for which the answer of a run that timed out waits for its death.
+const USUAL_DEATH: Duration = Duration::from_millis(6);
+/// A timeout is the function's unless the platform held it up for longer than this, and for over a hundredth of its time.
+const MAX_HOLD_UP: Duration = Duration::from_millis(200);
+/// A worker that has been stopped needs a turn of its loop to notice what has arrived meanwhile.
+const LAST_LOOK: Duration = Duration::from_millis(2);
 /// If init is still alive this long after the channel closed, it was the function that closed it.
 pub(crate) const CLOSED_CHANNEL_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -44,6 +53,8 @@ pub struct Sandbox {
     /// How long it took to start, until its first invoke has reported that.
     startup: Option<Startup>,
     peak_memory: PeakMemory,
+    oom_counts: OomCounts,
+    stalls: Rc<Stalls>,
     channel: Socket,
     log: Log,
     ward: Ward,
@@ -59,6 +70,8 @@ pub struct Sandbox {
 /// Why there was no proper reply.
 pub(crate) enum Failure {
     TimedOut,
+    /// Its time is up, but some of that was the platform's.
+    HeldUp,
     Exited(Option<ExitStatus>),
     Garbled(Garbled),
     /// The function shut down the channel's socket.
@@ -105,19 +118,17 @@ impl Sandbox {
         }
         self.log.writer().begin_run(id, invocation.wants_log_tail);
 
+        let has_been_near_limit = self.peak_memory.bytes() > u64::from(self.memory_mb) << 19;
+        self.oom_counts.begin_run(self.ward.cgroup(), has_been_near_limit, began);
+
         let token = Token::random();
         let event = channel::event_head(invocation, token, SystemTime::now() + allowed);
-        let exchange = async {
-            // If the write fails the sandbox is dead, and the read will tell how it died.
-            let _ = self.channel.write_all(&event, &invocation.payload).await;
-            read_reply(self, token).await
-        };
-        let mut outcome = match timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut)) {
+        let read = async |this: &mut Self| read_reply(this, token).await;
+        let mut outcome = match self.exchange(&event, &invocation.payload, began..end, read).await {
             Ok((Kind::Result, body)) => Outcome::success(body),
             Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
             Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
-            Err(Failure::TimedOut) => Outcome::timed_out(id, self.timeout_s).after(allowed),
-            Err(Failure::Exited(None)) if crate::now() >= end => {
+            Err(Failure::TimedOut) if !self.was_killed_by_platform() => {
                 Outcome::timed_out(id, self.timeout_s).after(allowed)
             }
             Err(failure) => self.explain(failure, Some(id)).await,
@@ -130,6 +141,44 @@ impl Sandbox {
         self.log.catch_up(end).await;
         outcome.log_tail = self.report(&outcome, began, invocation.wants_log_tail);
         outcome
+    }
+
+    /// Sends a message, and reads the reply within `time`.
+    async fn exchange(
+        &mut self,
+        head: &[u8],
+        body: &[u8],
+        time: Range<Duration>,
+        read_reply: impl AsyncFnOnce(&mut Self) -> Result<(Kind, Bytes), Failure>,
+    ) -> Result<(Kind, Bytes), Failure> {
+        let (stalls, is_sent) = (self.stalls.clone(), Cell::new(false));
+        let stalled_before = stalls.total(time.start);
+        let stalled = || stalls.total(crate::now()).saturating_sub(stalled_before);
+        {
+            let mut exchange = pin!(async {
+                // If the write fails the sandbox is dead, and the read will tell how it died.
+                if !head.is_empty() {
+                    let _ = self.channel.write_all(head, body).await;
+                }
+                is_sent.set(true);
+                read_reply(self).await
+            });
+            if let Ok(reply) = timeout(time.end.saturating_sub(crate::now()), &mut exchange).await {
+                return reply;
+            }
+            if is_sent.get()
+                && !stalled().is_zero()
+                && let Ok(reply) = timeout(LAST_LOOK, exchange).await
+            {
+                return reply;
+            }
+        }
+        let held_up = stalled().max(self.ward.time_frozen_since(time.start));
+        Err(if held_up > MAX_HOLD_UP.max((time.end - time.start) / 100) {
+            Failure::HeldUp
+        } else {
+            Failure::TimedOut
+        })
     }
 
     /// False once it has died, failed, or spoken out of turn. It costs no system call while all is well.
@@ -177,6 +226,8 @@ impl Sandbox {
             recorder: None,
             startup: None,
             peak_memory: PeakMemory::new(ward.cgroup()),
+            oom_counts: OomCounts::new(ward.cgroup()),
+            stalls: Stalls::of_this_thread(),
             channel: Socket::new(channel)?,
             log: Log::follow(output, log, version.tenant)?,
             ward,
@@ -242,18 +293,15 @@ impl Sandbox {
     }
 
     async fn read_first_reply(&mut self, cache: Option<Bytes>) -> Result<(Kind, Bytes), Failure> {
-        let allowed = limits::init_timeout(self.timeout_s);
-        let end = crate::now() + allowed;
-        let exchange = async {
-            if let Some(bytes) = cache {
-                // The sandbox may never read it, and so keep it after its keepers have gone.
-                let _charge = self.ward.cgroup().charge(bytes.len() as u64);
-                // If the write fails the sandbox is dead, and the read will tell how it died.
-                let _ = self.channel.write_all(&(bytes.len() as u32).to_le_bytes(), &bytes).await;
-            }
-            self.read_reply_after(Vec::new(), Token::NONE).await
-        };
-        let reply = timeout(allowed, exchange).await.unwrap_or(Err(Failure::TimedOut));
+        let began = crate::now();
+        let end = began + limits::init_timeout(self.timeout_s);
+        let head =
+            cache.as_ref().map(|bytes| (bytes.len() as u32).to_le_bytes().to_vec()).unwrap_or_default();
+        let body = cache.unwrap_or_default();
+        // The sandbox may never read it, and so keep it after its keepers have gone.
+        let _charge = self.ward.cgroup().charge(body.len() as u64);
+        let read = async |this: &mut Self| this.read_reply_after(Vec::new(), Token::NONE).await;
+        let reply = self.exchange(&head, &body, began..end, read).await;
         self.log.catch_up(end).await;
         reply
     }
@@ -293,8 +341,9 @@ impl Sandbox {
             self.read_more(&mut bytes).await?;
         };
         if kind == Kind::Exited {
-            let status = bytes[body].try_into().map(i32::from_le_bytes);
-            return Err(Failure::Exited(status.ok().map(ExitStatus::from_raw)));
+            // Init always gives a status. `Exited(None)` means that init has ended, and with it all of the tenant's code.
+            let status = bytes[body].try_into().map_err(|_| Failure::Garbled(Garbled::UnknownKind))?;
+            return Err(Failure::Exited(Some(ExitStatus::from_raw(i32::from_le_bytes(status)))));
         }
         self.in_step = kind != Kind::Fatal && length == bytes.len();
         Ok((kind, Bytes::from(bytes).slice(body)))
@@ -321,7 +370,12 @@ impl Sandbox {
     /// Lambda's error for a failure, of an invoke or else of init.
     async fn explain(&mut self, failure: Failure, request: Option<RequestId>) -> Outcome {
         self.in_step = false;
+        if self.was_killed_by_platform() {
+            return Outcome::unknown("The sandbox was killed");
+        }
+        let oom_kill = self.oom_counts.kill_in_this_run(self.ward.cgroup());
         let (error_type, message) = match (failure, request) {
+            (Failure::HeldUp, _) => return Outcome::unknown("Its time ran out while its worker was held up"),
             (Failure::TimedOut, _) => {
                 let seconds = limits::init_timeout(self.timeout_s).as_secs();
                 ("Sandbox.Timedout", format!("Init timed out after {seconds}.00 seconds"))
@@ -331,12 +385,12 @@ impl Sandbox {
             (Failure::ChannelClosed, _) => {
                 ("Runtime.InvalidResponse", "The function shut down the runtime's file descriptor 3".into())
             }
-            (Failure::Exited(status), _) if self.ward.ran_out_of_memory().await => (
+            (Failure::Exited(status), _) if matches!(oom_kill, Some(OomKill::AtOwnLimit)) => (
                 "Runtime.OutOfMemory",
                 format!("{} (the limit is {} MB)", exit_message(status), self.memory_mb),
             ),
-            (Failure::Exited(_), _) if self.was_killed_by_platform() => {
-                return Outcome::unknown("The sandbox was killed");
+            (Failure::Exited(_), _) if oom_kill.is_some() => {
+                return Outcome::unknown("The sandbox was killed, because its machine ran out of memory");
             }
             (Failure::Exited(None), Some(_)) if self.was_killed_from_outside().await => {
                 return Outcome::unknown("The sandbox was killed");

@@ -6,8 +6,8 @@
 //! A thaw waits for the kernel's cgroup lock, which a burst of starts can hold for a long time. Most idle sandboxes are
 //! blocked on their channel anyway, so one is frozen only when it is seen to use CPU, or has been idle for a minute.
 
-use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -35,6 +35,8 @@ const IDLE: u8 = 1;
 /// A sandbox that is not frozen costs 15 µs to measure in each round, so after this many rounds it is frozen anyway.
 const FROZEN: u8 = 150;
 
+const THAW_PENDING: u64 = u64::MAX;
+
 pub struct Warden(Sender<Request>);
 
 /// The queue holds at most one of each for a sandbox.
@@ -52,6 +54,8 @@ pub struct Ward {
 struct Shared {
     cgroup: Arc<OwnedCgroup>,
     state: AtomicU8,
+    /// By [`now`](crate::now), or else [`THAW_PENDING`].
+    thawed_at_us: AtomicU64,
 }
 
 struct Record {
@@ -81,7 +85,7 @@ impl Warden {
     pub fn admit(&self, cgroup: Arc<OwnedCgroup>, memory_mb: u32, is_template: bool) -> Ward {
         // It has now been shown to work.
         cgroup.set_reusable(true);
-        let shared = Arc::new(Shared { cgroup, state: BUSY.into() });
+        let shared = Arc::new(Shared { cgroup, state: BUSY.into(), thawed_at_us: 0.into() });
         let cores = cpu_share(memory_mb).max(if is_template { MIN_TEMPLATE_CORES } else { 0.0 });
         let ward = Ward { shared, warden: self.0.clone() };
         ward.ask(Request::Admit(Record {
@@ -99,6 +103,7 @@ impl Ward {
     /// There is no need to wait for the thaw: an event sits in the channel until then.
     pub fn wake(&self) {
         if self.shared.state.swap(BUSY, Relaxed) == FROZEN {
+            self.shared.thawed_at_us.store(THAW_PENDING, Relaxed);
             self.ask(Request::Thaw(self.shared.clone()));
         }
     }
@@ -115,9 +120,9 @@ impl Ward {
         &self.shared.cgroup
     }
 
-    pub async fn ran_out_of_memory(&self) -> bool {
-        let cgroup = self.shared.cgroup.clone();
-        matches!(tokio::task::spawn_blocking(move || cgroup.oom_kills()).await, Ok(Ok(1..)))
+    /// How much of the time since `began` it has spent waiting to be thawed.
+    pub fn time_frozen_since(&self, began: Duration) -> Duration {
+        Duration::from_micros(self.shared.thawed_at_us.load(Relaxed)).min(crate::now()).saturating_sub(began)
     }
 
     /// Returns when every process has been sent `SIGKILL`, which may be never. The kernel's own way is quicker, but waits
@@ -169,7 +174,7 @@ fn make_rounds(requests: &Receiver<Request>) {
 fn serve(request: Request, records: &mut Vec<Record>) {
     match request {
         Request::Admit(record) => records.push(record),
-        Request::Thaw(shared) => complain(shared.cgroup.set_frozen(false)),
+        Request::Thaw(shared) => complain(shared.thaw()),
     }
 }
 
@@ -179,10 +184,22 @@ fn complain(result: anyhow::Result<()>) {
     }
 }
 
+impl Shared {
+    fn thaw(&self) -> anyhow::Result<()> {
+        self.cgroup.set_frozen(false)?;
+        self.thawed_at_us.store(crate::now().as_micros() as u64, Relaxed);
+        Ok(())
+    }
+}
+
 impl Record {
     fn visit(&mut self, round: Instant) -> anyhow::Result<()> {
         let Some(shared) = self.shared.upgrade() else { return Ok(()) };
         let state = shared.state.load(Relaxed);
+        // The last try may have failed.
+        if state == BUSY && shared.thawed_at_us.load(Relaxed) == THAW_PENDING {
+            shared.thaw()?;
+        }
         let is_due = self.measured.is_none_or(|(then, _)| round >= then + MEASURE_EVERY);
         if state == FROZEN || (state == BUSY && !is_due) {
             return Ok(());

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::rc::Rc;
 
 use lease::Time;
 use lease::time::GUARD_GRACE;
@@ -15,25 +16,25 @@ const STEP_US: u64 = 100_000;
 #[derive(Default)]
 pub struct Guard {
     /// How many runs must be dead by each time.
-    runs: RefCell<BTreeMap<Time, u32>>,
+    runs: Rc<RefCell<BTreeMap<Time, u32>>>,
     set_for: Cell<Option<Time>>,
 }
 
 /// Hold it for as long as the run's code may be working on its payload.
-pub struct Watch<'a> {
-    guard: &'a Guard,
+pub struct Watch {
+    runs: Rc<RefCell<BTreeMap<Time, u32>>>,
     kill_at: Time,
 }
 
 impl Guard {
-    pub fn watch(&self, lease_end: Time, backend: &impl Backend) -> Watch<'_> {
+    pub fn watch(&self, lease_end: Time, backend: &impl Backend) -> Watch {
         let kill_at = Time((lease_end + GUARD_GRACE).0 / STEP_US * STEP_US);
         *self.runs.borrow_mut().entry(kill_at).or_default() += 1;
         if self.set_for.get().is_none_or(|set_for| kill_at < set_for) {
             self.set_for.set(Some(kill_at));
             backend.kill_all_at(Some(kill_at));
         }
-        Watch { guard: self, kill_at }
+        Watch { runs: self.runs.clone(), kill_at }
     }
 
     /// Puts the timer back for runs that have ended. Doing so only now and then saves each a system call.
@@ -45,9 +46,9 @@ impl Guard {
     }
 }
 
-impl Drop for Watch<'_> {
+impl Drop for Watch {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut runs) = self.guard.runs.borrow_mut().entry(self.kill_at) {
+        if let Entry::Occupied(mut runs) = self.runs.borrow_mut().entry(self.kill_at) {
             *runs.get_mut() -= 1;
             if *runs.get() == 0 {
                 runs.remove();

@@ -3,16 +3,22 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use lease::message::{Refusal, Reply, Run};
+use lease::message::{Lease, Refusal, Reply, Run};
 use lease::{Failure, RunEnd, SandboxId, Seat, Time, Wait};
 use model::{Outcome, WorkerTiming};
 use tokio::sync::oneshot;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
 
 use crate::backend::{Backend, Sandbox};
 use crate::effects::{Assignment, Body, State};
 use crate::outlet::Outlet;
 use crate::run_queue::Turn;
 use crate::{Worker, now};
+
+/// An answer waits for its sandbox's death, so that the next invoke finds the seat free. But the caller gives up 45 ms after
+/// the run's deadline, and could then not tell a timeout from a lost worker.
+const MAX_WAIT_FOR_DEATH: Duration = Duration::from_millis(25);
 
 enum Entrance {
     Checked(Result<Admission, Refusal>),
@@ -87,6 +93,7 @@ impl<B: Backend> Worker<B> {
     }
 
     /// When this returns, the seat is free, and the code has answered, is dead, or was never given the payload.
+    /// The exception is a sandbox that is slow to die, which keeps its seat and the guard's watch until it has.
     /// The invoke had spent `queued` in its run queue before it `arrived` at the scheduler.
     async fn run(
         self: &Rc<Self>,
@@ -123,7 +130,7 @@ impl<B: Backend> Worker<B> {
         let watch = self.guard.watch(run.lease.end, &self.backend);
         let (began, deadline) = (now(), run.deadline(arrived));
         if run.is_too_late(arrived, began) {
-            self.finish(run, id, sandbox, RunEnd::Reusable);
+            self.finish(&run.lease, id, sandbox, RunEnd::Reusable);
             return Err(Failure::Refused(Refusal::Expired));
         }
         self.runs.increment(1);
@@ -132,16 +139,24 @@ impl<B: Backend> Worker<B> {
             // Boxed, so as not to enlarge the future of every other run.
             Some(outlet) => Box::pin(sandbox.invoke_streaming(&run.invocation, deadline, outlet)).await,
         };
-        let end = if sandbox.is_usable() {
-            RunEnd::Reusable
-        } else {
-            Box::pin(sandbox.halt()).await;
-            if outcome.timed_out_after_ms.is_some() { RunEnd::TimedOut } else { RunEnd::Broken }
+        let (worker, lease) = (self.clone(), run.lease);
+        let finish = move |sandbox, end| {
+            drop(watch);
+            // The next invoke's task is woken before the links' are, so the sandbox works while those write.
+            worker.run_queues.leave(lease.version, arrived, now());
+            worker.finish(&lease, id, sandbox, end)
         };
-        drop(watch);
-        // The next invoke's task is woken before the links' are, so the sandbox works while those write.
-        self.run_queues.leave(run.lease.version, arrived, now());
-        let ended = self.finish(run, id, sandbox, end);
+        let ended = if sandbox.is_usable() {
+            finish(sandbox, RunEnd::Reusable)
+        } else {
+            let end = if outcome.timed_out_after_ms.is_some() { RunEnd::TimedOut } else { RunEnd::Broken };
+            let halted = spawn_local(async move {
+                sandbox.halt().await;
+                finish(sandbox, end)
+            });
+            let _ = timeout(deadline + MAX_WAIT_FOR_DEATH - now(), halted).await;
+            now()
+        };
 
         let Wait { for_code, in_queue, for_start } = wait.unwrap_or_default();
         let timing = WorkerTiming {
@@ -154,12 +169,12 @@ impl<B: Backend> Worker<B> {
     }
 
     /// Returns the time.
-    fn finish(self: &Rc<Self>, run: &Run, id: SandboxId, sandbox: Box<B::Sandbox>, end: RunEnd) -> Time {
+    fn finish(self: &Rc<Self>, lease: &Lease, id: SandboxId, sandbox: Box<B::Sandbox>, end: RunEnd) -> Time {
         let now = now();
         self.step(|state, out| {
             state.entries.get_mut(&id).expect("a sandbox in use is never destroyed").body =
                 Body::Idle(sandbox);
-            state.scheduler.finish(&run.lease, id, end, now, out);
+            state.scheduler.finish(lease, id, end, now, out);
         });
         now
     }

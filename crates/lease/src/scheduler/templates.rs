@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use model::{HostId, Version, VersionId};
+use model::{Ending, HostId, Version, VersionId};
 
 use super::{SandboxId, Scheduler, StartError, StopReason, WorkerEffect};
 use crate::Time;
@@ -205,6 +205,7 @@ impl Scheduler {
 /// Only what the tenant can do something about.
 fn failure_to_report(error: StartError) -> Option<TemplateFailure> {
     match error {
+        StartError::Init(outcome) if outcome.ending == Ending::PlatformError => None,
         StartError::Init(outcome) => {
             Some(TemplateFailure::new(true, &String::from_utf8_lossy(&outcome.payload)))
         }

@@ -254,6 +254,15 @@ impl Cgroup {
         read_number(&self.memory, file, "oom_kill ")
     }
 
+    /// How often its own limit on memory has been in the way. Version 1 also counts the times that dropping caches was enough.
+    pub fn memory_limit_hits(&self) -> u64 {
+        let counts: &[_] = match self.memory == self.unified {
+            true => &[("memory.events.local", "oom ")],
+            false => &[("memory.failcnt", ""), ("memory.memsw.failcnt", "")],
+        };
+        counts.iter().flat_map(|(file, label)| read_number(&self.memory, file, label)).sum()
+    }
+
     pub fn cpu_time(&self) -> anyhow::Result<Duration> {
         read_number(&self.unified, "cpu.stat", "usage_usec ").map(Duration::from_micros)
     }

@@ -161,6 +161,11 @@ impl OwnedCgroup {
         self.and_ancestors().filter(|cgroup| cgroup.parent.is_some()).last().unwrap_or(self)
     }
 
+    /// This one, and those between it and its tenant's.
+    pub fn within_tenant(&self) -> impl Iterator<Item = &Self> {
+        self.and_ancestors().take_while(|cgroup| !std::ptr::eq(*cgroup, self.tenant()))
+    }
+
     pub fn and_ancestors(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |cgroup| cgroup.parent.as_deref())
     }

@@ -1,0 +1,175 @@
+"""A function is blamed only for its own limit, its own exit, or time that it really had."""
+
+import os
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+from harness import Hold, eventually, zip_of
+from harness.events import dead_letters, send
+from harness.hostile import worker
+
+UNKNOWN = "Lanternfish.OutcomeUnknown"
+SOURCE = """
+import os, struct, time
+
+def handler(event, context):
+    if "child_mb" in event:
+        if not (child := os.fork()):
+            b"x" * (event["child_mb"] << 20)
+            os._exit(0)
+        return os.waitpid(child, 0)[1]
+    if "exit" in event:
+        os._exit(event["exit"])
+    if "forge_exit" in event:
+        os.write(3, struct.pack("<II", 4, 0) + bytes(8))
+        time.sleep(60)
+    if "hold" in event:
+        open(file := "/tmp/" + event["hold"], "w").close()
+        while os.path.exists(file) and "only_once" not in event:
+            time.sleep(0.01)
+    heap = b"x" * (event.get("heap_mb", 0) << 20)
+    print("finished", context.aws_request_id)
+    return "x" * event.get("result_bytes", 1)
+"""
+
+
+@pytest.fixture
+def cluster(own_cluster):
+    return own_cluster("--workers", 1, "--partitions", 1, "--set", "event_retry_ms=100")
+
+
+def deploy(tenant, **settings):
+    """The wrapper keeps its sandboxes from being clones."""
+    variables = {"AWS_LAMBDA_EXEC_WRAPPER": "/usr/bin/env"}
+    tenant.deploy(code=zip_of({"index.py": SOURCE}), Environment={"Variables": variables}, **settings)
+    tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
+    eventually(lambda: "FunctionError" not in tenant.invoke().response)
+    return tenant
+
+
+def init_of(hold):
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            is_init = re.search(r"^NSpid:.*\d\t1$", (process / "status").read_text(), re.M)
+            if is_init and (process / "root/tmp" / hold.event["hold"]).exists():
+                return int(process.name)
+
+
+def init_of_idle_sandbox(tenant):
+    hold = Hold()
+    tenant.invoke(event=hold.event | {"only_once": True})
+    return init_of(hold)
+
+
+@contextmanager
+def stopped(pid):
+    os.kill(pid, SIGSTOP)
+    try:
+        yield
+    finally:
+        with suppress(ProcessLookupError):
+            os.kill(pid, SIGCONT)
+
+
+def test_a_caller_whose_worker_is_stopped_is_not_told_of_a_timeout(cluster):
+    tenant = deploy(cluster.new_tenant(), Timeout=5)
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(tenant.invoke, event=hold.event)
+        eventually(lambda: hold.runs)
+        with stopped(worker(cluster)):
+            hold.release()
+            assert answer.result().error["errorType"] == UNKNOWN
+
+
+@pytest.mark.parametrize("result_bytes", [1, 1_000_000])
+def test_an_event_that_finishes_while_its_worker_is_stopped_uses_no_attempt(cluster, result_bytes):
+    tenant, hold = deploy(cluster.new_tenant(), Timeout=4), Hold()
+
+    send(tenant, hold.event | {"result_bytes": result_bytes}, "sample")
+    eventually(lambda: hold.runs)
+    with stopped(worker(cluster)):
+        hold.release()
+        time.sleep(4)  # The timeout.
+
+    eventually(
+        lambda: hold.release() or not tenant.http("GET", "/lanternfish/v1/dead-letters").json()["queued"]
+    )
+    assert dead_letters(tenant) == []
+
+
+def test_an_event_whose_worker_is_stopped_while_sending_it_still_runs(cluster):
+    tenant = deploy(cluster.new_tenant(), Timeout=4)
+    init = init_of_idle_sandbox(tenant)
+    [runtime] = Path(f"/proc/{init}/task/{init}/children").read_text().split()
+    runs = cluster.metric("worker", "lanternfish_worker_runs_total")
+
+    with stopped(int(runtime)):
+        event = send(tenant, {"pad": "x" * 1_000_000}, "sample")
+        eventually(lambda: cluster.metric("worker", "lanternfish_worker_runs_total") > runs)
+        with stopped(worker(cluster)):
+            os.kill(int(runtime), SIGCONT)
+            time.sleep(4)  # The timeout.
+
+    eventually(lambda: f"finished {event}" in tenant.cli("logs", "sample").stdout or dead_letters(tenant))
+    assert dead_letters(tenant) == []
+
+
+def test_a_kill_for_a_limit_that_is_not_the_functions_is_not_its_error(cluster):
+    tenant = deploy(cluster.new_tenant(), MemorySize=512)
+    lines = Path(f"/proc/{init_of_idle_sandbox(tenant)}/cgroup").read_text().splitlines()
+    paths = dict(line.split(":")[1:] for line in lines)
+    sandbox = Path("/sys/fs/cgroup" + ("/memory" + paths["memory"] if "memory" in paths else paths[""]))
+    all_sandboxes = next(folder for folder in sandbox.parents if folder.name.startswith("lanternfish-"))
+    (all_sandboxes / ("memory.limit_in_bytes" if "memory" in paths else "memory.max")).write_text("150M")
+
+    assert tenant.invoke(event={"heap_mb": 300}).error["errorType"] == UNKNOWN
+
+
+def test_a_child_that_ran_out_of_memory_in_an_earlier_run_explains_no_later_death(cluster):
+    tenant = deploy(cluster.new_tenant(), MemorySize=128)
+
+    assert tenant.invoke(event={"child_mb": 200}).result == SIGKILL
+    assert tenant.invoke(event={"exit": 3}).error["errorType"] == "Runtime.ExitError"
+
+    assert tenant.invoke(event={"child_mb": 200}).result == SIGKILL
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(tenant.invoke, event=hold.event)
+        os.kill(eventually(lambda: init_of(hold)), SIGKILL)
+        assert answer.result().error["errorType"] == UNKNOWN
+
+    assert tenant.invoke(event={"child_mb": 200}).result == SIGKILL
+    assert tenant.invoke(event={"heap_mb": 200}).error["errorType"] == "Runtime.OutOfMemory"
+
+
+def test_a_forged_exit_is_an_invalid_response(cluster):
+    """The worker once took it for the end of init, and let the code run on while it waited to hear how."""
+    tenant = deploy(cluster.new_tenant())
+
+    assert tenant.invoke(event={"forge_exit": True}).error["errorType"] == "Runtime.InvalidResponse"
+
+
+def test_a_version_whose_template_is_killed_by_the_platform_does_not_fail(cluster):
+    tenant, hold, states = cluster.new_tenant(), Hold(), set()
+    imports = f"{SOURCE}\nhandler({hold.event}, type('Context', (), {{'aws_request_id': 0}}))"
+    snap_start = {"SnapStart": {"ApplyOn": "PublishedVersions"}, "Publish": True}
+    tenant.deploy(code=zip_of({"index.py": imports}), **snap_start)
+
+    def parent(pid):
+        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+    def is_active():
+        states.add(tenant.client.get_function_configuration(FunctionName="sample", Qualifier="1")["State"])
+        hold.release()
+        return "Active" in states
+
+    keeper = parent(parent(eventually(lambda: init_of(hold))))
+    os.kill(keeper, SIGKILL)
+
+    eventually(is_active)
+    assert "Failed" not in states
