@@ -362,6 +362,9 @@ async fn a_start_takes_the_spare_clone_unless_that_has_died(bench: &Bench) {
 
     eventually("there is a new spare", || occupied().len() == 5).await;
     let spare = occupied().difference(&before).next().unwrap().clone();
+    // Until it has forked, the template may still be frozen from before.
+    let members = || std::fs::read_to_string(spare.join("cgroup.procs")).unwrap().lines().count();
+    eventually("the template has forked", || members() == 2).await;
     let is_idle_template = |cgroup: &PathBuf| ![&first, &second].contains(&cgroup) && is_frozen(cgroup);
     eventually("its handshake has ended", || before.iter().any(is_idle_template)).await;
     std::fs::write(spare.join("cgroup.kill"), "1").unwrap();
