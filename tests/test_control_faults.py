@@ -4,13 +4,16 @@ import base64
 import http.client
 import json
 import signal
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 import urllib3
-from harness import SAMPLE, Hold, at_once, eventually, refused, returning, zip_of
+from harness import SAMPLE, Hold, at_once, browse, eventually, refused, returning, zip_of
+from harness.relay import relay
 
 LIVE = SAMPLE | {"Name": "live"}
 
@@ -59,6 +62,64 @@ def test_a_change_that_no_owner_has_applied_is_not_acknowledged(own_cluster):
     tenant.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=0)
     with refused(429, "TooManyRequestsException"):
         tenant.invoke()
+
+
+def test_a_repeated_call_is_refused_for_good_only_once_the_owner_has_the_first(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")
+    calls = [lambda: tenant.client.delete_function_url_config(**SAMPLE), lambda: tenant.deploy("new")]
+
+    def call_twice(index):
+        for saying in "The change is saved", "an earlier change":
+            with refused(503, "ServiceException", saying):
+                calls[index]()
+
+    with paused(cluster, "placement"):
+        at_once(2, call_twice)
+
+    cluster.until_serving()
+    with refused(404, "ResourceNotFoundException"):
+        calls[0]()
+    with refused(409, "ResourceConflictException"):
+        calls[1]()
+
+
+def test_a_grant_that_was_in_doubt_does_not_land_after_its_removal(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    is_armed, is_healed, held = threading.Event(), threading.Event(), []
+
+    def hold_from_the_commit_on(connection, data):
+        if is_armed.is_set() and (held or len(data) > 3000) and not is_healed.is_set():
+            held.append(connection)
+            is_healed.wait()
+        if connection in held:
+            time.sleep(0.1)  # Or the commit would race with its own cancellation.
+
+    cluster.cli("node", "stop", "control-1")
+    relay(cluster, "control-0", "etcd", hold_from_the_commit_on)
+    tenant = cluster.new_tenant()
+    tenant.deploy(Environment={"Variables": {"ENLARGES_THE_COMMIT": "x" * 3000}})
+    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+    public = {"StatementId": "public", "Action": "lambda:InvokeFunctionUrl", "Principal": "*"}
+    tenant.client.add_permission(**SAMPLE, **public)
+    tenant.client.remove_permission(**SAMPLE, StatementId="public")
+
+    is_armed.set()
+    with refused(503, "ServiceException", "may or may not"):
+        tenant.client.add_permission(**SAMPLE, **public)
+    cluster.signal(cluster.node("control-0"), signal.SIGKILL)
+    cluster.cli("node", "start", "control-1")
+    cluster.until_ready("control-1")
+    with refused(404, "ResourceNotFoundException"):
+        tenant.client.remove_permission(**SAMPLE, StatementId="public")
+    is_healed.set()
+
+    eventually(lambda: all(connection.fileno() < 0 for connection in held))
+    with refused(404, "ResourceNotFoundException"):
+        tenant.client.get_policy(**SAMPLE)
+    assert browse("GET", url).status == 403
 
 
 def start_call(tenant, method, path, body):

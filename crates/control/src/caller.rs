@@ -2,19 +2,20 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::FromRequestParts;
-use axum::http::Method;
 use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
 use model::{Account, Catalog, Code, InvokeError, PartitionId, Principal, Revision, Tenant, TenantId};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
 
 use crate::Control;
-use crate::error::{Error, Result, unavailable};
+use crate::error::{Error, IN_DOUBT, Result, unavailable};
 use crate::keys::{check_unrevoked, signing_key};
 use crate::quotas::{Enforcement, Metered, Quotas};
 
@@ -25,6 +26,7 @@ const MAX_CALLS: usize = 64;
 const MOST_EXTENSIONS: u32 = 3;
 /// A change that takes longer, as when its front-end is paused, lets the tenant's next one begin. They may then race.
 const MAX_WRITING_TURN: Duration = Duration::from_secs(1);
+const END_DOUBT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A tenant, for the length of one call.
 pub struct Caller {
@@ -63,7 +65,29 @@ impl Caller {
     /// Saves what `edit` makes of the account, and returns once new invokes see it (rule 9).
     /// `edit` runs again if another node changes the account first.
     pub async fn edit<T>(&self, edit: impl Fn(&mut Account) -> Result<T>) -> Result<T> {
-        self.confirm(self.save(&[], edit).await?).await
+        let saved = loop {
+            match self.save(&[], &edit).await {
+                Ok(saved) => break saved,
+                Err(error) => self.settle(error, &edit).await?,
+            }
+        };
+        self.confirm(saved).await
+    }
+
+    /// Makes a 404 or 409 from `edit` as sure as a change, since a client takes it to mean that its earlier try has taken
+    /// effect, or never will. Saving the account unchanged keeps a commit that is still in doubt from landing, and the owner
+    /// must then have caught up. Returns `Ok` if the account has changed meanwhile so that `edit` should be tried again.
+    pub async fn settle<T>(&self, error: Error, edit: impl Fn(&mut Account) -> Result<T>) -> Result<()> {
+        if !matches!(error.status, StatusCode::NOT_FOUND | StatusCode::CONFLICT) {
+            return Err(error);
+        }
+        let mut saved = self.save(&[], |account| Ok(edit(&mut account.clone()).err())).await?;
+        let Some(refusal) = saved.answer.take() else { return Ok(()) };
+        let unconfirmed = "Nothing was changed, but invokes may not see an earlier change yet; retry later";
+        self.confirm_saved(saved.settled_in, saved.revision)
+            .await
+            .map_err(|cause| unavailable(unconfirmed, &cause))?;
+        Err(refusal)
     }
 
     /// The first half of [`Self::edit`]. `uploads` are the zips that were stored for it.
@@ -79,14 +103,17 @@ impl Caller {
         };
         let turn = self.desk.writing.lock().await;
         let mut transaction = pin!(self.control.transact(plan));
-        let (revision, (delay, settled_in, answer)) = match timeout(MAX_WRITING_TURN, &mut transaction).await
-        {
-            Ok(committed) => committed?,
+        let committed = match timeout(MAX_WRITING_TURN, &mut transaction).await {
+            Ok(committed) => committed,
             Err(_) => {
                 drop(turn);
-                transaction.await?
+                transaction.await
             }
         };
+        if committed.as_ref().is_err_and(|error| error.message == IN_DOUBT) {
+            self.end_doubt();
+        }
+        let (revision, (delay, settled_in, answer)) = committed?;
         if !delay.is_zero() {
             sleep(delay).await;
         }
@@ -113,13 +140,35 @@ impl Caller {
 
     /// The second half of [`Self::edit`].
     pub async fn confirm<T>(&self, saved: Saved<T>) -> Result<T> {
-        let confirmed = match saved.settled_in {
-            Some(partition) => self.confirm_in(partition, saved.revision).await,
-            None => self.confirm_all().await,
-        };
-        confirmed
+        self.confirm_saved(saved.settled_in, saved.revision)
+            .await
             .map_err(|cause| unavailable("The change is saved, but invokes may not see it yet", &cause))?;
         Ok(saved.answer)
+    }
+
+    async fn confirm_saved(&self, settled_in: Option<PartitionId>, revision: Revision) -> anyhow::Result<()> {
+        match settled_in {
+            Some(partition) => self.confirm_in(partition, revision).await,
+            None => self.confirm_all().await,
+        }
+    }
+
+    /// A commit that got no answer stays valid until the tenant's record is next written. So this writes it as soon as it
+    /// can, and what the client reads back stays true.
+    fn end_doubt(&self) {
+        let platform = Self::for_operator(&self.control, self.id);
+        tokio::spawn(async move {
+            // One task does for all of the doubts that arose before it took the turn.
+            if platform.desk.is_in_doubt.swap(true, Ordering::Relaxed) {
+                return;
+            }
+            let _turn = platform.desk.ending_doubt.lock().await;
+            platform.desk.is_in_doubt.store(false, Ordering::Relaxed);
+            let touch = |catalog: &Catalog| Ok((platform.plan(catalog, &[], |_| Ok(()))?.metered.change, ()));
+            while platform.control.transact(touch).await.is_err_and(|error| error.status.is_server_error()) {
+                sleep(END_DOUBT_INTERVAL).await;
+            }
+        });
     }
 
     /// Waits until no other call of the tenant's is uploading to this node. This call then keeps the turn until it ends, or
@@ -262,6 +311,8 @@ pub struct Desks(Mutex<HashMap<TenantId, Arc<Desk>>>);
 #[derive(Default)]
 pub struct Desk {
     writing: tokio::sync::Mutex<()>,
+    is_in_doubt: AtomicBool,
+    ending_doubt: tokio::sync::Mutex<()>,
     pub reading_figures: tokio::sync::Mutex<()>,
     pub asking_dispatcher: tokio::sync::Mutex<()>,
     pub reading_logs: tokio::sync::Mutex<()>,

@@ -5,6 +5,9 @@ pub use model::ApiError as Error;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+pub const INTERRUPTED: &str = "The call was interrupted, and nothing was changed; retry.";
+pub const IN_DOUBT: &str = "The change may or may not have been saved; read it back";
+
 /// The cause names our machines, so it goes to the log and not to the caller.
 pub fn unavailable(message: &str, cause: &anyhow::Error) -> Error {
     tracing::warn!("{message}: {cause:#}");

@@ -90,15 +90,20 @@ async fn update(
     };
     let account = named.caller.account().await?;
     named.caller.check_may_change(&account)?;
-    let function = named.found_in(&account)?;
-    let old = find(&named, &function, &name)?;
-    let has_waited =
-        prewarm(&named.caller.control.owners, &account, &function, old, &updated(&function)?).await;
+    // Any refusal is left to the edit, which makes it final.
+    let mut waited_at = None;
+    if let Ok(function) = named.found_in(&account)
+        && let (Ok(old), Ok(new)) = (find(&named, &function, &name), updated(&function))
+        && prewarm(&named.caller.control.owners, &account, &function, old, &new).await
+    {
+        waited_at = Some(old.revision_id.clone());
+    }
 
     let edit = |function: &mut Function| {
         let alias = updated(function)?;
         // The other change may have been a rollback, which this one must not undo.
-        if has_waited && find(&named, function, &name)?.revision_id != old.revision_id {
+        let revision = &find(&named, function, &name)?.revision_id;
+        if waited_at.as_ref().is_some_and(|waited_at| waited_at != revision) {
             return Err(Error::conflict(format!(
                 "The alias {name} was changed while this call waited for sandboxes to start, so this call changed nothing"
             )));

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, Saved};
 use crate::compile::{attach, compile_latest};
 use crate::error::{Error, Result, unavailable};
 use crate::liveness::regardless_of_client;
@@ -162,7 +162,13 @@ pub async fn store_and_edit<T>(
 ) -> Result<T> {
     let zips: Vec<_> = zips.into_iter().map(|zip| (zip.code, zip.bytes)).collect();
     let mut uploads: Vec<_> = zips.iter().map(|(code, _)| *code).collect();
-    let rehearsed = caller.plan(&*caller.control.catalog().await?, &uploads, &edit)?.account;
+    let rehearsed = loop {
+        let plan = caller.plan(&*caller.control.catalog().await?, &uploads, &edit);
+        match plan.map(|plan| plan.account) {
+            Ok(account) => break account,
+            Err(error) => caller.settle(error, &edit).await?,
+        }
+    };
     if !uploads.is_empty() {
         caller.control.quotas.check_disks(&rehearsed, &uploads)?;
     }
@@ -176,9 +182,14 @@ pub async fn store_and_edit<T>(
         }
         Ok(answer)
     };
-    let saved = async {
+    let saved: Result<Saved<T>> = async {
         stored?;
-        caller.save(&uploads, edit_and_attach).await
+        loop {
+            match caller.save(&uploads, edit_and_attach).await {
+                Ok(saved) => break Ok(saved),
+                Err(error) => caller.settle(error, &edit).await?,
+            }
+        }
     }
     .await;
     uploads.extend(compiled.iter().filter_map(|compiled| compiled.zip));
