@@ -65,7 +65,10 @@ def test_a_policy_decides_whether_a_url_is_public_once_there_is_one(tenant, clie
 
     with refused(412, "PreconditionFailedException"):
         client.remove_permission(**SAMPLE, StatementId="public", RevisionId="stale")
+    before_removal = client.get_policy(**SAMPLE)["RevisionId"]
     client.remove_permission(**SAMPLE, StatementId="public")
+    with refused(412, "PreconditionFailedException"):
+        client.add_permission(**SAMPLE, **public, RevisionId=before_removal)
 
     assert browse("GET", url).status == 403
     with refused(404, "ResourceNotFoundException"):

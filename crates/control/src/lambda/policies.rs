@@ -132,8 +132,8 @@ impl Permission {
 }
 
 fn revise(policy: &mut Policy, expected: &Option<String>) -> Result<()> {
-    // The first statement has no earlier revision to be compared with.
-    if !policy.statements.is_empty() {
+    // A policy that is being made has no earlier revision to be compared with, but one that was emptied has.
+    if !policy.revision_id.is_empty() {
         check_revision_id(expected, &policy.revision_id)?;
     }
     policy.revision_id = new_revision_id();
