@@ -2,6 +2,7 @@
 
 import datetime
 import http.client
+import json
 import struct
 import time
 import zipfile
@@ -136,6 +137,13 @@ def test_json_that_would_swell_is_refused_unparsed(tenant, method, path, objects
     response = tenant.http(method, path, {"FunctionName": "sample", "Content": {}, "X": [{"": 0}] * objects})
     assert response.status == status
     assert status == 413 or "too many objects" in response.json()["message"]
+
+
+def test_a_call_that_is_refused_before_its_body_is_read_gets_that_refusal(tenant):
+    large = json.dumps({"Description": "x" * 900_000}).encode()
+    for path, status in ("sample/configuration", 413), ("sample%3A1/code", 400):
+        statuses = {tenant.http("PUT", f"/2015-03-31/functions/{path}", large).status for _ in range(100)}
+        assert statuses == {status}
 
 
 def test_an_oversized_or_garbled_request_runs_nothing(tenant, client, single):

@@ -3,6 +3,7 @@
 import base64
 import http.client
 import json
+import os
 import signal
 import threading
 import time
@@ -190,4 +191,29 @@ def test_an_upload_that_a_paused_control_node_held_does_not_undo_a_later_one(own
     cluster.signal(control, signal.SIGCONT)
 
     eventually(lambda: calls_ended(cluster, "/2015-03-31/functions/{function}/code") == 1)
+    assert tenant.invoke().result == "later"
+
+
+def test_uploads_that_one_front_end_leaves_unfinished_do_not_block_those_of_another(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    cluster.cli("node", "stop", "control-1")
+    sent, stalled, is_over = {}, set(), threading.Event()
+
+    def stall_in_mid_upload(connection, data):
+        sent[connection] = sent.get(connection, 0) + len(data)
+        if sent[connection] > 500_000:
+            stalled.add(connection)
+            is_over.wait()
+
+    relay(cluster, "frontend-0", "control", stall_in_mid_upload)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    code = {"ZipFile": base64.b64encode(zip_of({"data": os.urandom(1 << 20)})).decode()}
+    uploads = [start_call(tenant, "PUT", "/2015-03-31/functions/sample/code", code) for _ in range(4)]
+    eventually(lambda: len(stalled) == len(uploads))
+
+    tenant.connect(frontend=1).update_function_code(**SAMPLE, ZipFile=returning("later"))
+
+    is_over.set()
+    assert [upload.getresponse().status // 100 for upload in uploads] == [5] * 4
     assert tenant.invoke().result == "later"

@@ -4,6 +4,7 @@
 //! snapshot, committed to etcd if the tenant's account is still as the snapshot had it, and acknowledged
 //! once the owner of the tenant's partition has applied it: see [`caller::Caller::edit`].
 
+mod bodies;
 mod caller;
 mod compile;
 mod console;
@@ -88,6 +89,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         .fallback(error::unsupported)
         .method_not_allowed_fallback(error::unsupported)
         .layer(middleware::from_fn_with_state(control.clone(), keys::refuse_revoked))
+        .layer(middleware::from_fn_with_state(bodies::StalledFrontEnds::default(), bodies::read_to_end))
         .layer(middleware::from_fn(observe))
         .layer(middleware::from_fn_with_state(cpu_shares.clone(), cpu_share::meter_call))
         .layer(middleware::from_fn(liveness::run_call))
@@ -152,8 +154,7 @@ impl Control {
 
     async fn commit(&self, change: Change) -> Result<Option<Revision>> {
         let committed = self.etcd.commit(change).await;
-        committed
-            .map_err(|cause| unavailable("The change may or may not have been saved; read it back", &cause))
+        committed.map_err(|cause| unavailable(error::IN_DOUBT, &cause))
     }
 
     /// For a change that every node makes as it starts, and that only the first one commits.

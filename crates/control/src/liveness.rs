@@ -23,7 +23,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::FrontEnds;
-use crate::error::{Error, Result, unavailable};
+use crate::error::{Error, INTERRUPTED, Result, unavailable};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -44,7 +44,7 @@ pub async fn check_client_is_waiting() -> Result<()> {
         return Ok(());
     }
     metrics::counter!("lanternfish_control_changes_abandoned_total").increment(1);
-    Err(Error::unavailable("The call was interrupted, and nothing was changed; retry."))
+    Err(Error::unavailable(INTERRUPTED))
 }
 
 /// For bookkeeping that must be saved whether or not the client is still waiting, or its key is still good.
@@ -53,8 +53,11 @@ pub async fn regardless_of_client<T>(work: impl Future<Output = T>) -> T {
 }
 
 /// A front-end's connection, with the call that awaits an answer on it. Closing the connection drops the question.
-#[derive(Clone, Default)]
-pub struct Connection(Arc<Mutex<Option<(Call, Question)>>>);
+#[derive(Clone)]
+pub struct Connection {
+    pub frontend: String,
+    awaiting_answer: Arc<Mutex<Option<(Call, Question)>>>,
+}
 
 struct Call {
     task: JoinHandle<Response>,
@@ -68,7 +71,7 @@ pub async fn run_call(
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    let awaiting_answer = || connection.0.lock().expect("nothing panics while it is held");
+    let awaiting_answer = || connection.awaiting_answer.lock().expect("nothing panics while it is held");
     let asked = awaiting_answer().take().filter(|_| request.headers().contains_key(STILL_WAITING_HEADER));
     let mut call = match asked {
         Some((call, question)) => {
@@ -94,7 +97,7 @@ pub async fn run_call(
 }
 
 impl Connected<IncomingStream<'_, FrontEnds>> for Connection {
-    fn connect_info(_: IncomingStream<'_, FrontEnds>) -> Self {
-        Self::default()
+    fn connect_info(stream: IncomingStream<'_, FrontEnds>) -> Self {
+        Self { frontend: stream.io().peer().name.to_string(), awaiting_answer: Arc::default() }
     }
 }

@@ -5,11 +5,12 @@ use std::ops::RangeInclusive;
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
+use futures::StreamExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::error::{Error, Result};
+use crate::error::{Error, INTERRUPTED, Result};
 
 pub const BODY_BYTES: usize = 256 << 10;
 /// What a body may take once it is parsed.
@@ -28,7 +29,15 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
 }
 
 pub async fn read(body: axum::body::Body, most: usize) -> Result<bytes::Bytes> {
-    axum::body::to_bytes(body, most).await.map_err(|_| Error::too_large(most))
+    let (mut pieces, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(piece) = pieces.next().await {
+        let piece = piece.map_err(|_| Error::unavailable(INTERRUPTED))?;
+        if bytes.len() + piece.len() > most {
+            return Err(Error::too_large(most));
+        }
+        bytes.extend_from_slice(&piece);
+    }
+    Ok(bytes.into())
 }
 
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {

@@ -18,6 +18,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bytes that the kernel holds unsent can't be overtaken, so it gets few.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// Ends a quiet connection half a minute after its peer's machine has gone. A paused peer's kernel still answers.
+const KEEPALIVE: socket2::TcpKeepalive = socket2::TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(3);
 /// The listener's first byte. It tells the caller that it was let in, and that the listener has read the
 /// last of the handshake, so that plain bytes may follow.
 const ADMITTED: u8 = b'+';
@@ -73,7 +78,9 @@ pub(crate) async fn admit(identity: Identity, socket: TcpStream) -> io::Result<S
 /// Sets the socket's options, and says whether its bytes stay within this machine.
 fn prepare(socket: &TcpStream) -> io::Result<bool> {
     socket.set_nodelay(true)?;
-    socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    let options = socket2::SockRef::from(socket);
+    options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    options.set_tcp_keepalive(&KEEPALIVE)?;
     Ok(socket.local_addr()?.ip() == socket.peer_addr()?.ip())
 }
 
