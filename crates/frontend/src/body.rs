@@ -16,6 +16,7 @@ use tokio::task::{JoinHandle, spawn_local, yield_now};
 use tokio::time::timeout;
 
 use crate::admission::Holder;
+use crate::admission::arrival::{Arrival, Stalls};
 use crate::admission::connections::{Connection, Running};
 use crate::admission::memory::Reservation;
 use crate::admission::requests::over_budget;
@@ -39,6 +40,8 @@ pub struct Upload<'a> {
     pub memory: &'a mut Reservation,
     /// What the request takes without its body.
     pub head_bytes: usize,
+    pub stalls: &'a Stalls,
+    pub waiting_since: Instant,
 }
 
 impl<'a> Upload<'a> {
@@ -76,9 +79,9 @@ impl<'a> Upload<'a> {
         Ok((body.freeze(), hash))
     }
 
-    /// When the timeout began, if the body has just been read. Our delay counts against it, and the client's doesn't.
-    pub fn arrived(&self) -> Instant {
-        Instant::now() - self.connection.reads.delay.get()
+    /// When the timeout began, if the body has just been read.
+    pub fn arrived(&self) -> Arrival {
+        self.connection.arrival(self.stalls, self.waiting_since)
     }
 
     pub async fn discard(&mut self) {

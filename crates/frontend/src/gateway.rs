@@ -15,6 +15,7 @@ use store::Mirror;
 use store::nats::events::EventQueue;
 use tokio_rustls::TlsAcceptor;
 
+use crate::admission::arrival::Stalls;
 use crate::admission::connections::Connection;
 use crate::admission::memory::{Memory, Reservation, header_bytes};
 use crate::admission::requests::over_budget;
@@ -40,6 +41,7 @@ pub struct Gateway {
     requires_tls: bool,
     trusted_proxies: Vec<IpNet>,
     memory: Rc<Memory>,
+    stalls: Rc<Stalls>,
     directory: Directory,
     keys: Keys,
     invokes: Invokes,
@@ -59,6 +61,7 @@ impl Gateway {
             requires_tls: config.settings.frontend_requires_tls,
             trusted_proxies: config.settings.frontend_trusted_proxies.clone(),
             memory: Memory::new(config.settings.frontend_thread_memory_mb << 20),
+            stalls: Stalls::watch(),
             directory: Directory::new(mirror),
             keys: Keys::new(&config.topology.region),
             invokes: Invokes::new(config, Links::new(config, &identity, link_thread), events),
@@ -140,7 +143,8 @@ impl Gateway {
             }
             _ => |_| over_budget().response(),
         };
-        let mut upload = Upload { incoming, connection, memory, head_bytes };
+        let (stalls, waiting_since) = (&*self.stalls, connection.waiting_since(&self.stalls));
+        let mut upload = Upload { incoming, connection, memory, head_bytes, stalls, waiting_since };
         if let Err(error) = upload.hold(0) {
             return (Received::Answered(error::refuse(error)), stand_in);
         }

@@ -21,7 +21,8 @@ use store::nats::events::{AcceptError, EventQueue};
 use tokio::task::JoinError;
 use tokio::time::sleep;
 
-use crate::admission::Holder;
+use crate::admission::arrival::Arrival;
+use crate::admission::{Holder, count_shed};
 use crate::directory::Directory;
 use crate::gateway::Received;
 use crate::lineage::{Hop, without_lineage};
@@ -106,13 +107,19 @@ impl Order {
         Sender { account, pass, .. }: Sender,
         target: Target,
         invocation: Invocation,
-        arrived: Instant,
+        Arrival { at: arrived, doubt }: Arrival,
         wants_timing: bool,
-    ) -> Self {
+    ) -> Result<Self, ApiError> {
         let version = version(&account, &target, invocation.request_id);
         let timeout = version.map_or(DEFAULT_TIMEOUT, Version::timeout);
+        if doubt > timeout / 2 {
+            count_shed("overdue");
+            let message =
+                "This endpoint was stalled, so the invoke's timeout may have passed. It did not run; retry.";
+            return Err(ApiError::unavailable(message));
+        }
         let awaits_runtime = version.is_some_and(awaits_runtime);
-        Self {
+        Ok(Self {
             partition: account.home(),
             timeout,
             pass,
@@ -122,7 +129,7 @@ impl Order {
             wants_timing,
             awaits_runtime,
             stream: None,
-        }
+        })
     }
 
     pub fn holder(&self) -> Holder {
@@ -151,7 +158,7 @@ impl Invokes {
         function: &str,
         request: &NormalizedRequest,
         request_id: RequestId,
-        (body, arrived): (Bytes, Instant),
+        (body, arrived): (Bytes, Arrival),
     ) -> Result<Received, ApiError> {
         let target = route::target(function, request.query(), sender.account.tenant.id, &self.region)?;
         let invocation = Invocation {
@@ -166,7 +173,7 @@ impl Invokes {
         match request.headers().get(INVOCATION_TYPE).map(HeaderValue::as_bytes) {
             None | Some(b"RequestResponse") => {
                 let order =
-                    Order::new(sender, target, invocation, arrived, timing::is_wanted(request.headers()));
+                    Order::new(sender, target, invocation, arrived, timing::is_wanted(request.headers()))?;
                 if order.awaits_runtime {
                     Box::pin(refuse_if_pending(directory, &order.target, request_id)).await?;
                 }

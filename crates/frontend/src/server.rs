@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::{spawn_local, yield_now};
 
+use crate::admission::arrival::Socket;
 use crate::admission::connections::{Connection, Connections};
 use crate::admission::reads::ScheduledSocket;
 use crate::admission::refusal::{linger, refuse};
@@ -101,6 +103,7 @@ async fn greet(
 ) -> io::Result<()> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
+    connection.socket.set(Some(Socket::new(socket.as_raw_fd())));
     connection.is_local.set(socket.local_addr()?.ip() == connection.peer);
     connection.is_trusted_proxy.set(gateway.trusts(connection.peer));
     let mut first = [0];

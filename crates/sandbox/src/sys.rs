@@ -19,6 +19,23 @@ pub fn watch(fd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
     Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
 }
 
+/// How long ago a connection last carried data, or was made if it has carried none. Each may be a tick of the kernel's off.
+pub struct TcpAges {
+    pub received: Duration,
+    pub sent: Duration,
+}
+
+pub fn tcp_ages(socket: RawFd) -> io::Result<TcpAges> {
+    // SAFETY: the structure is all integers.
+    let mut info: libc::tcp_info = unsafe { zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (level, name) = (libc::IPPROTO_TCP, libc::TCP_INFO);
+    // SAFETY: the kernel writes at most `length` bytes, and changes nothing, whatever the descriptor is.
+    check(unsafe { libc::getsockopt(socket, level, name, (&raw mut info).cast(), &raw mut length) })?;
+    let age = |ms: u32| Duration::from_millis(ms.into());
+    Ok(TcpAges { received: age(info.tcpi_last_data_recv), sent: age(info.tcpi_last_data_sent) })
+}
+
 /// Runs `child` in a new process, which has no descriptors but the standard three and `keep`.
 /// The caller must have only one thread.
 pub fn fork(

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::arrival::Socket;
 use super::busy::{BusyConnections, RunningRequests};
 use super::memory::Allowance;
 use super::reads::{ReadLimits, ReadState};
@@ -26,6 +27,8 @@ use super::{Holder, count_shed};
 pub struct Connection {
     pub peer: IpAddr,
     pub reads: ReadState,
+    /// Until the connection is closed.
+    pub socket: Cell<Option<Socket>>,
     pub allowance: Rc<Allowance>,
     pub is_http2: Cell<bool>,
     /// HTTP/1.1 only: the current request, or the last if there is none, has had no turn.
@@ -104,6 +107,7 @@ impl Connection {
     }
 
     pub fn close(&self) {
+        self.socket.set(None);
         self.closed.set(true);
     }
 
@@ -189,6 +193,7 @@ impl Connections {
         let connection = Rc::new(Connection {
             peer,
             reads: ReadState::new(self.read_limits.clone(), Holder::stranger(peer)),
+            socket: Cell::new(None),
             allowance: Allowance::new(Holder::stranger(peer)),
             is_http2: Cell::new(false),
             owes_turn: Cell::new(false),

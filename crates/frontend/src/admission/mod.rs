@@ -10,6 +10,7 @@
 //! All three get the thread's time from one [`wire::FairScheduler`], which shares it equally among tenants. Every constant is
 //! in [`tuning`].
 
+pub mod arrival;
 mod busy;
 pub mod connections;
 mod frames;

@@ -173,7 +173,7 @@ impl Urls<'_> {
         };
         // Exact times would help a stranger to attack the function through its timing.
         let wants_timing = !url.is_public && timing::is_wanted(request.headers());
-        let mut order = Order::new(sender, url.target.clone(), invocation, arrived, wants_timing);
+        let mut order = Order::new(sender, url.target.clone(), invocation, arrived, wants_timing)?;
         upload.connection.admit_invoke(holder, order.timeout).await?;
         // An HTTP/1.0 response ends by closing the connection, so one that broke off would look complete.
         let stream = match url.is_streamed && request.version() > http::Version::HTTP_10 {

@@ -1,0 +1,103 @@
+//! When a request reached this machine, which is where its timeout starts. It may have lain unread in the kernel.
+//!
+//! The kernel knows only when a connection's newest bytes came. That is not enough for a request that was followed by
+//! others, or whose body could not all be sent until we read some. So each thread also notes when it was stalled.
+
+use std::cell::Cell;
+use std::os::fd::RawFd;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use super::connections::Connection;
+
+/// The longest tick of the kernel's clock. No request is taken to be older than it is.
+const KERNEL_TICK: Duration = Duration::from_millis(10);
+const HEARTBEAT: Duration = Duration::from_millis(50);
+/// A longer gap between heartbeats is a stall, and what is read this soon after one may have come during it.
+const MIN_STALL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    /// It had all come by then.
+    pub at: Instant,
+    /// How much earlier it may have come.
+    pub doubt: Duration,
+}
+
+/// The last time that this thread did not run, as when its process or machine was paused.
+pub struct Stalls {
+    last_heartbeat: Cell<Instant>,
+    last: Cell<Option<Stall>>,
+}
+
+#[derive(Clone, Copy)]
+struct Stall {
+    began: Instant,
+    ended: Instant,
+}
+
+impl Stalls {
+    pub fn watch() -> Rc<Self> {
+        let stalls = Rc::new(Self { last_heartbeat: Instant::now().into(), last: None.into() });
+        let watched = Rc::downgrade(&stalls);
+        tokio::task::spawn_local(async move {
+            while watched.upgrade().map(|stalls| stalls.last(Instant::now())).is_some() {
+                tokio::time::sleep(HEARTBEAT).await;
+            }
+        });
+        stalls
+    }
+
+    fn last(&self, now: Instant) -> Option<Stall> {
+        let began = self.last_heartbeat.replace(now);
+        if now - began > MIN_STALL {
+            // Reading the backlog of a long stall can itself be a short one.
+            let backlog_of =
+                |last: &Stall| began - last.ended < MIN_STALL && last.ended - last.began > 2 * (now - began);
+            let began = self.last.get().filter(backlog_of).map_or(began, |last| last.began);
+            self.last.set(Some(Stall { began, ended: now }));
+        }
+        self.last.get()
+    }
+}
+
+/// A connection's socket, for asking the kernel about it.
+#[derive(Clone, Copy)]
+pub struct Socket {
+    descriptor: RawFd,
+    opened: Instant,
+}
+
+impl Socket {
+    /// Nothing may have been written to it yet.
+    pub fn new(descriptor: RawFd) -> Self {
+        let age = sandbox::tcp_ages(descriptor).map_or(Duration::ZERO, |ages| ages.sent);
+        Self { descriptor, opened: Instant::now() - age }
+    }
+}
+
+impl Connection {
+    /// For a request whose head has just been read: the earliest that a stall can have begun to hold it up.
+    pub fn waiting_since(&self, stalls: &Stalls) -> Instant {
+        let now = Instant::now();
+        let read = if self.is_http2.get() { now - self.reads.delay.get() } else { now };
+        match (stalls.last(now).filter(|stall| read < stall.ended + MIN_STALL), self.socket.get()) {
+            (Some(_), Some(socket)) if self.is_http2.get() => socket.opened,
+            (Some(_), Some(_)) => now - self.unread_for(),
+            _ => read,
+        }
+    }
+
+    /// For a request whose last byte has just been read. A slow client does not use up its timeout, but our own delays do.
+    pub fn arrival(&self, stalls: &Stalls, waiting_since: Instant) -> Arrival {
+        let now = Instant::now();
+        let waited = self.reads.delay.get().max(self.unread_for());
+        let stalled = stalls.last(now).map_or(Duration::ZERO, |it| it.ended - it.began.max(waiting_since));
+        Arrival { at: now - waited, doubt: stalled.saturating_sub(waited) }
+    }
+
+    fn unread_for(&self) -> Duration {
+        let ages = self.socket.get().and_then(|socket| sandbox::tcp_ages(socket.descriptor).ok());
+        ages.map_or(Duration::ZERO, |ages| ages.received.saturating_sub(KERNEL_TICK))
+    }
+}
