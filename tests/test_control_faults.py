@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from harness import SAMPLE, Hold, at_once, browse, eventually, refused, returning, zip_of
+from harness import ROLE, SAMPLE, Hold, at_once, browse, eventually, refused, require, returning, zip_of
 from harness.relay import relay
 
 LIVE = SAMPLE | {"Name": "live"}
@@ -217,3 +218,34 @@ def test_uploads_that_one_front_end_leaves_unfinished_do_not_block_those_of_anot
     is_over.set()
     assert [upload.getresponse().status // 100 for upload in uploads] == [5] * 4
     assert tenant.invoke().result == "later"
+
+
+def test_many_tenants_can_upload_at_once_while_the_stores_disks_are_slow(own_cluster):
+    require("strace")
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenants = at_once(36, lambda _: cluster.new_tenant())
+    code = base64.b64encode(zip_of({"data": os.urandom(4_150_000)})).decode()
+    function = SAMPLE | {
+        "Runtime": "provided.al2023",
+        "Handler": "x",
+        "Role": ROLE,
+        "Code": {"ZipFile": code},
+    }
+    body = json.dumps(function).encode()
+    launchers = [node["pid"] for node in cluster.nodes("nats")]
+    children = [
+        int(it) for pid in launchers for it in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    ]
+    servers = [
+        f"--attach={pid}" for pid in launchers + children if "nats" in Path(f"/proc/{pid}/comm").read_text()
+    ]
+    delay = ["--trace=fsync,fdatasync", "--inject=fsync,fdatasync:delay_exit=3000000", "--output=/dev/null"]
+
+    with subprocess.Popen(["strace", "--follow-forks", *delay, *servers], stderr=subprocess.PIPE) as slow:
+        assert all(b"attached" in slow.stderr.readline() for _ in servers)
+        threading.Timer(3, slow.terminate).start()
+        statuses = at_once(
+            36, lambda index: tenants[index].http("POST", "/2015-03-31/functions", body).status
+        )
+
+    assert set(statuses) == {201}

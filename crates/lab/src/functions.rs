@@ -17,8 +17,6 @@ use crate::record::{FunctionHistory, Timeline};
 use crate::session::Lab;
 
 const DEPLOYS_AT_ONCE: usize = 64;
-/// With many more, the code stores refuse writes, and control nodes leave the bytecode to be compiled later.
-const LARGE_DEPLOYS_AT_ONCE: usize = 8;
 const ACTIVE_TIMEOUT_US: u64 = 300 * SECOND_US;
 
 #[derive(Clone, Copy, Debug)]
@@ -159,9 +157,7 @@ impl Lab {
     pub async fn deploy_all(&self, specs: impl IntoIterator<Item = Spec>) -> Result<Vec<Function>> {
         let specs: Vec<Spec> = specs.into_iter().collect();
         let bar = self.progress.counting("deploying", specs.len());
-        let is_large = |spec: &Spec| spec.handler == Handler::Checkout || spec.zip_bytes > 0;
-        let at_once = if specs.iter().any(is_large) { LARGE_DEPLOYS_AT_ONCE } else { DEPLOYS_AT_ONCE };
-        let deploys = futures::stream::iter(specs).map(|spec| self.deploy(spec)).buffered(at_once);
+        let deploys = futures::stream::iter(specs).map(|spec| self.deploy(spec)).buffered(DEPLOYS_AT_ONCE);
         deploys.inspect(|_| bar.inc(1)).try_collect().await
     }
 

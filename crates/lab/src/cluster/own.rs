@@ -154,15 +154,7 @@ impl Drop for OwnCluster {
         let downs: Vec<_> = dirs.iter().map(down).collect();
         let stopped =
             downs.into_iter().flatten().flat_map(|mut down| down.wait()).filter(|status| status.success());
-        let remove_files = || {
-            // Each worker may have a hundred thousand files of code.
-            std::thread::scope(|scope| {
-                dirs.iter().for_each(|dir| _ = scope.spawn(move || fs::remove_dir_all(dir)))
-            });
-            _ = fs::remove_dir_all(&self.dir);
-            !self.dir.exists()
-        };
-        if stopped.count() < dirs.len() || self.keep_files || !remove_files() {
+        if stopped.count() < dirs.len() || self.keep_files || fs::remove_dir_all(&self.dir).is_err() {
             eprintln!("The cluster's files and logs are in {}", self.dir.display());
         }
     }

@@ -1,13 +1,15 @@
 //! Tenants' zips, each a [`Parcel`] with a message for each chunk.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use model::{Code, NodeConfig};
+use model::{Code, NodeConfig, Role};
 use rand::seq::IndexedRandom;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::room::CodeRoom;
@@ -18,17 +20,23 @@ use crate::parcel::{self, Opener, Parcel};
 
 const FETCHED_BYTES: &str = "lanternfish_code_origin_bytes_total";
 const CHUNKS_IN_FLIGHT: usize = 4;
+/// From all control nodes together to one server. NATS queues 128 MiB for a stream whose disk is behind, and refuses the
+/// rest. The other half is for repairs, and for writes that have been given up.
+const MAX_CHUNKS_WRITTEN_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
 pub struct CodeStore {
     servers: Servers,
+    writable_chunks: Arc<Semaphore>,
 }
 
 impl CodeStore {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         metrics::counter!(FETCHED_BYTES).increment(0);
-        Ok(Self { servers: Servers::connect(config)? })
+        let share = MAX_CHUNKS_WRITTEN_AT_ONCE / config.topology.with_role(Role::Control).count().max(1);
+        let writable_chunks = Arc::new(Semaphore::new(share.max(CHUNKS_IN_FLIGHT)));
+        Ok(Self { servers: Servers::connect(config)?, writable_chunks })
     }
 
     /// Starts following how much more code the stores' disks can take. Only control nodes may.
@@ -39,6 +47,8 @@ impl CodeStore {
     /// Returns once a majority of the servers has synced the zip to disk. It must be the one that `code` describes.
     pub async fn put(&self, code: Code, zip: Bytes) -> Result<()> {
         let (blob, sealed) = (Blob(Parcel::of(code)), seal(code, zip).await?);
+        // A tenant has one upload at a time on a node, so first come, first served is fair.
+        let _turn = self.writable_chunks.acquire_many(blob.0.chunks().min(CHUNKS_IN_FLIGHT) as u32).await?;
         let write = move |session| {
             let sealed = sealed.clone();
             async move { blob.write(&session, &sealed).await }
