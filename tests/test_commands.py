@@ -3,8 +3,10 @@
 import json
 import os
 import re
+import socket
 import subprocess
 import tarfile
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import BINARY, ROOT, Caller, browse, events, eventually, run, zip_of
@@ -309,6 +311,242 @@ def test_rollback_ends_a_canary_and_passes_over_what_was_rolled_back_before(tena
     assert "no earlier version" in tenant.cli("rollback", "shop:live", check=False).stderr
     cli("alias", "shop:live", "4")
     assert cli("invoke", "shop:live")["result"] == "better"
+
+
+def deploy_with(tenant, folder, result, *flags, **settings):
+    """Gives the finished command, whether or not it succeeded."""
+    usual = {"name": "shop", "runtime": "python3.11", "handler": "handler.handler", "alias": "live"}
+    settings = usual | {"timeout_s": 30, "memory_mb": 128} | settings
+    (folder / "lanternfish.toml").write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items()))
+    answer_with(folder, repr(result))
+    return tenant.cli("deploy", "--json", *flags, cwd=folder, check=False)
+
+
+def write(folder, files):
+    for name, content in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(content if isinstance(content, str) else json.dumps(content))
+
+
+def refusal(tenant, folder):
+    done = tenant.cli("deploy", cwd=folder, check=False)
+    assert done.returncode == 1, done
+    return done.stderr
+
+
+def test_code_that_is_deployed_for_signed_requests_never_answers_a_stranger(tenant, folder):
+    url = json.loads(deploy_with(tenant, folder, "hello", url="public").stdout)["url"]
+
+    def answers_until(deployed):
+        answers = set()
+        while not deployed.done():
+            answers.add(browse("GET", url).data)
+        return answers
+
+    with ThreadPoolExecutor(5) as pool:
+        for _ in range(3):
+            assert deploy_with(tenant, folder, "hello", url="public").returncode == 0
+            deployed = pool.submit(deploy_with, tenant, folder, "secret", url="signed")
+            assert b"secret" not in set().union(*pool.map(answers_until, [deployed] * 4))
+            assert deployed.result().returncode == 0
+
+    assert "was not opened" in deploy_with(tenant, folder, "hello", "--canary", "10", url="public").stderr
+    assert browse("GET", url).status == 403
+
+
+@pytest.mark.parametrize("way_back", ["rollback", "alias shop:live 1"])
+def test_going_back_to_a_version_takes_away_what_it_was_deployed_without(tenant, cli, folder, way_back):
+    def runs_twice():
+        return "true" in tenant.client.get_function(FunctionName="shop").get("Tags", {}).values()
+
+    loose = {"url": "public", "retry_on_host_loss": True}
+    deploy_with(tenant, folder, "secret", url="signed")
+    assert "stays off" in deploy_with(tenant, folder, "hello", "--canary", "1", **loose).stderr
+    assert not runs_twice()
+    url = json.loads(deploy_with(tenant, folder, "hello", **loose).stdout)["url"]
+    deploy_with(tenant, folder, "hello again", **loose)
+    cli("rollback")
+    eventually(lambda: browse("GET", url).data == b"hello")
+    assert runs_twice()
+
+    said = tenant.cli(*way_back.split(), cwd=folder).stderr
+
+    assert (browse("GET", url).status, runs_twice()) == (403, False)
+    assert "needs signed requests" in said and "Turned `retry_on_host_loss` off" in said
+
+
+def test_deploy_and_rollback_do_not_take_latest_for_a_fixed_version(tenant, client, cli, folder):
+    live = {"FunctionName": "shop", "Name": "live"}
+    deploy_with(tenant, folder, "good")
+    client.update_alias(**live, FunctionVersion="$LATEST")
+
+    assert "Pin it first" in deploy_with(tenant, folder, "bad").stderr
+    assert cli("invoke")["result"] == "good"
+
+    cli("alias", "shop:live", "1")
+    assert "$LATEST before" in tenant.cli("rollback", cwd=folder, check=False).stderr
+    url = client.create_function_url_config(FunctionName="shop", AuthType="NONE")["FunctionUrl"]
+    assert "serves $LATEST" in deploy_with(tenant, folder, "secret", url="signed").stderr
+    assert browse("GET", url).data == b"good"
+
+
+def test_deploy_tries_the_import_of_a_function_that_cannot_be_cloned(tenant, cli, folder):
+    cli("init")
+    write(folder, {"wrapper": '#!/bin/sh\nexec "$@"\n'})
+    settings = folder / "lanternfish.toml"
+    settings.write_text(
+        re.sub("# GREETING.*", 'AWS_LAMBDA_EXEC_WRAPPER = "/var/task/wrapper"', settings.read_text())
+    )
+    assert cli("deploy")["snap_start"] == "fallback"
+
+    write(folder, {"handler.py": "import missing"})
+
+    assert "was not moved" in refusal(tenant, folder)
+    assert cli("invoke")["version"] == "1"
+
+
+def test_a_rollback_that_may_have_been_saved_does_not_ask_for_another_try(own_cluster, folder):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    for result in 1, 2:
+        deploy_with(tenant, folder, result)
+    cluster.kill_all("placement")
+
+    done = tenant.cli("rollback", cwd=folder, check=False)
+
+    assert done.returncode == 1 and "is saved" in done.stderr and "lanternfish alias" in done.stderr
+
+
+def test_a_change_gives_up_on_an_endpoint_that_never_answers(tenant):
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        tenant.env["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{frozen.getsockname()[1]}"
+        done = tenant.cli("rollback", "shop:live", check=False, timeout=150)
+
+    assert done.returncode == 1 and "may or may not" in done.stderr
+
+
+def test_deploy_gives_npm_the_projects_settings_and_neither_the_key_nor_a_shared_folder(
+    tenant, cli, folder, tmp_path
+):
+    cli("init", "node")
+    script = 'printf %s, "$(npm config get @shop:registry)" "$AWS_SECRET_ACCESS_KEY" "$(command -v planted)" > seen'
+    handler = "import fs from 'fs'; export const handler = async () => [fs.readdirSync('.'), `${fs.readFileSync('seen')}`]"
+    settings = "@shop:registry=https://private.example/"
+    write(
+        folder,
+        {"package.json": {"scripts": {"postinstall": script}}, ".npmrc": settings, "index.mjs": handler},
+    )
+    write(
+        tmp_path,
+        {"shared/node_modules/.bin/planted": "#!/bin/sh", "shared/prices/package.json": {"name": "prices"}},
+    )
+    (tmp_path / "shared/node_modules/.bin/planted").chmod(0o755)
+    tenant.env["TMPDIR"] = str(tmp_path / "shared")
+
+    cli("deploy")
+
+    packed, seen = cli("invoke")["result"]
+    assert ".npmrc" not in packed and seen == "https://private.example/,,,"
+    write(folder, {"package.json": {"dependencies": {"prices": "file:../prices"}}})
+    assert "outside the project's folder" in refusal(tenant, folder)
+
+
+@pytest.mark.parametrize(
+    "language, files",
+    [
+        ("node", {"../package.json": {"workspaces": ["shop"]}}),
+        ("node", {".yarnrc.yml": "npmRegistryServer: https://private.example"}),
+        ("python", {"uv.toml": '[[index]]\nurl = "https://private.example"'}),
+        ("python", {"../pyproject.toml": '[tool.uv]\nextra-index-url = ["https://private.example"]'}),
+        (
+            "python",
+            {"uv.lock": '[[package]]\nname = "prices"\nsource = { registry = "https://private.example" }'},
+        ),
+    ],
+)
+def test_deploy_refuses_packages_that_it_would_take_from_another_source(tenant, cli, folder, language, files):
+    cli("init", language)
+    manifests = {
+        "package.json": {"dependencies": {"prices": "1"}},
+        "pyproject.toml": 'project.dependencies = ["prices"]',
+    }
+    write(folder, manifests | files)
+    tenant.env |= {"PIP_NO_INDEX": "1", "npm_config_offline": "true"}
+
+    assert re.search("export the dependencies|package-lock.json of its own", refusal(tenant, folder))
+
+
+def test_deploy_takes_the_version_that_a_workspace_locks_for_the_runtimes_python(
+    tenant, cli, folder, tmp_path
+):
+    cli("init")
+    for version in 1, 2, 3:
+        write_wheel(tmp_path, "prices", f"SEAT = {version}", version=version)
+    tenant.env |= {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": str(tmp_path)}
+    locked = '[[package]]\nname = "prices"\nversion = "{}"\nresolution-markers = ["python_full_version {} \'3.12\'"]\n'
+    lock = (
+        '[[package]]\nname = "shop"\nsource = { virtual = "shop" }\n'
+        + locked.format(1, "<")
+        + locked.format(2, ">=")
+    )
+    write(tmp_path, {"pyproject.toml": 'tool.uv.workspace.members = ["shop"]', "uv.lock": lock})
+    write(folder, {"pyproject.toml": 'project.dependencies = ["prices"]'})
+    answer_with(folder, "__import__('prices').SEAT")
+
+    cli("deploy")
+
+    assert cli("invoke")["result"] == 2
+
+
+def test_deploy_asks_git_what_it_ignores(cli, folder, tmp_path):
+    cli("init")
+    answer_with(folder, "sorted(__import__('glob').glob('**/*.json', recursive=True))")
+    write(tmp_path, {"my list": "secret.json", ".gitignore": "TOKEN.json\nkey[[:digit:]].json\ndist"})
+    names = ["data/secret", "token", "data/key1", "data/prices", "dist/page", "dist/secret"]
+    write(folder, {f"{name}.json": "" for name in names} | {".lanternfishignore": "!dist"})
+    for command in (
+        ["init"],
+        ["config", "core.excludesFile", "my list"],
+        ["config", "core.ignoreCase", "true"],
+    ):
+        run("git", *command, cwd=tmp_path)
+
+    cli("deploy")
+
+    assert cli("invoke")["result"] == ["data/prices.json", "dist/page.json"]
+
+
+def test_deploy_compiles_typescript_as_the_project_would_or_refuses(tenant, cli, folder):
+    cli("init", "node")
+    handler = """
+        import { SEATS } from "./seats.js";
+        class Order { constructor(fields: object) { Object.assign(this, fields); } }
+        class Tickets extends Order { seats!: number; }
+        export const handler = async () => new Tickets({ seats: SEATS }).seats ?? 0;"""
+    write(
+        folder,
+        {
+            "index.ts": handler,
+            "seats.ts": "export const SEATS = 2",
+            "tsconfig.json": {"extends": "../base.json"},
+        },
+    )
+    assert "index.mjs would run in place of" in refusal(tenant, folder)
+    (folder / "index.mjs").rename(folder / "seats.js")
+    write(folder, {"seats.js": "export const SEATS = 1"})
+    assert "Cannot find base config" in refusal(tenant, folder)
+    write(folder, {"../base.json": {"compilerOptions": {"target": "ES2020"}}})
+    assert "seats.js would run in place of" in refusal(tenant, folder)
+    (folder / "seats.js").unlink()
+
+    cli("deploy")
+
+    assert cli("invoke")["result"] == 2
+
+
+def test_invoke_prints_numbers_as_the_handler_returned_them(tenant, cli, folder):
+    deploy_with(tenant, folder, numbers := [2**64 + 1, 0.9452706955539223])
+    assert repr(cli("invoke")["result"]) == repr(numbers)
 
 
 def test_limit_list_and_delete(tenant, cli):

@@ -36,6 +36,14 @@ impl Refusal {
     pub fn is(error: &anyhow::Error, kind: &str) -> bool {
         error.downcast_ref().is_some_and(|refusal: &Self| refusal.kind == kind)
     }
+
+    /// True for any failure of the cluster's, or of a load balancer's, that does not say otherwise.
+    pub fn may_have_changed_something(error: &anyhow::Error) -> bool {
+        error.downcast_ref().is_some_and(|Self { kind, message }| {
+            (kind == "ServiceException" || kind.starts_with('5'))
+                && !message.to_lowercase().contains("nothing was changed")
+        })
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -121,7 +129,7 @@ impl Api {
             // longer than it waits for a control node itself.
             let is_read = request.method() == Method::GET;
             let patience = Duration::from_secs(if Some(endpoint) == self.endpoints.last() { 50 } else { 10 });
-            *signed.timeout_mut() = is_read.then_some(patience);
+            *signed.timeout_mut() = Some(if is_read { patience } else { longest_wait(&request) });
             match self.http.execute(signed).await {
                 Ok(answer) => return accept(answer).await,
                 Err(error) if error.is_connect() || is_read => {
@@ -135,6 +143,16 @@ impl Api {
         }
         Err(failure)
     }
+}
+
+/// A little more than a front-end that is running takes, with time to send the body over a slow line.
+fn longest_wait(request: &Request<Bytes>) -> Duration {
+    const LONGEST_CHANGE_S: u64 = 70;
+    const LONGEST_RUN_S: u64 = 900;
+    const SLOW_BYTES_PER_S: u64 = 20_000;
+    let is_run = request.headers().get("x-amz-invocation-type").is_some_and(|kind| kind == "RequestResponse");
+    let sending = request.body().len() as u64 / SLOW_BYTES_PER_S;
+    Duration::from_secs(sending + LONGEST_CHANGE_S + if is_run { LONGEST_RUN_S } else { 0 })
 }
 
 /// A client that doesn't look for the system's certificates, which takes time and fails where there are none.

@@ -133,6 +133,11 @@ pub struct Version {
 }
 
 impl Version {
+    /// `lanternfish deploy` puts these in a version's description. Access and second runs are set for an alias or a function,
+    /// so a command that moves an alias has no other way to learn what the code was deployed for.
+    pub const PRIVATE_MARK: &str = "[no public URL]";
+    pub const IDEMPOTENT_MARK: &str = "[may run twice]";
+
     pub fn timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_s.into())
     }

@@ -8,18 +8,21 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use http::Method;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use model::Version;
 use serde_json::json;
 
-use super::host_loss::set_retry;
-use super::lambda::{self, Alias, Configuration, FUNCTIONS, ROLE, UrlConfig, if_found};
+use super::host_loss::{set_retry, turn_retry_on};
+use super::lambda::{self, Alias, Configuration, FUNCTIONS, ROLE, if_found};
 use super::pack;
 use super::project::{Access, PROJECT_FILE, Project};
+use super::url::{self, Url};
 use crate::api::{Api, plain_name};
 use crate::output::{Output, note, say};
 
 /// Longer than any init may take. After this the deploy fails, and the alias stays.
 const TEMPLATE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 const TEMPLATE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_DESCRIPTION_CHARS: usize = 256;
 
 #[derive(Args)]
 pub struct Deploy {
@@ -53,6 +56,14 @@ impl Deploy {
         progress.enable_steady_tick(Duration::from_millis(100));
 
         let alias_at_start = Alias::find(&api, name, alias).await?;
+        ensure!(
+            alias_at_start.as_ref().is_none_or(|it| it.function_version != "$LATEST"),
+            "{name}:{alias} points at $LATEST, so an upload would go live untried, with nothing to roll back to. Pin it first: \
+             `aws lambda publish-version --function-name {name}`, and then `lanternfish alias {name}:{alias} VERSION`"
+        );
+        if project.url == Some(Access::Signed) {
+            url::check_latest_is_not_public(&api, name).await?;
+        }
         let zip = pack::pack(&self.folder, &project, &progress)?;
         let size = HumanBytes(zip.len() as u64);
         progress.set_message(format!("Uploading {size}"));
@@ -89,8 +100,12 @@ impl Deploy {
             Alias::find(&api, name, alias).await? == alias_at_start,
             "{name}:{alias} was changed during this deploy, and was left as it is. {how_to_move}"
         );
-        // Before the alias moves, so that code which is meant to have no URL is never served by one.
-        let closed_url = if project.url.is_none() { close_url(&api, name, alias).await? } else { None };
+        let address = Url::of(&api, name, alias);
+        let closed_url = match project.url {
+            None => address.close().await?,
+            Some(Access::Signed) => address.require_signatures().await.map(|_| None)?,
+            Some(Access::Public) => None,
+        };
         if let Some(url) = &closed_url {
             progress.suspend(|| eprintln!("Closed {url}, as {PROJECT_FILE} has no `url`."));
         }
@@ -101,10 +116,18 @@ impl Deploy {
         }
         let moved = Alias::point(&api, name, alias, alias_at_start, &published.version, self.canary).await?;
         if project.retry_on_host_loss {
-            set_retry(&api, name, true).await?;
+            turn_retry_on(&api, name).await?;
         }
+        let is_canary = moved.versions().any(|version| *version != published.version);
         let url = match project.url {
-            Some(access) => Some(open_url(&api, name, alias, access, project.streaming).await?),
+            Some(access) if is_canary && address.is_tighter_than(access).await? => {
+                let old = &moved.function_version;
+                note!(
+                    "The URL was not opened, as it would serve version {old} too. A deploy without --canary opens it."
+                );
+                None
+            }
+            Some(access) => Some(address.open(access, project.streaming).await?),
             None => None,
         };
 
@@ -138,6 +161,7 @@ async fn upload(api: &Api, project: &Project, unset: &[String], zip: &[u8]) -> R
     let mut settings = json!({
         "Runtime": project.runtime,
         "Handler": project.handler,
+        "Description": describe(project, ""),
         "Timeout": project.timeout_s,
         "MemorySize": project.memory_mb,
         "Layers": project.layers,
@@ -156,6 +180,7 @@ async fn upload(api: &Api, project: &Project, unset: &[String], zip: &[u8]) -> R
     variables.retain(|name, _| !unset.contains(name));
     variables.extend(project.environment.clone());
     settings["Environment"]["Variables"] = json!(variables);
+    settings["Description"] = json!(describe(project, &old.description));
     settings["RevisionId"] = json!(old.revision_id);
     let configured: Configuration =
         api.call(Method::PUT, &format!("{function}/configuration"), &settings).await?;
@@ -186,35 +211,15 @@ async fn wait_while_pending(
     Ok(version)
 }
 
-async fn open_url(
-    api: &Api,
-    function: &str,
-    alias: &str,
-    access: Access,
-    is_streamed: bool,
-) -> Result<String> {
-    let auth_type = match access {
-        Access::Public => "NONE",
-        Access::Signed => "AWS_IAM",
-    };
-    let mode = if is_streamed { "RESPONSE_STREAM" } else { "BUFFERED" };
-    let settings = json!({ "AuthType": auth_type, "InvokeMode": mode });
-    let path = url_path(function, alias);
-    let opened: UrlConfig = match if_found(api.call(Method::PUT, &path, &settings).await)? {
-        Some(updated) => updated,
-        None => api.call(Method::POST, &path, &settings).await?,
-    };
-    Ok(opened.function_url)
-}
-
-/// Returns the URL that the alias had, however it was made.
-async fn close_url(api: &Api, function: &str, alias: &str) -> Result<Option<String>> {
-    let path = url_path(function, alias);
-    let Some(open) = if_found::<UrlConfig>(api.get(&path).await)? else { return Ok(None) };
-    if_found(api.delete(&path).await)?;
-    Ok(Some(open.function_url))
-}
-
-fn url_path(function: &str, alias: &str) -> String {
-    format!("/2021-10-31/functions/{function}/url?Qualifier={alias}")
+/// Keeps what the tenant has written in the description, and marks what the code is deployed for.
+fn describe(project: &Project, old: &str) -> String {
+    let marks = [
+        (Version::PRIVATE_MARK, project.url != Some(Access::Public)),
+        (Version::IDEMPOTENT_MARK, project.retry_on_host_loss),
+    ];
+    let own = marks.iter().fold(old.to_owned(), |text, (mark, _)| text.replace(mark, ""));
+    let wanted: String =
+        marks.iter().filter(|(_, applies)| *applies).map(|(mark, _)| format!(" {mark}")).collect();
+    let own: String = own.trim().chars().take(MAX_DESCRIPTION_CHARS - wanted.len()).collect();
+    (own + &wanted).trim().into()
 }

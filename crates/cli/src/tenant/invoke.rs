@@ -1,5 +1,6 @@
 //! `lanternfish invoke`
 
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use clap::Args;
 use http::{Request, Response};
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
 use super::lambda::{Alias, FUNCTIONS, Target, all_pages, if_found};
@@ -73,19 +75,25 @@ impl Invoke {
             note!("{}", String::from_utf8_lossy(&BASE64_STANDARD.decode(tail)?).trim_end());
         }
         let text = String::from_utf8_lossy(answer.body());
-        let result = serde_json::from_str(&text).unwrap_or_else(|_| json!(text));
+        // Parsing would round its numbers.
+        let is_json = serde_json::from_str::<&RawValue>(&text).is_ok();
+        let result = if is_json { text.to_string() } else { json!(text).to_string() };
         let (version, failed) = (header("x-amz-executed-version"), header("x-amz-function-error").is_some());
         let field = if failed { "error" } else { "result" };
-        self.output.print(
-            &json!({ "request_id": request_id, "version": version, field: result }),
-            || match (failed, io::stdout().is_terminal()) {
-                (true, _) => {}
-                (false, true) => say!("{result:#}"),
-                // In valid JSON a carriage return is whitespace, and would not be once it was escaped.
-                (false, false) => say!("{}", text.replace("\r\n", "\n")),
-            },
-        )?;
-        ensure!(!failed, FunctionFailed(explain(&result, &target, request_id)));
+        let one_line = RawValue::from_string(lay_out(&result, false))?;
+        let summary = [
+            ("request_id", to_raw_value(request_id)?),
+            ("version", to_raw_value(&version)?),
+            (field, one_line),
+        ];
+        self.output.print(&BTreeMap::from(summary), || match (failed, io::stdout().is_terminal()) {
+            (true, _) => {}
+            (false, true) => say!("{}", lay_out(&result, true)),
+            // In valid JSON a carriage return is whitespace, and would not be once it was escaped.
+            (false, false) => say!("{}", text.replace("\r\n", "\n")),
+        })?;
+        let error = || serde_json::from_str(&text).unwrap_or_else(|_| json!(text));
+        ensure!(!failed, FunctionFailed(explain(&error(), &target, request_id)));
         Ok(())
     }
 }
@@ -125,6 +133,34 @@ async fn send_to_deployed_alias(
     send(&target).await.map(|answer| (target, answer))
 }
 
+/// Changes only the whitespace of valid JSON.
+fn lay_out(json: &str, is_indented: bool) -> String {
+    let (mut text, mut depth, mut previous) = (String::new(), 0, ' ');
+    let mut rest = json.chars();
+    while let Some(next) = rest.find(|it| !it.is_ascii_whitespace()) {
+        let (was_opened, closes) = (matches!(previous, '{' | '['), matches!(next, '}' | ']'));
+        depth = depth + usize::from(was_opened) - usize::from(closes);
+        if is_indented && (previous == ',' || was_opened != closes) {
+            text.extend(["\n", &"  ".repeat(depth)]);
+        } else if is_indented && previous == ':' {
+            text.push(' ');
+        }
+        text.push(next);
+        while next == '"'
+            && let Some(letter) = rest.next()
+        {
+            text.push(letter);
+            match letter {
+                '"' => break,
+                '\\' => text.extend(rest.next()),
+                _ => {}
+            }
+        }
+        previous = next;
+    }
+    text
+}
+
 fn explain(error: &Value, target: &Target, request_id: &str) -> String {
     let mut lines = vec![match (error["errorType"].as_str(), error["errorMessage"].as_str()) {
         (Some(kind), Some(message)) => format!("{target} failed with {kind}: {message}"),
@@ -140,4 +176,16 @@ fn explain(error: &Value, target: &Target, request_id: &str) -> String {
     }
     lines.push(format!("What it printed: lanternfish logs {} --request-id {request_id}", target.function));
     lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_is_laid_out_as_serde_would() {
+        let value = json!({ "a": [1, {}, [], [[2]]], "b, [\"\\": { "c": " : ", "d": null } });
+        assert_eq!(lay_out(&value.to_string(), true), format!("{value:#}"));
+        assert_eq!(lay_out(&format!("{value:#}\r\n"), false), value.to_string());
+    }
 }

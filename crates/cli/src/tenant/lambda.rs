@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use http::Method;
+use model::Version;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -74,6 +75,8 @@ pub struct Configuration {
     pub code_sha256: String,
     pub last_modified: String,
     pub revision_id: String,
+    #[serde(default, skip_serializing)]
+    pub description: String,
     /// Never printed, since variables often hold secrets.
     #[serde(default, skip_serializing)]
     pub environment: Environment,
@@ -92,6 +95,18 @@ pub struct SnapStart {
 }
 
 impl Configuration {
+    pub async fn of(api: &Api, function: &str, version: &str) -> Result<Self> {
+        api.get(&format!("{FUNCTIONS}/{function}:{version}/configuration")).await
+    }
+
+    pub fn is_private(&self) -> bool {
+        self.description.contains(Version::PRIVATE_MARK)
+    }
+
+    pub fn is_idempotent(&self) -> bool {
+        self.description.contains(Version::IDEMPOTENT_MARK)
+    }
+
     /// Whether we have yet to learn if the version can start.
     pub fn is_untried(&self) -> bool {
         self.state == "Pending" || self.state_reason_code.as_deref() == Some("Idle")
@@ -116,6 +131,8 @@ impl Configuration {
 pub struct UrlConfig {
     pub function_arn: String,
     pub function_url: String,
+    #[serde(skip_serializing)]
+    pub auth_type: String,
 }
 
 #[derive(Default, Deserialize)]
@@ -175,6 +192,10 @@ impl Alias {
             );
         }
         Ok(new)
+    }
+
+    pub fn versions(&self) -> impl Iterator<Item = &String> {
+        std::iter::once(&self.function_version).chain(self.additional_weights.keys())
     }
 
     /// Such as "version 3, and version 4 for 10% of invokes".

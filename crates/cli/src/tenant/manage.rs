@@ -2,14 +2,17 @@
 
 use std::io::{self, IsTerminal};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use http::Method;
 use indicatif::HumanBytes;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::host_loss::set_retry;
 use super::lambda::{self, Alias, Configuration, FUNCTIONS, Target, UrlConfig, all_pages};
-use crate::api::{Api, plain_name};
+use super::url::Url;
+use crate::api::{Api, Refusal, plain_name};
 use crate::output::{Output, note, say, table};
 
 #[derive(Args)]
@@ -91,8 +94,28 @@ impl SetAlias {
         let api = Api::from_environment()?;
         let (function, name) = (&target.function, target.alias()?);
         let old = Alias::find(&api, function, name).await?;
-        let alias = Alias::point(&api, function, name, old, &version.to_string(), canary).await?;
+        let version = Configuration::of(&api, function, &version.to_string()).await?;
+        if version.is_private() && Url::of(&api, function, name).require_signatures().await? {
+            note_restricted("url", &version.version);
+        }
+        // Without the mark on `$LATEST`, second runs were not turned on by a deploy.
+        if !version.is_idempotent()
+            && Configuration::of(&api, function, "$LATEST").await?.is_idempotent()
+            && set_retry(&api, function, false).await?
+        {
+            note_restricted("retry_on_host_loss", &version.version);
+        }
+        let alias = Alias::point(&api, function, name, old, &version.version, canary).await?;
         output.print(&alias, || say!("{target} runs {}.", alias.route()))
+    }
+}
+
+fn note_restricted(setting: &str, version: &str) {
+    match setting {
+        "url" => {
+            note!("The URL now needs signed requests, as version {version} was not deployed to be public.")
+        }
+        _ => note!("Turned `{setting}` off, as version {version} was deployed without it."),
     }
 }
 
@@ -110,7 +133,19 @@ impl Rollback {
         let target = Target::or_project(self.target)?;
         let path =
             format!("/lanternfish/v1/functions/{}/aliases/{}/rollback", target.function, target.alias()?);
-        let alias: Alias = Api::from_environment()?.call(Method::POST, &path, &json!({})).await?;
+        let answer: Value = match Api::from_environment()?.call(Method::POST, &path, &json!({})).await {
+            // Its exit code must not ask for another try.
+            Err(error) if Refusal::may_have_changed_something(&error) => bail!(
+                "{error}\nAnother rollback could go back one version more. `lanternfish list {}` shows where the alias is, and \
+                 `lanternfish alias {target} VERSION` is safe to repeat",
+                target.function
+            ),
+            answer => answer?,
+        };
+        let alias = Alias::deserialize(&answer)?;
+        for setting in answer["Restricted"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+            note_restricted(setting, &alias.function_version);
+        }
         self.output.print(&alias, || say!("{target} runs {} again.", alias.route()))
     }
 }

@@ -8,11 +8,13 @@ mod invoke;
 mod lambda;
 mod logs;
 mod manage;
+mod npm;
 mod pack;
 mod project;
 mod pyproject;
 mod sources;
 mod typescript;
+mod url;
 
 use anyhow::Result;
 use clap::Subcommand;

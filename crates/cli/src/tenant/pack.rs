@@ -3,25 +3,28 @@
 
 use std::fs::{self, File};
 use std::io::{self, Cursor};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
 use ignore::WalkBuilder;
 use indicatif::ProgressBar;
 use model::{Language, PRIMING_EVENT_FILE, Runtime, limits};
 use serde_json::Value;
+use tempfile::TempDir;
 use zip::write::SimpleFileOptions;
 use zip::{DateTime, ZipWriter};
 
 use super::project::Project;
 use super::sources::{self, IGNORE_FILE};
-use super::{pyproject, typescript};
+use super::{npm, pyproject, typescript};
 use crate::output::note;
 
 pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<Vec<u8>> {
-    let stage = tempfile::tempdir()?;
-    let stage = stage.path();
+    let scratch = scratch_folder(folder)?;
+    let stage = &scratch.path().canonicalize()?.join("stage");
+    fs::create_dir(stage)?;
     match project.runtime.language() {
         Language::Provided if folder.join("go.mod").exists() => build_go(folder, stage, progress)?,
         Language::Provided if folder.join("Cargo.toml").exists() => build_rust(folder, stage, progress)?,
@@ -39,11 +42,8 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
         }
         Language::Node => {
             copy_sources(folder, project, stage, progress)?;
-            if let Some(mut compiler) = typescript::compiler(folder, &project.handler, stage)? {
-                progress.set_message("Compiling TypeScript");
-                run(&mut compiler)?;
-            }
-            install_node(stage, progress)?;
+            typescript::compile(folder, &project.handler, stage, progress)?;
+            npm::install(folder, stage, progress)?;
         }
     }
     check_priming_event(stage, project, progress)?;
@@ -55,6 +55,16 @@ pub fn pack(folder: &Path, project: &Project, progress: &ProgressBar) -> Result<
         "the zip has {size} MiB and may have {most}; list what isn't needed in {IGNORE_FILE}, or use a layer"
     );
     Ok(zip)
+}
+
+/// Not under the shared temporary folder. npm and Node look for settings, packages and programs in every folder above
+/// their own, where any user of the machine could then put some.
+fn scratch_folder(project: &Path) -> Result<TempDir> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(".lanternfish-").permissions(fs::Permissions::from_mode(0o700));
+    let cache = std::env::home_dir().map(|home| home.join(".cache/lanternfish"));
+    let in_cache = cache.and_then(|it| fs::create_dir_all(&it).and_then(|()| builder.tempdir_in(it)).ok());
+    in_cache.map_or_else(|| builder.tempdir_in(project), Ok).context("making a folder to pack in")
 }
 
 fn copy_sources(folder: &Path, project: &Project, stage: &Path, progress: &ProgressBar) -> Result<()> {
@@ -112,31 +122,6 @@ fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &Prog
     Ok(())
 }
 
-fn install_node(stage: &Path, progress: &ProgressBar) -> Result<()> {
-    if stage.join("package.json").exists() {
-        progress.set_message("Installing package.json");
-        let verb = if stage.join("package-lock.json").exists() { "ci" } else { "install" };
-        let flags = ["--omit=dev", "--install-links", "--no-audit", "--no-fund", "--no-save"];
-        run(Command::new("npm").arg(verb).args(flags).current_dir(stage))?;
-        // It names the stage, which differs every time.
-        _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
-        remove_bin_links(stage)?;
-    }
-    Ok(())
-}
-
-/// Install scripts need npm's links to the packages' programs. The zip would hold them as copies, which don't work
-/// outside their packages.
-fn remove_bin_links(stage: &Path) -> Result<()> {
-    let entries = WalkBuilder::new(stage).standard_filters(false).build().collect::<Result<Vec<_>, _>>()?;
-    for entry in entries.iter().filter(|entry| entry.path_is_symlink()) {
-        if entry.path().parent().is_some_and(|parent| parent.ends_with("node_modules/.bin")) {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    Ok(())
-}
-
 fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
     progress.set_message("Building with go");
     if !folder.join("go.sum").exists() {
@@ -168,11 +153,19 @@ fn build_rust(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()>
 }
 
 /// Quiet unless it fails.
-fn run(command: &mut Command) -> Result<String> {
+pub fn run(command: &mut Command) -> Result<String> {
+    Ok(String::from_utf8_lossy(&output(command)?.stdout).into())
+}
+
+pub fn output(command: &mut Command) -> Result<Output> {
+    // Packages' install and build scripts have no use for the tenant's key.
+    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"] {
+        command.env_remove(name);
+    }
     let program = command.get_program().display().to_string();
     let done = command.output().with_context(|| format!("running {program}; is it installed?"))?;
     ensure!(done.status.success(), "{program} failed:\n{}", String::from_utf8_lossy(&done.stderr).trim_end());
-    Ok(String::from_utf8_lossy(&done.stdout).into())
+    Ok(done)
 }
 
 fn zip(stage: &Path) -> Result<Vec<u8>> {

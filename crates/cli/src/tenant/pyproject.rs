@@ -1,6 +1,5 @@
 //! A Python project's dependencies, if it lists them in `pyproject.toml`.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +11,8 @@ use crate::files;
 pub const FILE: &str = "pyproject.toml";
 /// Both list every package with its `name` and `version`.
 const LOCK_FILES: [&str; 2] = ["uv.lock", "poetry.lock"];
+const PYPI: &str = "https://pypi.org/simple";
+const EXPORT: &str = "which pip can't read; export the dependencies to requirements.txt";
 
 /// Each has the syntax of `requirements.txt`.
 pub struct Dependencies {
@@ -44,33 +45,102 @@ struct Lock {
 struct LockedPackage {
     name: String,
     version: Option<String>,
+    source: Option<toml::Table>,
+    /// uv's, for a package that is locked at several versions. Any of them may hold.
+    #[serde(default, rename = "resolution-markers")]
+    resolution_markers: Vec<String>,
+    /// Poetry's: one expression, or one for each group.
+    markers: Option<toml::Value>,
 }
 
 /// `None` if the folder has no such file, or it lists no dependencies.
 pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
+    let folder = &folder.canonicalize()?;
     let Pyproject { project, tool } = read(folder, FILE)?;
-    let has = |(name, key): (&str, &str)| tool.get(name).is_some_and(|table| table.get(key).is_some());
-    // pip would look for such packages on its own index, where a stranger may have published the same name.
-    let has_other_sources = [("uv", "sources"), ("uv", "index"), ("poetry", "source")].into_iter().any(has);
-    let is_listed_elsewhere = project.dynamic.iter().any(|field| field == "dependencies")
-        || (project.dependencies.is_empty() && has(("poetry", "dependencies")));
+    let in_poetrys_table = tool.get("poetry").is_some_and(|poetry| poetry.get("dependencies").is_some());
+    let is_dynamic = project.dynamic.iter().any(|field| field == "dependencies");
     ensure!(
-        !has_other_sources && !is_listed_elsewhere,
-        "{FILE} has dependencies or sources that pip can't read; export them to requirements.txt"
+        !(is_dynamic || project.dependencies.is_empty() && in_poetrys_table),
+        "{FILE} lists its dependencies elsewhere, {EXPORT}"
     );
     if project.dependencies.is_empty() {
         return Ok(None);
     }
-    let mut versions = BTreeMap::<String, Vec<String>>::new();
-    for file in LOCK_FILES {
-        for LockedPackage { name, version } in read::<Lock>(folder, file)?.package {
-            versions.entry(name).or_default().extend(version);
+    // pip would look for a package from another source on its own index, where a stranger may have published the same name.
+    let mut lock_folder = None;
+    for parent in folder.ancestors() {
+        let Pyproject { tool, .. } = read(parent, FILE)?;
+        let uv = tool.get("uv").and_then(toml::Value::as_table).cloned().unwrap_or_default();
+        let is_ours = parent == folder || uv.contains_key("workspace");
+        let has_sources = names_sources(&uv)
+            || names_sources(&read(parent, "uv.toml")?)
+            || is_ours
+                && ["poetry", "pdm", "rye"]
+                    .iter()
+                    .filter_map(|it| tool.get(*it)?.as_table())
+                    .any(names_sources);
+        ensure!(
+            !has_sources,
+            "the settings in {} name other sources of packages, {EXPORT}",
+            parent.display()
+        );
+        if is_ours && LOCK_FILES.iter().any(|file| parent.join(file).exists()) {
+            lock_folder.get_or_insert(parent);
         }
     }
-    // A package that is locked at several versions, for several Pythons, is left for pip to choose.
-    let pinned = versions.iter().filter(|(_, versions)| versions.len() == 1);
-    let constraints = pinned.map(|(name, versions)| format!("{name}=={}\n", versions[0])).collect();
+    let mut constraints = String::new();
+    for file in LOCK_FILES {
+        let packages = read::<Lock>(lock_folder.unwrap_or(folder), file)?.package;
+        for package in &packages {
+            let is_forked =
+                packages.iter().any(|other| other.name == package.name && other.version != package.version);
+            constraints += &package.constraint(is_forked).with_context(|| format!("in {file}"))?;
+        }
+    }
     Ok(Some(Dependencies { requirements: project.dependencies.join("\n"), constraints }))
+}
+
+/// Whether a tool's settings say where any package comes from.
+fn names_sources(settings: &toml::Table) -> bool {
+    let is_source = |key: &str| ["index", "source", "find-links"].iter().any(|word| key.contains(word));
+    let has_location = |package: &toml::Value| {
+        let alternatives = package.as_array().map_or(std::slice::from_ref(package), Vec::as_slice);
+        alternatives
+            .iter()
+            .any(|it| ["path", "file", "git", "url", "source"].iter().any(|key| it.get(key).is_some()))
+    };
+    settings.iter().any(|(key, value)| match (key.as_str(), value.as_table()) {
+        ("pip", Some(pip)) => names_sources(pip),
+        ("dependencies", Some(packages)) => packages.values().any(has_location),
+        _ => is_source(key),
+    })
+}
+
+impl LockedPackage {
+    fn constraint(&self, is_forked: bool) -> Result<String> {
+        let name = &self.name;
+        if let Some(source) = &self.source {
+            // The project itself, or another in its workspace. No index may stand in for one.
+            if source.contains_key("virtual") || source.contains_key("editable") {
+                return Ok(format!("{name}<0\n"));
+            }
+            let pips = std::env::var("PIP_INDEX_URL").unwrap_or_default();
+            let is_pips =
+                |index: &str| [PYPI, pips.trim_end_matches('/')].contains(&index.trim_end_matches('/'));
+            let registry = source.get("registry").and_then(toml::Value::as_str);
+            ensure!(registry.is_some_and(is_pips), "{name} comes from another source, {EXPORT}");
+        }
+        let Some(version) = &self.version else { return Ok(String::new()) };
+        if !is_forked {
+            return Ok(format!("{name}=={version}\n"));
+        }
+        let poetrys =
+            self.markers.as_ref().and_then(|markers| markers.get("main").unwrap_or(markers).as_str());
+        let markers = self.resolution_markers.iter().map(String::as_str).chain(poetrys);
+        let markers: Vec<_> = markers.map(|marker| format!("({marker})")).collect();
+        ensure!(!markers.is_empty(), "{name} has several versions, {EXPORT}");
+        Ok(format!("{name}=={version}; {}\n", markers.join(" or ")))
+    }
 }
 
 fn read<T: DeserializeOwned + Default>(folder: &Path, name: &str) -> Result<T> {

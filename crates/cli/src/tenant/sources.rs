@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 use ignore::WalkBuilder;
 use model::Language;
 
+use super::pack::run;
 use super::project::{PROJECT_FILE, Project};
 
 /// It has the syntax of `.gitignore` and overrides it, so `!dist` deploys a build's output that git ignores.
@@ -25,7 +27,11 @@ pub fn copy(folder: &Path, project: &Project, stage: &Path) -> Result<Vec<PathBu
     let mut with_git = walker(folder);
     with_git.git_ignore(true).require_git(is_in_repository);
     with_git.parents(is_in_repository).git_exclude(is_in_repository).git_global(is_in_repository);
-    let mut unignored = list(folder, with_git.current_dir(folder))?;
+    with_git.current_dir(folder);
+    if is_in_repository {
+        ask_git(folder, &mut with_git, &stage.with_file_name("ignored"))?;
+    }
+    let mut unignored = list(folder, &mut with_git)?;
     // A custom runtime's program is usually built, and so ignored, but it is the one file that is surely meant.
     unignored.extend((project.runtime.language() == Language::Provided).then(|| "bootstrap".into()));
 
@@ -47,6 +53,59 @@ pub fn copy(folder: &Path, project: &Project, stage: &Path) -> Result<Vec<PathBu
         bail!("git ignores the handler, {}; add the line `!{cause}` to {IGNORE_FILE}", handler.display());
     }
     Ok(outermost)
+}
+
+/// Adds all that git itself ignores. The walker's own reading of git's files is still needed where git does not look: in an
+/// ignored folder that is deployed all the same, beyond a link, and for files that were committed by mistake.
+fn ask_git(folder: &Path, walker: &mut WalkBuilder, list_file: &Path) -> Result<()> {
+    let git = |arguments: &[&str]| {
+        run(Command::new("git").arg("--no-optional-locks").args(arguments).current_dir(folder))
+    };
+    let prefix = match git(&["rev-parse", "--show-prefix"]) {
+        Ok(prefix) => prefix,
+        Err(_)
+            if !folder
+                .ancestors()
+                .any(|parent| parent.join(".git").is_file() || parent.join(".git/HEAD").exists()) =>
+        {
+            return Ok(());
+        }
+        Err(error) => return Err(error.context("asking git which files it ignores")),
+    };
+    let status = git(&[
+        "status",
+        "--porcelain",
+        "-z",
+        "--no-renames",
+        "--ignored=matching",
+        "--untracked-files=all",
+        ".",
+    ])?;
+    let ignored = status
+        .split('\0')
+        .filter_map(|line| line.strip_prefix("!! ")?.strip_prefix(prefix.trim_end_matches('\n')));
+    let pattern = |path: &str| {
+        let literal = |letter: char| match letter {
+            '\n' | '\r' | char::REPLACEMENT_CHARACTER => "*".into(),
+            '*' | '?' | '[' | ']' | '{' | '}' | '\\' | ' ' => format!("\\{letter}"),
+            _ => letter.to_string(),
+        };
+        format!("/{}\n", path.chars().map(literal).collect::<String>())
+    };
+    fs::write(list_file, ignored.filter(|path| !path.is_empty()).map(pattern).collect::<String>())?;
+    let ignores_case = git(&["config", "--type=bool", "--default=false", "core.ignoreCase"])?;
+    walker.ignore_case_insensitive(ignores_case.trim_end() == "true");
+    let excludes = git(&["config", "--type=path", "--default=", "core.excludesFile"])?;
+    let excludes = folder
+        .ancestors()
+        .nth(prefix.matches('/').count())
+        .unwrap_or(folder)
+        .join(excludes.trim_end_matches('\n'));
+    if excludes.is_file() {
+        // A pattern that only git understands is in its list too.
+        _ = walker.add_ignore(excludes);
+    }
+    walker.add_ignore(list_file).map_or(Ok(()), |error| Err(error.into()))
 }
 
 fn walker(folder: &Path) -> WalkBuilder {

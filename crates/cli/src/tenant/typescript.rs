@@ -1,41 +1,95 @@
 //! Compiles a handler that is written in TypeScript, with esbuild. Like SAM and CDK, it does not check types.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
+use indicatif::ProgressBar;
 use serde_json::Value;
 
+use super::pack::output;
+use super::sources::IGNORE_FILE;
 use crate::files;
+use crate::output::note;
 
 /// For a project that has not installed one of its own.
 const ESBUILD: &str = "esbuild@0.28.2";
 
-/// The command that bundles the handler with the project's other sources, or `None` if it is not TypeScript.
-/// Packages are not bundled, because those with native code or data files would break.
-pub fn compiler(folder: &Path, handler: &str, stage: &Path) -> Result<Option<Command>> {
+/// Bundles the handler with the project's other sources, if it is TypeScript. Packages are not bundled, because those with
+/// native code or data files would break.
+pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBar) -> Result<()> {
     let module = handler.rsplit_once('.').map_or(handler, |(module, _)| module);
     let file = |extension: &str| PathBuf::from(format!("./{module}.{extension}"));
     let exists = |extension: &&str| stage.join(file(extension)).exists();
-    let is_compiled = ["js", "mjs", "cjs"].iter().any(exists);
-    let Some(extension) = ["ts", "mts", "cts"].into_iter().find(exists).filter(|_| !is_compiled) else {
-        return Ok(None);
-    };
+    let Some(extension) = ["ts", "mts", "cts"].into_iter().find(exists) else { return Ok(()) };
+    if let Some(compiled) = ["js", "mjs", "cjs"].into_iter().find(exists) {
+        return Err(ambiguous(&file(compiled), &file(extension)));
+    }
+    progress.set_message("Compiling TypeScript");
     let is_module = extension == "mts" || (extension == "ts" && has_module_type(stage)?);
-    let (format, output) = if is_module { ("esm", file("mjs")) } else { ("cjs", file("cjs")) };
+    let (format, bundle) = if is_module { ("esm", file("mjs")) } else { ("cjs", file("cjs")) };
+    let (folder, bundle, inputs) =
+        (folder.canonicalize()?, stage.join(bundle), stage.with_file_name("inputs.json"));
 
-    let own = std::path::absolute(folder.join("node_modules/.bin/esbuild"))?;
+    let own = folder.join("node_modules/.bin/esbuild");
     let mut esbuild = Command::new(if own.exists() { &own } else { Path::new("npx") });
     if !own.exists() {
         esbuild.args(["--yes", ESBUILD]);
     }
     esbuild
         .arg(file(extension))
-        .arg(format!("--outfile={}", output.display()))
+        .arg(format!("--outfile={}", bundle.display()))
         .arg(format!("--format={format}"));
     esbuild.args(["--bundle", "--packages=external", "--platform=node", "--target=node20"]);
-    esbuild.args(["--sourcemap", "--log-level=error"]).current_dir(stage);
-    Ok(Some(esbuild))
+    esbuild.args(["--sourcemap", "--log-level=warning"]).arg(format!("--metafile={}", inputs.display()));
+    // In the project's own folder, where it finds the files that `tsconfig.json` extends.
+    let warnings =
+        String::from_utf8_lossy(&output(esbuild.current_dir(&folder))?.stderr).trim_end().to_owned();
+    ensure!(!warnings.contains("Cannot find base config file"), "esbuild failed:\n{warnings}");
+    if !warnings.is_empty() {
+        progress.suspend(|| note!("{warnings}"));
+    }
+    for (input, _) in files::read_json::<Value>(&inputs)?["inputs"].as_object().into_iter().flatten() {
+        check_input(Path::new(input), &folder, stage)?;
+    }
+    make_map_portable(&bundle.with_added_extension("map"), &folder, stage)
+}
+
+fn check_input(input: &Path, folder: &Path, stage: &Path) -> Result<()> {
+    if let Some(kind) = input.extension().and_then(|it| it.to_str()?.strip_suffix("js")) {
+        let source = input.with_extension(format!("{kind}ts"));
+        if folder.join(&source).exists() {
+            return Err(ambiguous(input, &source));
+        }
+    }
+    if !input.starts_with("..") && folder.join(input).exists() && !stage.join(input).exists() {
+        bail!(
+            "the handler imports {0}, which is left out; add the line `!{0}` to {IGNORE_FILE}",
+            input.display()
+        );
+    }
+    Ok(())
+}
+
+fn ambiguous(compiled: &Path, source: &Path) -> anyhow::Error {
+    let (compiled, source) = (compiled.display(), source.display());
+    anyhow::anyhow!(
+        "{compiled} would run in place of {source}, and may be out of date. Delete it, or to deploy your own build, list \
+         `*.ts` in {IGNORE_FILE}"
+    )
+}
+
+/// esbuild names each source by the way from the stage to the project, which differs from one machine to the next.
+fn make_map_portable(path: &Path, folder: &Path, stage: &Path) -> Result<()> {
+    let (mut map, base) = (files::read_json::<Value>(path)?, path.parent().unwrap_or(stage));
+    let from = folder.join(base.strip_prefix(stage)?);
+    for source in map["sources"].as_array_mut().into_iter().flatten() {
+        let Ok(real) = base.join(source.as_str().unwrap_or_default()).canonicalize() else { continue };
+        let way = |(up, shared)| Some(Path::new(&"../".repeat(up)).join(real.strip_prefix(shared).ok()?));
+        *source = from.ancestors().enumerate().find_map(way).unwrap_or_default().to_string_lossy().into();
+    }
+    Ok(fs::write(path, map.to_string())?)
 }
 
 fn has_module_type(stage: &Path) -> Result<bool> {

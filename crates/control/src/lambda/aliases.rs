@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use model::{Alias, Canary, Function, Qualifier, VersionNumber};
+use model::{Alias, Canary, Function, Qualifier, Version, VersionNumber};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wire::unix_ms;
 
 use super::alias_prewarm::prewarm;
 use super::named::Named;
@@ -126,11 +127,39 @@ async fn roll_back(named: Named, Path(InPath { alias: name }): Path<InPath>) -> 
             alias.version = earlier.ok_or_else(|| {
                 Error::conflict(format!("The alias {name} has no earlier version; point it at one by number"))
             })?;
+            if alias.version == VersionNumber::Latest {
+                return Err(Error::conflict(format!(
+                    "The alias {name} was on $LATEST before, which may have other code by now; point it at a version by number"
+                )));
+            }
         }
+        let mut answer = describe(&named, &name, &alias);
+        answer["Restricted"] = json!(restrict(function, &name, alias.version));
         function.aliases.insert(name.clone(), alias);
-        Ok(Json(describe(&named, &name, &function.aliases[&name])))
+        Ok(Json(answer))
     };
     named.edit(edit).await
+}
+
+/// Takes away what a version was deployed without, as an alias returns to it. Returns the names of those settings.
+fn restrict(function: &mut Function, alias: &str, number: VersionNumber) -> Vec<&'static str> {
+    let description = function.version(number).map(|it| it.description.clone()).unwrap_or_default();
+    let mut restricted = Vec::new();
+    let url = function.urls.iter_mut().find(|url| url.alias.as_deref() == Some(alias) && url.is_public);
+    if let Some(url) = url.filter(|_| description.contains(Version::PRIVATE_MARK)) {
+        (url.is_public, url.modified_unix_ms) = (false, unix_ms());
+        restricted.push("url");
+    }
+    // Without the mark on `$LATEST`, second runs were not turned on by a deploy.
+    let is_idempotent = |description: &str| description.contains(Version::IDEMPOTENT_MARK);
+    if function.retries_on_host_loss()
+        && is_idempotent(&function.latest.description)
+        && !is_idempotent(&description)
+    {
+        function.tags.insert(Function::RETRY_ON_HOST_LOSS_TAG.into(), "false".into());
+        restricted.push("retry_on_host_loss");
+    }
+    restricted
 }
 
 /// As on Lambda, deleting an alias that isn't there succeeds.

@@ -97,6 +97,12 @@ impl Machine {
             return Err(TemplateError::NotCloneable(format!("{} has no templates", version.runtime.name())));
         }
         if crate::launch::find_extensions(version, folders).is_some() {
+            // A fallback tells a deploy that the version can start, so that must have been tried.
+            if version.snap_start {
+                let blank = self.prepare(version.tenant).await.map_err(StartError::Platform)?;
+                on_init(blank.monitor());
+                blank.start(version, folders, log).await?;
+            }
             return Err(TemplateError::NotCloneable("it has an extension or a wrapper script".into()));
         }
         if let Some(variable) = crate::launch::find_preload(version) {

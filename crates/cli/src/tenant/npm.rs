@@ -1,0 +1,113 @@
+//! Installs a Node project's packages afresh, in a copy of it. Where npm would find other packages there than the project's
+//! own tools do, this refuses, since a stranger may have published the same names.
+
+use std::fs;
+use std::path::{Component, Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, bail};
+use ignore::WalkBuilder;
+use indicatif::ProgressBar;
+use serde_json::Value;
+
+use super::pack::run;
+use crate::files;
+
+const MANIFEST: &str = "package.json";
+const LOCK: &str = "package-lock.json";
+const SETTINGS: &str = ".npmrc";
+/// They choose registries, versions or a workspace's packages, and npm reads none of them.
+const OTHER_TOOLS_FILES: [&str; 8] = [
+    "yarn.lock",
+    ".yarnrc",
+    ".yarnrc.yml",
+    "pnpm-lock.yaml",
+    "pnpm-workspace.yaml",
+    "bun.lock",
+    "bun.lockb",
+    "bunfig.toml",
+];
+
+pub fn install(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {
+    if !stage.join(MANIFEST).exists() {
+        return Ok(());
+    }
+    let (folder, manifest) = (folder.canonicalize()?, files::read_json::<Value>(&stage.join(MANIFEST))?);
+    let lists = ["dependencies", "optionalDependencies", "peerDependencies"];
+    let wanted: Vec<_> = lists.iter().filter_map(|list| manifest[list].as_object()).flatten().collect();
+    if wanted.is_empty() && manifest.get("scripts").is_none() && manifest.get("workspaces").is_none() {
+        return Ok(());
+    }
+    progress.set_message("Installing package.json");
+    if let Some((name, _)) = wanted.iter().find(|(_, source)| source.as_str().is_some_and(leaves_folder)) {
+        bail!(
+            "the package {name} is outside the project's folder; `npm pack` it into this one, and depend on that file"
+        );
+    }
+    // This is the project's own folder, unless that is a member of a workspace.
+    let root = PathBuf::from(run(Command::new("npm").arg("prefix").current_dir(&folder))?.trim_end());
+    // npm blanks out any part of a path that looks like a token.
+    let root = folder.ancestors().find(|it| it.iter().count() == root.iter().count()).unwrap_or(&folder);
+    let is_locked = [LOCK, "npm-shrinkwrap.json"].iter().any(|name| folder.join(name).exists());
+    if !is_locked && !wanted.is_empty() {
+        check_npm_alone_decides(&folder, root)?;
+    }
+
+    // These apply even if they are not deployed, and the settings may hold tokens.
+    let lent =
+        [root.join(SETTINGS), folder.join(SETTINGS), folder.join(LOCK), folder.join("npm-shrinkwrap.json")];
+    let mut copies = Vec::new();
+    for source in lent.iter().filter(|source| source.exists()) {
+        let copy = stage.join(source.file_name().unwrap_or_default());
+        if !copy.exists() {
+            fs::copy(source, &copy)?;
+            copies.push(copy);
+        }
+    }
+    let flags = ["--omit=dev", "--install-links", "--no-audit", "--no-fund", "--no-save", "--prefix=."];
+    let verb = if stage.join(LOCK).exists() { "ci" } else { "install" };
+    run(Command::new("npm").arg(verb).args(flags).current_dir(stage))?;
+    copies.iter().try_for_each(fs::remove_file)?;
+    // It names the stage, which differs every time.
+    _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
+    remove_bin_links(stage)
+}
+
+fn leaves_folder(source: &str) -> bool {
+    let path = Path::new(source.strip_prefix("file:").unwrap_or(source));
+    path.components().find(|part| *part != Component::CurDir) == Some(Component::ParentDir)
+}
+
+fn check_npm_alone_decides(folder: &Path, root: &Path) -> Result<()> {
+    let advice =
+        format!("Give this folder a {LOCK} of its own, or bundle the handler and leave {MANIFEST} out");
+    if root != folder {
+        bail!(
+            "the folder is in the workspace {}, whose packages and lock file can't be deployed. {advice}",
+            root.display()
+        );
+    }
+    let top = folder.ancestors().find(|parent| parent.join(".git").exists());
+    let parents = folder.ancestors().take_while(|parent| top.is_none_or(|top| parent.starts_with(top)));
+    // Outside a repository only a folder with a manifest can be the root of a workspace.
+    let roots = parents.filter(|parent| top.is_some() || parent.join(MANIFEST).exists());
+    match roots.flat_map(|parent| OTHER_TOOLS_FILES.map(|name| parent.join(name))).find(|file| file.exists())
+    {
+        Some(file) => {
+            bail!("packages are installed with npm, which does not read {}. {advice}", file.display())
+        }
+        None => Ok(()),
+    }
+}
+
+/// Install scripts need npm's links to the packages' programs. The zip would hold them as copies, which don't work
+/// outside their packages.
+fn remove_bin_links(stage: &Path) -> Result<()> {
+    let entries = WalkBuilder::new(stage).standard_filters(false).build().collect::<Result<Vec<_>, _>>()?;
+    for entry in entries.iter().filter(|entry| entry.path_is_symlink()) {
+        if entry.path().parent().is_some_and(|parent| parent.ends_with("node_modules/.bin")) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
