@@ -1,5 +1,6 @@
 """Bad input gets Lambda's error, and nothing is lost or left stuck."""
 
+import base64
 import datetime
 import http.client
 import json
@@ -144,6 +145,15 @@ def test_a_call_that_is_refused_before_its_body_is_read_gets_that_refusal(tenant
     for path, status in ("sample/configuration", 413), ("sample%3A1/code", 400):
         statuses = {tenant.http("PUT", f"/2015-03-31/functions/{path}", large).status for _ in range(100)}
         assert statuses == {status}
+
+
+def test_a_client_context_reaches_the_handler_unaltered(tenant):
+    handler = "def handler(event, context): return repr(context.client_context.custom)"
+    tenant.deploy(code=zip_of({"index.py": handler}))
+    custom = {"z": 51.248178375505404, "a": 123456789012345678901234567890}
+    text = json.dumps({"custom": custom}, indent="\t").replace("\n", "\r\n")
+
+    assert tenant.invoke(ClientContext=base64.b64encode(text.encode()).decode()).result == repr(custom)
 
 
 def test_an_oversized_or_garbled_request_runs_nothing(tenant, client, single):

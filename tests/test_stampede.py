@@ -107,6 +107,24 @@ def test_idle_sandboxes_are_evicted_when_their_measured_memory_passes_the_limit(
     assert tenant.invoke("older").result["sandbox"] != older
 
 
+def test_two_aliases_of_one_version_do_not_count_the_same_provisioned_sandboxes(own_cluster):
+    tenant = own_cluster("--workers", 1, "--partitions", 1, "--seats", 12).new_tenant()
+    tenant.deploy(Publish=True)
+
+    def available(alias):
+        config = tenant.client.get_provisioned_concurrency_config(FunctionName="sample", Qualifier=alias)
+        return config["AvailableProvisionedConcurrentExecutions"]
+
+    for alias in "older", "newer":
+        tenant.client.create_alias(FunctionName="sample", Name=alias, FunctionVersion="1")
+        tenant.client.put_provisioned_concurrency_config(
+            FunctionName="sample", Qualifier=alias, ProvisionedConcurrentExecutions=8
+        )
+
+    eventually(lambda: available("older") == 8 and available("newer"))
+    assert available("newer") <= 4
+
+
 def test_provisioned_sandboxes_follow_the_alias_and_outlive_idleness_a_worker_and_the_owner(own_cluster):
     cluster = own_cluster("--partitions", 1, "--set", "keep_alive_s=1")
     tenant = cluster.new_tenant()

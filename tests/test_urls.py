@@ -6,7 +6,8 @@ import json
 
 import pytest
 import urllib3
-from harness import SAMPLE, browse, eventually, refused, require, run, zip_of
+from botocore.awsrequest import AWSRequest
+from harness import SAMPLE, Http2, browse, dial, eventually, refused, require, run, zip_of
 
 # Answers with the event, unless it is told what to return.
 MIRROR = zip_of(
@@ -109,6 +110,61 @@ def test_a_result_may_describe_the_response(url):
     assert (response.headers["Content-Type"], response.headers["X-Left"]) == ("image/png", "7")
     assert response.headers.getlist("Set-Cookie") == ["a=1", "b=2"]
     assert response_to(url, [404]).json() == [404]
+
+
+def test_a_result_that_is_not_strict_json_is_never_sent_as_it_is(tenant, url):
+    code = zip_of({"index.js": "exports.handler = async (event) => JSON.parse(event.body)"})
+    tenant.deploy("node", "nodejs20.x", code)
+    node = tenant.client.create_function_url_config(FunctionName="node", AuthType="NONE")["FunctionUrl"]
+    half = "cut \ud83d"
+
+    response = response_to(node, {"statusCode": 200, "body": half})
+
+    assert response.data.decode() == response_to(node, half).data.decode() == "cut \ufffd"
+    assert "\\" not in response_to(node, {"statusCode": 200, "cookies": [half]}).headers.get("Set-Cookie", "")
+    assert response_to(url, {"statusCode": 403, "cookies": ["secret=1"], "score": float("nan")}).status == 502
+
+
+@pytest.mark.parametrize("status", [204, 304])
+def test_a_status_that_has_no_body_gets_none_over_http2(cluster, url, status):
+    result = json.dumps({"statusCode": status, "body": "null"}).encode()
+    request = AWSRequest("POST", url + "return", {"Content-Type": "application/json"}, result)
+
+    with dial(cluster.endpoints[0]) as connection:
+        client = Http2(connection)
+        response = client.finish(client.start(request))
+
+    assert (response.status, response.body) == (status, b"")
+
+
+def test_a_caller_cannot_choose_the_host_that_the_handler_is_told(url):
+    host = urllib3.util.parse_url(url)
+
+    event = browse(
+        "GET", url, headers={"Host": host.host.replace("localhost", "attacker.example:4444")}
+    ).json()
+
+    assert (event["headers"]["host"], event["requestContext"]["domainName"]) == (host.netloc, host.host)
+    assert event["headers"]["x-forwarded-port"] == str(host.port)
+
+
+def test_a_streamed_document_is_not_obeyed_over_http_1_0(cluster, tenant):
+    document = json.dumps({"statusCode": 201, "cookies": ["session=planted"], "body": "another page"})
+    handler = f"async (_, stream) => {{ stream.setContentType('text/plain'); stream.end({document!r}); }}"
+    code = zip_of({"index.js": f"exports.handler = awslambda.streamifyResponse({handler})"})
+    tenant.deploy(runtime="nodejs20.x", code=code)
+    created = tenant.client.create_function_url_config(
+        **SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM"
+    )
+    host = urllib3.util.parse_url(created["FunctionUrl"]).netloc
+
+    with dial(cluster.endpoints[0]) as connection:
+        connection.sendall(f"GET / HTTP/1.0\r\nHost: {host}\r\n\r\n".encode())
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+
+        assert (response.status, response.headers["Content-Type"]) == (200, "text/plain")
+        assert (response.length, response.read().decode()) == (len(document), document)
 
 
 def test_a_cookie_cannot_be_set_for_other_functions_urls(url):

@@ -39,6 +39,7 @@ pub struct Gateway {
     pub tls: TlsAcceptor,
     pub identity: wire::Identity,
     requires_tls: bool,
+    url_domain: String,
     trusted_proxies: Vec<IpNet>,
     memory: Rc<Memory>,
     stalls: Rc<Stalls>,
@@ -59,6 +60,7 @@ impl Gateway {
         Ok(Self {
             tls: crate::tls::acceptor(config)?,
             requires_tls: config.settings.frontend_requires_tls,
+            url_domain: url::domain(config),
             trusted_proxies: config.settings.frontend_trusted_proxies.clone(),
             memory: Memory::new(config.settings.frontend_thread_memory_mb << 20),
             stalls: Stalls::watch(),
@@ -188,7 +190,7 @@ impl Gateway {
         }
         if let Route::Url(address) = route {
             let Self { directory, keys, invokes, .. } = self;
-            let urls = Urls { directory, keys, invokes };
+            let urls = Urls { directory, keys, invokes, domain: &self.url_domain };
             return Box::pin(urls.serve(address, request, request_id, upload)).await;
         }
         if let Route::Console { file } = route {

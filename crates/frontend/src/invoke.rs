@@ -401,9 +401,10 @@ fn check_json(bytes: &[u8]) -> anyhow::Result<()> {
 fn client_context(header: &HeaderValue) -> Result<String, ApiError> {
     let json = Some(header).filter(|header| header.len() <= CLIENT_CONTEXT_BYTES);
     let json = json.and_then(|header| String::from_utf8(BASE64_STANDARD.decode(header).ok()?).ok());
-    // Written afresh, on one line, since the Runtime API hands it on in a header.
-    let object = json.and_then(|json| serde_json::from_str::<serde_json::Map<_, _>>(&json).ok());
-    object.map(|object| serde_json::Value::Object(object).to_string()).ok_or_else(|| {
+    let object =
+        json.filter(|json| json.trim_ascii_start().starts_with('{') && check_json(json.as_bytes()).is_ok());
+    // The Runtime API hands it on in a header. In valid JSON these can only be whitespace.
+    object.map(|object| object.replace(['\r', '\n', '\t'], " ")).ok_or_else(|| {
         ApiError::bad_content("Client context must be a JSON object, in at most 3583 bytes of base64.")
     })
 }

@@ -26,8 +26,17 @@ pub struct FunctionUrl {
 impl FunctionUrl {
     /// `base` is such as `https://functions.example.com`.
     pub fn address(&self, base: &str) -> String {
-        let (scheme, domain) = base.split_once("://").unwrap_or(("https", base));
-        format!("{scheme}://{}{MARK}{}/", self.id, domain.trim_end_matches('/'))
+        let (scheme, domain) = Self::split_base(base);
+        format!("{scheme}://{}/", Self::host(&self.id, domain))
+    }
+
+    /// Its scheme, and its domain with any port.
+    pub fn split_base(base: &str) -> (&str, &str) {
+        base.trim_end_matches('/').split_once("://").unwrap_or(("https", base.trim_end_matches('/')))
+    }
+
+    pub fn host(id: &str, domain: &str) -> String {
+        format!("{id}{MARK}{domain}")
     }
 
     /// The label before `.lambda-url.`, if the host has one. Such a host never serves the API, in whichever

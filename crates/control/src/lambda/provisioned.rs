@@ -109,7 +109,14 @@ async fn progress(named: &Named, function: &Function, key: &str) -> Result<Value
     let partition = named.caller.account().await?.home();
     let mut ready = 0;
     for (version, wanted) in function.share_out(&key.into(), provisioned.sandboxes) {
-        ready += named.caller.control.owners.initialized(partition, version.id).await.min(wanted);
+        let initialized = named.caller.control.owners.initialized(partition, version.id).await;
+        // A version's sandboxes go to the configurations that lead to it, oldest first.
+        let earlier = function.provisioned.iter().filter(|(other, it)| {
+            (it.modified_unix_ms, other.as_str()) < (provisioned.modified_unix_ms, key)
+        });
+        let shares = earlier.flat_map(|(other, it)| function.share_out(&other.as_str().into(), it.sandboxes));
+        let taken = shares.filter(|(other, _)| other.id == version.id).map(|(_, share)| share);
+        ready += taken.fold(initialized, u32::saturating_sub).min(wanted);
     }
     Ok(describe(provisioned, ready))
 }

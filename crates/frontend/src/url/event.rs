@@ -1,6 +1,7 @@
 //! Lambda's payload format 2.0: an HTTP request as an event, and a result as an HTTP response.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
@@ -8,7 +9,8 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE, COOKIE, SET_COOKIE};
 use http::{HeaderName, HeaderValue, Response, StatusCode};
 use model::{RequestId, TenantId};
 use percent_encoding::percent_decode_str;
-use serde::Deserialize;
+use serde::de::Visitor;
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use sigv4::NormalizedRequest;
@@ -56,7 +58,7 @@ pub fn describe(
         .iter()
         .filter(|(name, _)| *name != COOKIE && (signer.is_none() || *name != AUTHORIZATION));
     let mut headers = joined(shown.map(|(name, value)| (name.to_string(), text(value))));
-    headers.entry("host".into()).or_insert_with(|| address.host.into());
+    headers.insert("host".into(), address.host.into());
     // Tracing libraries and web adapters pass this one on.
     headers.entry("x-amzn-trace-id".into()).and_modify(|trace| *trace = without_lineage(trace));
     forwarding::set_headers(&mut headers, peer, address.host);
@@ -159,9 +161,11 @@ pub fn response(result: Bytes) -> Option<Response<Bytes>> {
     if let Some(response) = after_prelude(&result) {
         return response;
     }
-    let Some(described) = Described::parse(&result).filter(|described| described.status_code.is_some())
-    else {
-        let body = serde_json::from_slice::<String>(&result).map_or(result, Bytes::from);
+    // What can't be parsed may have a status and cookies, and must not be sent as the body of a success.
+    let is_object = result.trim_ascii_start().starts_with(b"{");
+    let described = if is_object { Some(Described::parse(&result)?) } else { None };
+    let Some(described) = described.filter(|described| described.status_code.is_some()) else {
+        let body = string(&result).map_or(result, Bytes::from);
         return Response::builder().header(CONTENT_TYPE, JSON).body(body).ok();
     };
     let body = described.body.map(plain).unwrap_or_default();
@@ -200,7 +204,8 @@ impl<'a> Described<'a> {
                 continue;
             }
             // Rust's runtime writes a repeated header as an array.
-            for value in serde_json::from_str(value.get()).unwrap_or_else(|_| vec![plain(value)]) {
+            let values: Vec<&RawValue> = serde_json::from_str(value.get()).unwrap_or_else(|_| vec![value]);
+            for value in values.into_iter().map(plain) {
                 let value = if name == SET_COOKIE { without_domain(&value) } else { value };
                 room = room.checked_sub(header_line_bytes(name.as_str(), value.as_bytes()))?;
                 response.headers_mut().try_append(&name, value.try_into().ok()?).ok()?;
@@ -235,7 +240,40 @@ fn small<'a, T: Deserialize<'a> + Default>(field: Option<&'a RawValue>) -> Optio
 
 /// A string as it is, and anything else as JSON.
 fn plain(value: &RawValue) -> String {
-    serde_json::from_str(value.get()).unwrap_or_else(|_| value.get().to_owned())
+    string(value.get().as_bytes()).unwrap_or_else(|| value.get().to_owned())
+}
+
+/// The text of a JSON string. Half of a surrogate pair, which JavaScript's `slice` can leave, becomes U+FFFD.
+fn string(json: &[u8]) -> Option<String> {
+    struct Lenient;
+
+    impl Visitor<'_> for Lenient {
+        type Value = String;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a string")
+        }
+
+        /// serde gives such a half as three invalid bytes, of which the last two look like continuations.
+        fn visit_bytes<E>(self, bytes: &[u8]) -> Result<String, E> {
+            let mut text = String::with_capacity(bytes.len());
+            for chunk in bytes.utf8_chunks() {
+                text += chunk.valid();
+                let is_continuation = |byte: &u8| (0x80..0xc0).contains(byte);
+                text.extend(
+                    chunk
+                        .invalid()
+                        .first()
+                        .filter(|it| !is_continuation(it))
+                        .map(|_| char::REPLACEMENT_CHARACTER),
+                );
+            }
+            Ok(text)
+        }
+    }
+
+    let mut parser = serde_json::Deserializer::from_str(str::from_utf8(json).ok()?);
+    parser.deserialize_bytes(Lenient).ok().filter(|_| parser.end().is_ok())
 }
 
 /// Values that share a name are joined by commas.

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::{Response, StatusCode};
 use model::{
-    Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, InvokeError, Pass, Qualifier,
-    RequestId, Seen, Target, limits,
+    Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, InvokeError, NodeConfig, Pass,
+    Qualifier, RequestId, Seen, Target, limits,
 };
 use sigv4::NormalizedRequest;
 
@@ -75,6 +75,8 @@ pub(crate) struct Urls<'a> {
     pub directory: &'a Directory,
     pub keys: &'a Keys,
     pub invokes: &'a Invokes,
+    /// What follows `.lambda-url.` in a URL's host, with its port if it has one.
+    pub domain: &'a str,
 }
 
 /// Marks a response whose status was chosen by the function.
@@ -151,7 +153,9 @@ impl Urls<'_> {
             return Err(ApiError::too_large(limit));
         }
         upload.hold(encoded_bytes)?;
-        let event = event::describe(request, address, peer(upload.connection), request_id, signer);
+        // A handler builds links from its host, so that is never the caller's choice.
+        let own_address = Address { host: &FunctionUrl::host(&url.seen.id, self.domain), id: &url.seen.id };
+        let event = event::describe(request, own_address, peer(upload.connection), request_id, signer);
         let payload =
             off_thread_if_large(body, move |body| event::with_body(event, content_type, &body)).await;
         let payload = payload.map_err(ApiError::unavailable)?;
@@ -175,11 +179,7 @@ impl Urls<'_> {
         let wants_timing = !url.is_public && timing::is_wanted(request.headers());
         let mut order = Order::new(sender, url.target.clone(), invocation, arrived, wants_timing)?;
         upload.connection.admit_invoke(holder, order.timeout).await?;
-        // An HTTP/1.0 response ends by closing the connection, so one that broke off would look complete.
-        let stream = match url.is_streamed && request.version() > http::Version::HTTP_10 {
-            true => Some(streaming::open(&mut order, upload)?),
-            false => None,
-        };
+        let stream = url.is_streamed.then(|| streaming::open(&mut order, upload)).transpose()?;
         let (outcome, timing) = match self.invokes.run(&order).await {
             Ok((answer, timing)) => (answer.outcome, timing),
             // We did not check the signature, which may be good.
@@ -190,7 +190,13 @@ impl Urls<'_> {
         };
         if let Some(stream) = stream.filter(|_| outcome.is_streaming) {
             let body = StreamBody::new(stream, Framing::Raw, &order);
-            let started = stream::respond(request.method(), outcome.payload, body).await;
+            let mut started = stream::respond(request.method(), outcome.payload, body).await;
+            // An HTTP/1.0 response ends by closing the connection, so one that broke off would look complete.
+            if request.version() <= http::Version::HTTP_10
+                && let Some((head, Some(body))) = started
+            {
+                started = stream::collect(head, body, upload).await.map(|whole| (whole, None));
+            }
             let (mut response, body) = started.unwrap_or_else(|| (failed(), None));
             response.extensions_mut().insert(FromHandler);
             return Ok((response, body));
@@ -200,12 +206,23 @@ impl Urls<'_> {
             Ending::FunctionError | Ending::PlatformError => None,
         };
         let mut response = response.unwrap_or_else(failed);
+        if !stream::has_body(&http::Method::GET, response.status()) {
+            response.body_mut().clear();
+        }
         if let Some(timing) = timing {
             // This fails only if the handler's own headers have filled the map.
             _ = response.headers_mut().try_append(SERVER_TIMING, timing);
         }
         response.extensions_mut().insert(FromHandler);
         Ok((response, None))
+    }
+}
+
+/// See [`Urls::domain`].
+pub fn domain(config: &NodeConfig) -> String {
+    match &config.settings.function_url_base {
+        Some(base) => FunctionUrl::split_base(base).1.to_owned(),
+        None => format!("localhost:{}", config.node.address.port()),
     }
 }
 

@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Method, Response, StatusCode};
+use model::limits;
 
 use super::event::{self, OCTET_STREAM};
-use crate::streaming::StreamBody;
+use crate::body::Upload;
+use crate::streaming::{STREAM_BYTES, StreamBody};
 
 /// The content type by which a runtime says that its stream starts with a JSON prelude of status and headers.
 const WITH_PRELUDE: &[u8] = b"application/vnd.awslambda.http-integration-response";
@@ -29,8 +31,24 @@ pub async fn respond(
     }
 }
 
+/// The response with all of its body. `None` if the run fails, or the body is too large for a result or for the memory.
+pub async fn collect(
+    head: Response<Bytes>,
+    mut body: Box<StreamBody>,
+    upload: &mut Upload<'_>,
+) -> Option<Response<Bytes>> {
+    let mut fits = true;
+    let is_too_large = |rest: &[u8]| {
+        let length = head.body().len() + rest.len();
+        fits = length <= limits::RESPONSE_BYTES && upload.hold(STREAM_BYTES + length).is_ok();
+        !fits
+    };
+    let rest = body.read_until(usize::MAX, is_too_large).await?;
+    fits.then(|| head.map(|start| [start, rest].concat().into()))
+}
+
 /// RFC 9110, sections 6.4.1 and 15.3.6.
-fn has_body(method: &Method, status: StatusCode) -> bool {
+pub fn has_body(method: &Method, status: StatusCode) -> bool {
     let is_tunnel = method == Method::CONNECT && status.is_success();
     !(method == Method::HEAD || is_tunnel || matches!(status.as_u16(), 204 | 205 | 304))
 }
