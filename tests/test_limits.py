@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -19,12 +20,14 @@ def rush(tenant, names):
     failures = []
 
     def invoke(index):
+        began = time.monotonic()
         try:
             answer = clients[index % 2].invoke(FunctionName=names[index], Payload=json.dumps(hold.event))
             return answer.get("FunctionError", "ran")
         except ClientError as error:
             failures.append(error)
-            return error.response.get("Reason", str(error))
+            is_prompt = time.monotonic() - began < 6
+            return error.response.get("Reason", str(error)) if is_prompt else f"after a wait: {error}"
 
     with ThreadPoolExecutor() as background, Hold() as hold:
         endings = background.submit(at_once, len(names), invoke)

@@ -324,7 +324,8 @@ def test_an_alias_has_a_url_of_its_own_that_goes_with_it(client, url):
     # The owner refuses them at once, even if the front-end has yet to hear that they are gone.
     assert {browse("GET", each).status for each in (url, live_url)} <= {403, 404}
     eventually(
-        lambda: all(b"No function has this URL" in browse("GET", each).data for each in (url, live_url))
+        lambda: all(b"No function has this URL" in browse("GET", each).data for each in (url, live_url)),
+        within=5,
     )
     assert browse("GET", url).status == browse("GET", live_url).status == 403
     assert client.list_function_url_configs(**SAMPLE)["FunctionUrlConfigs"] == []
