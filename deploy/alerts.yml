@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "No owner grants leases in partition {{ $labels.partition }}, so its tenants' invokes fail."
 
+      - alert: RoleDown
+        expr: max by (role) (up{job="lanternfish"}) == 0 or max by (role) (lanternfish_ready) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No {{ $labels.role }} node is up and ready."
+
       - alert: InvokesFailing
         expr: |
           (
@@ -33,6 +40,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No node reaches an etcd majority. Invokes go on, but nothing can be changed or fail over."
+
+      - alert: OwnerCutOff
+        expr: |
+          lanternfish_partition_serving == 1
+          and on (node) lanternfish_etcd_reachable == 0
+          and on () max(lanternfish_etcd_reachable) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} owns partition {{ $labels.partition }} and can't reach etcd, so no change takes effect there."
 
       - alert: EtcdFull
         expr: max(lanternfish_etcd_full) == 1
@@ -62,6 +79,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} on {{ $labels.machine }} is down or not ready."
+
+      - alert: NodeCutOff
+        expr: lanternfish_etcd_reachable == 0 and on () max(lanternfish_etcd_reachable) == 1
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} can't reach two etcd members, though other nodes can."
 
       - alert: DispatcherCutOff
         expr: lanternfish_dispatcher_standing_by == 1
@@ -101,10 +125,11 @@ groups:
         expr: |
           min(max by (shard) (lanternfish_event_replicas_whole)) < 3
           or min(max by (store) (lanternfish_code_store_whole)) < 1
+          or (absent(lanternfish_event_replicas_whole) or absent(lanternfish_code_store_whole)) and on () up{job="lanternfish"}
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Some events or code have fewer than three copies."
+          summary: "Some events or code have fewer than three copies, or no node can tell."
 
       - alert: UpkeepFailing
         expr: sum by (task) (rate(lanternfish_upkeep_failures_total[2m])) > 0

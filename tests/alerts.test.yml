@@ -67,3 +67,41 @@ tests:
       - eval_time: 9m
         expr: count(ALERTS{alertname=~"UpkeepFailing|CatalogFilling", alertstate="firing"})
         exp_samples: [{labels: '{}', value: 2}]
+
+  - name: one front-end that is down pages nobody, and the last one does
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lanternfish", role="frontend", node="frontend-0"}', values: 0x11}
+      - {series: 'up{job="lanternfish", role="frontend", node="frontend-1"}', values: 1x5 0x5}
+      - {series: 'lanternfish_partition_serving{node="placement-0", partition="0"}', values: 1x11}
+    promql_expr_test:
+      - {eval_time: 5m, expr: 'ALERTS{severity="page"}', exp_samples: []}
+      - eval_time: 8m
+        expr: count by (role) (ALERTS{severity="page", alertstate="firing"})
+        exp_samples: [{labels: '{role="frontend"}', value: 1}]
+
+  - name: a spare that is cut off from etcd raises a ticket, and an owner pages
+    interval: 1m
+    input_series:
+      - {series: 'lanternfish_etcd_reachable{node="control-0"}', values: 1x11}
+      - {series: 'lanternfish_etcd_reachable{node="placement-0"}', values: 1x5 0x5}
+      - {series: 'lanternfish_etcd_reachable{node="placement-1"}', values: 0x11}
+      - {series: 'lanternfish_partition_serving{node="placement-0", partition="0"}', values: 1x11}
+      - {series: 'lanternfish_partition_serving{node="placement-1", partition="0"}', values: 0x11}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: count by (node, severity) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{node="placement-1", severity="ticket"}', value: 1}]
+      - eval_time: 8m
+        expr: count by (node) (ALERTS{severity="page", alertstate="firing"})
+        exp_samples: [{labels: '{node="placement-0"}', value: 1}]
+
+  - name: copies count as missing while no node can tell
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lanternfish", role="control", node="control-0"}', values: 1x20}
+      - {series: 'lanternfish_code_store_whole{store="nats-0"}', values: 1x20}
+    promql_expr_test:
+      - eval_time: 17m
+        expr: count(ALERTS{alertname="CopiesMissing", alertstate="firing"})
+        exp_samples: [{labels: '{}', value: 1}]

@@ -21,6 +21,12 @@ def test_promtool_accepts_the_alerts_and_the_guide_explains_each():
     assert alerts and [alert for alert in alerts if f"`{alert}`" not in guide] == []
 
 
+def test_the_guide_never_takes_a_silent_alert_as_leave_to_go_on():
+    """An alert is silent for a while after its cause has begun."""
+    guide = " ".join((ROOT / "docs/operations.md").read_text().split())
+    assert not re.search(r"[Ww]ait (for|until) (the alert )?`[A-Z]\w+` (to clear|clears)", guide)
+
+
 @pytest.fixture
 def query(cluster, tmp_path):
     """Asks a Prometheus that is set up as the guide says, but quicker."""
