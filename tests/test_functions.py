@@ -125,7 +125,7 @@ def test_a_weighted_alias_splits_invokes(tenant, client):
     assert {tenant.invoke("sample:live").result for _ in range(20)} == {"2"}
 
 
-def test_a_deleted_function_is_gone_and_its_namesake_starts_afresh(tenant, client):
+def test_a_deleted_function_is_gone_and_its_namesake_uses_none_of_its_version_numbers(tenant, client):
     tenant.deploy(code=returning("old"), Publish=True)
     assert tenant.invoke("sample:1").result == "old"
 
@@ -134,8 +134,11 @@ def test_a_deleted_function_is_gone_and_its_namesake_starts_afresh(tenant, clien
     for call in client.invoke, client.get_function, client.delete_function, client.list_aliases:
         with refused(404, "ResourceNotFoundException"):
             call(**SAMPLE)
-    tenant.deploy(code=returning("new"), Publish=True)
-    assert tenant.invoke("sample:1").result == "new"
+    assert tenant.deploy(code=returning("new"), Publish=True)["Version"] == "2"
+    assert tenant.invoke("sample:2").result == "new"
+    with refused(404, "ResourceNotFoundException"):
+        tenant.invoke("sample:1")
+    assert tenant.deploy("other", Publish=True)["Version"] == "1"
 
 
 def test_pages_hold_every_item_once(tenant, client):

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
 
 use crate::*;
 
@@ -49,6 +50,38 @@ pub struct Account {
     pub layers: BTreeMap<String, Arc<Layer>>,
     /// `None` until an operator first moves the tenant.
     pub moved: Option<Home>,
+    pub used_numbers: Arc<UsedNumbers>,
+}
+
+/// The version numbers that deleted functions had reached. A namesake goes on from there, so that a version's ARN never
+/// comes to mean other code.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UsedNumbers {
+    /// By function name, oldest first.
+    recent: Vec<(String, u32)>,
+    /// The highest that has been dropped from `recent`. It stands for every other name.
+    floor: u32,
+}
+
+impl UsedNumbers {
+    const MAX_NAMES: usize = 256;
+
+    pub fn last_of(&self, function: &str) -> u32 {
+        self.recent.iter().find(|(name, _)| name == function).map_or(self.floor, |(_, last)| *last)
+    }
+
+    pub fn record(&mut self, function: &str, last: u32) {
+        if last <= self.last_of(function) {
+            return;
+        }
+        self.recent.retain(|(name, _)| name != function);
+        self.recent.push((function.to_owned(), last));
+        if self.recent.len() > Self::MAX_NAMES {
+            // The lowest, so that new names skip as few numbers as possible.
+            let lowest = (0..self.recent.len()).min_by_key(|index| self.recent[*index].1).unwrap_or(0);
+            self.floor = self.floor.max(self.recent.remove(lowest).1);
+        }
+    }
 }
 
 impl Account {
@@ -75,6 +108,7 @@ impl Account {
             functions: unshared(&self.functions, &other.functions),
             layers: unshared(&self.layers, &other.layers),
             moved: self.moved.clone(),
+            used_numbers: self.used_numbers.clone(),
         }
     }
 
@@ -115,4 +149,19 @@ fn unshared<T>(
         theirs.next_if(|(other, theirs)| other == name && Arc::ptr_eq(ours, theirs)).is_none()
     };
     ours.iter().filter(is_unshared).map(|(name, part)| (name.clone(), part.clone())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_version_number_is_forgotten_however_many_functions_are_deleted() {
+        let (mut used, last) = (UsedNumbers::default(), |index: u32| 1 + index % 7);
+
+        (0..1000).for_each(|index| used.record(&format!("f{index}"), last(index)));
+
+        assert!((0..1000).all(|index| used.last_of(&format!("f{index}")) >= last(index)));
+        assert_eq!(used.recent.len(), UsedNumbers::MAX_NAMES);
+    }
 }

@@ -43,6 +43,10 @@ impl Change {
         if let (None, Some(home)) = (&old.moved, &new.moved) {
             change.put(Key::Home(tenant), home);
         }
+        if old.used_numbers != new.used_numbers {
+            let is_empty = *new.used_numbers == UsedNumbers::default();
+            change.set(Key::UsedNumbers(tenant), (!is_empty).then_some(&new.used_numbers));
+        }
         for (name, layer) in differences(&old.layers, &new.layers) {
             change.set(Key::Layer(tenant, name), layer);
         }

@@ -20,6 +20,7 @@ pub(crate) enum Key<'a> {
     Layer(TenantId, &'a str),
     /// Written once by control, and from then on by owners.
     Home(TenantId),
+    UsedNumbers(TenantId),
     Access(&'a str),
     Cell(PartitionId),
     Allowances(TenantId),
@@ -65,6 +66,7 @@ impl<'a> Key<'a> {
             Self::Version(tenant, name, number) => format!("tenant/{tenant}/function/{name}/{number}"),
             Self::Layer(tenant, name) => format!("tenant/{tenant}/layer/{name}"),
             Self::Home(tenant) => format!("tenant/{tenant}/home"),
+            Self::UsedNumbers(tenant) => format!("tenant/{tenant}/used-numbers"),
             Self::Access(id) => format!("key/{id}"),
             Self::Cell(partition) => format!("cell/{partition}"),
             Self::Allowances(tenant) => format!("allowances/{tenant}"),
@@ -89,6 +91,7 @@ impl<'a> Key<'a> {
             }
             ["tenant", tenant, "layer", name] => Self::Layer(tenant.parse().ok()?, name),
             ["tenant", tenant, "home"] => Self::Home(tenant.parse().ok()?),
+            ["tenant", tenant, "used-numbers"] => Self::UsedNumbers(tenant.parse().ok()?),
             ["key", id] => Self::Access(id),
             ["cell", partition] => Self::Cell(partition.parse().ok()?),
             ["allowances", tenant] => Self::Allowances(tenant.parse().ok()?),
@@ -139,6 +142,9 @@ pub(crate) fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Rev
         Key::Home(tenant) => {
             account(catalog, tenant).context("it has no tenant")?.moved = Some(decode(json)?)
         }
+        Key::UsedNumbers(tenant) => {
+            account(catalog, tenant).context("it has no tenant")?.used_numbers = decode(json)?
+        }
         Key::Access(id) => _ = catalog.keys.insert(id.to_owned(), decode(json)?),
         Key::Cell(partition) => {
             catalog.cells.insert(partition, Arc::new(StoredCell { cell: decode(json)?, revision }));
@@ -167,6 +173,9 @@ pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) -> R
             account(catalog, tenant).map(|account| account.layers.remove(name));
         }
         Some(Key::Home(tenant)) => _ = account(catalog, tenant).map(|account| account.moved.take()),
+        Some(Key::UsedNumbers(tenant)) => {
+            account(catalog, tenant).map(|account| std::mem::take(&mut account.used_numbers));
+        }
         Some(Key::Access(id)) => _ = catalog.keys.remove(id),
         Some(Key::Cell(partition)) => _ = catalog.cells.remove(&partition),
         Some(Key::Allowances(tenant)) => _ = catalog.allowances.remove(&tenant),

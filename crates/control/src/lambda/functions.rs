@@ -68,6 +68,7 @@ async fn create(caller: Caller, body: axum::body::Body) -> Created {
             id: FunctionId(rand::random()),
             name: named.name.clone(),
             latest: Arc::new(defaults.clone()),
+            last_published: account.used_numbers.last_of(&named.name),
             ..Function::default()
         };
         request.settings.apply(revise(&mut function))?;
@@ -192,7 +193,9 @@ async fn delete(named: Named) -> Result<StatusCode> {
     match &named.qualifier {
         None => {
             let remove = |account: &mut Account| {
-                account.functions.remove(&named.name).ok_or_else(|| named.not_found())
+                let function = account.functions.remove(&named.name).ok_or_else(|| named.not_found())?;
+                Arc::make_mut(&mut account.used_numbers).record(&named.name, function.last_published);
+                Ok(())
             };
             named.caller.edit(remove).await?;
         }
