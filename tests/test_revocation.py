@@ -146,6 +146,27 @@ def test_a_revoked_key_changes_nothing_when_the_control_node_is_cut_off_too(clus
     assert changes() == {503}
 
 
+def test_a_revoked_key_reads_nothing_there_either_and_a_good_one_does(cluster, cut_off, tenant):
+    behind, ahead = (node["name"] for node in cluster.nodes("control"))
+    events.deploy(tenant)
+    thief = Caller(cluster, tenant.http("POST", KEYS).json())
+    cut_off_control = wire_to_etcd(cluster, behind)
+
+    def reads(caller):
+        paths = ["functions/mail/logs", "dead-letters", "figures", "account"]
+        return {caller.http("GET", f"/lanternfish/v1/{path}").status for path in paths}
+
+    eventually(lambda: reads(thief) == {200})
+    cut_off()
+    cut_off_control()
+
+    eventually(lambda: tenant.http("DELETE", f"{KEYS}/{thief.access_key_id}").status in (204, 404))
+    cluster.cli("node", "stop", ahead)
+
+    eventually(lambda: reads(tenant) == {200})
+    assert reads(thief) == {403}
+
+
 def test_a_thiefs_flood_of_changes_neither_blocks_the_revocation_nor_outlives_it(own_cluster):
     cluster = own_cluster("--workers", 1, "--frontends", 1, "--set=frontend_threads=48")
     tenant = cluster.new_tenant()

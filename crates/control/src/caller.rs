@@ -10,13 +10,13 @@ use anyhow::Context;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
-use model::{Account, Catalog, Code, InvokeError, PartitionId, Principal, Revision, Tenant, TenantId};
+use model::{Account, Catalog, Code, InvokeError, PartitionId, Principal, Revision, Seen, Tenant, TenantId};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
 
 use crate::Control;
 use crate::error::{Error, IN_DOUBT, Result, unavailable};
-use crate::keys::{check_unrevoked, signing_key};
+use crate::keys::{self, check_unrevoked, signing_key};
 use crate::quotas::{Enforcement, Metered, Quotas};
 
 /// A tenant's calls in progress on one node. More get 429, except deletions, which have as many places again.
@@ -27,6 +27,9 @@ const MOST_EXTENSIONS: u32 = 3;
 /// A change that takes longer, as when its front-end is paused, lets the tenant's next one begin. They may then race.
 const MAX_WRITING_TURN: Duration = Duration::from_secs(1);
 const END_DOUBT_INTERVAL: Duration = Duration::from_millis(500);
+/// The tenant's owner is asked about a key only if etcd has not answered by then.
+const ETCD_HEAD_START: Duration = Duration::from_millis(50);
+const CHECK_KEY_WITHIN: Duration = Duration::from_secs(4);
 
 /// A tenant, for the length of one call.
 pub struct Caller {
@@ -210,6 +213,25 @@ impl Caller {
         match self.control.mirror.catalog().accounts.get(&self.id) {
             Some(account) => Ok(account.tenant.clone()),
             None => Ok(self.account().await?.tenant.clone()),
+        }
+    }
+
+    /// For a read that must work while etcd is down. Our own catalog won't do, as we may be cut off: only etcd and the
+    /// tenant's owner are sure to know of every revocation that was acknowledged.
+    pub async fn check_key(&self) -> Result<()> {
+        let Some(key) = &self.signed_with else { return Ok(()) };
+        let ours = self.control.mirror.catalog();
+        check_unrevoked(&ours, key)?;
+        let seen = Seen { id: key.into(), at: ours.revision };
+        drop(ours);
+        let by_owner = async {
+            sleep(ETCD_HEAD_START).await;
+            self.control.owners.is_revoked(self.id, seen).await
+        };
+        tokio::select! {
+            Ok(catalog) = self.control.mirror.catch_up() => check_unrevoked(&catalog, key),
+            is_revoked = by_owner => if is_revoked { Err(keys::revoked()) } else { Ok(()) },
+            () = sleep(CHECK_KEY_WITHIN) => Err(Error::unavailable("The key can't be checked just now; retry later.")),
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::routing::get;
 use futures::StreamExt;
@@ -33,9 +33,10 @@ pub fn routes() -> Routes {
 }
 
 /// Whose key signed this. It makes do with the last snapshot, so that one can sign in while etcd is down.
-async fn account(State(control): State<Arc<Control>>, request: Parts) -> Result<Json<Value>> {
+async fn account(State(control): State<Arc<Control>>, mut request: Parts) -> Result<Json<Value>> {
     let Principal::Tenant(id) = principal(&request)? else { return Ok(Json(json!({ "operator": true }))) };
-    let caller = Caller::admit(&control, id, &request.method)?;
+    let caller = Caller::from_request_parts(&mut request, &control).await?;
+    caller.check_key().await?;
     let account = match control.mirror.catalog().accounts.get(&id) {
         Some(account) => account.clone(),
         None => caller.account().await?,
@@ -67,7 +68,7 @@ struct Since {
 
 async fn figures(caller: Caller, Query(Since { since }): Query<Since>) -> Result<Json<Arc<Figures>>> {
     let _turn = caller.desk.reading_figures.lock().await;
-    sleep(FIGURES_EVERY).await;
+    tokio::join!(caller.check_key(), sleep(FIGURES_EVERY)).0?;
     let figures = caller.control.owners.figures(caller.id, since).await;
     figures.map(Json).map_err(|cause| unavailable("Live figures can't be had just now", &cause))
 }

@@ -96,6 +96,7 @@ fn search(caller: Caller, filter: DeadLetterFilter) -> Result<(Caller, Search)> 
 /// A shard answers only a few calls at once, so one tenant's calls take turns.
 async fn ask(caller: &Caller, action: Action) -> Result<Reply> {
     let _turn = caller.desk.asking_dispatcher.lock().await;
+    caller.check_key().await?;
     inquire(caller, action).await
 }
 

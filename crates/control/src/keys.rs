@@ -58,7 +58,11 @@ pub fn signing_key(headers: &HeaderMap) -> Option<&str> {
 }
 
 pub fn check_unrevoked(catalog: &Catalog, key: &str) -> Result<()> {
-    if catalog.keys.contains_key(key) { Ok(()) } else { Err(Error::forbidden("The key has been revoked")) }
+    if catalog.keys.contains_key(key) { Ok(()) } else { Err(revoked()) }
+}
+
+pub fn revoked() -> Error {
+    Error::forbidden("The key has been revoked")
 }
 
 async fn list(holder: Holder) -> Result<Json<Value>> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lease::message::{AliasMove, Answer, PartitionStatus, Query, TemplateState, Ticket};
-use model::{Figures, PartitionId, PlacementId, Revision, Role, TenantId, Topology, VersionId};
+use model::{Figures, PartitionId, PlacementId, Revision, Role, Seen, TenantId, Topology, VersionId};
 use tokio::sync::broadcast;
 use tokio::time::timeout;
 
@@ -26,6 +26,7 @@ pub struct Owners {
     prewarming: broadcast::Sender<(VersionId, bool)>,
     figures: broadcast::Sender<(Ticket, Arc<Figures>)>,
     applied: broadcast::Sender<(PartitionId, TenantId, Revision)>,
+    checked_keys: broadcast::Sender<(Ticket, bool)>,
 }
 
 impl Owners {
@@ -38,6 +39,7 @@ impl Owners {
             prewarming: broadcast::Sender::new(4096),
             figures: broadcast::Sender::new(4096),
             applied: broadcast::Sender::new(4096),
+            checked_keys: broadcast::Sender::new(4096),
         };
         for (node, address) in (0..).map(PlacementId).zip(topology.addresses(Role::Placement)) {
             let (owners, identity) = (owners.clone(), identity.clone());
@@ -71,6 +73,17 @@ impl Owners {
         confirmed.with_context(|| format!("no owner of partition {partition} confirmed revision {revision}"))
     }
 
+    /// Waits for as long as no owner of the tenant answers.
+    pub async fn is_revoked(&self, tenant: TenantId, key: Seen) -> bool {
+        let ticket = rand::random();
+        loop {
+            let query = Query::CheckKey { ticket, tenant, key: key.clone() };
+            if let Some(is_revoked) = self.ask_about(ticket, query, &self.checked_keys).await {
+                return is_revoked;
+            }
+        }
+    }
+
     /// The node bids once, if it is linked.
     pub fn ask_to_take_over(&self, partition: PartitionId, node: PlacementId) {
         _ = self.queries.send(Query::TakeOver { partition, node });
@@ -92,18 +105,18 @@ impl Owners {
         self.ask_about(alias_move.to, query, &self.prewarming).await.unwrap_or(false)
     }
 
-    async fn ask_about<T: Clone>(
+    async fn ask_about<S: Clone + PartialEq, T: Clone>(
         &self,
-        version: VersionId,
+        subject: S,
         query: Query,
-        answers: &broadcast::Sender<(VersionId, T)>,
+        answers: &broadcast::Sender<(S, T)>,
     ) -> Option<T> {
         let mut answers = answers.subscribe();
         _ = self.queries.send(query);
         let ours = async {
             loop {
                 match answers.recv().await {
-                    Ok((about, answer)) if about == version => return answer,
+                    Ok((about, answer)) if about == subject => return answer,
                     _ => {}
                 }
             }
@@ -162,6 +175,7 @@ impl Owners {
                     Ok(Answer::Prewarm { version, is_under_way }) => _ = self.prewarming.send((version, is_under_way)),
                     Ok(Answer::Status(partitions)) => _ = self.statuses.send((node, partitions)),
                     Ok(Answer::Figures(ticket, figures)) => _ = self.figures.send((ticket, figures)),
+                    Ok(Answer::KeyChecked { ticket, is_revoked }) => _ = self.checked_keys.send((ticket, is_revoked)),
                     Err(_closed) => return,
                 },
             }

@@ -425,7 +425,7 @@ pub enum Order {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Query {
     /// Answered when the tenant's every lease from now on will reflect this revision, and never by a node that does not
     /// own the partition (rule 9). It is forgotten when the link closes, and after a few seconds.
@@ -460,6 +460,12 @@ pub enum Query {
     TakeOver {
         partition: PartitionId,
         node: PlacementId,
+    },
+    /// Has this key of the tenant's been revoked? Only the tenant's owner answers.
+    CheckKey {
+        ticket: Ticket,
+        tenant: TenantId,
+        key: model::Seen,
     },
 }
 
@@ -529,6 +535,10 @@ pub enum Answer {
     /// One for each partition that this node believes it owns.
     Status(Vec<PartitionStatus>),
     Figures(Ticket, Arc<Figures>),
+    KeyChecked {
+        ticket: Ticket,
+        is_revoked: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -304,6 +304,11 @@ impl Placement {
         self.owners().filter(|owner| owner.is_serving(now)).find_map(|owner| owner.running(tenant))
     }
 
+    /// Whether a tenant's key has been revoked, if this node grants the tenant's leases.
+    pub fn is_revoked(&self, tenant: TenantId, key: &model::Seen, now: Time) -> Option<bool> {
+        self.owners().filter(|owner| owner.is_serving(now)).find_map(|owner| owner.is_revoked(tenant, key))
+    }
+
     pub fn status(&self, now: Time) -> Vec<PartitionStatus> {
         self.owners().map(|owner| owner.status(now)).collect()
     }

@@ -26,6 +26,13 @@ pub struct Seen {
     pub at: Revision,
 }
 
+impl Seen {
+    /// A catalog that is no newer than the one which had this key can't tell, and says no.
+    pub fn is_revoked_key_in(&self, catalog: &Catalog) -> bool {
+        self.at < catalog.revision && !catalog.keys.contains_key(self.id.as_str())
+    }
+}
+
 impl Pass {
     /// False if the invoke was meant for an earlier or later function of the same name.
     pub fn admits(&self, function: &Function) -> bool {

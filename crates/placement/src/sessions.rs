@@ -114,6 +114,13 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                     sender.send(&Answer::Figures(ticket, figures.into()));
                 }
             }
+            Query::CheckKey { ticket, tenant, key } => {
+                if let Some(is_revoked) =
+                    node.step(|placement, now, _| placement.is_revoked(tenant, &key, now))
+                {
+                    sender.send(&Answer::KeyChecked { ticket, is_revoked });
+                }
+            }
             Query::TakeOver { partition, node: heir } => {
                 node.step(|placement, now, out| placement.take_over(partition, heir, now, out));
             }

@@ -96,6 +96,7 @@ async fn read<T>(
     is_empty: fn(&T) -> bool,
 ) -> Result<T> {
     let _turn = caller.desk.reading_logs.lock().await;
+    caller.check_key().await?;
     let found = scan.await.map_err(|cause| unavailable("Too few log stores can be reached", &cause))?;
     // No lines and no function is most likely a misspelt name.
     if is_empty(&found) && !exists(caller, &query.function).await? {

@@ -201,6 +201,11 @@ impl Owner {
         }
     }
 
+    /// `None` unless the tenant is ours, since a revocation waits only for its own owner (rule 9).
+    pub fn is_revoked(&self, tenant: model::TenantId, key: &model::Seen) -> Option<bool> {
+        self.accounts.terms(tenant).map(|_| key.is_revoked_key_in(&self.catalog))
+    }
+
     pub fn announcement(&self) -> Response {
         Response::Owns(self.partition, self.epoch)
     }
