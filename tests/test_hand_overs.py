@@ -6,7 +6,8 @@ import threading
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from harness import Load, eventually
+from harness import INVOKE, SAMPLE, Load, eventually, returning
+from harness.wires import wire, wire_to_etcd
 
 
 def test_a_starved_owner_keeps_serving_while_etcd_is_down_and_then_hands_its_partition_over(own_cluster):
@@ -86,3 +87,37 @@ def starved(cluster, node):
     finally:
         done.set()
         thread.join()
+
+
+def give_to_first_node(cluster):
+    cluster.until_serving()
+    cluster.cli("partition", "hand-over", 0, "--to", "placement-0")
+    # A node that has lost a partition takes none for a while, unless it has restarted since.
+    cluster.cli("node", "restart", "placement-1")
+
+
+def test_an_owner_that_is_cut_off_from_etcd_hands_its_partition_over(own_cluster):
+    cluster = own_cluster("--workers", 2, "--partitions", 1)
+    cut = wire_to_etcd(cluster, "placement-0")
+    give_to_first_node(cluster)
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=returning(1))
+
+    cut()
+
+    eventually(lambda: cluster.status()["partitions"][0]["owner"] == "placement-1")
+    tenant.client.update_function_code(**SAMPLE, ZipFile=returning(2))
+    assert tenant.invoke().result == 2
+
+
+def test_an_owner_that_is_cut_off_from_one_front_end_hands_its_partition_over(own_cluster):
+    cluster = own_cluster("--workers", 2, "--partitions", 1)
+    cut = wire(cluster, "frontend-0", to=["placement-0"])
+    give_to_first_node(cluster)
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=returning(1), Timeout=3)
+
+    cut()
+
+    eventually(lambda: cluster.status()["partitions"][0]["owner"] == "placement-1")
+    eventually(lambda: tenant.http("POST", INVOKE, {}).status == 200)

@@ -1,46 +1,18 @@
 """An acknowledged revocation holds at once, even at a front-end that can't hear of it."""
 
 import json
-import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from uuid import uuid4
 
 import pytest
 from harness import Caller, Http2, browse, dial, events, eventually
+from harness.wires import wire_to_etcd
 
 KEYS = "/lanternfish/v1/keys"
 MAIL = {"FunctionName": "mail"}
 ACCEPTED = {"RequestResponse": 200, "Event": 202, "DryRun": 204}
 REFUSED = dict.fromkeys(ACCEPTED, 403)
-
-
-class Wire:
-    """Passes connections on to an address until it is cut."""
-
-    def __init__(self, address):
-        host, port = address.rsplit(":", 1)
-        self.far_end, self.is_cut = (host, int(port)), False
-        self.listener = socket.create_server((host, 0))
-        self.address = f"{host}:{self.listener.getsockname()[1]}"
-        threading.Thread(target=self.accept, daemon=True).start()
-
-    def accept(self):
-        with self.listener, suppress(OSError):
-            while True:
-                near, far = self.listener.accept()[0], socket.create_connection(self.far_end)
-                for ends in [(near, far), (far, near)]:
-                    threading.Thread(target=self.carry, args=ends, daemon=True).start()
-
-    def carry(self, source, sink):
-        with sink, suppress(OSError):
-            while (data := source.recv(1 << 16)) and not self.is_cut:
-                sink.sendall(data)
-
-    def cut(self):
-        self.is_cut = True
-        self.listener.shutdown(socket.SHUT_RDWR)
 
 
 @pytest.fixture
@@ -52,22 +24,6 @@ def cluster(own_cluster):
 def cut_off(cluster):
     """Call it to part the first front-end from etcd for good."""
     return wire_to_etcd(cluster, cluster.nodes("frontend")[0]["name"])
-
-
-def wire_to_etcd(cluster, name):
-    file = cluster.dir / "machine.json"
-    original = file.read_text()
-    machine, wires = json.loads(original), []
-    for node in machine["topology"]["nodes"]:
-        if node["role"] == "etcd":
-            wires.append(Wire(node["address"]))
-            node["address"] = wires[-1].address
-    cluster.cli("node", "stop", name)
-    file.write_text(json.dumps(machine))
-    cluster.cli("node", "start", name)
-    cluster.until_ready(name)
-    file.write_text(original)
-    return lambda: [wire.cut() for wire in wires]
 
 
 def statuses(caller, kinds=ACCEPTED):

@@ -498,6 +498,8 @@ pub enum HandOverReason {
     Starved { stalled_percent: u8 },
     /// The owner has at least two partitions more than another node.
     Surplus,
+    /// The owner can't reach etcd, or lacks a caller that another node has.
+    CutOff,
 }
 
 /// A change to an alias that is about to be committed.

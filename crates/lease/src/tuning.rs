@@ -121,6 +121,8 @@ pub const MAX_SILENCE_FOR_HAND_OVER: Duration = ms(500);
 pub const NODE_REPORT_LIFE: Duration = ms(1500);
 /// A node must have had two partitions more than another for this long, so that one that keeps restarting gets none.
 pub const REBALANCE_AFTER: Duration = ms(10_000);
+/// An owner must have been cut off for this long, since nodes come back one by one after an outage.
+pub const CUT_OFF_AFTER: Duration = ms(5000);
 /// A node waits this long for each partition that it owns before a trial, so that the least loaded bids first.
 pub const WAIT_PER_OWNED_PARTITION: Duration = ms(1000);
 /// A trial lasts for this many samples, and each of them must pass.

@@ -227,3 +227,24 @@ fn a_node_that_gave_up_its_partition_gets_one_back_only_when_it_has_recovered() 
     region.nodes[0].cpu = 1.0;
     assert_eq!((region.run(600.0).owners(), region.bids), (vec![0, 1], 2));
 }
+
+#[test]
+fn an_owner_that_is_cut_off_from_etcd_hands_over_unless_every_node_is() {
+    let mut region = Region::new(2, &[0]);
+    region.nodes.iter_mut().for_each(|node| node.balancer.note_etcd(false));
+    assert_eq!(region.run(60.0).bids, 0);
+
+    region.nodes[1].balancer.note_etcd(true);
+    assert_eq!(region.run(3.0).bids, 0);
+    assert_eq!((region.run(600.0).owners(), region.bids), (vec![1], 1));
+}
+
+#[test]
+fn an_owner_that_lacks_a_caller_hands_over_to_a_node_that_has_more() {
+    let mut region = Region::new(2, &[0, 1]);
+    region.nodes.iter_mut().for_each(|node| node.links.callers -= 1);
+    assert_eq!(region.run(60.0).bids, 0);
+
+    region.nodes[1].links = LINKS;
+    assert_eq!((region.run(600.0).owners(), region.bids), (vec![1, 1], 1));
+}

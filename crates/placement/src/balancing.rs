@@ -9,6 +9,7 @@ use lease::time::PLACEMENT_LINK_SILENCE;
 use metrics::{counter, gauge};
 use model::{PlacementId, Role, Topology};
 use rustc_hash::FxHashMap;
+use store::Mirror;
 use tokio::runtime::Handle;
 use tokio::task::{spawn_local, yield_now};
 use wire::{Identity, Limits, Receiver, Sender, Stream};
@@ -19,15 +20,17 @@ const LIMITS: Limits = Limits { max_buffered_bytes: 64 << 10, silence: PLACEMENT
 
 pub struct Balancing {
     node: Rc<Node>,
+    mirror: Mirror,
     meter: RefCell<StallMeter>,
     balancer: RefCell<Balancer>,
     peers: RefCell<FxHashMap<PlacementId, Sender<NodeReport>>>,
 }
 
 impl Balancing {
-    pub fn start(node: Rc<Node>, topology: &Topology, identity: &Identity) -> Rc<Self> {
+    pub fn start(node: Rc<Node>, mirror: Mirror, topology: &Topology, identity: &Identity) -> Rc<Self> {
         let meter = RefCell::new(StallMeter::new(read_thread()));
-        let this = Rc::new(Self { node, meter, balancer: RefCell::default(), peers: RefCell::default() });
+        let this =
+            Rc::new(Self { node, mirror, meter, balancer: RefCell::default(), peers: RefCell::default() });
         let nodes = (0..).map(PlacementId).zip(topology.addresses(Role::Placement));
         for (peer, address) in nodes.filter(|&(id, _)| id != this.node.id) {
             let (this, identity) = (this.clone(), identity.clone());
@@ -40,7 +43,7 @@ impl Balancing {
                 wire::keep_linked(&identity, address, LIMITS, session).await
             });
         }
-        for reason in ["starved", "surplus"] {
+        for reason in ["starved", "surplus", "cut_off"] {
             counter!("lanternfish_hand_over_bids_total", "reason" => reason).increment(0);
         }
         this
@@ -70,13 +73,18 @@ impl Balancing {
             LinkCounts { hosts: links.hosts.len() as u32, callers: links.callers.len() as u32 }
         };
         let mut balancer = self.balancer.borrow_mut();
+        balancer.note_etcd(self.mirror.reaches_etcd());
         let was_on_trial = balancer.is_on_trial();
         self.node.step(|placement, now, out| {
             let (report, bid) = balancer.step(sample, &placement.owned(now), links, placement.catalog(), now);
             self.peers.borrow().values().for_each(|peer| peer.send(&report));
             if let Some(HandOver { partition, reason, .. }) = bid {
                 tracing::info!(%partition, ?reason, "bidding for a partition that its owner wants to hand over");
-                let reason = if reason == HandOverReason::Surplus { "surplus" } else { "starved" };
+                let reason = match reason {
+                    HandOverReason::Starved { .. } => "starved",
+                    HandOverReason::Surplus => "surplus",
+                    HandOverReason::CutOff => "cut_off",
+                };
                 counter!("lanternfish_hand_over_bids_total", "reason" => reason).increment(1);
                 placement.take_over(partition, self.node.id, now, out);
             } else if was_on_trial && !balancer.is_on_trial() {

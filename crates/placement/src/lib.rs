@@ -30,7 +30,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     spawn_local(gauges::publish(node.clone(), config.topology.partitions));
     spawn_local(node.clone().serve_queued());
     spawn_local(watches::keep(node.clone()));
-    let balancing = Balancing::start(node.clone(), &config.topology, &identity);
+    let balancing = Balancing::start(node.clone(), mirror.clone(), &config.topology, &identity);
     metrics::gauge!(READY_GAUGE).set(1);
 
     let _requests_may_always_come = node.poller.expect_message();

@@ -30,6 +30,7 @@ pub struct Mirror {
     catalog: watch::Receiver<Arc<Catalog>>,
     asks: mpsc::Sender<oneshot::Sender<Revision>>,
     incarnation: Arc<OnceLock<Vec<u8>>>,
+    reaches_etcd: watch::Receiver<bool>,
 }
 
 impl Mirror {
@@ -38,6 +39,7 @@ impl Mirror {
         let (publisher, mut catalog) = watch::channel(Arc::default());
         let (asks, asked) = mpsc::channel(MOST_WAITING);
         let (config, incarnation) = (config.clone(), Arc::<OnceLock<_>>::default());
+        let (reach, reaches_etcd) = watch::channel(true);
         let shared_incarnation = incarnation.clone();
         let thread = std::thread::Builder::new().name("mirror".into()).spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -47,7 +49,7 @@ impl Mirror {
                 let unconfirmed = RefCell::new(vec![VecDeque::new(); etcd.size()]);
                 let follower = Follower { etcd, publisher, newest: watch::Sender::default(), unconfirmed };
                 tokio::select! {
-                    () = follower.probe(asked) => Ok(()),
+                    () = follower.probe(asked, reach) => Ok(()),
                     error = follower.follow() => Err(error),
                 }
             })
@@ -55,7 +57,7 @@ impl Mirror {
         if catalog.changed().await.is_err() {
             thread.join().map_err(|_| anyhow!("the mirror's thread panicked"))??;
         }
-        Ok(Self { catalog, asks, incarnation })
+        Ok(Self { catalog, asks, incarnation, reaches_etcd })
     }
 
     /// A client for changes that are worked out from this mirror. None of them can commit after a restore.
@@ -67,6 +69,11 @@ impl Mirror {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.catalog.borrow().clone()
+    }
+
+    /// Whether the last probe was answered.
+    pub fn reaches_etcd(&self) -> bool {
+        *self.reaches_etcd.borrow()
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<Catalog>> {
@@ -111,7 +118,7 @@ impl PartialEq for Transaction {
 
 impl Follower {
     /// Reads the revision for those who ask, and regularly if nobody does. Ends with the last mirror.
-    async fn probe(&self, mut asked: mpsc::Receiver<oneshot::Sender<Revision>>) {
+    async fn probe(&self, mut asked: mpsc::Receiver<oneshot::Sender<Revision>>, reach: watch::Sender<bool>) {
         loop {
             // Only those who asked before the read began may be given its answer.
             let mut waiting = Vec::new();
@@ -124,6 +131,7 @@ impl Follower {
                 tracing::error!("{Superseded}");
                 std::process::exit(1);
             }
+            reach.send_replace(newest.is_ok());
             metrics::gauge!("lanternfish_etcd_reachable").set(u8::from(newest.is_ok()));
             if let Ok(newest) = newest {
                 self.newest.send_replace(newest);

@@ -1,4 +1,4 @@
-//! Planned hand-overs: a partition leaves a node that is starved of CPU, or that owns two more than another node.
+//! Planned hand-overs: a partition leaves a node that is starved of CPU, that is cut off, or that owns two more than another node.
 //!
 //! Placement nodes send one another a [`NodeReport`] several times a second. An owner only *proposes* a hand-over, and
 //! serves until another node's bid has been committed. That bid is an ordinary takeover (rule 3), so nothing
@@ -32,6 +32,7 @@ pub struct Balancer {
     next_trial: Backoff,
     /// A node that has lost a partition takes none for a while, which is what prevents flapping.
     hold_down: Backoff,
+    is_cut_from_etcd: bool,
 }
 
 /// A partition that this node owns.
@@ -57,6 +58,7 @@ impl Default for Balancer {
             trial: None,
             next_trial: Backoff::new(MIN_TRIAL_BACKOFF, MAX_TRIAL_BACKOFF),
             hold_down: Backoff::new(MIN_HOLD_DOWN, MAX_HOLD_DOWN),
+            is_cut_from_etcd: false,
         }
     }
 }
@@ -64,6 +66,10 @@ impl Default for Balancer {
 impl Balancer {
     pub fn hear(&mut self, peer: PlacementId, report: NodeReport, now: Time) {
         self.peers.insert(peer, (report, now));
+    }
+
+    pub fn note_etcd(&mut self, is_reachable: bool) {
+        self.is_cut_from_etcd = !is_reachable;
     }
 
     /// While this is true, the node must not let its thread sleep.
@@ -84,7 +90,7 @@ impl Balancer {
         self.samples.truncate(STARVATION_WINDOW);
         self.peers.retain(|_, (_, heard_at)| now - *heard_at < NODE_REPORT_LIFE);
         self.note_changes(owned, now);
-        self.proposal = self.choose_proposal(owned, catalog);
+        self.proposal = self.choose_proposal(owned, links, catalog);
         let report = NodeReport { partitions: owned.len() as u16, links, proposal: self.proposal };
         (report, self.consider_proposals(links, catalog, now))
     }
@@ -111,9 +117,15 @@ impl Balancer {
     }
 
     /// A starved node gives up its busiest partition, which suffers most. Otherwise the quietest is the cheapest to move.
-    fn choose_proposal(&self, owned: &[Owned], catalog: &Catalog) -> Option<HandOver> {
+    fn choose_proposal(&self, owned: &[Owned], links: LinkCounts, catalog: &Catalog) -> Option<HandOver> {
         let movable = owned.iter().filter(|it| it.is_settled && !it.has_silent_host);
-        let (chosen, reason) = if let Some(stalled_percent) = self.starvation() {
+        let has_more_callers = |peer: LinkCounts| peer.callers > links.callers && peer.hosts >= links.hosts;
+        let (chosen, reason) = if self.is_cut_from_etcd {
+            // Without etcd a silent host never leaves the roster, so waiting for that would be for ever.
+            (owned.iter().filter(|it| it.is_settled).max_by_key(|it| it.running)?, HandOverReason::CutOff)
+        } else if self.peers.values().any(|(peer, _)| has_more_callers(peer.links)) {
+            (movable.max_by_key(|it| it.running)?, HandOverReason::CutOff)
+        } else if let Some(stalled_percent) = self.starvation() {
             (movable.max_by_key(|it| it.running)?, HandOverReason::Starved { stalled_percent })
         } else if self.peers.values().any(|(peer, _)| usize::from(peer.partitions) + 2 <= owned.len()) {
             (movable.min_by_key(|it| it.running)?, HandOverReason::Surplus)
@@ -137,6 +149,7 @@ impl Balancer {
                 (Duration::ZERO, (stalled_percent / 3).max(STARVED_PERCENT / 2))
             }
             HandOverReason::Surplus => (REBALANCE_AFTER, STARVED_PERCENT - 1),
+            HandOverReason::CutOff => (CUT_OFF_AFTER, 100),
         };
         let Some(trial) = &mut self.trial else {
             let wait = wait + WAIT_PER_OWNED_PARTITION * self.owned.len() as u32;
@@ -157,20 +170,20 @@ impl Balancer {
         has_passed.then_some(proposal)
     }
 
-    /// A starved owner's proposal comes first, and then that of the node with the most partitions.
+    /// The proposal of an owner in trouble comes first, and then that of the node with the most partitions.
     fn best_proposal(&self, links: LinkCounts, catalog: &Catalog, now: Time) -> Option<HandOver> {
         let is_overloaded = self.samples.iter().filter(|it| it.was_behind).count() >= MIN_STARVED_SAMPLES;
-        if is_overloaded || !self.hold_down.is_over(now) {
+        if is_overloaded || self.is_cut_from_etcd || !self.hold_down.is_over(now) {
             return None;
         }
         let acceptable = self.peers.values().filter_map(|(peer, _)| {
             let proposal = peer
                 .proposal
                 .filter(|proposal| proposal.epoch == catalog.cell(proposal.partition).cell.epoch)?;
-            let is_starved = proposal.reason != HandOverReason::Surplus;
+            let is_urgent = proposal.reason != HandOverReason::Surplus;
             let is_as_connected = links.hosts >= peer.links.hosts && links.callers >= peer.links.callers;
-            let helps = is_starved || self.owned.len() + 2 <= usize::from(peer.partitions);
-            (is_as_connected && helps).then_some(((is_starved, peer.partitions), proposal))
+            let helps = is_urgent || self.owned.len() + 2 <= usize::from(peer.partitions);
+            (is_as_connected && helps).then_some(((is_urgent, peer.partitions), proposal))
         });
         acceptable.max_by_key(|&(urgency, _)| urgency).map(|(_, proposal)| proposal)
     }
