@@ -5,8 +5,8 @@ import { clock, dateAndTime, every, h } from "./dom.js";
 
 const PAGE = 300;
 const MOST_LINES = 2000;
-/** A line may be stored this long after it was printed. */
-const LATE_MS = 5000;
+/** Each store delivers a line of its own accord, so lines are remembered for this long, by their workers' clocks. */
+const REMEMBERED_MS = 180_000;
 const FOLLOW_FROM_MS = 600_000;
 const RANGES = { Live: 0, "From an hour ago": 3_600_000, "From a day ago": 86_400_000, "From a week ago": 604_800_000 };
 
@@ -48,15 +48,17 @@ export function logs(name, signal) {
 }
 
 function follow(list, read, line, signal) {
-  let [from, seen] = [now() - FOLLOW_FROM_MS, new Set()];
+  const [query, seen] = [{ from: now() - FOLLOW_FROM_MS, arrived_since: "0", sent_since: 0 }, new Map()];
   every(1000, signal, async () => {
-    const asked = now();
-    const { lines, next } = await read({ from });
+    const { lines, next, arrived } = await read(query);
     const wasAtEnd = list.scrollTop + list.clientHeight >= list.scrollHeight - 20;
     list.append(...lines.filter(({ id }) => !seen.has(id)).map(line));
     if (next)
       list.append(h("p.amber", "Too many lines to follow, so some are skipped. Filter them, or choose a range."));
-    [from, seen] = [Math.max(from, next ? asked : asked - LATE_MS), new Set(lines.map(({ id }) => id))];
+    for (const { id, sent_ms } of lines) seen.set(id, sent_ms);
+    query.arrived_since = arrived;
+    query.sent_since = Math.max(query.sent_since, ...lines.map(({ sent_ms }) => sent_ms - REMEMBERED_MS));
+    for (const [id, sent_ms] of seen) if (sent_ms < query.sent_since) seen.delete(id);
     while (list.children.length > MOST_LINES) list.firstChild.remove();
     if (wasAtEnd) list.scrollTop = list.scrollHeight;
   });

@@ -87,12 +87,11 @@ A quota for each tenant is not enough when a few quotas add up to the whole reso
   three disks may differ. The price is that an operator with small disks must lower it.
 - **A worker's log buffer** was full with eight tenants. It follows the same rule.
 - **The log store** was full with sixteen, and then dropped the oldest lines of anyone. Old lines can be taken back, so this one uses
-  max-min fairness: at three quarters full, the largest logs are cut to an equal size. We considered having a full stream refuse
-  new lines instead, which would protect old ones absolutely. But then logging would stop for everyone while no control node runs.
+  max-min fairness: at three quarters full, the largest logs are cut to an equal size. A full stream now refuses
+  new lines, which protects old ones absolutely ([why, and the price](bugs/flood_outruns_log_trim.md)).
 
 ## What is still open
 
 - Rate limits are kept by each front-end and each worker. A tenant that uses many gets the sum.
-- Logs can outrun trimming if they fill the store's last quarter between two rounds.
 - After a takeover, events that were already queued wait until the shard's history has been read, a neighbour's backlog included.
 - Responses that reach a dispatcher at the same moment are bounded only by the tenant's concurrency.

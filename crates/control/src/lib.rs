@@ -68,7 +68,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
         url_base: url_base(&config),
         topology: config.topology.clone(),
     });
-    store::nats::start_upkeep(&config, control.mirror.clone())?;
+    store::nats::start_upkeep(&config, control.mirror.clone(), &control.logs)?;
     tokio::task::spawn_local(control.quotas.clone().measure_catalog(control.mirror.clone()));
     // This comes before our first write, which a full etcd would refuse.
     tokio::task::spawn_local(control.etcd.clone().manage_space());

@@ -47,3 +47,6 @@ impl Sub for Time {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
 }
+
+/// How far two machines' times of day may differ, as `docs/operations.md` allows.
+pub const MAX_CLOCK_SKEW_MS: u64 = 60_000;

@@ -1,12 +1,12 @@
 //! `lanternfish logs`
 
-use std::collections::BTreeSet;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
 use jiff::Timestamp;
-use model::RequestId;
+use model::{MAX_CLOCK_SKEW_MS, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::lambda::Target;
@@ -15,8 +15,9 @@ use crate::exit;
 use crate::output::{note, try_line};
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
-/// Workers deliver lines independently, so one may turn up after later ones. Following looks back this far.
-const LATE_MS: u64 = 10_000;
+/// Each store delivers a line of its own accord, so following remembers what it has printed for this long, by the clocks
+/// of the workers that sent the lines. It asks for nothing older.
+const REMEMBERED_MS: u64 = 3 * MAX_CLOCK_SKEW_MS;
 
 #[derive(Args)]
 pub struct Logs {
@@ -45,7 +46,7 @@ pub struct Logs {
     json: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct Query<'a> {
     from: Option<u64>,
     until: Option<u64>,
@@ -53,20 +54,23 @@ struct Query<'a> {
     pattern: Option<&'a str>,
     reports: bool,
     next: Option<String>,
+    arrived_since: Option<String>,
+    sent_since: Option<u64>,
 }
 
 #[derive(Deserialize)]
 struct Page {
     lines: Vec<Line>,
     next: Option<String>,
+    arrived: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Line {
     #[serde(skip_serializing)]
     id: String,
-    #[serde(skip_serializing)]
-    unix_ms: u64,
+    #[serde(default, skip_serializing)]
+    sent_ms: u64,
     time: String,
     request_id: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -78,44 +82,50 @@ impl Logs {
     pub async fn run(self) -> Result<()> {
         let function = Target::or_project(self.function.clone())?.function;
         let api = Api::from_environment()?;
-        let mut from =
+        let from =
             if self.follow { Some(self.since.map_or_else(|| unix_ms("10m"), Ok)?) } else { self.since };
-        let mut printed = BTreeSet::new();
+        let mut query = Query {
+            from,
+            until: self.until,
+            request_id: self.request_id,
+            pattern: self.filter.as_deref(),
+            reports: self.reports,
+            next: None,
+            arrived_since: self.follow.then(String::new),
+            sent_since: None,
+        };
+        let mut printed = HashMap::new();
         loop {
-            match self.print_new(&api, &function, from, &mut printed).await {
-                outcome if !self.follow => return outcome,
+            match self.print_new(&api, &function, query.clone(), &mut printed).await {
+                outcome if !self.follow => return outcome.map(drop),
                 Err(error) if exit::is_temporary(&error) => note!("still following: {error:#}"),
                 outcome => {
-                    outcome?;
-                    from = from.max(printed.last().map(|(newest, _)| newest.saturating_sub(LATE_MS)));
-                    printed.retain(|(time, _)| Some(*time) >= from);
+                    query.arrived_since = outcome?;
+                    query.sent_since =
+                        printed.values().max().map(|newest| newest.saturating_sub(REMEMBERED_MS));
+                    printed.retain(|_, sent_ms| Some(*sent_ms) >= query.sent_since);
                 }
             }
             tokio::time::sleep(POLL_EVERY).await;
         }
     }
 
+    /// `printed` has each line's `sent_ms` by its ID. Returns how far the stores had come when the first page was read.
     async fn print_new(
         &self,
         api: &Api,
         function: &str,
-        from: Option<u64>,
-        printed: &mut BTreeSet<(u64, String)>,
-    ) -> Result<()> {
-        let pattern = self.filter.as_deref();
-        let mut query = Query {
-            from,
-            until: self.until,
-            request_id: self.request_id,
-            pattern,
-            reports: self.reports,
-            next: None,
-        };
+        mut query: Query<'_>,
+        printed: &mut HashMap<String, u64>,
+    ) -> Result<Option<String>> {
+        let mut arrived = None;
         loop {
             let path =
                 format!("/lanternfish/v1/functions/{function}/logs?{}", serde_urlencoded::to_string(&query)?);
             let page: Page = api.get(&path).await?;
-            for line in page.lines.iter().filter(|line| printed.insert((line.unix_ms, line.id.clone()))) {
+            for line in
+                page.lines.iter().filter(|line| printed.insert(line.id.clone(), line.sent_ms).is_none())
+            {
                 let text = match self.json {
                     true => serde_json::to_string(line)?,
                     false => format!(
@@ -128,9 +138,9 @@ impl Logs {
                 };
                 try_line(text)?;
             }
-            query.next = page.next;
+            (query.next, arrived) = (page.next, arrived.or(page.arrived));
             if query.next.is_none() {
-                return Ok(());
+                return Ok(arrived);
             }
         }
     }

@@ -4,6 +4,8 @@
 
 pub mod cloudwatch;
 
+use std::str::FromStr;
+
 use axum::Json;
 use axum::routing::get;
 use model::{Account, RequestId};
@@ -32,6 +34,10 @@ struct Wanted {
     reports: bool,
     limit: Option<usize>,
     next: Option<String>,
+    /// For following: the `arrived` of the first page of the last read, or empty.
+    arrived_since: Option<String>,
+    /// Leaves out lines with an earlier `sent_ms`.
+    sent_since: Option<u64>,
 }
 
 async fn lines(
@@ -47,29 +53,32 @@ async fn lines(
         pattern: pattern(&wanted.pattern)?,
         with_reports: wanted.reports,
         limit: wanted.limit,
-        after: wanted.next.as_deref().map(cursor).transpose()?,
+        after: wanted.next.as_deref().map(cursor).transpose()?.max(wanted.sent_since.map(LogCursor::at)),
+        arrived_since: wanted.arrived_since.as_deref().map(cursor).transpose()?,
         ..LogQuery::default()
     };
     let page = read_page(&caller, query).await?;
-    let describe = |StoredLine { id, line, .. }| {
+    let describe = |StoredLine { id, cursor, line }| {
         json!({
             "id": id,
             "time": model::log_time(line.unix_ms),
             "unix_ms": line.unix_ms,
+            "sent_ms": cursor.sent_ms,
             "request_id": line.request_id,
             "level": line.level,
             "message": line.message,
         })
     };
     let lines: Vec<_> = page.lines.into_iter().map(describe).collect();
-    Ok(Json(json!({ "lines": lines, "next": page.next.map(|next| next.to_string()) })))
+    let (next, arrived) = (page.next.map(|it| it.to_string()), page.arrived.map(|it| it.to_string()));
+    Ok(Json(json!({ "lines": lines, "next": next, "arrived": arrived })))
 }
 
 fn pattern(text: &str) -> Result<LogPattern> {
     no_longer_than("filterPattern", text, 1024)?.parse().map_err(Error::invalid)
 }
 
-fn cursor(token: &str) -> Result<LogCursor> {
+fn cursor<T: FromStr>(token: &str) -> Result<T> {
     token.parse().map_err(|_| Error::invalid("The token for the next page is not valid"))
 }
 

@@ -13,6 +13,7 @@ use super::code_collection::{Garbage, ROUNDS_PER_RETENTION};
 use super::failures::report_failure;
 use super::servers::{Server, Servers, within};
 use super::session::Session;
+use super::wholeness::Wholeness;
 use crate::Mirror;
 use crate::parcel::Parcel;
 
@@ -27,25 +28,24 @@ pub(super) struct CodeUpkeep<'a> {
     pub servers: &'a Servers,
     pub mirror: &'a Mirror,
     pub server: &'a Server,
+    pub wholeness: &'a Wholeness,
     /// How long a zip must go unused before it is deleted.
     pub retention: Duration,
 }
 
 impl CodeUpkeep<'_> {
     pub async fn run(self) {
-        let is_whole =
-            metrics::gauge!("lanternfish_code_store_whole", "store" => self.server.name.to_string());
         loop {
-            is_whole.set(0);
+            self.wholeness.set_code(false);
             let session = self.server.session().await;
             tokio::select! {
                 () = session.closed() => {}
-                () = self.maintain(&session, &is_whole) => {}
+                () = self.maintain(&session) => {}
             }
         }
     }
 
-    async fn maintain(&self, session: &Session, is_whole: &metrics::Gauge) {
+    async fn maintain(&self, session: &Session) {
         let (mut verified, mut garbage, mut scrubbed_at) =
             (HashSet::new(), Garbage::default(), Instant::now());
         let interval = (self.retention / ROUNDS_PER_RETENTION).min(MAX_ROUND_INTERVAL);
@@ -65,7 +65,7 @@ impl CodeUpkeep<'_> {
             drop(catalog);
 
             let is_repaired = self.repair_all(session, (&used, &uploads), &mut verified).await && is_current;
-            is_whole.set(u8::from(is_repaired));
+            self.wholeness.set_code(is_repaired);
             let is_collected = is_current && self.collect(session, &mut garbage).await;
             sleep(if is_repaired && is_collected { interval } else { RETRY_DELAY }).await;
         }

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::events::{MAX_MESSAGE_BYTES, Shard};
 use super::room;
+use super::session::CLOCK_SUBJECT;
 
 /// Workers run tenants' code, so they get the least: they fetch sealed code, and add to the logs whose
 /// IDs they have been given.
@@ -69,6 +70,7 @@ pub(super) fn server_config(config: &NodeConfig, admits: Admits) -> String {
                 "mappings": {
                     "event.*.new": unless_full("event.{{wildcard(1)}}.new"),
                     "code.>": unless_full("code.>"),
+                    "log.late.>": unless_full("log.late.>"),
                 },
             },
             // Permissions don't cover where a client asks for its reply to be sent. In the same account
@@ -107,7 +109,7 @@ fn worker_users(topology: &Topology) -> Vec<Value> {
 /// The subjects that a role may publish and subscribe to.
 fn permissions(role: Role, inboxes: &str) -> Value {
     let publish: &[&str] = match role {
-        Role::Worker => &FOR_WORKERS,
+        Role::Worker => &[FOR_WORKERS[0], FOR_WORKERS[1], CLOCK_SUBJECT],
         Role::Nats => &[room::SUBJECT, "$JS.API.STREAM.INFO.*"],
         Role::Control => &["$JS.API.>", "code.>", "log.>", "dispatcher.inquiry.*"],
         Role::Dispatcher => &["$JS.API.>", "event.>", "dispatcher.heartbeat", "inbox.control.>"],
@@ -148,6 +150,8 @@ pub(super) fn streams(config: &NodeConfig) -> Vec<Value> {
         "allow_direct": true,
         "max_age": Duration::from_secs(u64::from(settings.log_retention_hours) * 3600).as_nanos() as u64,
         "max_bytes": settings.log_store_mb << 20,
+        // A full stream would otherwise delete its oldest lines, whoever printed them. Workers hold new ones until a trim.
+        "discard": "new",
         // Two copies outlive any one failure without a sync, and syncs would hold up events.
         "persist_mode": "async",
     });

@@ -20,11 +20,14 @@ mod servers;
 mod session;
 mod upkeep;
 mod warden;
+mod wholeness;
 
 pub use code::CodeStore;
 pub use code_collection::unused_code_lifetime;
 pub use failures::report_failure;
-pub use logs::{LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, LogStreamSpan, StoredLine};
+pub use logs::{
+    LogArrivals, LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, LogStreamSpan, StoredLine,
+};
 pub use room::CodeRoom;
 pub use runtime_list::RuntimeList;
 pub use session::Extent;

@@ -6,16 +6,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use async_nats::{Auth, AuthError, Client, ConnectOptions, Event, Message, RequestErrorKind, StatusCode};
+use async_nats::{
+    Auth, AuthError, Client, ConnectOptions, Event, HeaderMap, Message, Request, RequestErrorKind, StatusCode,
+};
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use model::Role;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
-use super::servers::Login;
+use super::servers::{Login, within};
 
 /// A connection that is never made again behind our back. A server may come back with another disk,
 /// on which sequence numbers mean other messages, so what one session learned is void in the next.
@@ -32,6 +34,7 @@ pub(super) struct Stored {
     pub sequence: u64,
     /// By the server's clock.
     pub unix_ms: u64,
+    pub subject: String,
     pub payload: Bytes,
 }
 
@@ -67,6 +70,10 @@ struct Refusal {
     description: String,
 }
 
+/// Any client may ask a server about itself here, and the answer has the server's time.
+pub(super) const CLOCK_SUBJECT: &str = "$SYS.REQ.USER.INFO";
+/// For each megabyte of a scan.
+const SCAN_STEP_TIMEOUT: Duration = Duration::from_secs(20);
 /// JetStream's code for a stream that exists with another configuration.
 const STREAM_DIFFERS: u32 = 10058;
 /// The server counts nanoseconds in 63 bits.
@@ -115,17 +122,34 @@ impl Session {
         let _ = self.open.clone().wait_for(|open| !open).await;
     }
 
+    /// The server's clock.
+    pub async fn unix_ms(&self) -> Result<u64> {
+        let reply = self.client.request(CLOCK_SUBJECT, Bytes::new()).await?;
+        unix_ms(&parse::<Value>(&reply.payload)?["server"]["time"])
+    }
+
     pub fn client(&self) -> &Client {
         &self.client
     }
 
     /// Returns the message's sequence number once the stream that listens on `subject` has stored it.
     pub async fn append(&self, subject: String, payload: Bytes) -> Result<u64> {
+        self.publish(subject, Request::new().payload(payload)).await
+    }
+
+    /// Stores nothing if the stream has taken a message with this ID in the last two minutes.
+    pub async fn append_once(&self, subject: String, id: u64, payload: Bytes) -> Result<u64> {
+        let mut headers = HeaderMap::new();
+        headers.insert(async_nats::header::NATS_MESSAGE_ID, id.to_string());
+        self.publish(subject, Request::new().headers(headers).payload(payload)).await
+    }
+
+    async fn publish(&self, subject: String, message: Request) -> Result<u64> {
         #[derive(Deserialize)]
         struct Confirmation {
             seq: u64,
         }
-        match self.client.request(subject, payload).await {
+        match self.client.send_request(subject, message).await {
             Err(error) if error.kind() == RequestErrorKind::NoResponders => {
                 bail!("its disk is full or damaged")
             }
@@ -150,6 +174,18 @@ impl Session {
 
     pub async fn extent(&self, stream: &str) -> Result<Extent> {
         Ok(self.api::<Info<_>>(&format!("STREAM.INFO.{stream}"), &json!({})).await?.state)
+    }
+
+    /// When the stream last stored a message, by the server's clock.
+    pub async fn last_arrival_ms(&self, stream: &str) -> Result<u64> {
+        unix_ms(
+            &self.api::<Info<Value>>(&format!("STREAM.INFO.{stream}"), &json!({})).await?.state["last_ts"],
+        )
+    }
+
+    pub async fn delete(&self, stream: &str, sequence: u64) -> Result<()> {
+        let request = json!({ "seq": sequence, "no_erase": true });
+        self.api::<Value>(&format!("STREAM.MSG.DELETE.{stream}"), &request).await.map(drop)
     }
 
     pub async fn purge(&self, stream: &str, which: Value) -> Result<()> {
@@ -207,6 +243,24 @@ impl Session {
         }
         Ok(messages)
     }
+
+    /// All the messages that match `filter`, which are [read](Self::read) as they are needed.
+    pub fn scan(
+        &self,
+        stream: &'static str,
+        filter: String,
+        from: Start,
+    ) -> impl Stream<Item = Result<Stored>> + Unpin + use<> {
+        let step = move |(session, filter, from): (Self, String, Start)| async move {
+            let messages = tokio::select! {
+                messages = within(SCAN_STEP_TIMEOUT, session.read(stream, &filter, from)) => messages?,
+                () = session.closed() => bail!("the connection was lost"),
+            };
+            let next = messages.last().map(|last| (session, filter, Start::Sequence(last.sequence + 1)));
+            Ok(next.map(|next| (stream::iter(messages).map(Ok), next)))
+        };
+        stream::try_unfold((self.clone(), filter, from), step).try_flatten().boxed()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -225,7 +279,13 @@ fn stored(message: Message) -> Result<Option<Stored>> {
     let header = |name| Some(message.headers.as_ref()?.get(name)?.as_str());
     let sequence = header("Nats-Sequence").context("a message has no sequence number")?.parse()?;
     let time: jiff::Timestamp = header("Nats-Time-Stamp").context("a message has no time")?.parse()?;
-    Ok(Some(Stored { sequence, unix_ms: time.as_millisecond() as u64, payload: message.payload }))
+    let subject = header("Nats-Subject").context("a message has no subject")?.to_owned();
+    Ok(Some(Stored { sequence, unix_ms: time.as_millisecond() as u64, subject, payload: message.payload }))
+}
+
+fn unix_ms(time: &Value) -> Result<u64> {
+    let time: jiff::Timestamp = time.as_str().context("the answer has no time")?.parse()?;
+    Ok(time.as_millisecond().max(0) as u64)
 }
 
 fn parse<T: DeserializeOwned>(reply: &[u8]) -> Result<T> {

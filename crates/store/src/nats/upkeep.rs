@@ -8,21 +8,23 @@ use model::NodeConfig;
 
 use super::code_upkeep::CodeUpkeep;
 use super::servers::{Servers, spawn};
-use super::{logs, runtime_list};
+use super::{LogReader, logs, runtime_list};
 use crate::Mirror;
 
-/// Runs in the background from now on.
-pub fn start_upkeep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
+/// Runs in the background from now on, and tells the reader which servers have been repaired.
+pub fn start_upkeep(config: &NodeConfig, mirror: Mirror, reader: &LogReader) -> Result<()> {
     let servers = Servers::connect(config)?;
+    let wholeness = reader.wholeness.clone();
     let log_limits = logs::quota::LogLimits::new(&config.settings);
     let retention = Duration::from_secs(config.settings.unused_code_retention_s);
     spawn(async move {
-        let look_after = |server| {
-            let code = CodeUpkeep { servers: &servers, mirror: &mirror, server, retention };
+        let look_after = |(server, wholeness)| {
+            let code = CodeUpkeep { servers: &servers, mirror: &mirror, server, wholeness, retention };
             let runtimes = runtime_list::keep_published(server, &mirror);
-            futures::future::join3(code.run(), logs::quota::enforce(server, log_limits), runtimes)
+            futures::future::join3(code.run(), logs::quota::enforce(server, &mirror, log_limits), runtimes)
         };
-        join_all(servers.iter().map(look_after)).await;
+        let each_server = join_all(servers.iter().zip(&*wholeness).map(look_after));
+        futures::future::join(each_server, logs::repair::keep_whole(&servers, &wholeness)).await;
     });
     Ok(())
 }

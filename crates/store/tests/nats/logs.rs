@@ -1,4 +1,7 @@
+use std::time::Duration;
+
 use model::{LogContent, LogEntry, LogId, LogLine, RequestId, Role};
+use rustix::process::Signal;
 use store::nats::{LogQuery, LogReader, LogSink};
 use wire::unix_ms;
 
@@ -71,4 +74,31 @@ async fn lines_are_found_by_time_request_and_text_and_only_by_their_tenant() {
         assert_eq!(read_all(&reader, query).await.unwrap(), expected);
     }
     assert!(reader.read(&LogQuery { function: "*".into(), ..checkout() }).await.is_err());
+}
+
+#[tokio::test]
+async fn an_empty_disk_hides_no_line_while_the_server_that_has_it_is_slow() {
+    let mut stores = Stores::start();
+    let reader = LogReader::connect(&stores.client(Role::Control)).unwrap();
+    let sink = LogSink::connect(&stores.client(Role::Worker)).unwrap();
+    stores.kill(2);
+    let printed = [print(&sink, "sold out")];
+    wait_for(&reader, &printed).await;
+    sink.flush().await;
+    stores.restart(2);
+    stores.wipe(0);
+    // Only the two that lack the line are up, so they are connected once a read succeeds.
+    stores.kill(1);
+    wait_for(&reader, &[]).await;
+    stores.restart(1);
+    wait_for(&reader, &printed).await;
+
+    stores.signal(1, Signal::STOP);
+    let wake = async {
+        tokio::time::sleep(Duration::from_millis(800)).await;
+        stores.signal(1, Signal::CONT);
+    };
+    let (lines, ()) = tokio::join!(read_all(&reader, checkout()), wake);
+
+    assert_eq!(lines.unwrap(), printed);
 }

@@ -1,12 +1,12 @@
 //! The unit in which a function's log is stored.
 
 use bytes::Bytes;
-use model::{LogContent, LogEntry, RequestId};
+use model::{LogContent, LogEntry, LogId, RequestId};
 use serde::{Deserialize, Serialize};
 
+use super::subject::{Order, Subject, size_class};
+
 pub const BATCH_BYTES: usize = 256 << 10;
-/// Ends the subjects of routine reports. They are kept apart, so that they never push out what a handler printed.
-pub const REPORTS_SUFFIX: &str = ".reports";
 /// Starts every batch. The first format started with `sent_ms`, which is never zero.
 const FORMAT_MARK: u8 = 0;
 
@@ -19,12 +19,11 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// JetStream counts a subject's messages but not its bytes, so the subject includes the size.
-    pub fn message(&self, log_subject: &str) -> (String, Bytes) {
+    pub fn message<'a>(&self, log: LogId, function: &'a str) -> (Subject<'a>, Bytes) {
         let payload = postcard::to_extend(self, vec![FORMAT_MARK]).expect("entries can be encoded");
-        let is_routine = self.entries.first().is_some_and(LogEntry::is_routine_report);
-        let suffix = if is_routine { REPORTS_SUFFIX } else { "" };
-        (format!("{log_subject}.{}{suffix}", payload.len().next_power_of_two()), payload.into())
+        let is_reports = self.entries.first().is_some_and(LogEntry::is_routine_report);
+        let size = size_class(payload.len());
+        (Subject { order: Order::OnTime, log, function, size, is_reports }, payload.into())
     }
 
     pub fn decode(payload: &[u8]) -> Option<Self> {

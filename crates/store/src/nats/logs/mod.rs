@@ -2,15 +2,18 @@
 //! [`LogReader`]. Each function has subjects of its own in one stream.
 
 mod batch;
+mod clock;
 mod json_pattern;
 mod page;
 mod pattern;
 pub(super) mod quota;
 mod reader;
+pub(super) mod repair;
 mod sink;
 mod streams;
+mod subject;
 
-pub use page::{LogCursor, LogPage, StoredLine};
+pub use page::{LogArrivals, LogCursor, LogPage, StoredLine};
 pub use pattern::LogPattern;
 pub use reader::{LogQuery, LogReader};
 pub use sink::LogSink;

@@ -18,7 +18,13 @@ pub struct LogPage {
     pub lines: Vec<StoredLine>,
     /// Where the next page starts, in the direction of reading, if there is one.
     pub next: Option<LogCursor>,
+    /// For a query with `arrived_since`: all that had arrived by now is on this page or the following ones.
+    pub arrived: Option<LogArrivals>,
 }
+
+/// A point in each server's order of arrival, as a time by that server's clock. Empty, it is the start.
+#[derive(Clone, Debug, Default)]
+pub struct LogArrivals(pub(super) Vec<u64>);
 
 #[derive(Debug)]
 pub struct StoredLine {
@@ -31,7 +37,8 @@ pub struct StoredLine {
 /// A line's place in its function's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogCursor {
-    pub(super) sent_ms: u64,
+    /// When its worker sent it to the stores, by the worker's clock.
+    pub sent_ms: u64,
     pub(super) batch: u64,
     pub(super) index: usize,
 }
@@ -84,7 +91,7 @@ impl PageBuilder {
         let mut lines: Vec<_> =
             once.map(|(cursor, line)| StoredLine { id: id(cursor), cursor, line }).collect();
         lines.sort_by_key(|stored| stored.line.unix_ms);
-        LogPage { lines, next }
+        LogPage { lines, next, arrived: None }
     }
 
     fn is_left_out(&self, cursor: LogCursor) -> bool {
@@ -105,6 +112,27 @@ impl PageBuilder {
             }
             self.bytes -= self.lines.remove(&cursor).map_or(0, |line| line.message.len());
         }
+    }
+}
+
+impl LogCursor {
+    /// It comes before all lines that were sent from this time on.
+    pub fn at(sent_ms: u64) -> Self {
+        Self { sent_ms, ..Self::default() }
+    }
+}
+
+impl fmt::Display for LogArrivals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0.iter().map(u64::to_string).collect::<Vec<_>>().join("-"))
+    }
+}
+
+impl FromStr for LogArrivals {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(Self(text.split_terminator('-').map(str::parse).collect::<Result<_, _>>()?))
     }
 }
 

@@ -1,24 +1,29 @@
 //! Deletes the oldest lines of a tenant that is over its quota, or over its fair share of a store that is
-//! filling up. A full stream deletes its oldest lines whoever printed them, so this keeps it from getting full.
+//! filling up. A full stream takes no lines from anyone, so this keeps it from getting full.
 //! A tenant's routine reports are counted and trimmed as a log of their own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::TryStreamExt;
 use model::{LogEntry, LogId, Settings};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 use wire::unix_ms;
 
-use super::batch::{BATCH_BYTES, Batch, REPORTS_SUFFIX};
+use super::batch::{BATCH_BYTES, Batch};
+use super::subject::{Order, Subject};
+use crate::Mirror;
 use crate::nats::report_failure;
 use crate::nats::servers::{Server, within};
-use crate::nats::session::{Extent, Session};
+use crate::nats::session::{Extent, Session, Start, Stored};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(30);
+/// One round reads one log, or searches for forgeries, for no longer than this. The next goes on from there.
+const MAX_SCAN_TIME: Duration = Duration::from_secs(2);
 
 /// In bytes.
 #[derive(Clone, Copy)]
@@ -38,99 +43,216 @@ impl LogLimits {
     }
 }
 
-pub async fn enforce(server: &Server, limits: LogLimits) {
-    let (mut within_limits_at, mut bytes_then, mut next_count) = (None, 0, Instant::now());
+pub async fn enforce(server: &Server, mirror: &Mirror, limits: LogLimits) {
     loop {
-        let (session, started) = (server.session().await, Instant::now());
-        let round = async {
-            // Counting takes a while with many tenants. So it waits until a tenant can have added much, and keeps the
-            // server busy for a small part of the time, unless the stream is growing fast.
-            let Extent { last, bytes, .. } = within(TIMEOUT, session.extent("LOGS")).await?;
-            let much = limits.smaller() / 8 / BATCH_BYTES as u64;
-            let is_due =
-                started >= next_count && within_limits_at.is_none_or(|then| last.abs_diff(then) > much);
-            if bytes > limits.smaller() && (is_due || bytes > bytes_then + limits.all_tenants / 16) {
-                let trimmed = trim(server, &session, limits, bytes).await?;
-                // Sizes are estimates, so after a trim the next round counts again.
-                (within_limits_at, bytes_then) = ((!trimmed).then_some(last), bytes);
-                next_count = Instant::now() + (started.elapsed() * 20).min(MAX_COUNT_INTERVAL);
-            }
-            anyhow::Ok(())
-        };
-        if let Err(error) = round.await {
-            report_failure("trim_logs", &server.name, &error);
+        let session = server.session().await;
+        let mut trimmer = Trimmer { server, session: &session, mirror, limits, searched_to: 1 };
+        tokio::select! {
+            () = session.closed() => {}
+            () = trimmer.run() => {}
         }
-        sleep(POLL_INTERVAL).await;
     }
 }
 
+struct Trimmer<'a> {
+    server: &'a Server,
+    session: &'a Session,
+    mirror: &'a Mirror,
+    limits: LogLimits,
+    /// No message before this one is a forgery.
+    searched_to: u64,
+}
+
+/// A log, and whether it is the routine reports of that log.
+type Account = (LogId, bool);
+
 #[derive(Default)]
 struct Usage<'a> {
-    batches: u64,
-    /// An estimate, since subjects round sizes up to a power of two.
+    /// The sum of [`Subject::weight`].
     bytes: u64,
     /// Bytes and name.
     loudest_function: (u64, &'a str),
 }
 
-/// Returns whether any tenant was over its limit.
-async fn trim(server: &Server, session: &Session, limits: LogLimits, stream_bytes: u64) -> Result<bool> {
-    let subjects = within(TIMEOUT, session.subjects("LOGS", "log.>")).await?;
-    let mut tenants = Vec::from_iter(usage_by_tenant(&subjects));
-    tenants.sort_unstable_by_key(|(_, usage)| usage.bytes);
-    let sizes: Vec<_> = tenants.iter().map(|(_, usage)| usage.bytes).collect();
-    let share = fair_share(&sizes, limits.all_tenants as f64 / stream_bytes as f64);
-    let limit = limits.per_tenant.min(share.max(BATCH_BYTES as u64));
-    tenants.retain(|(_, usage)| usage.bytes > limit);
-    for ((log, is_reports), usage) in tenants.iter().rev() {
-        let delete_oldest = async {
-            // A little under, so that there is room for the notice and the next lines.
-            let keep = (limit * 7 / 8 / usage.bytes.div_ceil(usage.batches)).max(1);
-            let suffix = if *is_reports { REPORTS_SUFFIX } else { "" };
-            session
-                .purge("LOGS", json!({ "filter": format!("log.{log}.*.*{suffix}"), "keep": keep }))
-                .await?;
-            if *is_reports {
-                return Ok(());
+impl Trimmer<'_> {
+    async fn run(&mut self) {
+        let (mut within_limits_at, mut least_bytes, mut next_count) = (None, 0, Instant::now());
+        let limits = self.limits;
+        loop {
+            let started = Instant::now();
+            let round = async {
+                // Counting takes a while with many tenants. So it waits until a tenant can have added much, and keeps
+                // the server busy for a small part of the time, unless the stream is growing fast.
+                let Extent { last, bytes, .. } = within(TIMEOUT, self.session.extent("LOGS")).await?;
+                let much = limits.smaller() / 8 / BATCH_BYTES as u64;
+                let is_due =
+                    started >= next_count && within_limits_at.is_none_or(|then| last.abs_diff(then) > much);
+                least_bytes = bytes.min(least_bytes);
+                if bytes > limits.smaller() && (is_due || bytes > least_bytes + limits.all_tenants / 16) {
+                    let subjects = within(TIMEOUT, self.session.subjects("LOGS", "log.>")).await?;
+                    next_count = Instant::now() + (started.elapsed() * 20).min(MAX_COUNT_INTERVAL);
+                    (within_limits_at, least_bytes) = (None, bytes);
+                    if !self.trim(&subjects, bytes).await? {
+                        within_limits_at = Some(last);
+                    }
+                }
+                anyhow::Ok(())
+            };
+            if let Err(error) = round.await {
+                report_failure("trim_logs", &self.server.name, &error);
             }
-            let (subject, notice) = notice(limit).message(&format!("log.{log}.{}", usage.loudest_function.1));
-            session.append(subject, notice).await.map(drop)
-        };
-        // One tenant's failure must not leave the others untrimmed.
-        match within(TIMEOUT, delete_oldest).await {
-            Err(error) if !session.is_open() => return Err(error),
-            Err(error) => report_failure("trim_logs", &server.name, &error),
-            Ok(()) => {}
+            sleep(POLL_INTERVAL).await;
         }
     }
-    Ok(!tenants.is_empty())
-}
 
-/// By log, and by whether it is the routine reports of that log.
-fn usage_by_tenant(subjects: &BTreeMap<String, u64>) -> BTreeMap<(LogId, bool), Usage<'_>> {
-    let mut tenants = BTreeMap::<_, Usage>::new();
-    for (subject, batches) in subjects {
-        let reports = subject.strip_suffix(REPORTS_SUFFIX);
-        let subject = reports.unwrap_or(subject);
-        let ["log", log, function, size] = subject.split('.').collect::<Vec<_>>()[..] else { continue };
-        // A worker can write anything here, and a wildcard would have us purge every tenant's lines.
-        let Ok(log) = log.parse::<LogId>() else { continue };
-        let (usage, bytes) = (
-            tenants.entry((log, reports.is_some())).or_default(),
-            batches * u64::from(size.parse::<u32>().unwrap_or(0)),
-        );
-        usage.batches += batches;
-        usage.bytes += bytes;
-        usage.loudest_function = usage.loudest_function.max((bytes, function));
+    /// Returns whether there was anything to delete.
+    async fn trim(&mut self, subjects: &BTreeMap<String, u64>, stream_bytes: u64) -> Result<bool> {
+        let usages = usage_by_account(subjects);
+        let counted: u64 = usages.values().map(|usage| usage.bytes).sum();
+        // Subjects round sizes by less than this. Whatever else the stream holds is no reason to cut any tenant's log.
+        let explained = stream_bytes.min(counted + counted / 8);
+        let room = (self.limits.all_tenants as f64 * counted as f64 / explained.max(1) as f64) as u64;
+        let known: HashSet<_> = self.mirror.catalog().accounts.values().map(|it| it.tenant.log).collect();
+        let sizes = |is_known| {
+            let usages = usages.iter().filter(|((log, _), _)| known.contains(log) == is_known);
+            usages.map(|(_, usage)| usage.bytes).collect::<Vec<_>>()
+        };
+        let (tenants_share, strangers_share) = shares(sizes(true), sizes(false), room);
+        let with_share = usages.iter().map(|(account, usage)| {
+            (*account, usage, if known.contains(&account.0) { tenants_share } else { strangers_share })
+        });
+        let mut over: Vec<_> =
+            with_share.filter(|(_, usage, share)| usage.bytes > self.limits.per_tenant.min(*share)).collect();
+        over.sort_unstable_by_key(|(_, usage, _)| std::cmp::Reverse(usage.bytes));
+        for &(account, usage, share) in &over {
+            // One tenant's failure must not leave the others untrimmed.
+            if let Err(error) = within(TIMEOUT, self.delete_oldest(account, usage, share)).await {
+                report_failure("trim_logs", &self.server.name, &error);
+            }
+        }
+        let has_forgeries = stream_bytes - explained > self.limits.all_tenants / 16;
+        if has_forgeries {
+            within(TIMEOUT, self.delete_forgeries()).await?;
+        }
+        Ok(has_forgeries || !over.is_empty())
     }
-    tenants
+
+    async fn delete_oldest(&self, account: Account, usage: &Usage<'_>, share: u64) -> Result<()> {
+        let limit = self.limits.per_tenant.min(share);
+        // A little under, so that there is room for the notice and the next lines.
+        let goal = limit / 8 * 7;
+        let oldest = self.oldest(account, usage.bytes - goal).await?;
+        // Counted again only now, since another control node may have trimmed this log in the meantime.
+        let mut left = 0;
+        for order in Order::BOTH {
+            let subjects = self.session.subjects("LOGS", &filter(account, order)).await?;
+            left += usage_by_account(&subjects).get(&account).map_or(0, |usage| usage.bytes);
+        }
+        let mut last_to_go = BTreeMap::new();
+        for batch in oldest {
+            // The newest batch stays, however large, unless the store needs its room.
+            if left <= goal || (left <= batch.weight && left <= share) {
+                break;
+            }
+            left = left.saturating_sub(batch.weight);
+            last_to_go.insert(batch.order, batch.sequence);
+        }
+        for (&order, sequence) in &last_to_go {
+            self.session
+                .purge("LOGS", json!({ "filter": filter(account, order), "seq": sequence + 1 }))
+                .await?;
+        }
+        if let (log, false) = account {
+            let (subject, notice) = notice(limit).message(log, usage.loudest_function.1);
+            self.session.append(subject.to_string(), notice).await?;
+        }
+        Ok(())
+    }
+
+    /// An account's oldest batches, up to this weight. Only reading them tells their sizes.
+    async fn oldest(&self, account: Account, weight: u64) -> Result<Vec<Candidate>> {
+        let scan = |order| {
+            let messages = self.session.scan("LOGS", filter(account, order), Start::Sequence(1));
+            messages.try_filter_map(|message| std::future::ready(Ok(Candidate::of(&message))))
+        };
+        let mut scans = Order::BOTH.map(scan);
+        let mut heads = [scans[0].try_next().await?, scans[1].try_next().await?];
+        let (mut oldest, mut sum, started) = (Vec::new(), 0, Instant::now());
+        while sum < weight && started.elapsed() < MAX_SCAN_TIME {
+            let heads_left = heads.iter().enumerate().filter_map(|(index, head)| Some((index, (*head)?)));
+            let Some((index, batch)) = heads_left.min_by_key(|(_, batch)| batch.sent_ms) else { break };
+            sum += batch.weight;
+            oldest.push(batch);
+            heads[index] = scans[index].try_next().await?;
+        }
+        Ok(oldest)
+    }
+
+    /// Deletes messages that no quota counts in full, which only a worker that has been broken into can have written.
+    async fn delete_forgeries(&mut self) -> Result<()> {
+        let mut messages = self.session.scan("LOGS", "log.>".into(), Start::Sequence(self.searched_to));
+        let started = Instant::now();
+        while started.elapsed() < MAX_SCAN_TIME
+            && let Some(message) = messages.try_next().await?
+        {
+            if !Subject::parse(&message.subject).is_some_and(|subject| subject.covers(&message.payload)) {
+                self.session.delete("LOGS", message.sequence).await?;
+            }
+            self.searched_to = message.sequence + 1;
+        }
+        Ok(())
+    }
 }
 
-/// The max-min fair share: the size to which the largest of `ascending` must be cut to leave `fraction` of their sum.
-fn fair_share(ascending: &[u64], fraction: f64) -> u64 {
-    let mut room = (ascending.iter().sum::<u64>() as f64 * fraction) as u64;
-    for (index, &size) in ascending.iter().enumerate() {
-        let share = room / (ascending.len() - index) as u64;
+/// A batch that may be deleted.
+#[derive(Clone, Copy)]
+struct Candidate {
+    order: Order,
+    sequence: u64,
+    sent_ms: u64,
+    weight: u64,
+}
+
+impl Candidate {
+    fn of(message: &Stored) -> Option<Self> {
+        let subject = Subject::parse(&message.subject)?;
+        let sent_ms = match subject.order {
+            Order::OnTime => message.unix_ms,
+            Order::Late => Batch::decode(&message.payload).map_or(0, |batch| batch.sent_ms),
+        };
+        Some(Self { order: subject.order, sequence: message.sequence, sent_ms, weight: subject.weight() })
+    }
+}
+
+fn filter((log, is_reports): Account, order: Order) -> String {
+    format!("{}.*.*{}", order.prefix(log), if is_reports { ".reports" } else { "" })
+}
+
+fn usage_by_account(subjects: &BTreeMap<String, u64>) -> BTreeMap<Account, Usage<'_>> {
+    let mut usages = BTreeMap::<_, Usage>::new();
+    for (subject, batches) in subjects {
+        let Some(subject) = Subject::parse(subject) else { continue };
+        let (usage, bytes) =
+            (usages.entry((subject.log, subject.is_reports)).or_default(), batches * subject.weight());
+        usage.bytes += bytes;
+        usage.loudest_function = usage.loudest_function.max((bytes, subject.function));
+    }
+    usages
+}
+
+/// The sizes to which tenants' logs, and logs of no known tenant, must be cut to fit the room. A worker that has been
+/// broken into can make up any number of the latter, so they get only what tenants leave, or else a sixteenth.
+fn shares(tenants: Vec<u64>, strangers: Vec<u64>, room: u64) -> (u64, u64) {
+    let for_tenants = room - strangers.iter().sum::<u64>().min(room / 16);
+    let for_strangers = room - tenants.iter().sum::<u64>().min(for_tenants);
+    (fair_share(tenants, for_tenants), fair_share(strangers, for_strangers))
+}
+
+/// The max-min fair share: the size to which the largest must be cut for all to fit the room.
+fn fair_share(mut sizes: Vec<u64>, mut room: u64) -> u64 {
+    sizes.sort_unstable();
+    for (index, &size) in sizes.iter().enumerate() {
+        let share = room / (sizes.len() - index) as u64;
         if size > share {
             return share;
         }
@@ -152,8 +274,8 @@ mod tests {
 
     #[test]
     fn only_the_largest_logs_are_cut_and_all_to_one_size() {
-        assert_eq!(fair_share(&[10, 90, 300, 600], 0.5), 200);
-        assert_eq!(fair_share(&[10, 90, 300, 600], 0.9), 500);
-        assert_eq!(fair_share(&[10, 90, 300, 600], 1.5), u64::MAX);
+        assert_eq!(fair_share(vec![10, 90, 300, 600], 500), 200);
+        assert_eq!(fair_share(vec![10, 90, 300, 600], 900), 500);
+        assert_eq!(fair_share(vec![10, 90, 300, 600], 1500), u64::MAX);
     }
 }

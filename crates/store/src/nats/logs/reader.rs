@@ -1,31 +1,38 @@
 //! Reading a function's log back, a page at a time, from the union of the servers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use model::{LogContent, LogEntry, LogId, LogLine, NodeConfig, RequestId, stream_name};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use model::{LogContent, LogEntry, LogId, LogLine, MAX_CLOCK_SKEW_MS, NodeConfig, RequestId, stream_name};
+use wire::unix_ms;
 
 use super::batch::Batch;
 use super::page::PageBuilder;
 use super::sink::WRITE_PATIENCE;
 use super::streams::Streams;
-use super::{LogCursor, LogPage, LogPattern, LogStreamSpan};
-use crate::nats::servers::{Server, Servers, within};
+use super::subject::Order;
+use super::{LogArrivals, LogCursor, LogPage, LogPattern, LogStreamSpan};
+use crate::nats::servers::{Servers, within};
 use crate::nats::session::Start;
+use crate::nats::wholeness::Wholeness;
 
-/// How far a worker's clock may be from a server's before reads by time miss lines at their edges.
+/// How far the `sent_ms` of a batch that is [on time](Order::OnTime) may be from a server's clock when it is sent.
 const SKEW_MS: u64 = 2000;
-/// For each step of a scan, and for all of it. One page of a burst takes reading the whole burst.
-const STEP_PATIENCE: Duration = Duration::from_secs(20);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(20);
+/// One page of a burst takes reading the whole burst.
 const READ_PATIENCE: Duration = Duration::from_secs(40);
-/// How long to wait for the last server once a majority has answered.
+/// How long to wait for the last server once a majority has answered that is known to lack nothing.
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct LogReader {
     servers: Servers,
+    retention_ms: u64,
+    /// By server.
+    pub(in crate::nats) wholeness: Arc<[Wholeness]>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,6 +52,8 @@ pub struct LogQuery {
     pub limit: Option<usize>,
     pub after: Option<LogCursor>,
     pub before: Option<LogCursor>,
+    /// For following a log: leaves out what each server had stored before this. A line may still come twice.
+    pub arrived_since: Option<LogArrivals>,
     /// Whether the page has the last lines that match, rather than the first.
     pub from_end: bool,
 }
@@ -66,71 +75,111 @@ pub(super) trait Collector {
 impl LogReader {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
-        Ok(Self { servers: Servers::connect(config)? })
+        let servers = Servers::connect(config)?;
+        Ok(Self {
+            wholeness: servers.iter().map(|server| Wholeness::new(&server.name)).collect(),
+            retention_ms: u64::from(config.settings.log_retention_hours) * 3_600_000,
+            servers,
+        })
     }
 
     pub async fn read(&self, query: &LogQuery) -> Result<LogPage> {
-        self.collect(query).await.map(PageBuilder::finish)
+        let (page, arrived) = self.collect::<PageBuilder>(query).await?;
+        Ok(LogPage { arrived, ..page.finish() })
     }
 
     /// The streams that have matching lines, or the most recent of them if there are very many.
     pub async fn streams(&self, query: &LogQuery) -> Result<Vec<LogStreamSpan>> {
-        self.collect(query).await.map(Streams::finish)
+        Ok(self.collect::<Streams>(query).await?.0.finish())
     }
 
-    /// Needs a majority of the servers, since any other set could lack lines.
-    async fn collect<C: Collector>(&self, query: &LogQuery) -> Result<C> {
+    /// Needs a majority of the servers, since any other set could lack lines. A server that has yet to be repaired may
+    /// lack any, so until then all that are connected are needed.
+    async fn collect<C: Collector>(&self, query: &LogQuery) -> Result<(C, Option<LogArrivals>)> {
         // Anything else could be a wildcard, or not a subject at all.
         ensure!(model::is_name(&query.function, 64), "not a function's name");
 
-        let scan = |server| within(READ_PATIENCE, scan(server, query));
-        let mut scans: FuturesUnordered<_> = self.servers.iter().map(scan).collect();
-        let (mut page, mut answers) = (C::new(query), 0);
+        let (servers, majority) = (&self.servers, self.servers.majority());
+        let scan = |index: usize| async move {
+            let was_whole = self.wholeness[index].has_logs();
+            (index, was_whole, within(READ_PATIENCE, self.scan(index, query)).await)
+        };
+        let mut scans: FuturesUnordered<_> = (0..servers.len()).map(scan).collect();
+        let mut arrived = query.arrived_since.clone();
+        let (mut page, mut answered, mut whole_answers) = (C::new(query), Vec::new(), 0);
+        let mut failed = Vec::new();
+        let is_connected = |index: &usize| servers[*index].current().is_some();
         loop {
-            let (enough, up) = (answers >= self.servers.majority(), self.servers_up());
-            let patience = match (enough, answers < up) {
-                (false, _) => READ_PATIENCE,
-                (true, true) => STRAGGLER_PATIENCE,
-                (true, false) => break,
-            };
+            let is_awaited = |index: &usize| !answered.contains(index) && !failed.contains(index);
+            if answered.len() >= majority
+                && !(0..servers.len()).filter(is_awaited).any(|it| is_connected(&it))
+            {
+                break;
+            }
+            let patience = if whole_answers >= majority { STRAGGLER_PATIENCE } else { READ_PATIENCE };
             match tokio::time::timeout(patience, scans.next()).await {
-                Ok(Some(Ok(found))) => {
-                    answers += 1;
+                Ok(Some((index, was_whole, Ok((found, last_arrival_ms))))) => {
+                    answered.push(index);
+                    whole_answers += usize::from(was_whole);
                     page.merge(found);
+                    if let Some(LogArrivals(times)) = &mut arrived {
+                        times.resize(servers.len(), 0);
+                        times[index] = last_arrival_ms;
+                    }
                 }
-                Ok(Some(Err(error))) => tracing::warn!("can't read logs from a server: {error:#}"),
+                Ok(Some((index, _, Err(error)))) => {
+                    tracing::warn!("can't read logs from a server: {error:#}");
+                    failed.push(index);
+                }
                 Ok(None) | Err(_) => break,
             }
         }
-        ensure!(answers >= self.servers.majority(), "only {answers} of the log stores answered");
-        Ok(page)
+        ensure!(answered.len() >= majority, "only {} of the log stores answered", answered.len());
+        let has_all = (0..servers.len()).filter(is_connected).all(|index| answered.contains(&index));
+        ensure!(
+            has_all || whole_answers >= majority,
+            "a log store did not answer, and the others may lack lines"
+        );
+        Ok((page, arrived))
     }
 
-    fn servers_up(&self) -> usize {
-        self.servers.iter().filter_map(Server::current).count()
-    }
-}
-
-/// Reads one server. It holds batches in order of arrival, which is near to the order of
-/// `sent_ms`, so the scan starts a little early and ends a little late.
-async fn scan<C: Collector>(server: &Server, query: &LogQuery) -> Result<C> {
-    let session = within(STEP_PATIENCE, server.session().map(Ok)).await?;
-    let filter =
-        format!("log.{}.{}.{}", query.log, query.function, if query.with_reports { ">" } else { "*" });
-    let from_ms = query.from_ms.max(query.after.map(|cursor| cursor.sent_ms));
-    let mut start = from_ms.map_or(Start::Sequence(1), |ms| Start::UnixMs(ms.saturating_sub(SKEW_MS)));
-    let mut page = C::new(query);
-    loop {
-        let messages = within(STEP_PATIENCE, session.read("LOGS", &filter, start)).await?;
-        for batch in messages.iter().filter_map(|message| Batch::decode(&message.payload)) {
-            query.lines_in(batch).for_each(|(cursor, line)| page.insert(cursor, line));
+    /// Reads one server. For a query with `arrived_since` it also says how far it had come when the scan began.
+    async fn scan<C: Collector>(&self, server: usize, query: &LogQuery) -> Result<(C, u64)> {
+        let session = within(CONNECT_PATIENCE, self.servers[server].session().map(Ok)).await?;
+        let (mut arrived_since, mut last_arrival_ms) = (0, 0);
+        if let Some(LogArrivals(times)) = &query.arrived_since {
+            arrived_since = times.get(server).copied().unwrap_or(0);
+            last_arrival_ms = tokio::select! {
+            time = session.last_arrival_ms("LOGS") => time?,
+            () = session.closed() => bail!("the connection was lost"),
+            };
         }
-        let Some(last) = messages.last() else { return Ok(page) };
-        let sent_since = last.unix_ms.saturating_sub(SKEW_MS + WRITE_PATIENCE.as_millis() as u64);
-        if page.is_complete_at(sent_since) {
-            return Ok(page);
+        let from_ms = query.from_ms.max(query.after.map(|cursor| cursor.sent_ms)).unwrap_or(0);
+        let expired_before = unix_ms().saturating_sub(self.retention_ms + MAX_CLOCK_SKEW_MS);
+        let mut page = C::new(query);
+        // The server holds batches in order of arrival. For those that are on time that is near to the order of
+        // `sent_ms`, so the scan starts a little early and ends a little late. The others may be anywhere further on.
+        for (order, skew_ms) in [(Order::OnTime, SKEW_MS), (Order::Late, SKEW_MS + MAX_CLOCK_SKEW_MS)] {
+            let kinds = if query.with_reports { ">" } else { "*" };
+            let filter = format!("{}.{}.{kinds}", order.prefix(query.log), query.function);
+            let start = match from_ms.saturating_sub(skew_ms).max(arrived_since) {
+                0 => Start::Sequence(1),
+                unix_ms => Start::UnixMs(unix_ms),
+            };
+            let mut messages = session.scan("LOGS", filter, start);
+            while let Some(message) = messages.try_next().await? {
+                let sent_since = message.unix_ms.saturating_sub(SKEW_MS + WRITE_PATIENCE.as_millis() as u64);
+                if order == Order::OnTime && page.is_complete_at(sent_since) {
+                    break;
+                }
+                // A server counts a copy's age from when it was copied.
+                let is_kept = |batch: &Batch| order == Order::OnTime || batch.sent_ms >= expired_before;
+                if let Some(batch) = Batch::decode(&message.payload).filter(is_kept) {
+                    query.lines_in(batch).for_each(|(cursor, line)| page.insert(cursor, line));
+                }
+            }
         }
-        start = Start::Sequence(last.sequence + 1);
+        Ok((page, last_arrival_ms))
     }
 }
 

@@ -16,6 +16,8 @@ use tokio::sync::{Notify, oneshot};
 use wire::unix_ms;
 
 use super::batch::{BATCH_BYTES, Batch};
+use super::clock::ServerClock;
+use super::subject::Subject;
 use crate::nats::servers::{Servers, spawn, within};
 
 const LINES: Policy = Policy {
@@ -38,7 +40,7 @@ const TENANT_BYTES: usize = 8 << 20;
 const TOTAL_BYTES: FairShare = FairShare { capacity: 64 << 20, guaranteed: 256 << 10 };
 /// A tenant may print this much of its rate limit at once.
 const BURST: Duration = Duration::from_secs(2);
-/// How long after its `sent_ms` a batch may still be stored.
+/// How long a server may take to store a batch.
 pub(super) const WRITE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -51,12 +53,13 @@ impl LogSink {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         let servers = Servers::connect(config)?;
+        let clocks: Vec<_> = servers.iter().cloned().map(ServerClock::follow).collect();
         let hosts = config.node.hosts.len().max(1) as u32;
         let queue = |policy: Policy| {
             let policy = Policy { time_per_batch: policy.time_per_batch / hosts, ..policy };
             let waiting =
                 Arc::new(Mutex::new(Waiting::new(policy, config.settings.log_write_mb_per_s << 20)));
-            spawn(flush_forever(servers.clone(), policy, Arc::downgrade(&waiting)));
+            spawn(flush_forever(servers.clone(), clocks.clone(), policy, Arc::downgrade(&waiting)));
             waiting
         };
         Ok(Self { lines: queue(LINES), routine_reports: queue(ROUTINE_REPORTS) })
@@ -150,8 +153,11 @@ impl Waiting {
         }
     }
 
-    /// Removes each function's batches, in order, with the start of their subject. Quiet tenants come first.
-    fn take_batches(&mut self, now: Instant) -> impl Iterator<Item = (String, Vec<Vec<LogEntry>>)> + use<> {
+    /// Removes each function's batches, in order. Quiet tenants come first.
+    fn take_batches(
+        &mut self,
+        now: Instant,
+    ) -> impl Iterator<Item = ((LogId, String), Vec<Vec<LogEntry>>)> + use<> {
         self.rates.retain(|_, rate| !rate.is_full(now));
         self.bytes = 0;
         let mut tenants: Vec<_> = self.tenants.drain().collect();
@@ -159,8 +165,7 @@ impl Waiting {
         let policy = self.policy;
         let of_tenant = move |(log, lines): (LogId, TenantLines)| {
             let functions = lines.functions.into_iter();
-            functions
-                .map(move |(function, lines)| (format!("log.{log}.{function}"), lines.into_batches(policy)))
+            functions.map(move |(function, lines)| ((log, function), lines.into_batches(policy)))
         };
         tenants.into_iter().flat_map(of_tenant)
     }
@@ -195,10 +200,15 @@ fn lock(waiting: &Mutex<Waiting>) -> MutexGuard<'_, Waiting> {
     waiting.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-async fn flush_forever(servers: Servers, policy: Policy, waiting: Weak<Mutex<Waiting>>) {
+async fn flush_forever(
+    servers: Servers,
+    clocks: Vec<ServerClock>,
+    policy: Policy,
+    waiting: Weak<Mutex<Waiting>>,
+) {
     // Rising IDs keep one worker's batches in order within a millisecond.
     let ids = AtomicU64::new(rand::random::<u64>() >> 1);
-    let (servers, ids) = (&servers, &ids);
+    let (servers, clocks, ids) = (&servers, &clocks, &ids);
     let take = |waiting: Arc<Mutex<Waiting>>| {
         let mut waiting = lock(&waiting);
         (
@@ -210,10 +220,10 @@ async fn flush_forever(servers: Servers, policy: Policy, waiting: Weak<Mutex<Wai
     while let Some((batches, flushes, flush_now)) = waiting.upgrade().map(take) {
         let batches: Vec<_> = batches.collect();
         let pause = policy.flush_interval.max(policy.time_per_batch * batches.len() as u32);
-        let store_in_order = |(subject, batches): (String, Vec<_>)| async move {
+        let store_in_order = |((log, function), batches): ((LogId, String), Vec<_>)| async move {
             for entries in batches {
                 let id = ids.fetch_add(1, Ordering::Relaxed);
-                store(servers, &subject, Batch { sent_ms: 0, id, entries }).await;
+                store(servers, clocks, log, &function, Batch { sent_ms: 0, id, entries }).await;
             }
         };
         stream::iter(batches).for_each_concurrent(policy.max_batches_in_flight, store_in_order).await;
@@ -223,16 +233,17 @@ async fn flush_forever(servers: Servers, policy: Policy, waiting: Weak<Mutex<Wai
 }
 
 /// Goes on until a majority has the batch. New lines pile up meanwhile, to their bound.
-async fn store(servers: &Servers, subject: &str, mut batch: Batch) {
+async fn store(servers: &Servers, clocks: &[ServerClock], log: LogId, function: &str, mut batch: Batch) {
     let mut lacking: Vec<_> = (0..servers.len()).collect();
     loop {
-        // Readers need one copy that was stored soon after this time, and all copies alike.
+        // Readers need all copies alike.
         if lacking.len() == servers.len() {
             batch.sent_ms = unix_ms();
         }
-        let (subject, payload) = batch.message(subject);
+        let (subject, payload) = batch.message(log, function);
         let write = |&index: &usize| {
-            let (session, subject, payload) = (servers[index].current()?, subject.clone(), payload.clone());
+            let (session, payload) = (servers[index].current()?, payload.clone());
+            let subject = Subject { order: clocks[index].order_of(batch.sent_ms), ..subject }.to_string();
             let write = async move { session.append(subject, payload).await.map(|_| index) };
             Some(spawn(within(WRITE_PATIENCE, write)))
         };
@@ -270,8 +281,8 @@ mod tests {
 
         let logs: HashMap<_, _> = waiting.take_batches(now).collect();
 
-        assert_eq!(logs["log.2.quiet"], [[line("hello")]]);
-        let flood = logs["log.1.flood"].concat();
+        assert_eq!(logs[&(LogId(2), "quiet".into())], [[line("hello")]]);
+        let flood = logs[&(LogId(1), "flood".into())].concat();
         let (notice, kept) = flood.split_last().unwrap();
         assert!(
             notice.clone().into_lines()[0]
@@ -289,6 +300,6 @@ mod tests {
         let hello = line(&"hello".repeat(1000));
         waiting.push(LogId(2), "quiet", hello.clone(), now);
 
-        assert_eq!(waiting.take_batches(now).next(), Some(("log.2.quiet".into(), vec![vec![hello]])));
+        assert_eq!(waiting.take_batches(now).next(), Some(((LogId(2), "quiet".into()), vec![vec![hello]])));
     }
 }

@@ -1,0 +1,173 @@
+"""Stored lines go only when their own tenant's quota says so, and a read gives all that are stored."""
+
+import re
+import shutil
+import subprocess
+import time
+
+import pytest
+from harness import eventually, zip_of
+from harness.clocks import restart_with_clock
+from harness.events import json_lines
+from harness.links import Nats
+from harness.stores import STORES, Scene
+
+SMALL = ("--workers", 1, "--partitions", 1)
+MB = 1_000_000
+PRINTER = """
+import time
+
+def handler(event, context):
+    for _ in range(event.get("bursts", 1)):
+        print("\\n".join([event["text"]] * event.get("lines", 1)), flush=True)
+        time.sleep(0.12)
+"""
+
+
+def printer(cluster):
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=zip_of({"index.py": PRINTER}), Timeout=120)
+    return tenant
+
+
+def print_bursts(tenant, bursts, kilobytes):
+    """Each is one batch in the store."""
+    tenant.invoke(event={"text": "x" * 1000, "lines": kilobytes, "bursts": bursts}).result
+
+
+def say(tenant, text):
+    tenant.invoke(event={"text": text})
+    eventually(lambda: text in printed(tenant))
+
+
+def printed(tenant):
+    return [line["message"] for line in json_lines(tenant, "logs", "sample")]
+
+
+def kept(tenant):
+    return sum(len(line) for line in printed(tenant) if line.startswith("x"))
+
+
+def was_trimmed(tenant):
+    return any("oldest lines were deleted" in line for line in printed(tenant))
+
+
+def test_a_log_is_trimmed_by_size_and_only_beyond_its_quota(own_cluster):
+    cluster = own_cluster(*SMALL, "--set", "log_quota_mb=4")
+    modest, mixed = printer(cluster), printer(cluster)
+    print_bursts(modest, 24, kilobytes=135)
+    print_bursts(mixed, 15, kilobytes=220)
+    print_bursts(mixed, 60, kilobytes=1)
+
+    print_bursts(mixed, 7, kilobytes=220)
+
+    eventually(lambda: was_trimmed(mixed))
+    assert kept(mixed) > 3 * MB
+    assert kept(modest) == 24 * 135 * 1000
+
+
+def test_a_flood_that_outruns_trimming_pushes_out_nobody_elses_lines(own_cluster):
+    cluster = own_cluster(*SMALL, "--set", "log_store_mb=4")
+    quiet, loud = printer(cluster), printer(cluster)
+    say(quiet, "before")
+    loud.invoke(event={"text": "warm"})
+
+    controls = [node["name"] for node in cluster.kill_all("control")]
+    print_bursts(loud, 30, kilobytes=220)
+    quiet.invoke(event={"text": "during"})
+    for name in controls:
+        cluster.cli("node", "stop", name)
+        cluster.cli("node", "start", name)
+    eventually(lambda: quiet.http("GET", "/2015-03-31/functions").status == 200)
+
+    eventually(lambda: "during" in printed(quiet))
+    assert "before" in printed(quiet)
+
+
+@pytest.mark.parametrize("subject", ["log.{n}.made-up.262144", "log.7.understated.16", "log.malformed"])
+def test_nor_does_a_flood_from_a_worker_that_has_been_broken_into(own_cluster, subject):
+    cluster = own_cluster(*SMALL, "--set", "log_store_mb=8")
+    tenant = printer(cluster)
+    print_bursts(tenant, 8, kilobytes=200)
+    eventually(lambda: kept(tenant) == 1.6 * MB)
+
+    for index in range(len(STORES)):
+        thief = Nats(cluster, cluster.credentials("worker"), index)
+        for n in range(60):
+            thief.request(subject.format(n=n), bytes(1 << 18))
+
+    print_bursts(tenant, 8, kilobytes=200)
+    eventually(lambda: kept(tenant) == 3.2 * MB)
+
+
+def test_lines_outlive_the_replacement_of_every_disk_in_turn(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    tenant = printer(scene.cluster)
+    say(tenant, "on all")
+    with scene.down(STORES[2]):
+        say(tenant, "on two")
+    scene.until_copies(3)
+
+    for store in STORES:
+        scene.replace_disk(store, shutil.rmtree)
+
+    scene.kill(STORES[1])
+    assert printed(tenant) == ["on all", "on two"]
+
+
+def test_every_page_is_read_though_a_workers_clock_is_ahead(own_cluster):
+    cluster = own_cluster(*SMALL)
+    restart_with_clock(cluster, "worker-0", 30)
+    cluster.until_serving()
+    tenant = printer(cluster)
+
+    print_bursts(tenant, 3, kilobytes=1000)
+
+    eventually(lambda: kept(tenant) == 3 * MB)
+
+
+def test_lines_of_a_worker_whose_clock_is_right_can_be_searched_by_time(cluster):
+    """All others are stored as late, and every read goes through all of those."""
+    tenant, store = cluster.new_tenant(), Nats(cluster, cluster.credentials("control"))
+    tenant.deploy("punctual")
+
+    def is_on_time():
+        tenant.invoke("punctual", {"print": "now"})
+        return b"Nats-Subject" in store.request(
+            "$JS.API.DIRECT.GET.LOGS", b'{"last_by_subj":"log.*.punctual.*"}'
+        )
+
+    eventually(is_on_time)
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
+
+
+def test_following_shows_lines_that_a_worker_delivers_late(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    tenant = printer(cluster)
+    say(tenant, "on time")
+    stores = [Nats(cluster, cluster.credentials("control"), index) for index in range(len(STORES))]
+    answers = b"".join(
+        store.request("$JS.API.STREAM.INFO.LOGS", b'{"subjects_filter":">"}') for store in stores
+    )
+    log = re.search(rb"(\d+)\.sample", answers)[1].decode()
+    output = tmp_path / "output"
+    command = [cluster.binary, "logs", "sample", "--follow"]
+
+    with output.open("w") as file, subprocess.Popen(command, env=tenant.env, stdout=file) as following:
+        try:
+            eventually(lambda: "on time" in output.read_text())
+            # One line that was printed five minutes ago, as a worker that was cut off sends it.
+            now = int(time.time() * 1000)
+            batch = varint(now) + b"\x01\x01" + varint(now - 300_000) + b"\x00\x07belated"
+            for store in stores:
+                store.request(f"log.{log}.sample.32", batch)
+            eventually(lambda: "belated" in output.read_text())
+            say(tenant, "last")
+            eventually(lambda: "last" in output.read_text())
+        finally:
+            following.kill()
+
+    assert len(output.read_text().splitlines()) == 3
