@@ -172,6 +172,8 @@ impl Invoker {
         loop {
             match self.owners.vet(partition, target, pass).await {
                 Ok(function) => return Ok(function),
+                // etcd may still answer.
+                Err(Denial::Because(InvokeError::Overloaded)) => {}
                 Err(Denial::Because(error)) => return Err(error),
                 Err(Denial::Moved(home)) => partition = home,
                 Err(Denial::NotNow | Denial::Crowded) => {}

@@ -230,7 +230,7 @@ impl State {
         let ticket = self.last_ticket;
         let request = request(ticket);
         let slot = match &request {
-            Request::Acquire(_, acquire) => {
+            Request::Acquire(_, acquire) | Request::Vet(_, acquire) => {
                 match self.window(partition).admit(acquire.target.tenant, ticket, time_left, wire::now) {
                     Admission::Send => Slot::Taken,
                     Admission::Wait => Slot::Awaited,
@@ -273,6 +273,16 @@ impl State {
             self.pass_slot_on(partition, true);
         }
         answer.send(response).is_ok()
+    }
+
+    /// A vet that was sent keeps its slot until it is answered. Its asker waits only briefly before it turns to etcd, so a
+    /// flood of events would otherwise pass through the window however far behind the owner was.
+    fn withdraw(&mut self, ticket: Ticket) {
+        let is_sent_vet = |it: &Waiting| matches!(it.request, Request::Vet(..)) && it.asked.is_some();
+        if !self.waiting.get(&ticket).is_some_and(is_sent_vet) {
+            self.release_slot(ticket, false);
+            self.waiting.remove(&ticket);
+        }
     }
 
     fn window(&mut self, partition: PartitionId) -> &mut AcquireWindow {
@@ -321,10 +331,40 @@ impl Drop for Question<'_> {
             }
             Err(oneshot::error::TryRecvError::Empty) => {
                 let mut state = self.owners.state.borrow_mut();
-                state.release_slot(self.ticket, false);
-                state.waiting.remove(&self.ticket);
+                state.withdraw(self.ticket);
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::TenantId;
+
+    use super::*;
+
+    const PARTITION: PartitionId = PartitionId(0);
+
+    fn vet(state: &mut State, tenant: u64) -> Ticket {
+        let target = Target { tenant: TenantId(tenant), function: "mail".into(), qualifier: None };
+        let request =
+            |ticket| Request::Vet(PARTITION, Acquire { ticket, target, pass: Pass::default(), dice: 0 });
+        state.enqueue(PARTITION, request, Duration::MAX, oneshot::channel().0)
+    }
+
+    #[test]
+    fn a_flood_of_events_waits_for_a_slow_owner_here_and_others_pass_it() {
+        let mut state = State::default();
+        for _ in 0..ACQUIRE_WINDOW {
+            let ticket = vet(&mut state, 1);
+            state.waiting.get_mut(&ticket).unwrap().asked = Some(0);
+            state.withdraw(ticket);
+        }
+
+        let (floods, neighbours) = (vet(&mut state, 1), vet(&mut state, 2));
+
+        assert!(state.waiting[&floods].slot == Slot::Awaited);
+        assert!(state.waiting[&neighbours].slot == Slot::Taken);
     }
 }
