@@ -73,10 +73,16 @@ function serveEvents(handler, readyBody, onEndOfPriming) {
   const replyAndGoOn = (kind, body) =>
     setImmediate(() => {
       reply(kind, body);
-      const event = readEvent();
-      if (event.token) invoke(handler, event, replyAndGoOn);
-      else onEndOfPriming();
+      begin(readEvent());
     });
+  function begin(event) {
+    if (!event.token) return onEndOfPriming();
+    if (event.trace !== current.trace) exportTrace(event.trace);
+    current = event;
+    // The loop has been held since the last reply. It first takes a whole turn, to run the timers that are due and to
+    // see which sockets have been closed. Their close callbacks come after the first immediate.
+    setImmediate(() => setImmediate(invoke, handler, event, replyAndGoOn));
+  }
   replyAndGoOn(READY, readyBody);
 }
 
@@ -152,8 +158,6 @@ async function runHooks(list, faultName) {
 
 /** Calls `done` once, whether the handler returns a promise, calls back, throws, or does none of these. */
 function invoke(handler, event, done) {
-  if (event.trace !== current.trace) exportTrace(event.trace);
-  current = event;
   let finished = false;
   const finish = (kind, makeBody) => {
     if (finished) return;

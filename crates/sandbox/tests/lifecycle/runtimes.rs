@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
+        a_node_invoke_begins_after_the_timers_that_were_due,
     ]
 }
 
@@ -216,4 +217,18 @@ async fn a_runtime_that_exits_after_its_error_is_not_used_again(bench: &Bench) {
     let mut sandbox = bench.start("bootstrap", &panics).await;
     assert_eq!(error_type(&invoke(&mut sandbox, json!({})).await), "Panic");
     assert!(!sandbox.is_usable());
+}
+
+async fn a_node_invoke_begins_after_the_timers_that_were_due(bench: &Bench) {
+    let source = "let cached;
+        exports.handler = async (price) => {
+            const answer = (cached ??= price);
+            setTimeout(() => (cached = null), 50);
+            return answer;
+        }";
+    let mut sandbox = bench.start("app.js", source).await;
+    for price in 0..6 {
+        assert_eq!(result(&invoke(&mut sandbox, json!(price)).await), price);
+        tokio::time::sleep(Duration::from_millis(60)).await;
+    }
 }
