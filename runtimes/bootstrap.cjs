@@ -49,6 +49,7 @@ let whenLoopEmpties = () => {};
 async function main() {
   for (const level of LOG_LEVELS) console[level.toLowerCase()] = (...values) => log(level, values);
   console.log = console.info;
+  for (const name of ["stdout", "stderr"]) makeSynchronous(name);
   process.on("uncaughtException", die);
   process.on("unhandledRejection", (reason) => die(fault("UnhandledPromiseRejection", String(reason))));
   process.on("beforeExit", () => whenLoopEmpties());
@@ -65,6 +66,26 @@ async function main() {
 
   const { handler, compileCache = "" } = await initialize();
   serveEvents(handler, compileCache);
+}
+
+/** Node would queue what the socket can't take at once, and write it during some later invoke. */
+function makeSynchronous(name) {
+  const { get } = Object.getOwnPropertyDescriptor(process, name);
+  let stream;
+  function prepare() {
+    stream = get.call(process);
+    stream._handle?.setBlocking?.(true);
+    stream._writev = null;
+    stream._write = (chunk, encoding, done) => {
+      writeAll(stream.fd, typeof chunk === "string" ? Buffer.from(chunk, encoding) : chunk);
+      done();
+    };
+    return stream;
+  }
+  if (!get) return;
+  // Making the stream takes milliseconds, so that waits for its first use, unless a preloaded module may already have it.
+  Object.defineProperty(process, name, { get: () => stream ?? prepare() });
+  if (process.moduleLoadList.includes("NativeModule net")) prepare();
 }
 
 /** Reports `ready`, and runs invokes. `onEndOfPriming` is called at the event that has no token. */
@@ -366,7 +387,7 @@ function writeAll(fd, bytes) {
     try {
       written += fs.writeSync(fd, bytes, written);
     } catch (error) {
-      // The first use of `process.stdout` makes the socket non-blocking.
+      // A child process may have made the socket non-blocking.
       if (error.code !== "EAGAIN") throw error;
     }
   }

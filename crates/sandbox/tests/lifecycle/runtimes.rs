@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
+        all_that_a_node_handler_writes_is_logged_before_its_reply,
         a_node_invoke_begins_after_the_timers_that_were_due,
     ]
 }
@@ -230,5 +231,17 @@ async fn a_node_invoke_begins_after_the_timers_that_were_due(bench: &Bench) {
     for price in 0..6 {
         assert_eq!(result(&invoke(&mut sandbox, json!(price)).await), price);
         tokio::time::sleep(Duration::from_millis(60)).await;
+    }
+}
+
+async fn all_that_a_node_handler_writes_is_logged_before_its_reply(bench: &Bench) {
+    for stream in ["stdout", "stderr"] {
+        let source = format!(
+            "exports.handler = async () => void process.{stream}.write(`${{'x'.repeat(999)}}\\n`.repeat(700))"
+        );
+        let (mut sandbox, sent) = (bench.start("app.js", &source).await, invocation(json!({})));
+        result(&sandbox.invoke(&sent, sandbox::now() + PATIENCE).await);
+        let own = bench.printed.take().into_iter().filter(|(id, _)| *id == Some(sent.request_id));
+        assert_eq!(own.map(|(_, text)| text.matches('x').count()).sum::<usize>(), 999 * 700, "{stream}");
     }
 }
