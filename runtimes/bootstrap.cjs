@@ -297,10 +297,15 @@ function fault(name, message, stack = `Runtime.${name}: ${message}`) {
 function report(error) {
   const body =
     error instanceof Error
-      ? { errorType: error.name, errorMessage: error.message, trace: String(error.stack).split("\n") }
+      ? { errorType: error.name, errorMessage: error.message, trace: ownStackLines(error) }
       : { errorType: typeof error, errorMessage: format(error), trace: [] };
   log("ERROR", [LOGS_JSON ? error : body.trace.join("\n") || body.errorMessage]);
   return JSON.stringify(body);
+}
+
+function ownStackLines(error) {
+  const lines = String(error.stack).split("\n");
+  return lines.filter((line) => !(line.startsWith("    at ") && line.includes(`${__dirname}/`)));
 }
 
 /** Writes one record, however many lines it has. README.md describes the marks. */
@@ -318,7 +323,7 @@ function jsonRecord(level, values) {
   const errorFields = error && {
     errorType: error.name,
     errorMessage: error.message,
-    stackTrace: String(error.stack).split("\n"),
+    stackTrace: ownStackLines(error),
   };
   const record = { timestamp: new Date().toISOString(), level, requestId: current.requestId };
   try {

@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
+        a_stack_trace_has_none_of_the_bootstraps_frames,
         all_that_a_node_handler_writes_is_logged_before_its_reply,
         a_node_invoke_begins_after_the_timers_that_were_due,
     ]
@@ -243,5 +244,15 @@ async fn all_that_a_node_handler_writes_is_logged_before_its_reply(bench: &Bench
         result(&sandbox.invoke(&sent, sandbox::now() + PATIENCE).await);
         let own = bench.printed.take().into_iter().filter(|(id, _)| *id == Some(sent.request_id));
         assert_eq!(own.map(|(_, text)| text.matches('x').count()).sum::<usize>(), 999 * 700, "{stream}");
+    }
+}
+
+async fn a_stack_trace_has_none_of_the_bootstraps_frames(bench: &Bench) {
+    let (python, node) =
+        ("def handler(e, c): raise KeyError", "exports.handler = () => { throw new Error() }");
+    for (file, source) in [("app.py", python), ("app.js", node)] {
+        let outcome = invoke(&mut bench.start(file, source).await, json!({})).await;
+        let error = String::from_utf8_lossy(&outcome.payload);
+        assert!(error.contains(file) && !error.contains("bootstrap"), "{error}");
     }
 }
