@@ -1,7 +1,7 @@
 // Runs a Node function. README.md has the protocol.
 //
 // It waits for an event with a blocking read. That is the cheapest way, and it also holds back the function's
-// timers and callbacks between invokes, as Lambda's freezing does.
+// timers and callbacks between invokes, as Lambda's freezing does. Only a function with extensions waits in the event loop.
 "use strict";
 
 // NODE_OPTIONS can forbid addons. The function then starts more slowly, and can't be cloned.
@@ -36,6 +36,8 @@ const smallMessageFields = new DataView(smallMessage.buffer);
 
 // Copied, because each look at `process.env` is a call into C++.
 const SETTINGS = { ...process.env };
+
+const HAS_EXTENSIONS = Boolean(SETTINGS.LANTERNFISH_NO_COMPILE_CACHE);
 
 const LOG_LEVELS = ["TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"];
 const MUTED_LEVELS = LOG_LEVELS.slice(0, Math.max(0, LOG_LEVELS.indexOf(SETTINGS.AWS_LAMBDA_LOG_LEVEL?.toUpperCase())));
@@ -94,7 +96,8 @@ function serveEvents(handler, readyBody, onEndOfPriming) {
   const replyAndGoOn = (kind, body) =>
     setImmediate(() => {
       reply(kind, body);
-      begin(readEvent());
+      if (HAS_EXTENSIONS) awaitEvent(begin);
+      else begin(readEvent(0));
     });
   function begin(event) {
     if (!event.token) return onEndOfPriming();
@@ -140,7 +143,7 @@ async function initialize() {
     template.preloadCommonModules();
     await becomeClone(template, isBeforeImport);
   }
-  if (SETTINGS.LANTERNFISH_NO_COMPILE_CACHE) return { handler: await loadHandler(SETTINGS._HANDLER) };
+  if (HAS_EXTENSIONS) return { handler: await loadHandler(SETTINGS._HANDLER) };
   const cache = readExactly(readExactly(4).readUInt32LE(0));
   const finishCache = useCompileCache?.(cache);
   return { handler: await loadHandler(SETTINGS._HANDLER), compileCache: finishCache?.() };
@@ -339,9 +342,22 @@ function die(error) {
   process.exit(1);
 }
 
-function readEvent() {
+let channelSocket, onEvent;
+
+/** Lets the loop run meanwhile, because the last reply is held until an extension in this process has asked for its next event. */
+function awaitEvent(callback) {
+  onEvent = callback;
+  if (channelSocket) return channelSocket.resume();
+  // Returning false pauses the socket, so that it does not keep the loop from emptying during the invoke.
+  const onread = { buffer: smallMessage, callback: (filled) => (onEvent(readEvent(filled)), false) };
+  channelSocket = new (require("node:net").Socket)({ fd: CHANNEL, writable: false, onread });
+  channelSocket.on("end", () => process.exit())._handle.setBlocking(true);
+}
+
+/** `received` bytes of it are in `smallMessage` already. */
+function readEvent(received) {
   let bytes = smallMessage;
-  const filled = fill(bytes, 0, EVENT_HEADER_BYTES);
+  const filled = fill(bytes, received, EVENT_HEADER_BYTES);
   const payloadStart = EVENT_HEADER_BYTES + smallMessageFields.getUint32(0, true);
   const end = payloadStart + smallMessageFields.getUint32(4, true);
   if (end > bytes.length) bytes = Buffer.concat([bytes], end);

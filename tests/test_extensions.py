@@ -5,7 +5,7 @@ import zipfile
 
 import pytest
 from harness import ROOT, eventually, exclusively, run, sample_code, zip_of
-from harness.code import SAMPLES
+from harness.code import NODES, SAMPLES
 
 READS_SEEN = {
     "python3.13": {"index.py": "handler = lambda *_: open('/tmp/seen').read().split()"},
@@ -116,6 +116,27 @@ def test_a_wrapper_starts_the_runtime(runtime, tenant):
 
     assert tenant.invoke(Qualifier="1").result == ["wrapped"]
     assert "wrapper" in tenant.client.get_function_configuration(FunctionName="sample:1")["StateReason"]
+
+
+INTERNAL_EXTENSION = """
+import { setTimeout as sleep } from "node:timers/promises";
+const api = `http://${process.env.AWS_LAMBDA_RUNTIME_API}/2020-01-01/extension`;
+const registration = { method: "POST", headers: { "Lambda-Extension-Name": "flusher" }, body: '{"events": ["INVOKE"]}' };
+const id = (await fetch(`${api}/register`, registration)).headers.get("Lambda-Extension-Identifier");
+const next = async () => (await fetch(`${api}/event/next`, { headers: { "Lambda-Extension-Identifier": id } })).json();
+(async () => { while (await next()) await sleep(20) })();
+export const handler = async (event) => event;
+"""
+
+
+@pytest.mark.parametrize("runtime", NODES)
+def test_an_extension_may_run_in_nodes_own_process(runtime, tenant):
+    code = zip_of({"index.mjs": INTERNAL_EXTENSION, "wrapper": '#!/bin/sh\nexec "$@"'})
+    wrapper = {"Variables": {"AWS_LAMBDA_EXEC_WRAPPER": "/var/task/wrapper"}}
+    tenant.deploy(runtime=runtime, code=code, Environment=wrapper, MemorySize=256)
+
+    for event in ("sold", "x" * 3_000_000, "sold again"):
+        assert tenant.invoke(event=event).result == event
 
 
 def test_a_missing_wrapper_is_an_error(tenant):

@@ -10,11 +10,15 @@ use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 
+use model::limits;
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::extensions::Extensions;
 use crate::channel::{self, Event, Kind, Token};
 use crate::message;
+
+/// The worker refuses a longer reply.
+const MAX_HELD_BYTES: u64 = (limits::RESPONSE_BYTES + size_of::<Token>()) as u64;
 
 pub struct Relay {
     worker: UnixStream,
@@ -85,12 +89,15 @@ impl Relay {
             let mut header = [0; channel::REPLY_HEADER_BYTES];
             (&self.runtime).read_exact(&mut header)?;
             let (kind, rest_bytes) = channel::read_reply_header(&header);
+            let (mut rest, mut held) = ((&self.runtime).take(rest_bytes as u64), header.to_vec());
             if [Kind::Ready, Kind::Result, Kind::Error].iter().any(|last| *last as usize == kind) {
+                // A runtime that is still writing can't run an extension in its own process.
+                (&mut rest).take(MAX_HELD_BYTES).read_to_end(&mut held)?;
                 self.extensions.wait_until_idle();
             }
             let _writing = lock(&self.writing);
             // `chain` also keeps the copy from using `splice`, which init may not call.
-            let mut reply: &mut dyn Read = &mut header.chain((&self.runtime).take(rest_bytes as u64));
+            let mut reply: &mut dyn Read = &mut held.as_slice().chain(rest);
             io::copy(&mut reply, &mut &self.worker)?;
         }
     }
