@@ -5,6 +5,7 @@ Every import here is paid for by every cold start, so those that only a failure 
 
 import _json
 import builtins
+import marshal
 import os
 import select
 import sys
@@ -188,7 +189,13 @@ def encode(result):
         if isinstance(result, bytes):
             return result
     try:
-        return "".join(json_pieces(result, 0)).encode()
+        try:
+            # This is the fastest way to find that it holds only the built-in types, and so no named tuple.
+            marshal.dumps(result)
+            pieces = json_pieces(result, 0)
+        except (TypeError, ValueError):
+            pieces = json_pieces_with_numbers(simplify(result), 0)
+        return "".join(pieces).encode()
     except (TypeError, ValueError, RecursionError) as error:
         raise Fault("MarshalError", f"Unable to marshal response: {error}") from None
 
@@ -205,10 +212,34 @@ def run_to_completion(coroutine):
     return loop.run_until_complete(coroutine)
 
 
-def decimal_as_number(value):
-    if type(value).__name__ == "Decimal":
-        return int(value) if value.is_finite() and value == int(value) else float(value)
+class Number(str):
+    """A `Decimal`'s digits, which a float could not hold."""
+
+
+def simplify(value):
+    """Converts what Lambda's encoder, `simplejson`, takes beyond JSON's own types."""
+    if isinstance(value, (str, int, float, type(None))):
+        return value
+    if isinstance(value, bytes):
+        return value.decode()
+    if callable(as_dict := getattr(value, "_asdict", None)):
+        value = as_dict()
+    if isinstance(value, dict):
+        return {key.decode() if isinstance(key, bytes) else key: simplify(it) for key, it in value.items()}
+    if isinstance(value, (list, tuple)):
+        return list(map(simplify, value))
+    if isinstance(value, getattr(sys.modules.get("decimal"), "Decimal", ())):
+        return Number("NaN" if value.is_nan() else value)
+    return value
+
+
+def refuse(value):
     raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
+
+
+def make_encoder(quote):
+    """It keeps no record of where it has been, so a value that holds itself ends in a RecursionError."""
+    return _json.make_encoder(None, refuse, quote, None, ": ", ", ", False, False, True)
 
 
 # `json` imports `re`, and that doubles the time to start. Its C half does all that a well-formed invoke needs.
@@ -222,9 +253,9 @@ scan_json = _json.make_scanner(
         parse_constant=float,
     )
 )
-# It keeps no record of where it has been, so a value that holds itself ends in a RecursionError.
-json_pieces = _json.make_encoder(
-    None, decimal_as_number, _json.encode_basestring_ascii, None, ": ", ", ", False, False, True
+json_pieces = make_encoder(_json.encode_basestring_ascii)
+json_pieces_with_numbers = make_encoder(
+    lambda text: str(text) if type(text) is Number else _json.encode_basestring_ascii(text)
 )
 
 
