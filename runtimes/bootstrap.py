@@ -20,6 +20,8 @@ EVENT_HEADER = Struct("<II8sQ36s")
 REPLY_HEADER = Struct("<II")
 FLUSHES = (sys.stdout.flush, sys.stderr.flush)
 LOGS_JSON = os.environ.get("AWS_LAMBDA_LOG_FORMAT") == "JSON"
+LAYER_FOLDERS = ("/opt/python/lib/python{}.{}/site-packages".format(*sys.version_info), "/opt/python")
+SDK_FOLDER = os.path.dirname(os.__file__) + "/site-packages"
 running = SimpleNamespace(request_id="")
 
 
@@ -125,7 +127,29 @@ class Fault(Exception):
         self.error_type = f"Runtime.{name}"
 
 
+def load_site_files():
+    """Does what `site` would for the function's own folders. That runs its code, so it comes just before the handler."""
+    own_folders = [sys.path[0], *filter(os.path.isdir, LAYER_FOLDERS)]
+    with_pth = [it for it in own_folders if any(name.endswith(".pth") for name in os.listdir(it))]
+    customizations = [
+        f"{folder}/sitecustomize{ending}"
+        for folder in os.environ.get("PYTHONPATH", "").split(":")
+        if folder != os.environ["LAMBDA_RUNTIME_DIR"]
+        for ending in (".py", "")
+    ]
+    is_customized = any(map(os.path.exists, customizations))
+    if with_pth or is_customized:
+        import site
+
+        if is_customized:
+            site.execsitecustomize()
+        for folder in with_pth:
+            site.addsitedir(folder)
+        sys.path.sort(key=SDK_FOLDER.__eq__)
+
+
 def load_handler(name):
+    load_site_files()
     module_name, _, function_name = name.replace("/", ".").rpartition(".")
     if not module_name:
         raise Fault("MalformedHandlerName", f"Bad handler '{name}': it should look like 'module.function'")
@@ -367,8 +391,10 @@ class LoggingSetup:
 def prepare_interpreter():
     os.set_inheritable(CHANNEL, False)
     # This file's folder, for `snapshot_restore_py`, and the AWS SDK come after everything of the function's.
-    sys.path += [sys.path[0], os.path.dirname(os.__file__) + "/site-packages"]
+    sys.path += [sys.path[0], SDK_FOLDER]
     sys.path[0] = os.environ["LAMBDA_TASK_ROOT"]
+    # The function may have set a PYTHONPATH of its own, which does not hide its layers on Lambda.
+    sys.path[1:1] = [folder for folder in LAYER_FOLDERS if folder not in sys.path and os.path.isdir(folder)]
     sys.meta_path.insert(0, LoggingSetup)
     sys.stdout.reconfigure(line_buffering=True)
     # These come from the `site` module, which is skipped to save time.

@@ -51,6 +51,29 @@ def test_each_runtime_finds_what_a_layer_brings(tenant, client):
     assert tenant.invoke("provided").result["name"] == "provided"
 
 
+def test_python_runs_pth_files_and_sitecustomize(tenant, client):
+    def with_pth(folder, name):
+        lines = f"vendor\nimport sys; sys.ran.append('{name}')\n"
+        return {f"{folder}{name}.pth": lines, f"{folder}vendor/from_{name}.py": ""}
+
+    layer = with_pth("python/", "layer") | with_pth("python/lib/python3.11/site-packages/", "site")
+    layer |= {"agent/sitecustomize.py": "import sys; sys.ran = ['agent']", "python/vendor/boto3.py": ""}
+    source = (
+        "import boto3, from_layer, from_site, from_task, sys\nhandler = lambda *_: [sys.ran, boto3.__file__]"
+    )
+    tenant.deploy_with_snap_start(
+        code=zip_of(with_pth("", "task") | {"index.py": source}),
+        Layers=[publish(client, "agent", zip_of(layer))],
+        Environment={"Variables": {"PYTHONPATH": "/opt/agent"}},
+    )
+
+    for name in ("sample", "sample:1"):
+        assert tenant.invoke(name).result == [
+            ["agent", "task", "site", "layer"],
+            "/opt/python/vendor/boto3.py",
+        ]
+
+
 def test_a_later_layer_wins_and_a_version_keeps_its_layers(tenant, client):
     first = publish(client, "first", with_link({"a": "first", "b": "first"}, "link", "b"))
     second = publish(client, "second", zip_of({"b": "second"}))
