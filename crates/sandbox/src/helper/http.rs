@@ -11,6 +11,7 @@ const MOST_HEADERS: usize = 64;
 
 const ERROR_TYPE: &str = "lambda-runtime-function-error-type";
 const ERROR_BODY: &str = "lambda-runtime-function-error-body";
+const XRAY_CAUSE: &[u8] = b"lambda-runtime-function-xray-error-cause:";
 
 #[derive(Debug, Default)]
 pub struct Request {
@@ -141,11 +142,22 @@ fn find(headers: &[httparse::Header], name: &str) -> Option<String> {
     Some(String::from_utf8_lossy(header.value).into())
 }
 
-/// Up to and including an empty line.
+/// Up to and including an empty line. It leaves out the header in which AWS's clients send an error's whole stack, of up to
+/// a megabyte, for X-Ray.
 fn read_section(input: &mut impl BufRead) -> io::Result<Vec<u8>> {
-    let (mut input, mut section) = (input.take(HEAD_BYTES), Vec::new());
+    let mut section = Vec::new();
     loop {
-        let line = read_line(&mut input)?;
+        let mut line = Vec::new();
+        input.take(HEAD_BYTES - section.len() as u64).read_until(b'\n', &mut line)?;
+        if line.get(..XRAY_CAUSE.len()).is_some_and(|name| name.eq_ignore_ascii_case(XRAY_CAUSE)) {
+            if !line.ends_with(b"\n") {
+                input.skip_until(b'\n')?;
+            }
+            continue;
+        }
+        if !line.ends_with(b"\n") {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         section.extend(&line);
         if line.trim_ascii().is_empty() {
             return Ok(section);
@@ -181,6 +193,16 @@ mod tests {
         );
         let Request { body, error_type, .. } = request.unwrap();
         assert_eq!((body.as_deref(), error_type.as_deref()), (Some(&b"half"[..]), Some("Broke")));
+    }
+
+    #[test]
+    fn a_long_stack_in_a_header_does_not_hide_the_error() {
+        // The middle length would fit, but would leave no room for the next header.
+        for length in [100, HEAD_BYTES as usize - 70, 1 << 20] {
+            let cause = format!("Lambda-Runtime-Function-XRay-Error-Cause: {}", "x".repeat(length));
+            let request = read(&format!("POST /x HTTP/1.1\r\n{cause}\r\nContent-Length: 4\r\n\r\ndeep"));
+            assert_eq!(request.unwrap().body.as_deref(), Some(&b"deep"[..]));
+        }
     }
 
     #[test]
