@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import BINARY, SAMPLE, eventually, refused, run, zip_of
+from harness import BINARY, SAMPLE, eventually, refused, require, run, zip_of
 from harness.code import NODES, PYTHONS
 from harness.events import json_lines
 
@@ -101,3 +101,34 @@ def test_a_function_is_pending_until_its_runtime_has_been_prepared(own_cluster, 
     assert tenant.invoke(event="echo ready", Qualifier="1").result == "ready\n"
     tenant.cluster.down()
     shutil.rmtree(cache)
+
+
+JAVA_SETTINGS = """
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+public class Settings {
+    public String read(String name) {
+        var machine = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        return System.getenv().containsKey(name) ? System.getenv(name) : machine.getVMOption(name).getValue();
+    }
+}
+"""
+
+
+def test_java_gets_the_functions_variables_and_options_as_they_were_set(tenant, tmp_path):
+    require("javac")
+    (tmp_path / "Settings.java").write_text(JAVA_SETTINGS)
+    run("javac", "Settings.java", cwd=tmp_path)
+    variables = {"options": "a,b", "option": "a", "memory_mb": "64", "heap_mb": "32"}
+    options = '-XX:OnOutOfMemoryError="kill -9 %p" -Xmx100m -XX:TieredStopAtLevel=4'
+    tenant.deploy(
+        runtime="java21",
+        code=zip_of({"Settings.class": (tmp_path / "Settings.class").read_bytes()}),
+        Handler="Settings::read",
+        MemorySize=512,
+        Environment={"Variables": variables | {"JAVA_TOOL_OPTIONS": options}},
+    )
+
+    expected = {"OnOutOfMemoryError": "kill -9 %p", "MaxHeapSize": str(100 << 20), "TieredStopAtLevel": "4"}
+    expected |= variables | {"UseSerialGC": "true"}
+    assert {name: tenant.invoke(event=name).result for name in expected} == expected
