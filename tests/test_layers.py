@@ -5,6 +5,7 @@ import io
 import re
 import zipfile
 
+import pytest
 from harness import refused, sample_code, zip_of
 
 READS_OPT = zip_of({"index.py": "handler = lambda paths, _: [open('/opt/' + path).read() for path in paths]"})
@@ -49,6 +50,36 @@ def test_each_runtime_finds_what_a_layer_brings(tenant, client):
 
     assert tenant.invoke("python").result == tenant.invoke("node").result == 90
     assert tenant.invoke("provided").result["name"] == "provided"
+
+
+RESOLVES = """
+import { createRequire } from "node:module";
+import { fileURLToPath } from "node:url";
+const [own, inLayer] = [import.meta.url, "/opt/nodejs/node_modules/older/index.js"].map(createRequire);
+export const handler = async (name) =>
+  [own.resolve(name), fileURLToPath(import.meta.resolve(name)), inLayer.resolve(name)];
+"""
+
+
+@pytest.mark.parametrize("folder", ["nodejs/node22/node_modules", "chosen"])
+def test_node_searches_node_path_before_other_layers_and_the_sdk(tenant, client, folder):
+    older = {f"nodejs/node_modules/{name}/index.js": "" for name in ("prices", "older")}
+    newer = {f"{folder}/{name}/index.js": "" for name in ("prices", "@aws-sdk/client-s3")}
+    layers = [publish(client, "older", zip_of(older)), publish(client, "newer", zip_of(newer))]
+    variables = {"Variables": {"NODE_PATH": "/opt/chosen"} if folder == "chosen" else {}}
+    code = zip_of({"index.mjs": RESOLVES})
+    tenant.deploy_with_snap_start(runtime="nodejs22.x", code=code, Layers=layers, Environment=variables)
+
+    for function in ("sample", "sample:1"):
+        assert (
+            tenant.invoke(function, "@aws-sdk/client-s3").result
+            == [f"/opt/{folder}/@aws-sdk/client-s3/index.js"] * 3
+        )
+        assert tenant.invoke(function, "prices").result[:2] == [f"/opt/{folder}/prices/index.js"] * 2
+        assert tenant.invoke(function, "older").result == ["/opt/nodejs/node_modules/older/index.js"] * 3
+        assert all(
+            path.startswith("/usr/lib/") for path in tenant.invoke(function, "@aws-sdk/client-sqs").result
+        )
 
 
 def test_python_runs_pth_files_and_sitecustomize(tenant, client):

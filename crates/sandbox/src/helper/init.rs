@@ -198,6 +198,9 @@ fn move_in(runtime: Pid, launch: &Launch) -> anyhow::Result<()> {
         mount::move_mount(tree, "", CWD, place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
             .with_context(|| format!("mounting {}", place.display()))?;
     }
+    if let Some(node_path) = launch.environment.get("NODE_PATH") {
+        super::node_modules::merge(node_path)?;
+    }
     mount_tmp(launch)
 }
 

@@ -14,6 +14,7 @@ mod init;
 mod jail;
 mod nat64;
 mod network;
+mod node_modules;
 mod ports;
 mod relay;
 mod root;

@@ -13,7 +13,7 @@ use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{WaitOptions, chdir, pivot_root, waitpid};
 use rustix::thread::UnshareFlags;
 
-use super::{Setup, network};
+use super::{Setup, network, node_modules};
 use crate::runtime::IMAGE_DIRS;
 use crate::{message, sys};
 
@@ -26,7 +26,7 @@ pub const HOST_NAME: &str = "sandbox";
 pub const USER: u32 = 993;
 
 const DEVICES: [&str; 4] = ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"];
-const LINKS: [(&str, &str); 11] = [
+const LINKS: [(&str, &str); 13] = [
     ("/bin", "usr/bin"),
     ("/sbin", "usr/sbin"),
     ("/lib", "usr/lib"),
@@ -37,8 +37,10 @@ const LINKS: [(&str, &str); 11] = [
     ("/dev/stderr", "/proc/self/fd/2"),
     ("/dev/shm", "/tmp"),
     // Node's `import` ignores NODE_PATH, but searches the folders above /var/task. So it finds layers, and then the SDK.
-    ("/var/node_modules", "/opt/nodejs/node_modules"),
-    ("/node_modules", "/usr/lib/aws-sdk/node_modules"),
+    ("/var/node_modules", node_modules::NEAR_LINK),
+    ("/node_modules", node_modules::FAR_LINK),
+    (node_modules::NEAR_LINK, node_modules::LAYERS),
+    (node_modules::FAR_LINK, node_modules::SDK),
 ];
 const CA_BUNDLES: [&str; 3] = [CA_BUNDLE, "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/ca-bundle.pem"];
 /// The owner that a sandbox sees for every file that is not its own.
