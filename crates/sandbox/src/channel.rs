@@ -41,6 +41,8 @@ pub enum Kind {
     ContentType,
     /// Part of a streamed response. The run goes on until one of the other replies.
     Chunk,
+    /// A result from a runtime that can't take another event yet. `Ready` follows when it can, with the same token.
+    EarlyResult,
 }
 
 /// Where a reply lies in the bytes received.
@@ -74,6 +76,7 @@ impl Reply {
             Kind::NotCloneable,
             Kind::ContentType,
             Kind::Chunk,
+            Kind::EarlyResult,
         ];
         let kind = *kinds.get(number_at(header, 0)).ok_or(Garbled::UnknownKind)?;
         let body_bytes = number_at(header, 4);

@@ -38,13 +38,13 @@ impl Sandbox {
             self.read_more(&mut unread).await?;
         }
         match self.read_reply_after(unread, token).await? {
-            (Kind::Result, rest) if stream.sent_bytes > 0 => {
+            (kind @ (Kind::Result | Kind::EarlyResult), rest) if stream.sent_bytes > 0 => {
                 // The run can still time out while the last bytes wait for the client.
                 let was_in_step = std::mem::take(&mut self.in_step);
                 let _charge = self.ward().cgroup().charge(rest.len() as u64);
                 stream.send(rest).await?;
                 self.in_step = was_in_step;
-                Ok((Kind::Result, Bytes::new()))
+                Ok((kind, Bytes::new()))
             }
             reply => Ok(reply),
         }

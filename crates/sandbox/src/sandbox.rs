@@ -31,6 +31,8 @@ use crate::warden::Ward;
 use crate::{LogWriter, Monitor, ResponseSink};
 
 const LARGE_REPLY_BYTES: usize = 512 << 10;
+/// A result waits for its runtime to ask for another event only until this long before the deadline.
+const ANSWER_MARGIN: Duration = Duration::from_millis(100);
 /// Text from a template that goes into a warning or an error is cut to this length.
 const MAX_REASON_BYTES: usize = 400;
 /// An ordinary sandbox is gone well within this, and then the kernel's cgroup lock need not be taken.
@@ -56,6 +58,8 @@ pub struct Sandbox {
     oom_counts: OomCounts,
     stalls: Rc<Stalls>,
     channel: Socket,
+    /// What arrived together with an early result, and after it.
+    unread: Vec<u8>,
     log: Log,
     ward: Ward,
     _account: OpenAccount,
@@ -126,6 +130,11 @@ impl Sandbox {
         let read = async |this: &mut Self| read_reply(this, token).await;
         let mut outcome = match self.exchange(&event, &invocation.payload, began..end, read).await {
             Ok((Kind::Result, body)) => Outcome::success(body),
+            Ok((Kind::EarlyResult, body)) => {
+                let _charge = self.ward.cgroup().charge(body.len() as u64);
+                Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
+                Outcome::success(body)
+            }
             Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
             Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
             Err(Failure::TimedOut) if !self.was_killed_by_platform() => {
@@ -141,6 +150,13 @@ impl Sandbox {
         self.log.catch_up(end).await;
         outcome.log_tail = self.report(&outcome, began, invocation.wants_log_tail);
         outcome
+    }
+
+    /// The result stands whatever happens now, but the sandbox is used again only if its runtime asks for an event by `end`.
+    async fn await_ready(&mut self, token: Token, end: Duration) {
+        let (allowed, unread) = (end.saturating_sub(crate::now()), std::mem::take(&mut self.unread));
+        let reply = timeout(allowed, self.read_reply_after(unread, token)).await;
+        self.in_step &= matches!(reply, Ok(Ok((Kind::Ready, _))));
     }
 
     /// Sends a message, and reads the reply within `time`.
@@ -229,6 +245,7 @@ impl Sandbox {
             oom_counts: OomCounts::new(ward.cgroup()),
             stalls: Stalls::of_this_thread(),
             channel: Socket::new(channel)?,
+            unread: Vec::new(),
             log: Log::follow(output, log, version.tenant)?,
             ward,
             _account: account,
@@ -345,7 +362,10 @@ impl Sandbox {
             let status = bytes[body].try_into().map_err(|_| Failure::Garbled(Garbled::UnknownKind))?;
             return Err(Failure::Exited(Some(ExitStatus::from_raw(i32::from_le_bytes(status)))));
         }
-        self.in_step = kind != Kind::Fatal && length == bytes.len();
+        self.in_step = !matches!(kind, Kind::Fatal | Kind::EarlyResult) && length == bytes.len();
+        if kind == Kind::EarlyResult {
+            self.unread = bytes[length..].to_vec();
+        }
         Ok((kind, Bytes::from(bytes).slice(body)))
     }
 

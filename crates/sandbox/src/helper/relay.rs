@@ -90,7 +90,10 @@ impl Relay {
             (&self.runtime).read_exact(&mut header)?;
             let (kind, rest_bytes) = channel::read_reply_header(&header);
             let (mut rest, mut held) = ((&self.runtime).take(rest_bytes as u64), header.to_vec());
-            if [Kind::Ready, Kind::Result, Kind::Error].iter().any(|last| *last as usize == kind) {
+            if [Kind::Ready, Kind::Result, Kind::EarlyResult, Kind::Error]
+                .iter()
+                .any(|last| *last as usize == kind)
+            {
                 // A runtime that is still writing can't run an extension in its own process.
                 (&mut rest).take(MAX_HELD_BYTES).read_to_end(&mut held)?;
                 self.extensions.wait_until_idle();

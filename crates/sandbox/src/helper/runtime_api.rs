@@ -35,7 +35,8 @@ enum State {
         token: Token,
         stream: Stream,
     },
-    Answered,
+    /// The runtime may tidy up or exit before it asks for another event, so the sandbox is still busy.
+    Answered(Token),
     /// Many runtimes exit once they have reported an error. The worker hears of it only when it is known
     /// whether this one does, lest the next invoke be sent to a dying sandbox.
     Failed {
@@ -138,7 +139,7 @@ impl RuntimeApi {
         match &*state {
             State::Initializing => self.reply(Kind::Ready, &[], Token::NONE)?,
             State::Failed { error, token } => self.reply(Kind::Error, error, *token)?,
-            State::Answered => {}
+            State::Answered(token) => self.reply(Kind::Ready, &[], *token)?,
             // Lambda would hand out a running event again. That could charge a buyer twice.
             State::Waiting | State::Running { .. } | State::Finished => return Ok(Err(Refusal::WrongState)),
         }
@@ -211,7 +212,9 @@ impl RuntimeApi {
                 error: error_in(Request { body: request.error_body.clone(), ..request }),
                 token,
             },
-            (Some(result), None) => self.reply(Kind::Result, result, token).map(|()| State::Answered)?,
+            (Some(result), None) => {
+                self.reply(Kind::EarlyResult, result, token).map(|()| State::Answered(token))?
+            }
         };
         Ok(Ok(()))
     }

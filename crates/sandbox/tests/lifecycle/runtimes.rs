@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
+        a_custom_runtime_is_busy_until_it_asks_for_another_event,
         a_stack_trace_has_none_of_the_bootstraps_frames,
         all_that_a_node_handler_writes_is_logged_before_its_reply,
         a_node_invoke_begins_after_the_timers_that_were_due,
@@ -255,4 +256,27 @@ async fn a_stack_trace_has_none_of_the_bootstraps_frames(bench: &Bench) {
         let error = String::from_utf8_lossy(&outcome.payload);
         assert!(error.contains(file) && !error.contains("bootstrap"), "{error}");
     }
+}
+
+async fn a_custom_runtime_is_busy_until_it_asks_for_another_event(bench: &Bench) {
+    let answers = "post(request + '/response', event)";
+    let mut tidies = bench
+        .start("bootstrap", &custom_runtime(&format!("{answers}; os.system('sleep 0.3; echo tidied')")))
+        .await;
+    assert_eq!(result(&invoke(&mut tidies, json!(1)).await), 1);
+    assert!(bench.printed.take().iter().any(|(_, line)| line == "tidied") && tidies.is_usable());
+
+    let mut exits = bench
+        .start("bootstrap", &custom_runtime(&format!("{answers}; os.system('sleep 0.3'); exit()")))
+        .await;
+    assert_eq!(result(&invoke(&mut exits, json!(2)).await), 2);
+    assert!(!exits.is_usable());
+
+    let mut hangs =
+        bench.start("bootstrap", &custom_runtime(&format!("{answers}; os.system('sleep 600')"))).await;
+    assert_eq!(
+        result(&hangs.invoke(&invocation(json!(3)), sandbox::now() + Duration::from_secs(4)).await),
+        3
+    );
+    assert!(!hangs.is_usable());
 }
