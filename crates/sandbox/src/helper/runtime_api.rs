@@ -5,10 +5,12 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::ThreadId;
 use std::{mem, thread};
 
 use bytes::Bytes;
 use model::{Outcome, limits};
+use rustix::event::{PollFd, PollFlags, poll};
 
 use super::extensions::Extensions;
 use super::http::{self, Request};
@@ -28,8 +30,9 @@ pub struct RuntimeApi {
 
 enum State {
     Initializing,
-    /// One connection is waiting for an event.
-    Waiting,
+    /// The thread of the latest request for an event. A client that has timed out sends another, and reads only that one's answer.
+    Waiting(ThreadId),
+    Receiving,
     Running {
         request_id: String,
         token: Token,
@@ -140,11 +143,21 @@ impl RuntimeApi {
             State::Initializing => self.reply(Kind::Ready, &[], Token::NONE)?,
             State::Failed { error, token } => self.reply(Kind::Error, error, *token)?,
             State::Answered(token) => self.reply(Kind::Ready, &[], *token)?,
+            State::Waiting(_) => {}
             // Lambda would hand out a running event again. That could charge a buyer twice.
-            State::Waiting | State::Running { .. } | State::Finished => return Ok(Err(Refusal::WrongState)),
+            State::Receiving | State::Running { .. } | State::Finished => {
+                return Ok(Err(Refusal::WrongState));
+            }
         }
-        *state = State::Waiting;
+        *state = State::Waiting(thread::current().id());
         drop(state);
+        rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&self.channel, PollFlags::IN)], None))?;
+        match &mut *self.state() {
+            state if matches!(*state, State::Waiting(id) if id == thread::current().id()) => {
+                *state = State::Receiving
+            }
+            _ => return Ok(Err(Refusal::WrongState)),
+        }
         let event = Event::read(&self.channel)?;
         let stream = if event.accepts_stream { Stream::Accepted } else { Stream::None };
         *self.state() = State::Running { request_id: event.request_id.clone(), token: event.token, stream };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use model::Invocation;
 use serde_json::json;
 
-use crate::bench::{Bench, PATIENCE, error_type, invocation, invoke, result};
+use crate::bench::{Bench, PATIENCE, error_type, eventually, invocation, invoke, result};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![in_every_kind_of_sandbox:
@@ -20,6 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
+        a_runtime_may_ask_again_for_an_event_that_it_gave_up_waiting_for,
         a_custom_runtime_is_busy_until_it_asks_for_another_event,
         a_stack_trace_has_none_of_the_bootstraps_frames,
         all_that_a_node_handler_writes_is_logged_before_its_reply,
@@ -279,4 +280,18 @@ async fn a_custom_runtime_is_busy_until_it_asks_for_another_event(bench: &Bench)
         3
     );
     assert!(!hangs.is_usable());
+}
+
+async fn a_runtime_may_ask_again_for_an_event_that_it_gave_up_waiting_for(bench: &Bench) {
+    // Init answers `Expect` just before it takes a request up.
+    let asks_twice = r#"import socket
+for _ in range(2):
+    api.close(); api.request('GET', '/2018-06-01/runtime/invocation/next', headers={'Expect': '100-continue'})
+    api.sock.recv(1, socket.MSG_PEEK); os.system('sleep 0.1')
+print('asked twice', flush=True)
+post('invocation/' + (response := api.getresponse()).headers['Lambda-Runtime-Aws-Request-Id'] + '/response', response.read())
+while True:"#;
+    let mut sandbox = bench.start("bootstrap", &custom_runtime("").replace("while True:", asks_twice)).await;
+    eventually("it has asked twice", || !bench.printed.borrow().is_empty()).await;
+    assert_eq!(result(&invoke(&mut sandbox, json!("sold")).await), "sold");
 }
