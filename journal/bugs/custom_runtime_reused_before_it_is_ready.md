@@ -8,4 +8,4 @@
 
 **Test:** `a_custom_runtime_is_busy_until_it_asks_for_another_event`, in the sandbox crate.
 
-**Cost:** The caller waits for the runtime's tidying, as it does for extensions, because a run's slot and its deadline end with its answer. Java and custom runtimes send one more message for each invoke, of a new kind. COST_CUSTOM
+**Cost:** The caller waits for the runtime's tidying, as it does for extensions, because a run's slot and its deadline end with its answer. Java and custom runtimes send one more message for each invoke, of a new kind.
