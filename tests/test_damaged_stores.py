@@ -1,10 +1,13 @@
 """A NATS store's damage is found and repaired for good, whenever it happens."""
 
+import fcntl
 import os
+import shutil
+import struct
 
 import pytest
 import urllib3
-from harness import eventually, zip_of
+from harness import eventually, run, zip_of
 from harness.events import dead_letters, deploy, send
 from harness.stores import STORES, Scene, blocks, flip, messages, overwrite
 
@@ -117,3 +120,35 @@ def test_damage_to_different_messages_on_every_store_at_once_loses_nothing(scene
             flip(file, offset + 500, 0)
 
     scene.release()
+
+
+def place_on_disk(file, offset):
+    """Where a byte of a file is on its device."""
+    fibmap = 1
+    with open(file, "rb") as opened:
+        os.fsync(opened.fileno())
+        size = os.fstatvfs(opened.fileno()).f_bsize
+        [block] = struct.unpack("i", fcntl.ioctl(opened, fibmap, struct.pack("i", offset // size)))
+    return block * size + offset % size
+
+
+def test_damage_beneath_the_page_cache_is_repaired(scene, tmp_path):
+    store, image = STORES[0], tmp_path / "disk"
+    if os.geteuid() != 0 or not shutil.which("mkfs.ext4") or not os.path.exists("/dev/loop-control"):
+        pytest.skip("it takes root, mkfs.ext4 and loop devices")
+    run("mkfs.ext4", "-q", image, "64m")
+    scene.replace_disk(store, lambda disk: run("mount", "-o", "loop", image, disk))
+    try:
+        scene.send(1, marker="first", pad="x" * 1000)
+
+        def flipped_byte():
+            file, offset = eventually(lambda: find(scene, store, b"first"))
+            return place_on_disk(file, offset + 500)
+
+        flip(image, flipped_byte(), 0)
+
+        with image.open("rb") as disk:
+            eventually(lambda: os.pread(disk.fileno(), 1, flipped_byte()) == b"x")
+    finally:
+        run("umount", "--lazy", scene.disk(store))
+        image.unlink()

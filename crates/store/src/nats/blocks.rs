@@ -150,22 +150,41 @@ impl Block {
     /// In place, so that it works on a full disk. If it is cut short, the next call finds what it left as damage.
     fn mend(&self) -> io::Result<()> {
         let file = self.path.display();
-        let bytes = match fs::read(&self.path) {
-            Err(error) if is_bad_sector(&error) => {
-                tracing::error!(%file, "setting aside a file that can't be read: {error}");
-                return fs::rename(&self.path, self.path.with_extension("unreadable"));
-            }
-            bytes => bytes?,
+        let readable = |read: io::Result<Vec<u8>>| match read {
+            Err(error) if is_bad_sector(&error) => Ok(None),
+            read => read.map(Some),
         };
-        let Contents { records, damaged_at: Some(damaged_at) } = self.parse(&bytes) else { return Ok(()) };
+        // The page cache, which is what the server reads, may still have what the disk has lost.
+        let (cached, on_disk) = (readable(fs::read(&self.path))?, readable(self.read_from_disk())?);
+        let is_alike = cached == on_disk;
+        let versions = [cached, on_disk].into_iter().flatten().take(if is_alike { 1 } else { 2 });
+        let best = versions.map(|bytes| (self.parse(&bytes), bytes)).max_by_key(|(it, _)| it.records.len());
+        let Some((Contents { records, damaged_at }, bytes)) = best else { return self.set_aside() };
+        if !is_alike {
+            tracing::warn!(%file, "rewriting a file that the disk does not give back as it was written");
+            self.write_from(0, &bytes)?;
+            if readable(self.read_from_disk())?.as_ref() != Some(&bytes) {
+                return self.set_aside();
+            }
+        }
+        let Some(damaged_at) = damaged_at else { return Ok(()) };
         // The numbers of lost messages may be used again, and a tombstone would then delete the new message.
         let later = records.into_iter().filter(|it| it.span.start > damaged_at && !it.is_tombstone);
         let salvaged = later.map(|record| &bytes[record.span]).collect::<Vec<_>>().concat();
         let length = damaged_at + salvaged.len();
         tracing::warn!(%file, damaged_at, bytes = bytes.len() - length, "removing damaged messages");
+        self.write_from(damaged_at, &salvaged)
+    }
+
+    fn write_from(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
         let file = File::options().write(true).open(&self.path)?;
-        file.write_all_at(&salvaged, damaged_at as u64)?;
-        file.set_len(length as u64)?;
+        file.write_all_at(bytes, offset as u64)?;
+        file.set_len((offset + bytes.len()) as u64)?;
         file.sync_all()
+    }
+
+    fn set_aside(&self) -> io::Result<()> {
+        tracing::error!(file = %self.path.display(), "setting aside a file that can't be read");
+        fs::rename(&self.path, self.path.with_extension("unreadable"))
     }
 }
