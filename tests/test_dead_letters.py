@@ -5,7 +5,7 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 import urllib3
-from harness import eventually
+from harness import at_once, eventually, returning
 from harness.events import arn, dead_letters, deploy, json_lines, runs, send
 
 PATH = "/lanternfish/v1/dead-letters"
@@ -56,10 +56,28 @@ def test_a_filter_that_went_astray_does_not_mean_all(tenant, action):
     event = send(tenant, {"fail": True})
     eventually(lambda: dead(tenant))
 
-    for query, body in [("?function=other", {}), ("", b""), ("", {"function": None}), ("", {"function": ""})]:
+    bodies = [b"", {"function": None}, {"function": ""}, [None] * 3]
+    for query, body in [("?function=other", {}), *(("", body) for body in bodies)]:
         assert tenant.http("POST", f"{PATH}/{action}{query}", body).status == 400
 
     assert dead(tenant) == {event}
+
+
+def test_of_a_purge_and_a_redrive_at_once_only_one_gets_the_letter(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    deploy_without_retries(tenant)
+    send(tenant, {"fail": True})
+    eventually(lambda: dead(tenant))
+    tenant.client.update_function_code(FunctionName="mail", ZipFile=returning("mended"))
+
+    def act(index):
+        answer = tenant.http("POST", f"{PATH}/{['purge', 'redrive'][index % 2]}", {})
+        return len(answer.json().get("dead_letters", []))
+
+    # It holds up each call between its list and its change.
+    with paused(cluster, cluster.node("nats-0")):
+        assert sum(at_once(4, act)) <= 1
 
 
 def test_dead_letters_are_found_by_alias_and_by_arn(tenant):

@@ -8,8 +8,11 @@ ledger then held. A redrive was repeated in the same way, and a second copy that
 had found nothing.
 
 **Fix:** Control first lists, then checks the key and that the client still waits, and then sends each letter's slot and revision.
-The dispatcher leaves alone a letter that has been redriven since. A repeated copy saves the same notes again and gives the same
-answer.
+The dispatcher leaves alone a letter that has been redriven since. If the answer to a repeated copy
+finds a letter gone, an earlier copy may have taken it, so the call gets 503.
+
+A first version counted a letter that was already gone as its own work, so a purge and a redrive at once could both claim it
+(`test_of_a_purge_and_a_redrive_at_once_only_one_gets_the_letter`).
 
 **Test:** `test_a_purge_that_a_paused_store_delivers_late_spares_later_letters` in `tests/test_dead_letters.py`.
 

@@ -58,7 +58,10 @@ async fn filter_in_body(caller: &Caller, request: Request) -> Result<DeadLetterF
     let body = read(request.into_body(), BODY_BYTES).await?;
     let (filter, fields): (DeadLetterFilter, Value) = (parse(&body)?, parse(&body)?);
     let has_null = ["function", "id"].iter().any(|field| fields.get(field).is_some_and(Value::is_null));
-    if body.is_empty() || (has_null && filter.function.is_none() && filter.id.is_none()) {
+    if body.is_empty()
+        || !fields.is_object()
+        || (has_null && filter.function.is_none() && filter.id.is_none())
+    {
         return Err(Error::invalid(format!("The body names no dead letters: {advice}")));
     }
     Ok(filter)
@@ -72,7 +75,7 @@ async fn change(
 ) -> Result<Json<DeadLetterPage>> {
     let (caller, search) = search(caller, filter)?;
     let _turn = caller.desk.asking_dispatcher.lock().await;
-    let Reply { mut page, letters } = inquire(&caller, Action::List(search)).await?;
+    let Reply { mut page, letters, .. } = inquire(&caller, Action::List(search)).await?;
     if letters.is_empty() {
         return Ok(Json(page));
     }

@@ -60,53 +60,46 @@ async fn answer(desk: &Desk, Inquiry { tenant, action }: Inquiry) -> Result<Repl
             // A redrive must know of a function that was created or deleted just before it.
             let catalog = desk.services.mirror.catch_up().await?;
             let mut skipped = 0;
-            let redrive = |ledger: &mut Ledger, letter: LetterRef| match ledger.event(letter.slot) {
-                None => Some(Record::Finished(letter.slot)),
-                Some(event) if was_redriven(&event.progress, letter) => {
-                    Some(Record::Progressed(letter.slot, event.progress.clone()))
-                }
-                Some(_) => {
-                    let note = redrive(ledger, letter.slot, &catalog, to_new_function);
-                    skipped += u64::from(note.is_none());
-                    note
-                }
+            let redrive = |ledger: &mut Ledger, slot| {
+                let note = redrive(ledger, slot, &catalog, to_new_function);
+                skipped += u64::from(note.is_none());
+                note
             };
-            let letters = change(desk, letters, redrive).await?;
-            Ok(Reply { letters, page: DeadLetterPage { skipped, ..DeadLetterPage::default() } })
+            let mut reply = change(desk, letters, redrive).await?;
+            reply.page.skipped = skipped;
+            Ok(reply)
         }
-        Action::Purge(letters) => {
-            let purge = |ledger: &mut Ledger, letter: LetterRef| {
-                let is_spared =
-                    ledger.event(letter.slot).is_some_and(|it| was_redriven(&it.progress, letter));
-                (!is_spared).then(|| ledger.finish(letter.slot))
-            };
-            Ok(Reply { letters: change(desk, letters, purge).await?, ..Reply::default() })
-        }
+        Action::Purge(letters) => change(desk, letters, |ledger, slot| Some(ledger.finish(slot))).await,
     }
 }
 
-/// Since it was listed.
-fn was_redriven(progress: &Progress, listed: LetterRef) -> bool {
-    progress.revision > listed.revision.saturating_add(REDRIVE_LEAD)
-}
-
-/// Saves the note that `apply` gives for each letter, and returns those that had one. If another copy of the call has
-/// already changed a letter, its note is saved again, since this copy's answer may be the one that the tenant gets.
 async fn change(
     desk: &Desk,
-    mut letters: Vec<LetterRef>,
-    mut apply: impl FnMut(&mut Ledger, LetterRef) -> Option<Record>,
-) -> Result<Vec<LetterRef>> {
-    let mut notes = Vec::new();
-    {
-        let mut ledger = desk.ledger.borrow_mut();
-        let has_read_all = letters.iter().all(|letter| ledger.has_reached(letter.slot, letter.revision));
-        ensure!(has_read_all, "the shard has just changed hands");
-        letters.retain(|&letter| apply(&mut ledger, letter).map(|note| notes.push(note)).is_some());
-    }
+    letters: Vec<LetterRef>,
+    apply: impl FnMut(&mut Ledger, Slot) -> Option<Record>,
+) -> Result<Reply> {
+    let (reply, notes) = apply_to_unchanged(&mut desk.ledger.borrow_mut(), letters, apply)?;
     desk.stir();
     save(desk, desk.services.replicas.names().len(), &notes).await?;
-    Ok(letters)
+    Ok(reply)
+}
+
+/// Leaves out the letters that have been purged or redriven since they were listed. Returns the notes that `apply` gave.
+fn apply_to_unchanged(
+    ledger: &mut Ledger,
+    mut letters: Vec<LetterRef>,
+    mut apply: impl FnMut(&mut Ledger, Slot) -> Option<Record>,
+) -> Result<(Reply, Vec<Record>)> {
+    let has_read_all = letters.iter().all(|letter| ledger.has_reached(letter.slot, letter.revision));
+    ensure!(has_read_all, "the shard has just changed hands");
+    let named = letters.len();
+    letters.retain(|letter| {
+        let revision = ledger.event(letter.slot).map(|event| event.progress.revision);
+        revision.is_some_and(|revision| revision <= letter.revision.saturating_add(REDRIVE_LEAD))
+    });
+    let (came_too_late, mut notes) = (letters.len() < named, Vec::new());
+    letters.retain(|letter| apply(ledger, letter.slot).map(|note| notes.push(note)).is_some());
+    Ok((Reply { letters, came_too_late, ..Reply::default() }, notes))
 }
 
 fn select(ledger: &Ledger, tenant: TenantId, search: &Search) -> Result<Reply> {
@@ -138,7 +131,8 @@ fn select(ledger: &Ledger, tenant: TenantId, search: &Search) -> Result<Reply> {
     let (letters, dead_letters) = searched.filter_map(letter).take(PAGE).unzip();
     let next = with_id.next().and(last_searched).map(token);
     let queued = backlog.events - backlog.dead.len() as u64;
-    Ok(Reply { letters, page: DeadLetterPage { dead_letters, next, queued, ..DeadLetterPage::default() } })
+    let page = DeadLetterPage { dead_letters, next, queued, ..DeadLetterPage::default() };
+    Ok(Reply { page, letters, came_too_late: false })
 }
 
 fn token((accepted_unix_ms, id, Slot { batch, index }): DeadKey) -> String {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use async_nats::Message;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use model::{DeadLetterPage, NodeConfig, Qualifier, RequestId, TenantId};
@@ -91,6 +91,8 @@ pub struct Reply {
     pub page: DeadLetterPage,
     /// Those on the page, in its order, or else those that have been redriven or purged.
     pub letters: Vec<LetterRef>,
+    /// Whether a letter that was named had already been redriven or purged.
+    pub came_too_late: bool,
 }
 
 /// The way back to whoever sent an [`Inquiry`].
@@ -128,15 +130,21 @@ impl Bus {
     /// Asks whichever dispatcher holds the tenant's shard, waiting out a change of hands.
     pub async fn inquire(&self, inquiry: &Inquiry) -> Result<Reply> {
         let ask = async {
-            let mut servers = self.servers.iter().cycle();
+            let (mut servers, mut is_repeated) = (self.servers.iter().cycle(), false);
             loop {
                 if let Some(session) = servers.next().and_then(Server::current) {
                     let subject = inquiry_subject(Shard::of(inquiry.tenant));
                     let reply = session.client().request(subject, encode(inquiry));
                     if let Ok(Ok(reply)) = tokio::time::timeout(ASK_AGAIN, reply).await {
-                        let answer: Result<_, String> = postcard::from_bytes(&reply.payload)?;
-                        return answer.map_err(|reason| anyhow!(reason));
+                        let answer: Result<Reply, String> = postcard::from_bytes(&reply.payload)?;
+                        let reply = answer.map_err(|reason| anyhow!(reason))?;
+                        ensure!(
+                            !(is_repeated && reply.came_too_late),
+                            "an earlier copy may have taken effect"
+                        );
+                        return Ok(reply);
                     }
+                    is_repeated = true;
                 }
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
