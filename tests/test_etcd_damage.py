@@ -1,17 +1,19 @@
 """One etcd disk at a time goes bad. Nothing that was confirmed is denied or lost, and the disk is repaired."""
 
 import itertools
+import mmap
 import os
 import random
 import re
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 import urllib3
 from botocore.exceptions import ClientError
-from harness import at_once, etcd, eventually, returning, zip_of
+from harness import at_once, etcd, eventually, returning, run, skip_unless, zip_of
 from harness.etcd import MEMBERS, SMALL
 
 COLLECTING = (*SMALL, "--set=unused_code_retention_s=2")
@@ -112,6 +114,48 @@ def test_a_running_leader_that_is_damaged_is_repaired(own_cluster):
 
     eventually(lambda: cluster.node(member) != damaged)
     etcd.until_scrubbed(cluster)
+
+
+def test_a_database_that_is_deleted_under_its_member_is_replaced(own_cluster):
+    cluster = own_cluster(*SMALL)
+
+    etcd.database(cluster, "etcd-0").unlink()
+
+    etcd.until_scrubbed(cluster)
+    assert etcd.database(cluster, "etcd-0").exists()
+
+
+@pytest.mark.parametrize("file", ["snap/db", "wal/*.wal"])
+def test_decay_beneath_the_page_cache_is_found(own_cluster, tmp_path, file):
+    skip_unless(os.geteuid() == 0, "mounting a disk needs root")
+    cluster = own_cluster(*SMALL)
+    image, folder = tmp_path / "image", etcd.disk(cluster, "etcd-0")
+    tenant = cluster.new_tenant()
+    run("mkfs.ext4", "-q", image, "400M")
+    cluster.cli("node", "stop", "etcd-0")
+    # Only the member, and what it starts, sees this mount. It goes when they do.
+    mounting = ["unshare", "-m", "sh", "-c", f'mount -o loop {image} {folder} && exec "$@"', "sh"]
+    if cluster.cli("node", "start", "etcd-0", through=mounting, check=False).returncode != 0:
+        pytest.skip("this machine has no loop devices")
+    cluster.until_ready("etcd-0")
+    decayed, marker = cluster.node("etcd-0"), f"name/{tenant.name}#".encode()
+    [path] = Path(f"/proc/{decayed['pid']}/root{folder}/member").glob(file)
+
+    def page_with_marker():
+        data = path.read_bytes()
+        at = data.find(marker)
+        return at >= 0 and data[at // PAGE * PAGE : at + len(marker)]
+
+    def decay():
+        """Again and again, since etcd may write that page anew."""
+        with suppress(OSError), image.open("r+b") as medium, mmap.mmap(medium.fileno(), 0) as blocks:
+            if (page := page_with_marker()) and (at := blocks.find(page)) >= 0:
+                blocks[at + page.index(marker)] ^= 1
+        return cluster.node("etcd-0") != decayed
+
+    eventually(decay)
+    cluster.until_ready("etcd-0")
+    image.unlink()
 
 
 def first_key(page):

@@ -1,15 +1,17 @@
 //! What a stopped member's disk holds, read without starting etcd on it.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fmt, fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
+use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
 use super::bolt::Database;
+use super::medium;
 use super::wal::{self, Position};
 use crate::{layout, seal};
 
@@ -64,23 +66,36 @@ pub fn log(data_dir: &Path) -> Result<wal::Log> {
     wal::read(&member_dir(data_dir).join("wal"))
 }
 
-/// Checks the files that a running member only writes, and returns their size. It must have `applied` an entry by now.
-pub fn check_log_and_snapshots(data_dir: &Path, applied: u64) -> Result<u64> {
+/// etcd locks its database for as long as it has it open.
+pub fn is_in_use(data_dir: &Path) -> bool {
+    let lock = |database| flock(database, FlockOperation::NonBlockingLockShared);
+    fs::File::open(member_dir(data_dir).join("snap/db")).is_ok_and(|database| lock(database).is_err())
+}
+
+/// Checks what a running member would find on its disk at its next start, and does not read meanwhile. It must have
+/// `applied` an entry by now. Returns the size of the log.
+pub fn check_beneath_member(data_dir: &Path, applied: u64, database_bytes: u64) -> Result<u64> {
     let log = log(data_dir).context("its log is damaged")?;
     ensure!(log.end.index >= applied, "its log breaks off at entry {}", log.end.index);
-    for entry in fs::read_dir(member_dir(data_dir).join("snap"))? {
+    let folder = member_dir(data_dir).join("snap");
+    for entry in fs::read_dir(&folder)? {
         let path = entry?.path();
         if path.extension().is_some_and(|extension| extension == "snap") {
+            let mut bytes = Vec::new();
+            medium::open_uncached(&path)?.read_to_end(&mut bytes)?;
             let is_intact =
                 |file: SnapshotFile| !file.data.is_empty() && crc32c::crc32c(&file.data) == file.checksum;
-            ensure!(
-                SnapshotFile::decode(&*fs::read(&path)?).is_ok_and(is_intact),
-                "{} is damaged",
-                path.display()
-            );
+            ensure!(SnapshotFile::decode(&*bytes).is_ok_and(is_intact), "{} is damaged", path.display());
         }
     }
-    Ok(log.bytes)
+    let database = folder.join("db");
+    ensure!(is_in_use(data_dir), "its database has been deleted or replaced");
+    // The copy that a member sends has meta pages of its own.
+    Database::read(fs::File::open(&database)?).context("its database is damaged")?;
+    match medium::find_decay(&database, database_bytes).context("its database can't be read")? {
+        Some(at) => bail!("its database has decayed on the disk, at byte {at}"),
+        None => Ok(log.bytes),
+    }
 }
 
 /// etcd's `snappb.Snapshot`.
@@ -161,7 +176,7 @@ struct Record {
 }
 
 pub fn check_database(path: &Path, log_end: Position) -> Result<()> {
-    check_records(&Database::read(fs::File::open(path)?)?, log_end.index)
+    check_records(&Database::read(medium::open_uncached(path)?)?, log_end.index)
 }
 
 /// etcd has no checksum on what it has applied, and would serve a flipped bit. Every key and value of ours has one.

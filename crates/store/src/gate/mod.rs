@@ -19,6 +19,7 @@ mod audit;
 mod bolt;
 mod disk;
 mod launch;
+mod medium;
 mod rejoin;
 mod scrub;
 mod trial;
@@ -27,7 +28,7 @@ mod wal;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -35,7 +36,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, pending, select_all};
 use model::{Node, NodeConfig, Role};
-use rustix::fs::{FlockOperation, flock};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -101,10 +101,7 @@ impl Permit {
                 None
             }
             Self::TrustDisk => {
-                let lock = |database| flock(database, FlockOperation::NonBlockingLockShared);
-                let is_running =
-                    File::open(member.join("snap/db")).is_ok_and(|database| lock(database).is_err());
-                ensure!(!is_running, "this node is past its gate");
+                ensure!(!disk::is_in_use(data_dir), "this node is past its gate");
                 match Disk::examine(data_dir) {
                     Disk::Sound(position) => Some(position),
                     Disk::Empty | Disk::New => bail!("{folder} holds no etcd data"),

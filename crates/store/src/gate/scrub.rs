@@ -87,7 +87,8 @@ async fn scrub(
     if let Ok(Some(damage)) = &in_database {
         mine = State::Damaged(damage.clone());
     }
-    let check = || disk::check_log_and_snapshots(&config.data_dir, status.raft_applied_index());
+    let check =
+        || disk::check_beneath_member(&config.data_dir, status.raft_applied_index(), status.db_size() as u64);
     match check() {
         Ok(size) => *bytes += size,
         // etcd may be writing or deleting that file just now.

@@ -1,12 +1,14 @@
 //! Reads etcd's write-ahead log as etcd would at start-up, to learn where it ends.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use serde::{Deserialize, Serialize};
+
+use super::medium;
 
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
@@ -30,7 +32,7 @@ pub fn read(folder: &Path) -> Result<Log> {
     let mut log = Log::default();
     for path in &files {
         let may_be_torn = Some(path) == files.last();
-        log.read(BufReader::new(File::open(path)?), may_be_torn)
+        log.read(BufReader::new(medium::open_uncached(path)?), may_be_torn)
             .with_context(|| format!("{}", path.display()))?;
     }
     Ok(log)
