@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import re
+import shutil
 import threading
 import time
 from contextlib import suppress
@@ -128,6 +129,8 @@ def test_a_database_that_is_deleted_under_its_member_is_replaced(own_cluster):
 @pytest.mark.parametrize("file", ["snap/db", "wal/*.wal"])
 def test_decay_beneath_the_page_cache_is_found(own_cluster, tmp_path, file):
     skip_unless(os.geteuid() == 0, "mounting a disk needs root")
+    if not shutil.which("mkfs.ext4"):
+        pytest.skip("mkfs.ext4 is not installed")
     cluster = own_cluster(*SMALL)
     image, folder = tmp_path / "image", etcd.disk(cluster, "etcd-0")
     tenant = cluster.new_tenant()
@@ -270,7 +273,7 @@ class Deploys(threading.Thread):
         eventually(lambda: len(self.functions) >= before + 2)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("DAMAGE_SEEDS", 2))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DAMAGE_SEEDS", 4))))
 def test_random_damage_to_one_disk_after_another_loses_nothing(own_cluster, seed):
     cluster = own_cluster(*COLLECTING)
     tenant = cluster.new_tenant()

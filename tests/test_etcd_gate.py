@@ -1,10 +1,14 @@
 """The start gate's exceptions: permits, a join that is cut short, and two machines with one name."""
 
 import json
+import re
 import shutil
 import signal
 import socket
+import subprocess
 
+import pytest
+import urllib3
 from harness import SAMPLE, etcd, eventually, returning
 from harness.cluster import is_ready
 from harness.etcd import MEMBERS, SMALL
@@ -18,6 +22,10 @@ def until_all_serve(cluster):
         return is_ready(cluster.node(member))
 
     eventually(lambda: all([serves(member) for member in MEMBERS]))
+
+
+def topology(cluster):
+    return json.loads((cluster.dir / "topology.json").read_text())["nodes"]
 
 
 def start(cluster, member):
@@ -76,8 +84,9 @@ def test_a_join_that_was_cut_short_goes_on_when_another_disk_is_lost(own_cluster
     tenant.deploy()
     cluster.cli("node", "stop", "etcd-1")
     # With its peers' port taken, the new member dies before it has a log.
-    nodes = json.loads((cluster.dir / "topology.json").read_text())["nodes"]
-    host, port = next(node for node in nodes if node["name"] == "etcd-1")["peer_address"].split(":")
+    host, port = next(node for node in topology(cluster) if node["name"] == "etcd-1")["peer_address"].split(
+        ":"
+    )
     with socket.create_server((host, int(port))):
         said = start(cluster, "etcd-1")
         eventually(lambda: "address already in use" in said())
@@ -88,6 +97,50 @@ def test_a_join_that_was_cut_short_goes_on_when_another_disk_is_lost(own_cluster
 
     until_all_serve(cluster)
     assert tenant.client.get_function(**SAMPLE)
+
+
+def remove_member(cluster, name):
+    """The first step of a rejoin, as a gRPC call."""
+    address = next(node for node in topology(cluster) if node["name"] == "etcd-0")["address"]
+    identity = cluster.credentials("etcd")
+    page = urllib3.request("GET", cluster.node(name)["metrics"]).data.decode()
+    member = int(re.search(r'^etcd_server_id{server_id="(\w+)"', page, re.M)[1], 16)
+    cluster.cli("node", "stop", name)
+    etcd.leader(cluster)
+    request = bytes([8, *(member >> shift & 0x7F | 0x80 for shift in range(0, 63, 7)), member >> 63])
+    command = ["curl", "-ski", "--http2", "--cert", identity / "node.pem", "--key", identity / "node.key"]
+    command += ["-H", "content-type: application/grpc", "--data-binary", "@-"]
+    command += [f"https://{address}/etcdserverpb.Cluster/MemberRemove"]
+    message = len(request).to_bytes(5, "big") + request
+    eventually(
+        lambda: b"grpc-status: 0" in subprocess.run(command, input=message, capture_output=True).stdout
+    )
+
+
+@pytest.mark.parametrize("other", ["has lost its disk too", "had left and not yet rejoined"])
+def test_one_member_that_is_left_can_fill_the_others(own_cluster, other):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    if other == "has lost its disk too":
+        etcd.kill(cluster, "etcd-1")
+        shutil.rmtree(etcd.disk(cluster, "etcd-1"))
+    else:
+        remove_member(cluster, "etcd-1")
+    # Any change needs etcd-0 from now on, so after this one it lacks nothing.
+    eventually(lambda: tenant.http("POST", "/lanternfish/v1/keys").status == 201)
+    etcd.kill(cluster, "etcd-0", "etcd-2")
+    shutil.rmtree(etcd.disk(cluster, "etcd-2"))
+    said = start(cluster, "etcd-2")
+    for member in "etcd-0", "etcd-1":
+        cluster.cli("node", "start", member)
+    eventually(lambda: "not starting etcd" in said())
+
+    cluster.cli("node", "trust-peer", "etcd-2")
+    cluster.cli("node", "restart", "etcd-2")
+
+    until_all_serve(cluster)
+    eventually(lambda: tenant.http("GET", "/2015-03-31/functions/sample").status == 200)
 
 
 def test_a_machine_that_was_replaced_does_not_put_out_its_replacement(machines):

@@ -15,6 +15,7 @@ other two are sound.
 **Test:** `tests/test_etcd_damage.py`: `test_a_flipped_key_hides_no_function_from_a_node_or_a_backup`,
 `test_a_running_leader_that_is_damaged_is_repaired`, and `test_random_damage_to_one_disk_after_another_loses_nothing`
 (`DAMAGE_SEEDS=20` runs more seeds).
+It passed with seeds 0 to 19. At 7454c13, with a 5 s wait in place of the scrub's sign, 8 of the first 12 seeds failed.
 
 **Cost:** Each node has three watches and not one, reads the catalog twice as it starts, and asks two members for the
 revision. A commit takes one more read. A node must reach two members, where one used to do, and with one member damaged and

@@ -11,6 +11,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, NODE_SUFFIX, role_hostname};
@@ -51,6 +53,7 @@ struct Inner {
     names: HashMap<SocketAddr, String>,
     remote: (TlsConnector, TlsAcceptor),
     local: (TlsConnector, TlsAcceptor),
+    to_engine: TlsConnector,
 }
 
 impl Identity {
@@ -92,7 +95,18 @@ impl Identity {
             names: config.topology.nodes.iter().map(|node| (node.address, node.name.clone())).collect(),
             remote: speaking(&[PROTOCOL]),
             local: speaking(&[LOCAL_PROTOCOL, PROTOCOL]),
+            to_engine: speaking(&[]).0,
         })))
+    }
+
+    /// Plain TLS, to a port of a stock server that must prove its role.
+    pub async fn connect_to_engine(
+        &self,
+        role: Role,
+        address: SocketAddr,
+    ) -> io::Result<impl AsyncRead + AsyncWrite + Unpin + use<>> {
+        let name = ServerName::try_from(role_hostname(role)).map_err(io::Error::other)?;
+        self.0.to_engine.connect(name, TcpStream::connect(address).await?).await
     }
 
     pub(crate) fn role(&self) -> Role {

@@ -54,6 +54,8 @@ pub enum NodeCommand {
     Run(NodeIn),
     /// Let an etcd node start once without comparing its disk with the others'. This can lose changes
     TrustDisk(NodeIn),
+    /// Let an etcd node that has lost its disk be filled from the one member that is left. This can lose changes
+    TrustPeer(NodeIn),
     /// Be the companion of an etcd or NATS server
     #[command(hide = true)]
     Monitor(NodeIn),
@@ -62,7 +64,8 @@ pub enum NodeCommand {
 impl NodeCommand {
     pub async fn run(self, worker: WorkerRole) -> Result<()> {
         use NodeCommand::*;
-        let (Start(it) | Stop(it) | Restart(it) | Run(it) | TrustDisk(it) | Monitor(it)) = &self;
+        let (Start(it) | Stop(it) | Restart(it) | Run(it) | TrustDisk(it) | TrustPeer(it) | Monitor(it)) =
+            &self;
         let (machine, name) = (it.folder.machine()?, &it.name);
         if matches!(self, Run(_)) {
             machine.remove_lost_nodes_files()?;
@@ -74,6 +77,7 @@ impl NodeCommand {
             Restart(_) => restart(&machine, name).await,
             Run(_) => node::run(&machine, name, worker).await,
             TrustDisk(_) => Permit::TrustDisk.grant(&config.data_dir),
+            TrustPeer(_) => Permit::TrustPeer.grant(&config.data_dir),
             Monitor(_) if config.node.role == Role::Etcd => node::etcd::monitor(&machine, &config).await,
             Monitor(_) => node::nats::monitor(&config).await,
         }

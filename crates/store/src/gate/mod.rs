@@ -20,6 +20,7 @@ mod bolt;
 mod disk;
 mod launch;
 mod medium;
+mod permit;
 mod rejoin;
 mod scrub;
 mod trial;
@@ -28,12 +29,11 @@ mod wal;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs;
 use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use futures::future::{join_all, pending, select_all};
 use model::{Node, NodeConfig, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -42,7 +42,8 @@ use tokio::time::{sleep, timeout};
 
 use self::disk::Disk;
 use self::launch::Launch;
-use self::rejoin::{Others, Verdict};
+pub use self::permit::Permit;
+use self::rejoin::{Others, Verdict, members_known_to};
 pub use self::scrub::until_repair_is_due;
 
 const POLL: Duration = Duration::from_millis(50);
@@ -56,10 +57,11 @@ pub async fn wait(config: &NodeConfig, etcd: &Path) -> Result<Vec<OsString>> {
     let disk = examine(config, etcd).await?;
     tracing::info!("at the start gate with {disk}");
     let is_trusted = Permit::TrustDisk.is_for(&disk, &config.data_dir);
-    let gate = Gate { config, identity, disk, is_trusted, heard: RefCell::default() };
+    let trusts_peer = Permit::TrustPeer.is_for(&disk, &config.data_dir);
+    let gate = Gate { config, identity, disk, is_trusted, trusts_peer, heard: RefCell::default() };
     let launch = gate.open(listener).await?;
     // Also one that was not needed, which would otherwise wait for a start that it was never meant for.
-    for permit in [Permit::Bootstrap, Permit::TrustDisk] {
+    for permit in Permit::ALL {
         disk::remove(&config.data_dir, permit.file_name())?;
     }
     Ok(launch.arguments(config))
@@ -81,62 +83,12 @@ async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {
     Ok(death.map_or(disk, |cause| Disk::Damaged(format!("etcd dies of it: {cause}"))))
 }
 
-/// An operator's word, good for one start. It lies on the node's disk, so losing the disk loses it too, and an old copy
-/// of the disk brings it back.
-#[derive(Clone, Copy)]
-pub enum Permit {
-    /// The cluster is new, so an empty disk is not a lost one. It counts only if both other members are new as well.
-    Bootstrap,
-    /// Start without comparing disks, unless the other two commit. If this disk is old, changes that were acknowledged
-    /// may be lost. It counts only for the log as it was when it was given.
-    TrustDisk,
-}
-
-impl Permit {
-    pub fn grant(self, data_dir: &Path) -> Result<()> {
-        let (member, folder) = (disk::member_dir(data_dir), data_dir.display());
-        let position = match self {
-            Self::Bootstrap => {
-                ensure!(!member.exists(), "{folder} was bootstrapped before");
-                None
-            }
-            Self::TrustDisk => {
-                ensure!(!disk::is_in_use(data_dir), "this node is past its gate");
-                match Disk::examine(data_dir) {
-                    Disk::Sound(position) => Some(position),
-                    Disk::Empty | Disk::New => bail!("{folder} holds no etcd data"),
-                    Disk::Damaged(why) => bail!("{folder} is damaged: {why}"),
-                }
-            }
-        };
-        fs::create_dir_all(data_dir)?;
-        Ok(disk::write(data_dir, self.file_name(), &serde_json::to_vec(&position)?)?)
-    }
-
-    fn is_for(self, disk: &Disk, data_dir: &Path) -> bool {
-        let Ok(permit) = fs::read(data_dir.join(self.file_name())) else { return false };
-        match (self, disk) {
-            (Self::Bootstrap, Disk::Empty) => true,
-            (Self::TrustDisk, Disk::Sound(position)) => {
-                serde_json::from_slice(&permit).ok() == Some(*position)
-            }
-            _ => false,
-        }
-    }
-
-    fn file_name(self) -> &'static str {
-        match self {
-            Self::Bootstrap => "BOOTSTRAP",
-            Self::TrustDisk => "TRUST-DISK",
-        }
-    }
-}
-
 struct Gate<'a> {
     config: &'a NodeConfig,
     identity: wire::Identity,
     disk: Disk,
     is_trusted: bool,
+    trusts_peer: bool,
     /// What was last learned of each peer, for the operator.
     heard: RefCell<BTreeMap<&'a str, String>>,
 }
@@ -171,6 +123,11 @@ impl<'a> Gate<'a> {
                 () = sleep(2 * PEER_PATIENCE), if self.is_trusted => {
                     tracing::warn!("starting from this disk on the operator's word");
                     return Ok(Launch::OwnDisk);
+                }
+                (peer, members) = self.until_one_runs(), if self.trusts_peer => {
+                    tracing::warn!("going by {}'s disk alone on the operator's word", peer.name);
+                    disk::wipe(data_dir)?;
+                    return Ok(Launch::Join { members });
                 }
                 () = others.until_they_commit() => {}
             }
@@ -222,6 +179,21 @@ impl<'a> Gate<'a> {
         let is_lost = |disk: &Disk| disk.position().is_none();
         select_all(self.peers().map(|peer| Box::pin(self.until_waits_with(peer, is_lost)))).await;
         members
+    }
+
+    /// The peer that is furthest on, and the members that it knows. They are only two if one has left and not yet rejoined.
+    async fn until_one_runs(&self) -> (&'a Node, String) {
+        loop {
+            // By then the others have been heard, if they commit.
+            sleep(2 * PEER_PATIENCE).await;
+            let progress = join_all(self.peers().map(committed_entries)).await;
+            if let Some((peer, _)) = self.peers().zip(progress).max_by_key(|(_, entries)| *entries)
+                && let Ok(Ok(members)) =
+                    timeout(PEER_PATIENCE, members_known_to(peer, self.config, &self.identity)).await
+            {
+                return (peer, members);
+            }
+        }
     }
 
     /// Any write is on two disks, and one of those is not old. So if neither peer has ever had one, there has been none.

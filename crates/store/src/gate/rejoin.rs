@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 use etcd_client::{Client, Member};
 use futures::future::join_all;
-use model::{NodeConfig, Role};
+use model::{Node, NodeConfig, Role};
+use serde::Deserialize;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -118,4 +120,24 @@ impl<'a> Others<'a> {
     pub async fn until_applied(&self) {
         join_all(self.members.iter().map(audit::revision_of)).await;
     }
+}
+
+/// As `--initial-cluster` wants them. A member without a leader says this only on its port for peers.
+pub async fn members_known_to(peer: &Node, config: &NodeConfig, identity: &wire::Identity) -> Result<String> {
+    #[derive(Deserialize)]
+    struct Listed {
+        id: u64,
+        #[serde(rename = "peerURLs")]
+        urls: Vec<String>,
+    }
+    let address = peer.peer_address.context("an etcd node has no peer address")?;
+    let (mut stream, mut answer) = (identity.connect_to_engine(Role::Etcd, address).await?, String::new());
+    stream.write_all(b"GET /members HTTP/1.0\r\n\r\n").await?;
+    stream.take(1 << 16).read_to_string(&mut answer).await?;
+    let members: Vec<Listed> = serde_json::from_str(answer.split_once("\r\n\r\n").context("no body")?.1)?;
+    let entry = |Listed { id, urls }: &Listed| match urls.contains(&peer_url(&config.node)) {
+        true => format!("{}={}", config.node.name, urls.concat()),
+        false => format!("{id:x}={}", urls.concat()),
+    };
+    Ok(members.iter().map(entry).collect::<Vec<_>>().join(","))
 }

@@ -2,7 +2,7 @@
 //! The lab's `disks` scenario tests the gate as a whole.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;

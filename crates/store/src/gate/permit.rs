@@ -1,0 +1,66 @@
+//! An operator's word, good for one start. It lies on the node's disk, so losing the disk loses it too, and an old copy
+//! of the disk brings it back.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use wire::unix_ms;
+
+use super::disk::{self, Disk};
+use super::wal::Position;
+
+/// A permit that overrules the gate lapses, so that an old copy of the disk can't use it.
+const TRUST_LIFE_MS: u64 = 10 * 60 * 1000;
+
+#[derive(Clone, Copy)]
+pub enum Permit {
+    /// The cluster is new, so an empty disk is not a lost one. It counts only if both other members are new as well.
+    Bootstrap,
+    /// Start without comparing disks, unless the other two commit. If this disk is old, changes that were acknowledged
+    /// may be lost. It counts only for the log as it was when it was given.
+    TrustDisk,
+    /// This disk is lost, and only one member runs: take this node's old membership back, and be filled from that
+    /// member. Changes that were acknowledged while that member was out are lost.
+    TrustPeer,
+}
+
+impl Permit {
+    pub(super) const ALL: [Self; 3] = [Self::Bootstrap, Self::TrustDisk, Self::TrustPeer];
+
+    pub fn grant(self, data_dir: &Path) -> Result<()> {
+        let folder = data_dir.display();
+        if let Self::Bootstrap = self {
+            ensure!(!disk::member_dir(data_dir).exists(), "{folder} was bootstrapped before");
+        }
+        ensure!(!disk::is_in_use(data_dir), "this node is past its gate");
+        let disk = Disk::examine(data_dir);
+        match (self, &disk) {
+            (Self::TrustDisk, Disk::Empty | Disk::New) => bail!("{folder} holds no etcd data"),
+            (Self::TrustDisk, Disk::Damaged(why)) => bail!("{folder} is damaged: {why}"),
+            (Self::TrustPeer, Disk::Sound(_)) => bail!("{folder} is sound, so use `trust-disk`"),
+            _ => {}
+        }
+        fs::create_dir_all(data_dir)?;
+        Ok(disk::write(data_dir, self.file_name(), &serde_json::to_vec(&(disk.position(), unix_ms()))?)?)
+    }
+
+    pub(super) fn is_for(self, disk: &Disk, data_dir: &Path) -> bool {
+        let Ok(permit) = fs::read(data_dir.join(self.file_name())) else { return false };
+        match self {
+            Self::Bootstrap => matches!(disk, Disk::Empty),
+            Self::TrustDisk | Self::TrustPeer => serde_json::from_slice::<(Option<Position>, u64)>(&permit)
+                .is_ok_and(|(end, granted)| {
+                    end == disk.position() && unix_ms().abs_diff(granted) < TRUST_LIFE_MS
+                }),
+        }
+    }
+
+    pub(super) fn file_name(self) -> &'static str {
+        match self {
+            Self::Bootstrap => "BOOTSTRAP",
+            Self::TrustDisk => "TRUST-DISK",
+            Self::TrustPeer => "TRUST-PEER",
+        }
+    }
+}
