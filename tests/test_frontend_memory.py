@@ -3,6 +3,7 @@
 import json
 import signal
 import struct
+from contextlib import suppress
 
 import pytest
 from botocore.awsrequest import AWSRequest
@@ -11,7 +12,7 @@ from harness import INVOKE, SAMPLE, Http2, browse, dial, eventually, returning, 
 
 pytestmark = pytest.mark.xdist_group("frontend_memory")
 
-ELSEWHERE = "127.0.0.77"
+ELSEWHERE, PROXY = "127.0.0.77", "127.0.0.78"
 KB, MB = 1 << 10, 1 << 20
 MEMORY = 4 * MB
 OF_SIZE = zip_of({"index.py": "def handler(event, context): return 'x' * event.get('size', 1)"})
@@ -20,6 +21,7 @@ OF_SIZE = zip_of({"index.py": "def handler(event, context): return 'x' * event.g
 @pytest.fixture(scope="module")
 def cluster(module_cluster):
     settings = ["--set=frontend_threads=1", f"--set=frontend_thread_memory_mb={MEMORY // MB}"]
+    settings.append(f'--set=frontend_trusted_proxies=["{PROXY}/32"]')
     return module_cluster("--workers", 1, "--frontends", 1, *settings)
 
 
@@ -157,6 +159,61 @@ def test_pages_that_a_stranger_leaves_unread_cost_their_owner_nothing(connect, t
     assert set(statuses) != {200}
     assert browse("GET", url).status == 200
     assert tenant.invoke().result
+
+
+def test_pages_that_many_addresses_leave_unread_give_way(connect, tenant):
+    tenant.deploy(code=returning("x" * 100 * KB))
+    url = public_url(tenant)
+
+    for host in range(12):
+        stranger = never_reading(connect(f"127.0.0.{100 + host}"))
+        with suppress(ConnectionError):
+            for _ in range(max(2, 32 >> host)):
+                head_of(stranger, stranger.start(AWSRequest("GET", url)))
+
+    # Within the 20 s that a stranger's connection lasts.
+    eventually(lambda: browse("GET", url).status == 200, within=10)
+
+
+def test_stalled_uploads_through_a_proxy_leave_room_for_its_other_clients(connect, neighbour):
+    def invoke(client, **headers):
+        body = json.dumps({"padding": "x" * 200 * KB}).encode()
+        return client.finish(client.start(neighbour.sign("POST", INVOKE, body, headers))).status
+
+    signed_before, stranger = Http2(connect(PROXY)), Http2(connect(PROXY))
+    assert invoke(signed_before) == 200
+
+    for _ in range(MEMORY // (16 * KB)):
+        stranger.start(neighbour.sign("POST", INVOKE), bytes(12 * KB), end=False)
+    stranger.sync()
+
+    assert invoke(signed_before) == invoke(Http2(connect(PROXY)), **{"X-Forwarded-For": "192.0.2.1"}) == 200
+
+
+@pytest.mark.parametrize("attack", ["announced_uploads", "long_preludes"])
+def test_a_few_bytes_do_not_keep_megabytes_in_memory(own_cluster, attack):
+    cluster = own_cluster(
+        "--workers", 1, "--frontends", 1, "--set=frontend_threads=1", "--set=frontend_thread_memory_mb=16"
+    )
+    tenant, [frontend] = cluster.new_tenant(), cluster.nodes("frontend")
+    result = """b'{"statusCode":200' + b' ' * 6_000_000 + b'}' + bytes(8) + b'x'"""
+    tenant.deploy(code=zip_of({"index.py": f"def handler(event, context): return {result}"}))
+    url = public_url(tenant)
+    assert browse("GET", url).data == b"x"
+    before = cluster.peak_memory_mb(frontend)
+
+    with dial(cluster.endpoints[0]) as connection:
+        client = never_reading(connection)
+        for _ in range(80):
+            if attack == "long_preludes":
+                head_of(client, client.start(AWSRequest("GET", url)))
+            else:
+                client.start(
+                    AWSRequest("POST", url, {"Content-Length": "6000000"}), bytes(65 * KB), end=False
+                )
+        client.sync()
+
+    assert cluster.peak_memory_mb(frontend) - before < 100
 
 
 def test_a_requests_headers_count_as_they_are_held(own_cluster):

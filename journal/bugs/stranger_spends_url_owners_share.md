@@ -7,8 +7,7 @@
 owner.
 
 **Fix:** Every request starts as its address's, and only a signature makes a connection a tenant's. The memory of a public call
-and of its unread answer stays the address's too, in a budget for public URLs. Behind a trusted proxy it is the owner's in that
-budget. What is beyond an address's share goes to a second budget, by owner, so that clients behind one address can still call
+and of its unread answer stays the address's too, in a budget for public URLs. What is beyond an address's share goes to a second budget, by owner, so that clients behind one address can still call
 other tenants' URLs.
 
 **Test:** `test_a_caller_of_a_public_url_cannot_spend_its_owners_share` and

@@ -15,5 +15,5 @@ second, since a dozen addresses could otherwise each take half of what the last 
 `test_refusals_that_a_stranger_leaves_unread_shut_nobody_out` and `test_stalled_uploads_from_many_addresses_give_way` in
 `tests/test_frontend_memory.py`.
 
-**Cost:** Reasoned. With every budget full a thread holds 6 times `frontend_thread_memory_mb`, where it was twice, beside the
+**Cost:** Reasoned. With every budget full a thread holds 6.5 times `frontend_thread_memory_mb`, where it was twice, beside the
 connections' own. That takes many addresses and many tenants at once.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
@@ -20,7 +20,7 @@ use crate::admission::arrival::{Arrival, Stalls};
 use crate::admission::connections::{Connection, Running};
 use crate::admission::memory::Reservation;
 use crate::admission::requests::over_budget;
-use crate::admission::tuning::UPLOAD_CHECK_INTERVAL;
+use crate::admission::tuning::MEMORY_CHECK_INTERVAL;
 use crate::streaming::StreamBody;
 
 /// A refused body is read to its end, up to this much. Most clients see no answer until they have sent it all.
@@ -60,23 +60,33 @@ impl<'a> Upload<'a> {
         if self.incoming.size_hint().lower() > limit as u64 {
             return Err(ApiError::too_large(limit));
         }
-        let (mut body, mut hash) = (BytesMut::new(), BodyHash::default());
+        let (mut body, mut hash) = (Vec::new(), BodyHash::default());
         while let Some(piece) = self.next_piece_within_share().await? {
             let length = body.len() + piece.len();
             if length > limit {
                 return Err(ApiError::too_large(limit));
             }
-            self.hold(length)?;
+            if length > body.capacity() {
+                // Room counts as soon as it is reserved, since the kernel may back all of it at once. Growing only
+                // twofold would stall the thread with long copies.
+                let announced = self.incoming.size_hint().exact().map(|rest| length + rest as usize);
+                let most = if length <= PIECE_BYTES { PIECE_BYTES } else { limit };
+                let capacity = (4 * length).min(most).min(announced.unwrap_or(limit));
+                self.hold(capacity)?;
+                body.reserve_exact(capacity - body.len());
+            }
             hash.update(&piece);
             if length > PIECE_BYTES {
-                // Growing by doubling would stall the thread with long copies.
-                body.reserve(piece.len() + self.incoming.size_hint().lower().min(limit as u64) as usize);
                 let _ = let_others_run().await;
             }
             // A copy, since the piece would pin the connection's whole read buffer for as long as the run.
             body.extend_from_slice(&piece);
         }
-        Ok((body.freeze(), hash))
+        if body.len() < body.capacity() {
+            body = body.as_slice().to_vec();
+            self.hold(body.len())?;
+        }
+        Ok((body.into(), hash))
     }
 
     /// When the timeout began, if the body has just been read.
@@ -101,7 +111,7 @@ impl<'a> Upload<'a> {
         }
         loop {
             // Boxed, so as not to enlarge the future of every invoke.
-            match Box::pin(timeout(UPLOAD_CHECK_INTERVAL, self.next_piece())).await {
+            match Box::pin(timeout(MEMORY_CHECK_INTERVAL, self.next_piece())).await {
                 Ok(piece) => return piece,
                 Err(_) if self.memory.may_stay() => {}
                 Err(_) => return Err(over_budget()),

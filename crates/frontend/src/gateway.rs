@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use http::{HeaderName, HeaderValue, Method, Request, Response, StatusCode, Version};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Version};
 use hyper::body::Incoming;
 use invoker::LinkThread;
 use ipnet::IpNet;
@@ -41,7 +41,7 @@ pub struct Gateway {
     requires_tls: bool,
     url_domain: String,
     trusted_proxies: Vec<IpNet>,
-    memory: Rc<Memory>,
+    pub memory: Rc<Memory>,
     stalls: Rc<Stalls>,
     directory: Directory,
     keys: Keys,
@@ -76,6 +76,21 @@ impl Gateway {
         self.trusted_proxies.iter().any(|network| network.contains(&proxy.to_canonical()))
     }
 
+    /// The nearest address that is not a trusted proxy's, as far as those say.
+    fn client(&self, connection: &Connection, headers: &HeaderMap) -> Holder {
+        let mut address = connection.peer;
+        if connection.is_trusted_proxy.get() {
+            let lines = headers.get_all("x-forwarded-for").iter().rev();
+            let mut hops = lines.flat_map(|line| line.to_str().unwrap_or_default().rsplit(','));
+            while self.trusts(address)
+                && let Some(Ok(hop)) = hops.next().map(|hop| hop.trim().parse())
+            {
+                address = hop;
+            }
+        }
+        Holder::stranger(address)
+    }
+
     /// Fails, which resets the stream, only for a client that is flooding us and not reading its refusals.
     pub async fn serve(
         self: Rc<Self>,
@@ -85,7 +100,7 @@ impl Gateway {
         let request_id = RequestId::random();
         // The server leaves out the body of an answer to HEAD only with HTTP/1.1.
         let drops_body = request.method() == Method::HEAD && request.version() == Version::HTTP_2;
-        let mut memory = self.memory.open(&connection.allowance);
+        let mut memory = self.memory.open(&connection.allowance, self.client(&connection, request.headers()));
         let (received, stand_in) = self.receive(request, request_id, &connection, &mut memory).await;
         let mut response = match received {
             Received::Invoke(ref order) => {

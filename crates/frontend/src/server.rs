@@ -18,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::{spawn_local, yield_now};
+use tokio::time::{MissedTickBehavior, interval};
 
 use crate::admission::arrival::Socket;
 use crate::admission::connections::{Connection, Connections};
@@ -25,7 +26,7 @@ use crate::admission::reads::ScheduledSocket;
 use crate::admission::refusal::{linger, refuse};
 use crate::admission::requests::RequestGuard;
 use crate::admission::timers::read_timeout;
-use crate::admission::tuning::{HANDSHAKE_TIMEOUT, MAX_QUEUE_DELAY};
+use crate::admission::tuning::{HANDSHAKE_TIMEOUT, MAX_QUEUE_DELAY, MEMORY_CHECK_INTERVAL};
 use crate::calling_function;
 use crate::cork::Corked;
 use crate::gateway::Gateway;
@@ -50,7 +51,20 @@ pub async fn serve(gateway: Rc<Gateway>, mut arrivals: mpsc::Receiver<Accepted>,
     let mut connections = Connections::new(max_connections);
     let open = metrics::gauge!("lanternfish_frontend_connections");
     let mut in_this_iteration = 0;
-    while let Some(Accepted { socket, peer, at, load }) = arrivals.recv().await {
+    let mut memory_check = interval(MEMORY_CHECK_INTERVAL);
+    memory_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let Accepted { socket, peer, at, load } = tokio::select! {
+            biased;
+            _ = memory_check.tick() => {
+                connections.evict_hoarders(&gateway.memory);
+                continue;
+            }
+            arrival = arrivals.recv() => match arrival {
+                Some(accepted) => accepted,
+                None => break,
+            },
+        };
         let is_refused = at.elapsed() > MAX_QUEUE_DELAY && refuse(&socket);
         let Some(connection) = connections.admit(peer) else { continue };
         let (gateway, http, open) = (gateway.clone(), http.clone(), open.clone());

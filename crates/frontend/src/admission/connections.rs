@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::arrival::Socket;
 use super::busy::{BusyConnections, RunningRequests};
-use super::memory::Allowance;
+use super::memory::{Allowance, Memory};
 use super::reads::{ReadLimits, ReadState};
 use super::timers::sleep_and_read;
 use super::tuning::*;
@@ -245,6 +245,27 @@ impl Connections {
             self.all.retain(|connection| !connection.closed.get());
         }
         self.sweep_at = (2 * self.all.len() + 64).min(self.capacity);
+    }
+
+    /// Closes connections until their addresses have given back the pages that they hoard. Nothing less takes an answer
+    /// away from the HTTP server. A load balancer's connections are not its clients' to lose.
+    pub fn evict_hoarders(&self, memory: &Memory) {
+        let mut hoarded = memory.hoarded_pages();
+        if hoarded.is_empty() {
+            return;
+        }
+        for connection in self.all.iter().filter(|it| !it.closed.get() && !it.is_trusted_proxy.get()) {
+            let unread = connection.allowance.unread_page_bytes.get();
+            if let Some(excess) = hoarded.get_mut(&Holder::stranger(connection.peer))
+                && *excess > 0
+                && unread > 0
+            {
+                *excess = excess.saturating_sub(unread);
+                count_shed("unread_pages");
+                connection.close();
+                connection.eviction.notify_one();
+            }
+        }
     }
 
     /// Whoever holds the most connections loses those that have been idle longest.

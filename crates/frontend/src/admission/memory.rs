@@ -17,10 +17,12 @@ use rustc_hash::FxHashMap;
 use super::Holder;
 use super::tuning::{ALLOWANCE_BYTES, OVERHEAD_BYTES};
 
-/// A thread's budgets. Strangers can reach only the first four.
+/// A thread's budgets. Strangers can reach all but the last two.
 pub struct Memory {
     /// Requests that have proved nothing yet.
     uploads: Rc<Budget>,
+    /// The same by whoever last signed on their connection, once their address has used up its share.
+    uploads_overflow: Rc<Budget>,
     /// The answers to those that never do.
     refusals: Rc<Budget>,
     /// Calls to public URLs, and their answers.
@@ -35,6 +37,7 @@ impl Memory {
     pub fn new(capacity: usize) -> Rc<Self> {
         Rc::new(Self {
             uploads: Budget::new(capacity),
+            uploads_overflow: Budget::new(capacity / 2),
             refusals: Budget::new(capacity / 2),
             public: Budget::new(capacity),
             public_overflow: Budget::new(capacity / 2),
@@ -43,11 +46,20 @@ impl Memory {
         })
     }
 
-    /// For a request that has just arrived. Whoever has used its connection before, it is its address's.
-    pub fn open(self: &Rc<Self>, allowance: &Rc<Allowance>) -> Reservation {
-        let holder = allowance.address;
-        let charge = self.uploads.open(holder);
-        Reservation { memory: self.clone(), allowance: allowance.clone(), proof: Proof::None, holder, charge }
+    /// For a request that has just arrived. Whoever has used its connection before, it is first of all its address's.
+    pub fn open(self: &Rc<Self>, allowance: &Rc<Allowance>, holder: Holder) -> Reservation {
+        let (memory, allowance, charge) = (self.clone(), allowance.clone(), self.uploads.open(holder));
+        Reservation { memory, allowance, proof: Proof::None, holder, charge, unread_page_bytes: 0 }
+    }
+
+    /// How much each address should give back of the pages that it has not read. An address that came early keeps what
+    /// was its share then, so a dozen could otherwise hold nearly all, by each taking half of what the last had left.
+    pub fn hoarded_pages(&self) -> FxHashMap<Holder, usize> {
+        let Budget { capacity, used, held } = &*self.public;
+        let free = capacity.saturating_sub(used.get());
+        let excess =
+            |(holder, holds): (&Holder, &usize)| (*holds > 2 * free).then(|| (*holder, (holds - free) / 2));
+        held.borrow().iter().filter_map(excess).collect()
     }
 }
 
@@ -56,12 +68,16 @@ impl Memory {
 pub struct Allowance {
     address: Holder,
     budget: Rc<Budget>,
+    pub last_signer: Cell<Option<Holder>>,
+    /// Of the answers from public URLs that wait to be read on the connection.
+    pub unread_page_bytes: Cell<usize>,
 }
 
 impl Allowance {
     pub fn new(address: Holder) -> Rc<Self> {
         // A lone holder gets half.
-        Rc::new(Self { address, budget: Budget::new(2 * ALLOWANCE_BYTES) })
+        let budget = Budget::new(2 * ALLOWANCE_BYTES);
+        Rc::new(Self { address, budget, last_signer: None.into(), unread_page_bytes: 0.into() })
     }
 }
 
@@ -84,14 +100,30 @@ pub struct Reservation {
     proof: Proof,
     holder: Holder,
     charge: Charge,
+    unread_page_bytes: usize,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.allowance.unread_page_bytes.update(|bytes| bytes - self.unread_page_bytes);
+    }
 }
 
 impl Reservation {
+    pub fn holder(&self) -> Holder {
+        self.holder
+    }
+
     #[must_use]
     pub fn hold_request(&mut self, bytes: usize) -> bool {
         let Self { memory, holder, charge, .. } = self;
         match self.proof {
-            Proof::None => charge.try_move(&memory.uploads, *holder, bytes) || self.use_allowance(bytes),
+            Proof::None => {
+                let signer = self.allowance.last_signer.get();
+                charge.try_move(&memory.uploads, *holder, bytes)
+                    || signer.is_some_and(|signer| charge.try_move(&memory.uploads_overflow, signer, bytes))
+                    || self.use_allowance(bytes)
+            }
             Proof::Public { owner } => self.hold_public(owner, bytes) || self.use_allowance(bytes),
             Proof::Signed => charge.try_move(&memory.requests, *holder, bytes),
         }
@@ -119,6 +151,10 @@ impl Reservation {
             Proof::Public { owner } => charge.shrink(bytes) || self.hold_public(owner, bytes),
             Proof::Signed => charge.shrink(bytes) || charge.try_move(&memory.results, *holder, bytes),
         };
+        if has_room && Rc::ptr_eq(&self.charge.budget, &self.memory.public) {
+            let before = std::mem::replace(&mut self.unread_page_bytes, bytes);
+            self.allowance.unread_page_bytes.update(|unread| unread - before + bytes);
+        }
         has_room || self.use_allowance(bytes)
     }
 
@@ -259,7 +295,7 @@ mod tests {
 
     /// Whether a request from a new connection is let in, and its answer kept.
     fn is_served(memory: &Rc<Memory>, from: Holder, proof: Proof, holder: Holder, bytes: usize) -> bool {
-        let mut request = memory.open(&Allowance::new(from));
+        let mut request = memory.open(&Allowance::new(from), from);
         request.hold_request(bytes) && request.prove(proof, holder) && request.hold_answer(bytes)
     }
 
@@ -276,7 +312,7 @@ mod tests {
     #[test]
     fn a_checked_request_stops_counting_against_its_address() {
         let memory = Memory::new(CAPACITY);
-        let mut request = memory.open(&Allowance::new(address(1)));
+        let mut request = memory.open(&Allowance::new(address(1)), address(1));
 
         assert!(request.hold_request(CAPACITY / 2) && request.prove(Proof::Signed, tenant(1)));
 
@@ -293,7 +329,7 @@ mod tests {
             for _ in 0..10_000 {
                 let bytes = OVERHEAD_BYTES << random.u32(..11);
                 if held.is_empty() || random.bool() {
-                    let mut request = memory.open(random.choice(&connections).unwrap());
+                    let mut request = memory.open(random.choice(&connections).unwrap(), address(1));
                     held.extend(request.hold_request(bytes).then_some(request));
                     continue;
                 }
@@ -323,8 +359,10 @@ mod tests {
         let (memory, mut held) = (Memory::new(CAPACITY), Vec::new());
         for host in 1..=15 {
             let connection = Allowance::new(address(host));
-            let upload =
-                || Some(memory.open(&connection)).and_then(|mut it| it.hold_request(4096).then_some(it));
+            let upload = || {
+                Some(memory.open(&connection, address(host)))
+                    .and_then(|mut it| it.hold_request(4096).then_some(it))
+            };
             held.extend(std::iter::from_fn(upload));
         }
         assert!(is_served(&memory, address(100), Proof::Signed, tenant(1), 64 << 10));

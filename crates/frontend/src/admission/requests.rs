@@ -23,15 +23,14 @@ impl Connection {
         if !memory.prove(Proof::Signed, signer) {
             return Err(over_budget());
         }
+        self.allowance.last_signer.set(Some(signer));
         self.check_room_for(signer)?;
         Ok(self.run_for(signer))
     }
 
     /// The memory of a call to a public URL is its address's, or a stranger could use up the owner's by not reading.
-    /// A load balancer's address stands for everybody, so its calls are kept apart by owner.
     pub fn admit_public(&self, owner: Holder, memory: &mut Reservation) -> Result<Running<'_>, ApiError> {
-        let holder = if self.is_trusted_proxy.get() { owner } else { Holder::stranger(self.peer) };
-        if !memory.prove(Proof::Public { owner }, holder) {
+        if !memory.prove(Proof::Public { owner }, memory.holder()) {
             return Err(over_budget());
         }
         self.check_room_for(owner)?;

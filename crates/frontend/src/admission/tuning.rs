@@ -61,8 +61,8 @@ pub const OVERHEAD_BYTES: usize = 4 << 10;
 pub const USUAL_HEADER_BYTES: usize = 3 << 10;
 /// What a connection may hold beyond its holder's share: one request of 64 KiB, or a few small ones.
 pub const ALLOWANCE_BYTES: usize = 2 * OVERHEAD_BYTES + (64 << 10);
-/// How often an unfinished upload checks that its holder is still within its share.
-pub const UPLOAD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often unfinished uploads and unread pages are checked against their holders' shares.
+pub const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The longest wait before anything is known about a request. It is less than the shortest timeout.
 pub const MAX_DEBT_DELAY: Duration = Duration::from_millis(800);

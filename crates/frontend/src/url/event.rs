@@ -177,9 +177,11 @@ pub fn response(result: Bytes) -> Option<Response<Bytes>> {
 }
 
 /// `None` if the bytes do not start with a prelude, and otherwise as [`response`].
-pub fn after_prelude(bytes: &Bytes) -> Option<Option<Response<Bytes>>> {
+pub fn after_prelude(bytes: &[u8]) -> Option<Option<Response<Bytes>>> {
     let end = memchr::memmem::find(bytes, &PRELUDE_END)?;
-    Some(Described::parse(&bytes[..end])?.into_response(bytes.slice(end + PRELUDE_END.len()..), OCTET_STREAM))
+    // A slice would keep the prelude in memory, and only the body is charged.
+    let body = Bytes::copy_from_slice(&bytes[end + PRELUDE_END.len()..]);
+    Some(Described::parse(&bytes[..end])?.into_response(body, OCTET_STREAM))
 }
 
 impl<'a> Described<'a> {

@@ -207,7 +207,7 @@ impl Urls<'_> {
         };
         let mut response = response.unwrap_or_else(failed);
         if !stream::has_body(&http::Method::GET, response.status()) {
-            response.body_mut().clear();
+            *response.body_mut() = Bytes::new();
         }
         if let Some(timing) = timing {
             // This fails only if the handler's own headers have filled the map.

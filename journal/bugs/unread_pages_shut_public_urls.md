@@ -1,0 +1,11 @@
+# A dozen addresses could shut public URLs' larger pages
+
+**Showed:** Twelve addresses left pages unread, and a newcomer's page of 100 KB got 502 after its handler had run.
+
+**Cause:** Each took half of what the last had left, and unread answers never gave way.
+
+**Fix:** Twice a second, an address that holds over twice what is free loses connections that have unread pages.
+
+**Test:** `test_pages_that_many_addresses_leave_unread_give_way` in `tests/test_frontend_memory.py`.
+
+**Cost:** When that memory is over three quarters full, the largest holders' connections are closed with whatever else they carry.
