@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import ROOT, at_once, run, sample_code, skip_unless, zip_of
+from harness import ROOT, at_once, eventually, run, sample_code, skip_unless, zip_of
 from harness.netns import bring_up, in_new_network
 
 pytestmark = pytest.mark.xdist_group("network")
@@ -182,3 +182,24 @@ def test_a_socket_that_was_handed_in_is_good_for_nothing_else(how, error, functi
 
 def test_swapping_the_address_or_the_socket_after_the_check_gains_nothing(function):
     assert function("race", PUBLIC, 80, 500) == [PUBLIC]
+
+
+@pytest.mark.parametrize("snap_start", [False, True], ids=["ordinary", "clone"])
+def test_what_a_dead_sandbox_has_not_sent_is_dropped(cluster, snap_start):
+    source = f"""
+import contextlib, socket
+def handler(event, context):
+    with socket.create_connection(("{PUBLIC}", 82)) as deaf, contextlib.suppress(BlockingIOError):
+        while True:
+            deaf.send(bytes(1 << 16), socket.MSG_DONTWAIT)
+"""
+    tenant = cluster.new_tenant()
+    (tenant.deploy_with_snap_start if snap_start else tenant.deploy)(code=zip_of({"index.py": source}))
+
+    def unsent():
+        return run("ss", "--tcp", "--no-header", "state", "fin-wait-1", "dport", ":82").stdout
+
+    assert tenant.invoke(Qualifier="1" if snap_start else "$LATEST").result is None and unsent()
+    tenant.client.delete_function(FunctionName="sample")
+
+    eventually(lambda: not unsent())

@@ -40,6 +40,10 @@ class Patient(StreamRequestHandler):
         self.rfile.read()
 
 
+# Its connections are never accepted, so what is sent on them soon waits at the sender.
+deaf = socket.create_server((ADDRESS, 82))
+
+
 def answer(query, over_udp):
     """Every name has ADDRESS, but one that begins with `long` is told only over TCP. It also reveals a NAT64 prefix."""
     question = query[12 : query.index(0, 12) + 5]

@@ -29,6 +29,7 @@ use crate::helper::{self, EgressPolicy, Keeper, Order, PlatformAccess, Setup, Sp
 use crate::launch::{Folders, Launch, find_extensions};
 use crate::output::Log;
 use crate::runtime::InstalledRuntime;
+use crate::socket_audit::SocketAudit;
 use crate::template::Cgroups;
 use crate::warden::Warden;
 use crate::{Accounts, LogWriter, Monitor, Sandbox, message, sys};
@@ -57,6 +58,7 @@ struct Inner {
     builders: Semaphore,
     spares: Mutex<Vec<Spare>>,
     warden: Warden,
+    socket_audit: SocketAudit,
     compile_caches: CompileCaches,
     _lock: File,
 }
@@ -129,6 +131,7 @@ impl Machine {
             deadline,
             tenants: cpu_shares::start(cgroup.clone(), config.workers_on_machine())?,
             clone_builders: cgroup.add_builders()?,
+            socket_audit: SocketAudit::start(&cgroup, config.workers_on_machine())?,
             cgroup,
             builders: Semaphore::new(CGROUP_BUILDERS),
             spares: Mutex::default(),
@@ -249,6 +252,10 @@ impl Machine {
 
     pub fn accounts(&self) -> &Accounts {
         &self.0.accounts
+    }
+
+    pub(crate) fn socket_audit(&self) -> &SocketAudit {
+        &self.0.socket_audit
     }
 
     pub(crate) fn warden(&self) -> &Warden {
@@ -456,6 +463,7 @@ impl Blank {
         self.channel.write_all(&message::encode(&launch)).await.context("the blank sandbox is dead")?;
         receipt(&self.channel).await?;
 
+        machine.socket_audit.admit(&self.cgroup, Some(&self.init), version.memory_mb);
         let ward = machine.warden.admit(self.cgroup, version.memory_mb, self.is_template);
         Sandbox::new(version, self.init, self.channel, self.output, log, ward, account)
     }

@@ -395,6 +395,10 @@ impl Sandbox {
         }
         let oom_kill = self.oom_counts.kill_in_this_run(self.ward.cgroup());
         let (error_type, message) = match (failure, request) {
+            _ if self.ward.cgroup().killed_for_sockets.load(Ordering::SeqCst) => (
+                "Runtime.OutOfMemory",
+                format!("The function's sockets held too much memory (the limit is {} MB)", self.memory_mb),
+            ),
             (Failure::HeldUp, _) => return Outcome::unknown("Its time ran out while its worker was held up"),
             (Failure::TimedOut, _) => {
                 let seconds = limits::init_timeout(self.timeout_s).as_secs();

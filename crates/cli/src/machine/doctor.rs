@@ -44,6 +44,7 @@ pub async fn run(dir: &Path) -> Result<()> {
         report.want("runtimes", runtimes());
         report.want("open files", open_files(worker, machine.settings.sandboxes_per_host));
         report.want("kernel limits", kernel_limits());
+        report.want("core dumps", core_dumps());
         report.want("root", root());
     }
     if first(Role::Control).is_some() {
@@ -174,6 +175,16 @@ fn kernel_limits() -> Result<String> {
     let too_low = too_low.map(|(name, _)| name).collect::<Vec<_>>().join(", ");
     ensure!(too_low.is_empty(), "one tenant could use up {too_low}; see \"Sizing\" in docs/operations.md");
     Ok("pid numbers and socket memory are not scarce".into())
+}
+
+/// A sandbox's limit keeps its dumps from files and pipes, but not from a socket.
+fn core_dumps() -> Result<String> {
+    let pattern = std::fs::read_to_string("/proc/sys/kernel/core_pattern").unwrap_or_default();
+    ensure!(
+        !pattern.starts_with('@'),
+        "kernel.core_pattern names a socket, which tenants' crashes would reach"
+    );
+    Ok("tenants' crashes reach no program on the machine".into())
 }
 
 fn root() -> Result<String> {

@@ -4,12 +4,15 @@
 //! about 10 ms, and all that time the kernel holds the lock that starts need. An empty cgroup is in nobody's way, so
 //! removals are rate limited.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::os::unix::fs::DirEntryExt;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use super::Cgroup;
+use crate::sock_diag;
 
 const KEEP_TIME: Duration = Duration::from_secs(10);
 // These two are for a whole machine. Its other workers are taken to be like this one.
@@ -17,6 +20,10 @@ const KEEP_TIME: Duration = Duration::from_secs(10);
 const PAUSE_PER_REMOVAL_TIME: usize = 20;
 /// Beyond this many they are removed without waiting, since each holds some of the kernel's memory.
 const MAX_VACATED: usize = 8000;
+
+/// A dead sandbox's connections have this long to send what is left, unless that is more than the amount below.
+const LINGER_TIME: Duration = Duration::from_secs(3);
+const MAX_LINGERING_BYTES: u64 = 4 << 20;
 
 /// Children come before their parents, since a parent is vacated only after all of them.
 pub struct Janitor(Mutex<VecDeque<Vacated>>);
@@ -28,6 +35,7 @@ struct Vacated {
     cgroup: Cgroup,
     since: Instant,
     is_reusable: bool,
+    may_have_connections: bool,
 }
 
 impl Janitor {
@@ -41,7 +49,12 @@ impl Janitor {
     }
 
     pub fn take_over(&self, cgroup: Cgroup, is_reusable: bool) {
-        self.vacated().push_back(Vacated { cgroup, since: Instant::now(), is_reusable });
+        self.vacated().push_back(Vacated {
+            cgroup,
+            since: Instant::now(),
+            is_reusable,
+            may_have_connections: true,
+        });
     }
 
     /// Gives back the child of `parent` that has been vacant longest, if `refresh` finds it fit.
@@ -60,6 +73,26 @@ impl Janitor {
         // Most likely its last sandbox is still dying.
         self.vacated().push_back(oldest);
         None
+    }
+
+    /// Outbound connections are in the machine's network, where they would keep their unsent bytes for as long as a peer liked.
+    pub fn reset_connections(&self) {
+        let unsettled = |it: &Vacated| it.may_have_connections.then(|| (it.cgroup.clone(), it.since));
+        let unsettled: Vec<_> = self.vacated().iter().filter_map(unsettled).collect();
+        let measure = |(cgroup, since): (Cgroup, _)| ((cgroup.unified.clone(), since), cgroup.socket_bytes());
+        let unsent: HashMap<_, _> = unsettled.into_iter().map(measure).collect();
+        let mut overdue = Vec::new();
+        for vacated in self.vacated().iter_mut().filter(|vacated| vacated.may_have_connections) {
+            match unsent.get(&(vacated.cgroup.unified.clone(), vacated.since)) {
+                Some(0) => vacated.may_have_connections = false,
+                Some(&bytes) if bytes > MAX_LINGERING_BYTES || vacated.since.elapsed() >= LINGER_TIME => {
+                    (vacated.may_have_connections, vacated.is_reusable) = (false, false);
+                    overdue.push(vacated.cgroup.clone());
+                }
+                _ => {}
+            }
+        }
+        reset_connections_of(&overdue);
     }
 
     /// Ends when the worker has let go of all its cgroups. The guard removes what is left.
@@ -83,5 +116,31 @@ impl Janitor {
 
     fn vacated(&self) -> MutexGuard<'_, VecDeque<Vacated>> {
         self.0.lock().expect("nothing panics while holding it")
+    }
+}
+
+/// Those that were made in these cgroups or beneath them.
+pub(super) fn reset_connections_of(cgroups: &[Cgroup]) {
+    fn add_descendants(dir: &Path, ids: &mut HashSet<u64>) {
+        let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+        for child in entries.filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir())) {
+            ids.insert(child.ino());
+            add_descendants(&child.path(), ids);
+        }
+    }
+    let mut ids: HashSet<_> = cgroups.iter().flat_map(Cgroup::id).collect();
+    cgroups.iter().for_each(|cgroup| add_descendants(&cgroup.unified, &mut ids));
+    let reset = || {
+        let diag = sock_diag::open()?;
+        let sockets = sock_diag::list(&diag, libc::IPPROTO_TCP)?;
+        sockets
+            .iter()
+            .filter(|socket| ids.contains(&socket.cgroup_id))
+            .try_for_each(|socket| sock_diag::reset(&diag, socket))
+    };
+    if !ids.is_empty()
+        && let Err(error) = reset()
+    {
+        tracing::warn!("can't reset the connections of a dead sandbox: {error}");
     }
 }

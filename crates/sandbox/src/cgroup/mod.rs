@@ -11,6 +11,7 @@ mod tree;
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -193,6 +194,29 @@ impl Cgroup {
         Ok(read_number(&self.memory, file, "")? + self.separate_socket_bytes())
     }
 
+    /// What it is charged for the buffers of TCP and UDP sockets.
+    pub fn socket_bytes(&self) -> u64 {
+        match self.memory == self.unified {
+            true => read_number(&self.memory, "memory.stat", "sock ").unwrap_or(0),
+            false => self.separate_socket_bytes(),
+        }
+    }
+
+    /// The kernel's own memory that is charged to any cgroup that this process can see.
+    pub fn kernel_bytes_of_all(&self) -> u64 {
+        let (file, label) = match self.memory == self.unified {
+            true => ("memory.stat", "kernel "),
+            false => ("memory.kmem.usage_in_bytes", ""),
+        };
+        let ancestors: Vec<_> = self.memory.ancestors().collect();
+        ancestors.into_iter().rev().find_map(|dir| read_number(dir, file, label).ok()).unwrap_or(0)
+    }
+
+    /// The kernel's name for it in version 2.
+    pub fn id(&self) -> std::io::Result<u64> {
+        Ok(fs::metadata(&self.unified)?.ino())
+    }
+
     /// Version 1 leaves the buffers of TCP and UDP sockets out of its main count and its main limit.
     fn separate_socket_bytes(&self) -> u64 {
         if self.memory == self.unified {
@@ -276,6 +300,7 @@ impl Cgroup {
     fn refresh(&self) -> anyhow::Result<()> {
         self.ensure_empty()?;
         ensure!(self.oom_kills()? == 0 && self.memory_bytes()? <= MOST_LEFT_BEHIND, "it has been used hard");
+        ensure!(self.socket_bytes() == 0, "its connections are still sending");
         self.lift_swap_limit()?;
         self.set_frozen(false)
     }

@@ -11,7 +11,7 @@ use std::{fs, io, thread};
 
 use anyhow::{Context, bail, ensure};
 
-use super::janitor::{Janitor, Refresh};
+use super::janitor::{Janitor, Refresh, reset_connections_of};
 use super::{Cgroup, is_busy, read, read_number, write};
 
 /// Processes and threads together.
@@ -36,6 +36,8 @@ pub struct OwnedCgroup {
     is_reusable: AtomicBool,
     /// The worker has killed its processes for a reason that is not the tenant's fault.
     pub killed_by_platform: AtomicBool,
+    /// The worker has killed them because their sockets held more than its limit.
+    pub killed_for_sockets: AtomicBool,
     /// Whether the tenant has a CPU quota now. It is set only on a tenant's own cgroup.
     pub is_throttled: AtomicBool,
     /// How many of the tenant's invokes are running. It is counted only on a tenant's own cgroup.
@@ -157,7 +159,7 @@ impl OwnedCgroup {
     }
 
     /// The tenant's cgroup that this one is in, which is a child of the worker's.
-    fn tenant(&self) -> &Self {
+    pub fn tenant(&self) -> &Self {
         self.and_ancestors().filter(|cgroup| cgroup.parent.is_some()).last().unwrap_or(self)
     }
 
@@ -172,6 +174,11 @@ impl OwnedCgroup {
 
     fn counters(&self) -> impl Iterator<Item = &AtomicU64> {
         self.and_ancestors().map(|cgroup| &cgroup.charged_bytes)
+    }
+
+    /// It blocks, and is for the whole worker.
+    pub fn reset_connections_of_the_dead(&self) {
+        self.janitor.reset_connections();
     }
 
     /// Whether another may have this cgroup afterwards. Until this is called, none may.
@@ -201,6 +208,7 @@ impl OwnedCgroup {
             cgroup,
             is_reusable: false.into(),
             killed_by_platform: false.into(),
+            killed_for_sockets: false.into(),
             is_throttled: false.into(),
             runs: 0.into(),
             has_stalled_clone: false.into(),
@@ -228,6 +236,9 @@ impl Drop for OwnedCgroup {
 impl Cgroup {
     /// Kills whatever is in it or beneath it, and waits until that is dead.
     pub fn remove(&self) -> anyhow::Result<()> {
+        if self.socket_bytes() > 0 {
+            reset_connections_of(std::slice::from_ref(self));
+        }
         let began = Instant::now();
         while let Err(error) = self.dirs().into_iter().try_for_each(remove_tree) {
             if error.kind() != io::ErrorKind::ResourceBusy || began.elapsed() > PATIENCE {

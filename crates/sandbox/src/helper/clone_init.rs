@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::net::{TcpListener, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 
@@ -17,6 +17,7 @@ use rustix::thread::{CapabilitySet, UnshareFlags};
 use super::bridge::Bridge;
 use super::calls::{self, Calls};
 use super::init::{self, Running};
+use super::kernel_objects::{KernelObjects, open_network_figures};
 use super::network::{NAME_SERVER, Network, PLATFORM_API, PlatformAccess};
 use super::{Mould, jail};
 use crate::launch::Launch;
@@ -72,10 +73,12 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
 
     // The template forks meanwhile.
     init::mount_tmp(launch)?;
-    let (network_namespace, services) = make_network().context("making a network namespace")?;
+    let (network_namespace, services, figures) = make_network().context("making a network namespace")?;
+    let objects = KernelObjects::new(figures, launch.memory_mb)?;
     let namespaces = [File::open("/proc/self/ns/mnt")?, network_namespace];
     let intercepted = inheritance.intercepted.try_clone_to_owned()?;
     let mut bridge = Bridge::new(channel, output)?;
+    rustix::stdio::dup2_stderr(&bridge.output)?;
     // An ordinary init may inspect its runtime as the owner of its user namespace. This one is inside that namespace.
     jail::keep_capabilities(CapabilitySet::SYS_PTRACE)?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
@@ -102,7 +105,8 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     // The worker answers once it has checked the cgroups. Until the clone has the channel, it can't forge a receipt.
     let ((log_stream, pages_to_prefetch, key), []) = message::receive::<(String, Vec<u8>, _), 0>(channel)?;
     let platform = PlatformAccess { key, ..launch.platform_access };
-    let network = Network::new(intercepted, services, mould.setup.egress.clone(), launch.tenant, platform)?;
+    let network =
+        Network::new(intercepted, services, objects, mould.setup.egress.clone(), launch.tenant, platform)?;
     bridge.open();
     // If the clone has ended, its exit status is reported like any other.
     let _ =
@@ -116,13 +120,14 @@ fn send_receipt_naming(pid: Pid, channel: &UnixStream) -> io::Result<()> {
 }
 
 /// Uses a thread, because init must stay in the machine's network and would not be allowed back into it.
-fn make_network() -> io::Result<(File, (UdpSocket, TcpListener))> {
+fn make_network() -> io::Result<(File, (UdpSocket, TcpListener), [OwnedFd; 2])> {
     let make = || {
         sys::unshare(UnshareFlags::NEWNET)?;
         sys::bring_up_loopback()?;
         Ok((
             File::open("/proc/thread-self/ns/net")?,
             (UdpSocket::bind(NAME_SERVER)?, TcpListener::bind(PLATFORM_API)?),
+            open_network_figures(&File::open("/proc/thread-self")?)?,
         ))
     };
     std::thread::Builder::new().spawn(make)?.join().expect("it does not panic")

@@ -23,6 +23,7 @@ use super::bridge::Bridge;
 use super::calls::{Calls, Router};
 use super::clone_init::Inheritance;
 use super::extensions::Extensions;
+use super::kernel_objects::KernelObjects;
 use super::network::Network;
 use super::relay::Relay;
 use super::runtime_api::RuntimeApi;
@@ -113,7 +114,8 @@ fn build(
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     let (built, []) = message::receive::<Result<(), String>, 0>(&jail)?;
     built.map_err(|reason| anyhow!(reason))?;
-    let ((), [calls, name_server, api_listener, platform_listener]) = message::receive(&jail)?;
+    let ((), [calls, name_server, api_listener, platform_listener, sockstat, sock_diag]) =
+        message::receive(&jail)?;
     // The first receipt gives the worker the means to kill us.
     let this = process::pidfd_open(Pid::INIT, PidfdFlags::empty())?;
     message::send_bytes(channel, &[0], &[this.as_fd()])?;
@@ -124,10 +126,12 @@ fn build(
     let network = Network::new(
         calls,
         (name_server.into(), platform_listener.into()),
+        KernelObjects::new([sockstat, sock_diag], launch.memory_mb)?,
         mould.setup.egress.clone(),
         launch.tenant,
         launch.platform_access,
     )?;
+    network.calls().wake_synchronously();
     for cgroup in std::iter::once(cgroup).chain(template) {
         cgroup.limit_memory(u64::from(launch.memory_mb) << 20)?;
     }

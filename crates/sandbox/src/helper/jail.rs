@@ -18,7 +18,7 @@ use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, Uns
 
 use super::network::{NAME_SERVER, PLATFORM_API};
 use super::root::{CODE_DIR, HOST_NAME, LAYERS_DIR, USER};
-use super::{Mould, RUNTIME_API};
+use super::{Mould, RUNTIME_API, kernel_objects};
 use crate::cgroup::Cgroup;
 use crate::channel::{self, Kind, Token};
 use crate::launch::{EXTENSIONS_DIR, Launch, MAX_EXTENSIONS};
@@ -83,8 +83,9 @@ pub(super) fn run(mould: &Mould, template: Option<&Cgroup>, init: &UnixStream, c
     let _ = channel::write_reply(channel, Kind::Fatal, &error.payload, Token::NONE);
 }
 
-/// Returns what init is to serve: intercepted system calls, the name server, the Runtime API and the platform's API.
-fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd; 4]> {
+/// Returns what init is to serve: intercepted system calls, the name server, the Runtime API and the platform's API. The
+/// figures of the sandbox's network follow.
+fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd; 6]> {
     template.map_or(Ok(()), Cgroup::join_legacy)?;
     // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
     process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
@@ -101,6 +102,7 @@ fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd;
     let name_server = UdpSocket::bind(NAME_SERVER)?;
     let api = TcpListener::bind(RUNTIME_API)?;
     let platform = TcpListener::bind(PLATFORM_API)?;
+    let [sockstat, sock_diag] = kernel_objects::open_network_figures(&proc)?;
 
     enter_user_namespace(&proc, UnshareFlags::empty(), USER, USER).context("making a user namespace")?;
     for (resource, limit) in LIMITS {
@@ -111,7 +113,7 @@ fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd;
     let kept = template.map_or(CapabilitySet::empty(), |_| TEMPLATE_CAPABILITIES);
     keep_capabilities(kept).context("dropping capabilities")?;
     let calls = mould.filters.install_for_tenant(template.is_some()).context("filtering system calls")?;
-    Ok([calls, name_server.into(), api.into(), platform.into()])
+    Ok([calls, name_server.into(), api.into(), platform.into(), sockstat, sock_diag])
 }
 
 pub fn mount_proc() -> anyhow::Result<()> {

@@ -4,10 +4,11 @@
 //! tenant's socket for one in the machine's network and connects that. After this, bytes flow at full speed
 //! without init, and a function that never connects has paid for none of it.
 //!
-//! Init makes every supervised call itself, on its own copy of the address and its own reference to the socket.
+//! Init makes every call that names an address itself, on its own copy of the address and its own reference to the socket.
 //! If it let the kernel go on after a check, another of the tenant's threads could change either in between.
 
 use std::io::{Read, Write};
+use std::mem::offset_of;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
 use serde::{Deserialize, Serialize};
 
 use super::api_proxy::ApiProxy;
+use super::kernel_objects::{KernelObjects, is_process_lock};
 use super::{EgressPolicy, epoll};
 use crate::AccountKey;
 use crate::sys::{self, Intercepted};
@@ -33,6 +35,8 @@ const DNS_MESSAGE_BYTES: usize = 4096;
 const DNS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Keeps a function that is refused by the worker from trying again in a tight loop.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+
+const MIN_KEEP_ALIVE_S: i32 = 10;
 
 /// What libraries set before they connect.
 const CARRIED_OPTIONS: [(i32, i32); 8] = [
@@ -60,6 +64,7 @@ pub struct Network {
     calls: Intercepted,
     name_server: UdpSocket,
     api_proxy: ApiProxy,
+    objects: KernelObjects,
     /// Tells the sandbox's sockets from the machine's.
     inner_namespace: Vec<u8>,
     policy: EgressPolicy,
@@ -71,6 +76,7 @@ impl Network {
     pub fn new(
         calls: OwnedFd,
         (name_server, api_listener): (UdpSocket, TcpListener),
+        objects: KernelObjects,
         policy: EgressPolicy,
         tenant: TenantId,
         platform: PlatformAccess,
@@ -80,6 +86,7 @@ impl Network {
             calls: Intercepted(calls),
             name_server,
             api_proxy: ApiProxy::new(api_listener),
+            objects,
             inner_namespace,
             policy,
             tenant,
@@ -96,8 +103,21 @@ impl Network {
     }
 
     pub fn start_call(self: &Arc<Self>, call: libc::seccomp_notif) {
+        let make = match call.data.nr.into() {
+            _ if is_process_lock(&call) => return self.objects.count_locks(&self.calls, &call),
+            libc::SYS_socket => {
+                return match self.objects.check_room_for_socket() {
+                    Ok(()) => _ = self.calls.let_through(call.id),
+                    refusal => self.calls.answer(call.id, refusal),
+                };
+            }
+            libc::SYS_setsockopt => return self.calls.answer(call.id, set_keep_alive_time(&call)),
+            libc::SYS_fcntl => |_: &Self, call: &_| lock_whole_file(call),
+            _ => Self::make,
+        };
         let this = self.clone();
-        if let Err(error) = thread::Builder::new().spawn(move || this.calls.answer(call.id, this.make(&call)))
+        if let Err(error) =
+            thread::Builder::new().spawn(move || this.calls.answer(call.id, make(&this, &call)))
         {
             self.calls.answer(call.id, Err(error));
         }
@@ -117,7 +137,7 @@ impl Network {
 
     /// Makes a `connect`, `bind` or `listen` for the tenant. A socket in the machine's network may only connect.
     fn make(&self, call: &libc::seccomp_notif) -> io::Result<()> {
-        let caller = Caller(Pid::from_raw(call.pid as i32).ok_or(Errno::SRCH)?);
+        let caller = Caller::of(call)?;
         let (name, [fd, second, third, ..]) = (call.data.nr.into(), call.data.args);
         let socket = caller.descriptor(fd as RawFd)?;
         let is_inner = namespace_of(&socket)? == self.inner_namespace;
@@ -143,6 +163,10 @@ impl Network {
         let outside = |to: &SocketAddr| *to == NAME_SERVER || !is_loopback(to.ip());
         match (wanted.filter(outside), is_inner) {
             // It stays within the sandbox.
+            (None, true) if name == libc::SYS_connect && is_tcp => {
+                self.objects.check_room_for_socket()?;
+                sys::call_with_address(name, &socket, &address)
+            }
             (None, true) => sys::call_with_address(name, &socket, &address),
             (None, false) => Err(Errno::ACCESS.into()),
             // A second `connect` is how some programs ask whether the first has finished.
@@ -218,6 +242,10 @@ impl Network {
 struct Caller(Pid);
 
 impl Caller {
+    fn of(call: &libc::seccomp_notif) -> io::Result<Self> {
+        Ok(Self(Pid::from_raw(call.pid as i32).ok_or(Errno::SRCH)?))
+    }
+
     fn descriptor(&self, fd: RawFd) -> io::Result<OwnedFd> {
         let process = Pid::from_raw(self.number("status", "Tgid:", 10)?).ok_or(Errno::SRCH)?;
         let process = process::pidfd_open(process, PidfdFlags::empty())?;
@@ -254,6 +282,33 @@ impl Caller {
         let parse = |line: &str| i32::from_str_radix(line.strip_prefix(label)?.trim(), radix).ok();
         Ok(String::from_utf8_lossy(&text).lines().find_map(parse).ok_or(Errno::SRCH)?)
     }
+}
+
+/// `TCP_KEEPIDLE` or `TCP_KEEPINTVL`. The kernel goes on sending the probes while the sandbox is frozen, at nobody's expense.
+fn set_keep_alive_time(call: &libc::seccomp_notif) -> io::Result<()> {
+    let (caller, [fd, level, name, pointer, length, _]) = (Caller::of(call)?, call.data.args);
+    let mut seconds = [0; 4];
+    if (length as i32) < 4 {
+        return Err(Errno::INVAL.into());
+    }
+    sys::read_memory(caller.0, pointer, &mut seconds)?;
+    let seconds = match i32::from_ne_bytes(seconds) {
+        1..MIN_KEEP_ALIVE_S => MIN_KEEP_ALIVE_S,
+        other => other,
+    };
+    sys::set_socket_option(caller.descriptor(fd as RawFd)?, level as i32, name as i32, &seconds.to_ne_bytes())
+}
+
+/// An open file's own locks outlast its descriptors, so they can't be counted. It may have one, on all of the file.
+fn lock_whole_file(call: &libc::seccomp_notif) -> io::Result<()> {
+    let (caller, [fd, command, pointer, ..]) = (Caller::of(call)?, call.data.args);
+    let mut lock = [0; size_of::<libc::flock>()];
+    sys::read_memory(caller.0, pointer, &mut lock)?;
+    let (whence, start) = (offset_of!(libc::flock, l_whence), offset_of!(libc::flock, l_start));
+    if lock[whence..whence + 2] != [0; 2] || lock[start..offset_of!(libc::flock, l_pid)] != [0; 16] {
+        return Err(Errno::NOLCK.into());
+    }
+    sys::set_lock(caller.descriptor(fd as RawFd)?, command as i32, &lock)
 }
 
 /// Makes a socket in the machine's network behave like the tenant's.

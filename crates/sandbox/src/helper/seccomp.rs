@@ -32,9 +32,9 @@ impl Filters {
         let picking_ports = if_one_of(2, &[ports::IP_LOCAL_PORT_RANGE], allow(), socket_options());
         // Init looks up each destination in the machine's routing tables.
         let routing = if_one_of(2, &[NETLINK_ROUTE], allow(), fail(EPROTONOSUPPORT));
-        let routing = if_one_of(0, &[AF_NETLINK], routing, socket_kinds());
+        let routing = if_one_of(0, &[AF_NETLINK], routing, socket_kinds(allow()));
         let init_rules = [(SYS_setsockopt, picking_ports), (SYS_socket, routing)];
-        let intercepted = supervised.map(|call| (call, give(SECCOMP_RET_USER_NOTIF)));
+        let intercepted = [supervised.map(|call| (call, notify())).to_vec(), limited_calls()].concat();
         let entering = if_one_of(1, &[CLONE_NEWPID, CLONE_NEWNS, CLONE_NEWNET], allow(), fail(EPERM));
         // The runtime's process uses this to hide from extensions, while it still runs our own program.
         let hiding = if_one_of(0, &[PR_SET_DUMPABLE], allow(), process_controls());
@@ -52,6 +52,17 @@ impl Filters {
         let filter = if is_template { &self.template } else { &self.tenant };
         Ok(sys::install_filter(filter, flags)?.expect("a listener was asked for"))
     }
+}
+
+/// Init sees those that make kernel objects which no cgroup limits, or that set a timer which the freezer does not stop.
+fn limited_calls() -> Vec<(c_long, Code)> {
+    let locks = [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW];
+    let keep_alive = if_one_of(2, &[TCP_KEEPIDLE, TCP_KEEPINTVL], notify(), socket_options());
+    vec![
+        (SYS_fcntl, if_one_of(1, &locks, notify(), file_controls())),
+        (SYS_socket, socket_kinds(if_any_bit(1, SOCK_DGRAM, notify(), allow()))),
+        (SYS_setsockopt, if_one_of(1, &[IPPROTO_TCP], keep_alive, socket_options())),
+    ]
 }
 
 /// The calls that are allowed only with some arguments.
@@ -81,26 +92,23 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         MADV_DODUMP,
         MADV_WIPEONFORK,
     ];
-    // Not F_NOTIFY or F_SETLEASE, which would watch or hold up other tenants' use of the shared runtime files.
-    #[rustfmt::skip]
-    let commands = [
-        F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_GETOWN, F_SETOWN, F_GETLK, F_SETLK,
-        F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_GETPIPE_SZ, F_SETPIPE_SZ, F_ADD_SEALS, F_GET_SEALS,
-    ];
     // Not the requests that list the interfaces of a socket's network, nor those of file systems.
     let requests = [FIONREAD, FIONBIO, FIOCLEX, FIONCLEX, TIOCOUTQ].map(|request| request as i32);
     let requests = [&requests[..], &[SIOCATMARK]].concat();
     // TCP Fast Open connects without `connect`. Out-of-band data is little used, and has had many bugs.
     let plain_send = |flags| if_any_bit(flags, MSG_FASTOPEN | MSG_OOB, fail(EOPNOTSUPP), allow());
+    let own_limits = if_one_of(1, &[RLIMIT_CORE as i32], if_null(2, allow(), fail(0)), allow());
     vec![
         (SYS_clone, if_any_bit(0, namespaces, fail(EPERM), allow())),
         (SYS_madvise, if_one_of(2, &advice, allow(), fail(EINVAL))),
         (SYS_prctl, process_controls()),
-        (SYS_fcntl, if_one_of(1, &commands, allow(), fail(EINVAL))),
+        (SYS_fcntl, file_controls()),
         (SYS_ioctl, if_one_of(1, &requests, allow(), supervisor_requests())),
-        (SYS_socket, socket_kinds()),
+        (SYS_socket, socket_kinds(allow())),
         (SYS_socketpair, if_one_of(0, &[AF_UNIX], allow(), fail(EAFNOSUPPORT))),
-        (SYS_prlimit64, if_one_of(0, &[0], allow(), fail(EPERM))),
+        // The limit on core dumps must stay as `jail` set it. Programs often lower it, and some stop if that fails.
+        (SYS_setrlimit, if_one_of(0, &[RLIMIT_CORE as i32], fail(0), allow())),
+        (SYS_prlimit64, if_one_of(0, &[0], own_limits, fail(EPERM))),
         // With these a tenant could keep one of its processes from running while that holds a kernel lock. They succeed
         // and do nothing, as a hint may. Init is pid 1.
         (SYS_setpriority, if_one_of(1, &[1], fail(EPERM), fail(0))),
@@ -113,6 +121,16 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         (SYS_sendmsg, plain_send(2)),
         (SYS_sendmmsg, plain_send(3)),
     ]
+}
+
+fn file_controls() -> Code {
+    // Not F_NOTIFY or F_SETLEASE, which would watch or hold up other tenants' use of the shared runtime files.
+    #[rustfmt::skip]
+    let commands = [
+        F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_GETOWN, F_SETOWN, F_GETLK, F_SETLK,
+        F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_GETPIPE_SZ, F_SETPIPE_SZ, F_ADD_SEALS, F_GET_SEALS,
+    ];
+    if_one_of(1, &commands, allow(), fail(EINVAL))
 }
 
 fn process_controls() -> Code {
@@ -134,9 +152,9 @@ fn process_controls() -> Code {
     if_one_of(0, &controls, allow(), fail(EINVAL))
 }
 
-/// Unix, TCP and UDP sockets.
-fn socket_kinds() -> Code {
-    let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], allow(), fail(EPROTONOSUPPORT));
+/// Unix, TCP and UDP sockets. `internet` is the rule for the last two.
+fn socket_kinds(internet: Code) -> Code {
+    let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], internet, fail(EPROTONOSUPPORT));
     let stream_or_datagram = if_any_bit(1, 0xc, fail(ESOCKTNOSUPPORT), tcp_or_udp);
     // Node takes ENOSYS to mean that there are no interfaces to list, and throws on any other error.
     let other_family = if_one_of(0, &[AF_NETLINK], fail(ENOSYS), fail(EAFNOSUPPORT));
@@ -152,20 +170,20 @@ fn supervisor_requests() -> Code {
 
 /// None that picks a port, a route or an interface, joins a group, or loads a program or a module.
 fn socket_options() -> Code {
+    // The second list of each level succeeds and does nothing. Closing a socket that lingers blocks. The others would enlarge
+    // queues that no cgroup is charged for.
     #[rustfmt::skip]
-    let levels: [(i32, &[i32]); 4] = [
-        (SOL_SOCKET, &[SO_REUSEADDR, SO_REUSEPORT, SO_KEEPALIVE, SO_BROADCAST, SO_SNDBUF, SO_RCVBUF,
-            SO_RCVLOWAT, SO_SNDTIMEO, SO_RCVTIMEO, SO_OOBINLINE, SO_PASSCRED]),
+    let levels: [(i32, &[i32], &[i32]); 4] = [
+        (SOL_SOCKET, &[SO_REUSEADDR, SO_REUSEPORT, SO_KEEPALIVE, SO_BROADCAST, SO_SNDBUF, SO_SNDTIMEO,
+            SO_RCVTIMEO, SO_OOBINLINE, SO_PASSCRED], &[SO_LINGER, SO_RCVBUF, SO_RCVLOWAT]),
         (IPPROTO_TCP, &[TCP_NODELAY, TCP_CORK, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_KEEPCNT, TCP_SYNCNT,
-            TCP_QUICKACK, TCP_USER_TIMEOUT, TCP_NOTSENT_LOWAT, TCP_DEFER_ACCEPT]),
-        (IPPROTO_IP, &[IP_TOS, IP_TTL, IP_RECVERR, IP_PKTINFO, IP_MTU_DISCOVER, IP_BIND_ADDRESS_NO_PORT]),
-        (IPPROTO_IPV6, &[IPV6_V6ONLY, IPV6_TCLASS, IPV6_UNICAST_HOPS, IPV6_RECVERR, IPV6_RECVPKTINFO]),
+            TCP_QUICKACK, TCP_USER_TIMEOUT, TCP_NOTSENT_LOWAT, TCP_DEFER_ACCEPT], &[]),
+        (IPPROTO_IP, &[IP_TOS, IP_TTL, IP_PKTINFO, IP_MTU_DISCOVER, IP_BIND_ADDRESS_NO_PORT], &[IP_RECVERR]),
+        (IPPROTO_IPV6, &[IPV6_V6ONLY, IPV6_TCLASS, IPV6_UNICAST_HOPS, IPV6_RECVPKTINFO], &[IPV6_RECVERR]),
     ];
-    // SO_LINGER succeeds and does nothing. Closing a lingering socket blocks, and one could be sent to the worker.
-    let linger = if_one_of(2, &[SO_LINGER], fail(0), fail(ENOPROTOOPT));
-    let refuse = if_one_of(1, &[SOL_SOCKET], linger, fail(ENOPROTOOPT));
-    levels.iter().fold(fail(ENOPROTOOPT), |otherwise, (level, names)| {
-        if_one_of(1, &[*level], if_one_of(2, names, allow(), refuse.clone()), otherwise)
+    levels.iter().fold(fail(ENOPROTOOPT), |otherwise, (level, allowed, ignored)| {
+        let others = if_one_of(2, ignored, fail(0), fail(ENOPROTOOPT));
+        if_one_of(1, &[*level], if_one_of(2, allowed, allow(), others), otherwise)
     })
 }
 
@@ -203,6 +221,16 @@ fn if_one_of(argument: u32, values: &[i32], then: Code, otherwise: Code) -> Code
 
 fn if_any_bit(argument: u32, bits: i32, then: Code, otherwise: Code) -> Code {
     [vec![load_argument(argument), jump(BPF_JSET, bits as u32, 0, then.len())], then, otherwise].concat()
+}
+
+/// A pointer has two halves.
+fn if_null(argument: u32, then: Code, otherwise: Code) -> Code {
+    let upper_half = vec![load(20 + 8 * argument), jump(BPF_JEQ, 0, otherwise.len(), 0)];
+    if_one_of(argument, &[0], [upper_half, otherwise.clone(), then].concat(), otherwise)
+}
+
+fn notify() -> Code {
+    give(SECCOMP_RET_USER_NOTIF)
 }
 
 fn allow() -> Code {

@@ -25,7 +25,7 @@ pub const ALLOWED: &[c_long] = &[
     SYS_execve, SYS_execveat, SYS_exit, SYS_exit_group, SYS_wait4, SYS_waitid, SYS_pidfd_open,
     SYS_set_tid_address, SYS_set_robust_list, SYS_rseq, SYS_futex, SYS_restart_syscall,
     SYS_getpid, SYS_getppid, SYS_gettid, SYS_getpgid, SYS_setpgid, SYS_getsid, SYS_setsid,
-    SYS_getrlimit, SYS_setrlimit, SYS_getrusage, SYS_getpriority,
+    SYS_getrlimit, SYS_getrusage, SYS_getpriority,
     SYS_sched_yield, SYS_sched_getaffinity, SYS_sched_getparam,
     SYS_sched_getscheduler, SYS_sched_get_priority_max, SYS_sched_get_priority_min, SYS_getcpu,
     // Identity. Only one ID is mapped, so the setters can't change anything.

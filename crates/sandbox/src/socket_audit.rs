@@ -1,0 +1,379 @@
+//! A thread that kills sandboxes whose sockets hold memory that their limits miss.
+//!
+//! The kernel charges a queued packet for its bytes, but each of its 17 fragments keeps a whole page of 32 KB in use, however
+//! small it is. No figure says how many pages a socket pins. So when the machine loses memory that nothing in `/proc/meminfo`
+//! explains, this works out the most that each sandbox can be pinning, from its number of packets.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
+
+use crate::cgroup::OwnedCgroup;
+use crate::helper::{SOCK_DIAG_FD, SOCKSTAT_FD, count_sockets};
+use crate::machine::Init;
+use crate::sock_diag::{self, Queue, Socket};
+
+const ROUND: Duration = Duration::from_millis(200);
+/// The pause after a round is at least this many times as long as it took.
+const PAUSE_PER_ROUND_TIME: u32 = 5;
+/// Sockets are looked at whenever the machine's unexplained memory has grown by this much.
+const GROWTH_BETWEEN_SURVEYS: i64 = 48 << 20;
+const PAGE_BYTES: u64 = 32 << 10;
+/// A packet's own structures take at least 768 bytes.
+const PINNED_PER_OVERHEAD_BYTE: u64 = 17 * PAGE_BYTES / 768;
+/// What has been read of the first packet in a queue looks like overhead.
+const MAX_PACKET_BYTES: u64 = 64 << 10;
+/// What a queue counts for if all of its overhead may be that.
+const MAX_PINNED_IN_DOUBT: u64 = 8 << 20;
+const UNACCEPTED_BUFFER_BYTES: u64 = 128 << 10;
+/// A sandbox with no more sockets than this, and little in them, is not worth a walk through the kernel's table.
+const FEW_SOCKETS: u64 = 8;
+/// Sandboxes that merely may be pinning it are killed once the machine has lost this fraction of its memory.
+const TOLERATED_LOSS_DIVISOR: u64 = 32;
+
+pub(crate) struct SocketAudit(Sender<Record>);
+
+struct Record {
+    cgroup: Weak<OwnedCgroup>,
+    /// It has the way into the sandbox's own network.
+    init: Weak<Init>,
+    limit: u64,
+    /// Its CPU time when it was last found to hold little. Until that changes, it still does.
+    idle_since: Option<Duration>,
+    /// The machine's at that time.
+    unlisted_before: Unlisted,
+    /// The most that it was pinning when it was last looked at.
+    pinned: u64,
+    is_suspect: bool,
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Default)]
+struct Holding {
+    /// In its sockets' queues, charged or not.
+    queued: u64,
+    /// The most that those can pin.
+    pinned: u64,
+    /// The part of that which is due to packets with less payload than overhead. Few programs leave many of those waiting.
+    pinned_by_scraps: u64,
+}
+
+impl SocketAudit {
+    pub fn start(root: &Arc<OwnedCgroup>, workers_on_machine: usize) -> io::Result<Self> {
+        let (sender, admitted) = mpsc::channel();
+        let root = Arc::downgrade(root);
+        let auditor = Auditor {
+            diag: sock_diag::open()?,
+            workers_on_machine: workers_on_machine as u64,
+            records: Vec::new(),
+            least_since_survey: i64::MAX,
+            unlisted_before: Unlisted::UNKNOWN,
+        };
+        std::thread::Builder::new()
+            .name("socket-audit".into())
+            .spawn(move || auditor.run(&root, &admitted))?;
+        Ok(Self(sender))
+    }
+
+    /// Without an init, only the outbound connections that were made in this cgroup are looked at.
+    pub fn admit(&self, cgroup: &Arc<OwnedCgroup>, init: Option<&Arc<Init>>, memory_mb: u32) {
+        let record = Record {
+            cgroup: Arc::downgrade(cgroup),
+            init: init.map(Arc::downgrade).unwrap_or_default(),
+            limit: u64::from(memory_mb) << 20,
+            idle_since: None,
+            unlisted_before: Unlisted::UNKNOWN,
+            pinned: 0,
+            is_suspect: false,
+        };
+        self.0.send(record).expect("the thread outlives its sender");
+    }
+}
+
+struct Auditor {
+    diag: OwnedFd,
+    workers_on_machine: u64,
+    records: Vec<Record>,
+    least_since_survey: i64,
+    /// The machine's unlisted memory, when this worker's sandboxes last could not account for much of it.
+    unlisted_before: Unlisted,
+}
+
+impl Auditor {
+    fn run(mut self, root: &Weak<OwnedCgroup>, admitted: &Receiver<Record>) {
+        let mut unlisted = Unlisted::UNKNOWN;
+        while let Some(root) = root.upgrade() {
+            let began = Instant::now();
+            self.records.retain(|record| record.cgroup.strong_count() > 0);
+            self.records
+                .extend(admitted.try_iter().map(|record| Record { unlisted_before: unlisted, ..record }));
+            root.reset_connections_of_the_dead();
+            match MachineMemory::read(&root).and_then(|memory| self.review(&memory).map(|()| memory)) {
+                Ok(memory) => unlisted = memory.unlisted,
+                Err(error) => tracing::warn!("can't look at the sandboxes' sockets: {error}"),
+            }
+            drop(root);
+            std::thread::sleep(ROUND.max(began.elapsed() * PAUSE_PER_ROUND_TIME));
+        }
+    }
+
+    fn review(&mut self, memory: &MachineMemory) -> io::Result<()> {
+        self.unlisted_before.lower_to(memory.unlisted);
+        self.records.iter_mut().for_each(|record| record.unlisted_before.lower_to(memory.unlisted));
+        self.least_since_survey = self.least_since_survey.min(memory.unexplained);
+        let has_grown = memory.unexplained.saturating_sub(self.least_since_survey) >= GROWTH_BETWEEN_SURVEYS;
+        if !has_grown && !self.records.iter().any(|record| record.is_suspect) {
+            return Ok(());
+        }
+        self.least_since_survey = memory.unexplained;
+        self.survey(memory.unlisted)?;
+
+        let holder = |record: &Record| {
+            let cgroup = record.cgroup.upgrade()?;
+            let tenant = std::ptr::from_ref(cgroup.tenant()).addr();
+            Some(Holder { sandbox: cgroup, tenant, pinned: record.pinned, limit: record.limit })
+        };
+        let holders: Vec<_> = self.records.iter().filter_map(holder).collect();
+        let (lost, workers) = (memory.unlisted.since(self.unlisted_before), self.workers_on_machine);
+        let allowed: u64 = holders.iter().map(|holder| holder.pinned.min(holder.limit)).sum();
+        match blame(&holders, lost / workers) {
+            None => self.unlisted_before = memory.unlisted,
+            Some(cgroup) if lost > allowed * workers + memory.total / TOLERATED_LOSS_DIVISOR => {
+                let lost_mb = lost >> 20;
+                tracing::warn!(
+                    lost_mb,
+                    "killing a sandbox whose sockets may hold memory that the machine has lost"
+                );
+                cgroup.killed_by_platform.store(true, Ordering::SeqCst);
+                kill(cgroup);
+                // There may be more.
+                self.least_since_survey = i64::MIN;
+            }
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Kills those that are plainly over their limits for the second time in a row.
+    fn survey(&mut self, unlisted: Unlisted) -> io::Result<()> {
+        let mut outbound = None;
+        for record in &mut self.records {
+            let Some(cgroup) = record.cgroup.upgrade() else { continue };
+            let used = cgroup.cpu_time().ok();
+            if used.is_none() || used != record.idle_since {
+                let outbound = match &mut outbound {
+                    Some(listed) => listed,
+                    none => none.insert(by_cgroup(sock_diag::list(&self.diag, libc::IPPROTO_TCP)?)),
+                };
+                let outbound = cgroup.id().ok().and_then(|id| outbound.remove(&id)).unwrap_or_default();
+                let charged = cgroup.socket_bytes();
+                // A dying init has none to lend, and without root it lends nothing.
+                let inner = record.init.upgrade().and_then(|init| inner_sockets(&init, charged).ok());
+                let holding = Holding::of(&inner.unwrap_or_default(), &outbound, charged);
+                record.pinned = holding.pinned;
+                if holding.pinned.max(holding.queued) > record.limit / 4 {
+                    let is_over = holding.is_over(record.limit, unlisted.since(record.unlisted_before));
+                    if std::mem::replace(&mut record.is_suspect, is_over) && is_over {
+                        cgroup.killed_for_sockets.store(true, Ordering::SeqCst);
+                        kill(&cgroup);
+                        record.cgroup = Weak::new();
+                    }
+                    continue;
+                }
+            }
+            (record.idle_since, record.unlisted_before, record.is_suspect) = (used, unlisted, false);
+        }
+        Ok(())
+    }
+}
+
+struct Holder<T> {
+    sandbox: T,
+    tenant: usize,
+    pinned: u64,
+    limit: u64,
+}
+
+/// The worst sandbox of the tenant that may be furthest over its limits. None, unless all together can account for half of
+/// what is lost.
+fn blame<T>(holders: &[Holder<T>], lost: u64) -> Option<&T> {
+    let excess = |holder: &Holder<T>| holder.pinned.saturating_sub(holder.limit);
+    let mut by_tenant = HashMap::<_, u64>::new();
+    holders.iter().for_each(|holder| *by_tenant.entry(holder.tenant).or_default() += excess(holder));
+    let total: u64 = holders.iter().map(|holder| holder.pinned).sum();
+    let worst = holders.iter().max_by_key(|holder| (by_tenant[&holder.tenant], excess(holder)))?;
+    (excess(worst) > 0 && total >= lost / 2).then_some(&worst.sandbox)
+}
+
+fn kill(cgroup: &OwnedCgroup) {
+    cgroup.set_reusable(false);
+    if let Err(error) = cgroup.kill_each() {
+        tracing::warn!("can't kill a sandbox: {error:#}");
+    }
+}
+
+fn by_cgroup(sockets: Vec<Socket>) -> HashMap<u64, Vec<Socket>> {
+    let mut groups: HashMap<_, Vec<_>> = HashMap::new();
+    sockets.into_iter().for_each(|socket| groups.entry(socket.cgroup_id).or_default().push(socket));
+    groups
+}
+
+fn inner_sockets(init: &Init, charged: u64) -> io::Result<Vec<Socket>> {
+    let borrow = |fd| pidfd_getfd(init, fd, PidfdGetfdFlags::empty());
+    if charged <= PAGE_BYTES && count_sockets(&File::from(borrow(SOCKSTAT_FD)?))? <= FEW_SOCKETS {
+        return Ok(Vec::new());
+    }
+    let diag = borrow(SOCK_DIAG_FD)?;
+    Ok([sock_diag::list(&diag, libc::IPPROTO_TCP)?, sock_diag::list(&diag, libc::IPPROTO_UDP)?].concat())
+}
+
+impl Holding {
+    fn of(inner: &[Socket], outbound: &[Socket], charged: u64) -> Self {
+        let mut holding = Self::default();
+        let mut charge_seen = 0;
+        for (socket, is_inner) in
+            inner.iter().map(|it| (it, true)).chain(outbound.iter().map(|it| (it, false)))
+        {
+            let total = socket.received.total_bytes + socket.unsent.total_bytes;
+            holding.queued += total;
+            charge_seen += if is_inner && socket.is_orphan { 0 } else { total + socket.reserved_bytes };
+            // What comes from outside is in the network card's buffers, which are charged in full.
+            match (socket.is_tcp, is_inner) {
+                (true, true) => [socket.received, socket.unsent].into_iter().for_each(|it| holding.add(it)),
+                (true, false) => holding.add(socket.unsent),
+                (false, _) => {
+                    holding.pinned += total + (17 * PAGE_BYTES).min(socket.unsent.total_bytes * PAGE_BYTES)
+                }
+            }
+        }
+        // The kernel does not list a connection that has ended, though it keeps the unread packets.
+        let unaccepted: u64 = inner.iter().map(|socket| socket.backlog).sum();
+        let unaccepted_seen =
+            inner.iter().filter(|socket| socket.is_orphan && socket.received.total_bytes > 0).count();
+        let unseen = charged.saturating_sub(charge_seen)
+            + unaccepted.saturating_sub(unaccepted_seen as u64) * UNACCEPTED_BUFFER_BYTES;
+        holding.pinned += unseen * PINNED_PER_OVERHEAD_BYTE;
+        holding.queued = holding.queued.max(charged);
+        holding
+    }
+
+    fn add(&mut self, Queue { payload_bytes, total_bytes }: Queue) {
+        let overhead = total_bytes.saturating_sub(payload_bytes);
+        let pinned = (overhead * PINNED_PER_OVERHEAD_BYTE).min(payload_bytes * PAGE_BYTES);
+        self.pinned += pinned.max(total_bytes);
+        if payload_bytes < overhead {
+            let is_in_doubt = overhead <= MAX_PACKET_BYTES;
+            let but_for_first_packet = pinned.saturating_sub(17 * PAGE_BYTES);
+            self.pinned_by_scraps +=
+                but_for_first_packet.min(if is_in_doubt { MAX_PINNED_IN_DOUBT } else { u64::MAX });
+        }
+    }
+
+    /// Whether it is plainly over its limit. `lost` is what the machine has lost since it held little.
+    fn is_over(self, limit: u64, lost: u64) -> bool {
+        self.queued > 2 * limit || self.pinned_by_scraps.min(lost) > limit
+    }
+}
+
+/// In bytes. Only changes in the last two mean anything.
+struct MachineMemory {
+    total: u64,
+    /// Neither free, nor processes' pages, nor a cache.
+    unexplained: i64,
+    unlisted: Unlisted,
+}
+
+/// The machine's memory that neither TCP nor `/proc/meminfo` accounts for, and that which neither TCP nor any cgroup does.
+/// Pinned pages are in both. A tenant can fill the first with pipes, within its limit, and the machine's own caches the second.
+#[derive(Clone, Copy)]
+struct Unlisted([i64; 2]);
+
+impl Unlisted {
+    const UNKNOWN: Self = Self([i64::MAX; 2]);
+
+    fn lower_to(&mut self, now: Self) {
+        self.0 = [0, 1].map(|index| self.0[index].min(now.0[index]));
+    }
+
+    fn since(self, before: Self) -> u64 {
+        let [first, second] = [0, 1].map(|index| self.0[index].saturating_sub(before.0[index]));
+        first.min(second).max(0) as u64
+    }
+}
+
+impl MachineMemory {
+    fn read(root: &OwnedCgroup) -> io::Result<Self> {
+        let [figures, zones, sockets] =
+            ["meminfo", "zoneinfo", "net/sockstat"].map(|file| fs::read_to_string(format!("/proc/{file}")));
+        let (figures, zones, sockets) = (figures?, zones?, sockets?);
+        let sum = |text: &str, label: &str| -> i64 {
+            let number = |line: &str| {
+                line.trim_start().strip_prefix(label)?.split_whitespace().next()?.parse::<i64>().ok()
+            };
+            text.lines().filter_map(number).sum()
+        };
+        let bytes = |labels: &[&str]| labels.iter().map(|label| sum(&figures, label) << 10).sum::<i64>();
+        let page_size = rustix::param::page_size() as i64;
+        // Each core keeps a list of free pages, which count as used.
+        let free = bytes(&["MemFree:"]) + sum(&zones, "count:") * page_size;
+        let kernels =
+            bytes(&["MemTotal:"]) - free - bytes(&["Buffers:", "Cached:", "AnonPages:", "Hugetlb:"]);
+        let unexplained = kernels - bytes(&["SReclaimable:", "PageTables:", "VmallocUsed:"]);
+        let tcp_pages = sockets
+            .lines()
+            .find(|line| line.starts_with("TCP:"))
+            .and_then(|line| line.rsplit(' ').next()?.parse::<i64>().ok());
+        let others = [unexplained - bytes(&["SUnreclaim:"]), kernels - root.kernel_bytes_of_all() as i64];
+        let unlisted = Unlisted(others.map(|bytes| bytes - tcp_pages.unwrap_or(0) * page_size));
+        Ok(Self { total: bytes(&["MemTotal:"]) as u64, unexplained, unlisted })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1 << 20;
+
+    fn sending(sockets: usize, packets: u64, bytes_in_each: u64) -> Holding {
+        let mut socket = Socket::default();
+        socket.is_tcp = true;
+        socket.unsent =
+            Queue { payload_bytes: packets * bytes_in_each, total_bytes: packets * (bytes_in_each + 900) };
+        Holding::of(&[], &vec![socket; sockets], 0)
+    }
+
+    #[test]
+    fn uploads_and_many_small_requests_are_not_over_the_limit_whatever_the_machine_has_lost() {
+        assert!(!sending(30, 64, 64 << 10).is_over(128 * MB, u64::MAX));
+        assert!(!sending(1000, 1, 300).is_over(128 * MB, u64::MAX));
+    }
+
+    #[test]
+    fn scraps_are_over_the_limit_only_if_the_machine_has_lost_that_much() {
+        assert!(sending(48, 12, 17).is_over(128 * MB, 300 * MB));
+        assert!(!sending(48, 12, 17).is_over(128 * MB, 10 * MB));
+    }
+
+    #[test]
+    fn a_large_loss_is_blamed_on_the_tenant_that_can_pin_the_most_unless_none_can_explain_it() {
+        let holder = |sandbox, tenant, holding: Holding| Holder {
+            sandbox,
+            tenant,
+            pinned: holding.pinned,
+            limit: 128 * MB,
+        };
+        let mut holders = vec![holder("uploads", 1, sending(30, 64, 64 << 10))];
+        assert_eq!(blame(&holders, 4000 * MB), None);
+
+        holders.extend((0..8).map(|_| holder("has ended its connections", 2, Holding::of(&[], &[], MB))));
+        assert_eq!(blame(&holders, 4000 * MB), Some(&"has ended its connections"));
+    }
+}
