@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} reaches less of the cluster than another dispatcher, and has given up its shards."
 
+      - alert: WorkerFailing
+        expr: avg_over_time(lanternfish_worker_failing[5m]) > 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} can reach no store, or can't start sandboxes. It is chosen last, and its log says why."
+
       - alert: HostsSilent
         expr: max by (partition) (lanternfish_hosts_silent) > 0
         for: 2m

@@ -114,9 +114,7 @@ impl Invoker {
                             sleep(pause).await;
                         }
                         let dice = invocation.request_id.dice();
-                        self.owners
-                            .acquire(open.call.partition(), target, pass, dice, until - now, queued_for)
-                            .await
+                        self.owners.acquire(&open.call, target, pass, dice, until - now, queued_for).await
                     });
                     within(until - now, alarm.as_mut(), acquire).await.unwrap_or(CallEvent::TimeUp)
                 }

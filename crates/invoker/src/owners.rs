@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use lease::message::*;
 use lease::time::PLACEMENT_LINK_SILENCE;
 use lease::tuning::ACQUIRE_WINDOW;
-use lease::{AcquireWindow, Admission, CallEvent, Reach, Warnings};
+use lease::{AcquireWindow, Admission, Call, CallEvent, Reach, Warnings};
 use metrics::Histogram;
 use model::{Epoch, FunctionId, InvokeError, PartitionId, Pass, Role, Target, Topology};
 use rustc_hash::FxHashMap;
@@ -92,7 +92,7 @@ impl Owners {
     /// Waits for as long as the partition has no owner, and asks each new one.
     pub async fn acquire(
         &self,
-        partition: PartitionId,
+        call: &Call,
         target: &Target,
         pass: &Pass,
         dice: u32,
@@ -103,7 +103,9 @@ impl Owners {
         let _polling =
             (self.last_lease_time.get() < MAX_POLLED_LEASE_TIME).then(|| self.poller.expect_message());
         let began = dice.is_multiple_of(TIMED_ONE_IN).then(Instant::now);
-        let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice };
+        let (partition, refused_by) = (call.partition(), call.refused_by().to_vec());
+        let acquire =
+            |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice, refused_by };
         let request = |ticket| Request::Acquire(partition, acquire(ticket));
         let event = match self.ask(partition, request, time_left).await {
             Response::Granted(_, _, grant) => CallEvent::Granted(grant),
@@ -125,7 +127,13 @@ impl Owners {
         target: &Target,
         pass: &Pass,
     ) -> Result<FunctionId, Denial> {
-        let acquire = |ticket| Acquire { ticket, target: target.clone(), pass: pass.clone(), dice: 0 };
+        let acquire = |ticket| Acquire {
+            ticket,
+            target: target.clone(),
+            pass: pass.clone(),
+            dice: 0,
+            refused_by: Vec::new(),
+        };
         match self.ask(partition, |ticket| Request::Vet(partition, acquire(ticket)), Duration::MAX).await {
             Response::Vetted(_, function) => Ok(function),
             other => Err(denial(other)),

@@ -20,8 +20,10 @@ const SHORTEST_BUDGET: Duration = Duration::from_millis(150);
 const OFFER_PATIENCE: Duration = Duration::from_millis(80);
 /// How long the owner is asked again while silent hosts fill the limit, or other tenants' runs fill the seats.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
-/// How many workers may lack the room or the code before the client is told.
+/// How many workers may lack the room before the client is told.
 const MOST_SHORTFALLS: u32 = 3;
+/// How many may refuse for any such reason. One full disk fails the starts of all of a machine's workers.
+const MAX_REFUSERS: usize = 8;
 /// How often an invoke that has lost its slot asks for another from a full pool. That is under a second.
 const MOST_PLEAS: u32 = 12;
 /// How long a queued event may look for a sandbox before it goes back into its queue.
@@ -48,6 +50,7 @@ pub struct Call {
     setbacks: u32,
     lapsed_offers: u32,
     shortfalls: u32,
+    refused_by: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -126,6 +129,7 @@ impl Call {
             setbacks: 0,
             lapsed_offers: 0,
             shortfalls: 0,
+            refused_by: Vec::new(),
         };
         let step = call.acquire(Duration::ZERO, now);
         (call, step)
@@ -250,6 +254,10 @@ impl Call {
         self.partition
     }
 
+    pub fn refused_by(&self) -> &[SocketAddr] {
+        &self.refused_by
+    }
+
     pub fn is_second_run(&self) -> bool {
         matches!(self.kind, Kind::SecondRun(..))
     }
@@ -294,8 +302,10 @@ impl Call {
             Refusal::CodeUnavailable => InvokeError::CodeUnavailable,
             Refusal::StartFailed => InvokeError::Unavailable,
         };
-        self.shortfalls += 1;
-        if self.shortfalls < MOST_SHORTFALLS {
+        let worker = self.grant.as_ref().expect("a refusal follows a grant").worker;
+        self.shortfalls += u32::from(refusal == Refusal::NoRoom || self.refused_by.contains(&worker));
+        self.refused_by.push(worker);
+        if self.shortfalls < MOST_SHORTFALLS && self.refused_by.len() < MAX_REFUSERS {
             return self.retry(now);
         }
         self.grant = None;

@@ -119,6 +119,8 @@ pub struct Acquire {
     /// The owner's only randomness: it picks a weighted alias's version, and where to look first for a seat.
     /// The same on every try of one invoke.
     pub dice: u32,
+    /// The workers that could not start this invoke. They are chosen last.
+    pub refused_by: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -308,6 +310,8 @@ pub struct Capacity {
     pub is_short_of_memory: bool,
     /// Memory is short and little is left to evict, so the largest tenants' starts are refused.
     pub is_out_of_memory: bool,
+    /// It can reach no store, or its last start failed by its own fault. It is chosen last for new starts.
+    pub is_failing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

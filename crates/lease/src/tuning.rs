@@ -24,6 +24,8 @@ pub const MAX_EXPECTED_START_TIME: Duration = ms(50);
 pub const EVICTION_COST: Duration = ms(250);
 /// A worker whose scheduling delay exceeds twice the median by this much is chosen last for warm invokes.
 pub const SLOW_WORKER_MARGIN: Duration = ms(5);
+/// So is one for new starts for this long after a start failed by its own fault, unless another succeeds.
+pub const FAILING_FOR: Duration = ms(10_000);
 
 // Waiting on a worker.
 

@@ -31,13 +31,18 @@ impl<B: Backend> Worker<B> {
         let mut beats = interval(HEARTBEAT);
         beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let gauge = metrics::gauge!("lanternfish_worker_delay_seconds");
+        let is_failing = metrics::gauge!("lanternfish_worker_failing");
         let mut delay = Duration::ZERO;
         loop {
             // A moving average of how late this timer is. The cap lets a worker recover soon after a pause.
             delay = (delay * 7 + beats.tick().await.elapsed().min(4 * HEARTBEAT)) / 8;
             gauge.set(delay);
             self.guard.relax(&self.backend);
-            self.schedule(|scheduler, now, out| scheduler.tick(delay, now, out));
+            self.schedule(|scheduler, now, out| {
+                scheduler.set_store_reachable(self.backend.is_store_reachable());
+                is_failing.set(u8::from(scheduler.is_failing(now)));
+                scheduler.tick(delay, now, out);
+            });
         }
     }
 

@@ -3,6 +3,7 @@
 //! An invoke gets an idle sandbox if there is one, else a start that is already under way, else a new start. A new
 //! start goes to the best of a few hosts ("the power of d choices"), by how soon it is expected to be ready there.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use model::{InvokeError, TenantId, Version, VersionId};
@@ -13,7 +14,7 @@ use super::grant::Wish;
 use super::member::MemberIndex;
 use super::seats::{SeatId, State};
 use crate::budget;
-use crate::message::Denial;
+use crate::message::{Acquire, Denial};
 use crate::placement::Turn;
 use crate::spread::Spread;
 use crate::tuning::*;
@@ -25,12 +26,15 @@ impl Owner {
         wish: &Wish,
         spread: Spread,
         caller: CallerId,
-        dice: u32,
+        Acquire { dice, refused_by, .. }: &Acquire,
         turn: &Turn,
     ) -> Result<SeatId, Denial> {
         let is_allowed = self.allowed_hosts(wish.claim.pool(), spread, turn);
-        let is_trusted = self.trusted_hosts(caller, turn);
-        let hosts = self.hosts_in(spread, dice);
+        let is_reachable = self.trusted_hosts(caller, turn);
+        let has_refused =
+            |index: MemberIndex| self.members[index].worker.is_some_and(|it| refused_by.contains(&it));
+        let is_trusted = |index| is_reachable(index) && !has_refused(index);
+        let hosts = self.hosts_in(spread, *dice);
         let among = |fit: &dyn Fn(MemberIndex) -> bool| {
             let has_headroom = |index| self.has_headroom(index, wish.claim.tenant);
             // Others could not count on such a seat anyway, so leasing it takes nothing from them.
@@ -75,7 +79,28 @@ impl Owner {
         cause: Cause,
         now: Time,
     ) -> Option<SeatId> {
+        // A worker whose starts fail always looks the emptiest. One that has a template has the code already.
         let holders = self.workers_with_template(version.id);
+        let is_failing = |index: MemberIndex| {
+            let member = &self.members[index];
+            member.capacity.is_failing && !member.worker.is_some_and(|it| holders.contains(&it))
+        };
+        let among = |failing| {
+            let hosts = hosts.clone().filter(move |&index| is_failing(index) == failing);
+            self.best_seat_to_start_in(version, hosts, &fit, &holders, cause, now)
+        };
+        among(false).or_else(|| among(true))
+    }
+
+    fn best_seat_to_start_in(
+        &self,
+        version: &Version,
+        hosts: impl Iterator<Item = MemberIndex> + Clone,
+        fit: impl Fn(MemberIndex) -> bool,
+        holders: &[SocketAddr],
+        cause: Cause,
+        now: Time,
+    ) -> Option<SeatId> {
         let has_template =
             |index: MemberIndex| self.members[index].worker.is_some_and(|it| holders.contains(&it));
         let with_empty_seats = self.seats.with_empty_seats(hosts.clone()).filter(|&index| fit(index));

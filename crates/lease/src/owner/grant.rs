@@ -91,7 +91,7 @@ impl Owner {
         let wish = self.resolve(acquire).map_err(Setback::Denied)?;
         self.admit(&wish, place, turn)?;
         let spread = Spread::new(wish.claim.pool(), wish.limit, self.ring.len());
-        let id = match self.choose_seat(&wish, spread, caller, acquire.dice, turn) {
+        let id = match self.choose_seat(&wish, spread, caller, acquire, turn) {
             Ok(id) => id,
             Err(denial) => {
                 if denial != Denial::NotNow {

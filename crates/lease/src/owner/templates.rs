@@ -261,6 +261,7 @@ impl Owner {
                 let member = &self.members[index];
                 let worker = member.worker.filter(|worker| !holders.contains(worker))?;
                 let rank = (
+                    member.capacity.is_failing,
                     member.capacity.is_out_of_memory,
                     machines.contains(&worker.ip()),
                     member.is_slow,

@@ -248,7 +248,8 @@ impl Scheduler {
         self.ledger.expire_permits(now);
         self.begin_starts(now, out);
         self.expire_waiters(now, out);
-        let capacity = Capacity { start_wait: self.start_wait(), delay, ..self.memory.capacity };
+        let (start_wait, is_failing) = (self.start_wait(), self.is_failing(now));
+        let capacity = Capacity { start_wait, delay, is_failing, ..self.memory.capacity };
         self.hosts.tick(capacity, now, out);
     }
 

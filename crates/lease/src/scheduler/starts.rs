@@ -14,7 +14,7 @@ use super::{Failure, SandboxId, Scheduler, StopReason, WorkerEffect};
 use crate::Time;
 use crate::message::{News, Refusal};
 use crate::table::Table;
-use crate::tuning::{MAX_EXPECTED_START_TIME, TEMPLATE_BUILD_TIME};
+use crate::tuning::{FAILING_FOR, MAX_EXPECTED_START_TIME, TEMPLATE_BUILD_TIME};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Starts {
@@ -24,6 +24,8 @@ pub struct Starts {
     templates: BTreeMap<TenantId, BTreeSet<VersionId>>,
     /// A moving average of how long a start holds its permit.
     mean_duration: Duration,
+    failing_until: Time,
+    has_no_store: bool,
 }
 
 /// Why a sandbox or template could not be made.
@@ -40,6 +42,13 @@ pub enum StartError {
 }
 
 impl Starts {
+    fn note_refusal(&mut self, refusal: Refusal, now: Time) {
+        // Room can be lacking for one tenant alone.
+        if refusal != Refusal::NoRoom {
+            self.failing_until = now + FAILING_FOR;
+        }
+    }
+
     pub fn note_backlog(&mut self, pool: &SandboxPool) {
         let Version { id, tenant, .. } = *pool.version;
         if pool.queued.is_empty() && pool.waiters.is_empty() {
@@ -60,6 +69,15 @@ impl Starts {
 }
 
 impl Scheduler {
+    pub fn set_store_reachable(&mut self, is_reachable: bool) {
+        self.starts.has_no_store = !is_reachable;
+    }
+
+    /// See [`Capacity::is_failing`](crate::message::Capacity::is_failing).
+    pub fn is_failing(&self, now: Time) -> bool {
+        self.starts.has_no_store || now < self.starts.failing_until
+    }
+
     pub fn fetched(
         &mut self,
         version: VersionId,
@@ -71,6 +89,7 @@ impl Scheduler {
             return;
         };
         if let Err(refusal) = result {
+            self.starts.note_refusal(refusal, now);
             while !self.pool(version).waiters.is_empty() {
                 self.fail_waiter(version, 0, Failure::Refused(refusal), now, out);
             }
@@ -114,6 +133,11 @@ impl Scheduler {
         match result {
             Ok(bytes) => self.measured(id, bytes),
             Err(_) => self.destroy(id, StopReason::Broken, out),
+        }
+        match result {
+            Ok(_) => self.starts.failing_until = Time(0),
+            Err(StartError::Platform(refusal)) => self.starts.note_refusal(refusal, now),
+            Err(_) => {}
         }
         let pool = self.pool(version);
         if pool.template.building() == Some(id) {

@@ -139,7 +139,10 @@ impl Rig {
         let target = Target { tenant: self.tenants[&version], function: name(version), qualifier: None };
         self.dice += 1;
         let dice = self.dice;
-        self.request(Request::Acquire(PARTITION, Acquire { ticket: 0, target, pass: Pass::default(), dice }));
+        self.request(Request::Acquire(
+            PARTITION,
+            Acquire { ticket: 0, target, pass: Pass::default(), dice, refused_by: Vec::new() },
+        ));
         self.answer.take().expect("an acquire is answered at once")
     }
 

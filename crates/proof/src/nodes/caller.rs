@@ -346,7 +346,8 @@ impl World {
     fn ask(&mut self, node: Node, call: CallId) {
         let OpenCall { name, ticket, ref pass, ref protocol, .. } = *self.open_call(node, call);
         let partition = protocol.partition();
-        let acquire = Acquire { ticket, target: name.target(), pass: pass.clone(), dice: call.0 };
+        let refused_by = protocol.refused_by().to_vec();
+        let acquire = Acquire { ticket, target: name.target(), pass: pass.clone(), dice: call.0, refused_by };
         let asked = self.tell_owner(node, partition, Request::Acquire(partition, acquire));
         self.open_call(node, call).waits_for = Wait::Owner(asked);
     }

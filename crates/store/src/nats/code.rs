@@ -39,6 +39,11 @@ impl CodeStore {
         Ok(Self { servers: Servers::connect(config)?, writable_chunks })
     }
 
+    /// Whether some server is connected.
+    pub fn is_reachable(&self) -> bool {
+        self.servers.iter().any(|server| server.current().is_some())
+    }
+
     /// Starts following how much more code the stores' disks can take. Only control nodes may.
     pub fn watch_room(&self) -> CodeRoom {
         CodeRoom::listen(&self.servers)

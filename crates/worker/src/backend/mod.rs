@@ -22,6 +22,10 @@ pub trait Backend: 'static {
     /// is here already.
     async fn fetch(&self, version: &Arc<Version>) -> Result<Self::Code, Refusal>;
 
+    fn is_store_reachable(&self) -> bool {
+        true
+    }
+
     /// Names all the versions that have provisioned sandboxes here, whose code is to be kept. Replaces the last call.
     fn set_provisioned(&self, _: &[Arc<Version>]) {}
 

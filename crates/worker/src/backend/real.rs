@@ -120,6 +120,10 @@ impl Backend for Real {
         Ok(Code { function, layers, runtime })
     }
 
+    fn is_store_reachable(&self) -> bool {
+        self.relay.has_origin()
+    }
+
     fn set_provisioned(&self, versions: &[Arc<Version>]) {
         self.code.set_provisioned(versions);
     }

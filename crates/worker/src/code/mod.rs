@@ -48,6 +48,10 @@ impl<O: relay::Origin> cache::Source for Arc<relay::Relay<O>> {
 }
 
 impl relay::Origin for CodeStore {
+    fn is_reachable(&self) -> bool {
+        self.is_reachable()
+    }
+
     async fn zip(&self, code: Code) -> Result<Bytes> {
         self.get(code).await
     }

@@ -5,13 +5,13 @@
 //! nobody coordinates, and a dead worker is passed over for its parent. Peers are not trusted: they pass
 //! on chunks that they can't open, and the whole zip must match its hash, or it is fetched again from the store.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -21,6 +21,7 @@ use package::{ChunkSender, MAX_STORED_ZIP_BYTES};
 use store::parcel::{self, CHUNK_BYTES, HashCheck, Parcel};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::OnceCell;
+use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use wire::{Identity, Stream};
@@ -38,6 +39,8 @@ const CHUNKS_KEPT: usize = 64;
 /// A peer that is alive shakes hands at once, and is then given time to ask its own parent.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A peer that has kept us waiting is passed over for this long, or it would do so for every chunk.
+const PASS_OVER_FOR: Duration = Duration::from_secs(10);
 
 pub struct Relay<O> {
     origin: O,
@@ -46,10 +49,12 @@ pub struct Relay<O> {
     workers: Vec<SocketAddr>,
     cache_root: PathBuf,
     recent: Mutex<VecDeque<(Chunk, Arc<OnceCell<Bytes>>)>>,
+    passed_over_until: Mutex<HashMap<SocketAddr, Instant>>,
 }
 
 /// The code store.
 pub trait Origin: Send + Sync + 'static {
+    fn is_reachable(&self) -> bool;
     /// Checked against its hash.
     fn zip(&self, code: Code) -> impl Future<Output = Result<Bytes>> + Send;
     fn chunk(&self, chunk: Chunk) -> impl Future<Output = Result<Bytes>> + Send;
@@ -65,7 +70,12 @@ pub struct Chunk {
 impl<O: Origin> Relay<O> {
     pub fn new(origin: O, identity: Identity, config: &NodeConfig, cache_root: PathBuf) -> Arc<Self> {
         let (address, workers) = (config.node.address, config.topology.addresses(Role::Worker));
-        Arc::new(Self { origin, identity, address, workers, cache_root, recent: Mutex::default() })
+        let (recent, passed_over_until) = Default::default();
+        Arc::new(Self { origin, identity, address, workers, cache_root, recent, passed_over_until })
+    }
+
+    pub fn has_origin(&self) -> bool {
+        self.origin.is_reachable()
     }
 
     /// The zip from the store, checked against its hash.
@@ -92,7 +102,9 @@ impl<O: Origin> Relay<O> {
     /// Answers the one request that a peer's stream carries. Hanging up says that we can't.
     pub async fn serve(&self, mut peer: Stream) -> Result<()> {
         let answer = async {
-            let bytes = self.chunk(Chunk::read(&mut peer).await?).await?;
+            let chunk = Chunk::read(&mut peer).await?;
+            let bytes =
+                if self.has_origin() { self.chunk(chunk).await? } else { self.read_from_disk(chunk)? };
             peer.write_all(&bytes).await?;
             Ok(peer.shutdown().await?)
         };
@@ -134,9 +146,16 @@ impl<O: Origin> Relay<O> {
                 return Ok(bytes);
             }
             for peer in ancestors(&self.workers, self.address, chunk) {
-                match self.ask(peer, chunk).await {
+                if self.passed_over_until.lock().unwrap().get(&peer) > Some(&Instant::now()) {
+                    continue;
+                }
+                let error = match self.ask(peer, chunk).await {
                     Ok(bytes) => return Ok(bytes),
-                    Err(error) => tracing::debug!(%peer, "passed over a peer: {error:#}"),
+                    Err(error) => error,
+                };
+                tracing::debug!(%peer, "passed over a peer: {error:#}");
+                if error.is::<Elapsed>() {
+                    self.passed_over_until.lock().unwrap().insert(peer, Instant::now() + PASS_OVER_FOR);
                 }
             }
             self.origin.chunk(chunk).await

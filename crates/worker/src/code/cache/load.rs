@@ -24,6 +24,12 @@ impl<S: Source> Cache<S> {
         let (unpacked, fetched) = self.fetch_and_unpack(name, code).await.map_err(|error| {
             tracing::warn!(%tenant, hash = %code.hash, "can't load code: {error:#}");
             self.forget(name);
+            let is_full = |cause: &io::Error| {
+                matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            };
+            if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_full) {
+                self.forget_unused();
+            }
             if error.is::<NoRoom>() { Refusal::NoRoom } else { Refusal::CodeUnavailable }
         })?;
         metrics::histogram!("lanternfish_code_fetch_seconds").record(fetched - began);

@@ -104,6 +104,14 @@ impl<S: Source> Cache<S> {
         None
     }
 
+    /// For a disk that is full before the cache is. It costs no sandbox.
+    pub(super) fn forget_unused(&self) {
+        let is_unused = |entry: &Entry| !entry.has_sandboxes() && !matches!(entry.state, State::Loading(_));
+        let unused: Vec<_> =
+            self.entries.borrow().iter().filter(|(_, it)| is_unused(it)).map(|(&name, _)| name).collect();
+        unused.into_iter().for_each(|name| self.forget(name));
+    }
+
     pub(super) fn forget(&self, name: Name) {
         let Some(entry) = self.entries.borrow_mut().remove(&name) else { return };
         self.used_bytes.set(self.used_bytes.get() - entry.bytes);

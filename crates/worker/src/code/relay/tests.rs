@@ -29,6 +29,10 @@ impl Store {
 }
 
 impl Origin for Store {
+    fn is_reachable(&self) -> bool {
+        true
+    }
+
     async fn zip(&self, _: Code) -> Result<Bytes> {
         self.serve(self.zip.clone())
     }

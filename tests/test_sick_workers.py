@@ -1,0 +1,63 @@
+"""A worker that is up but can start nothing looks the emptiest. Cold starts must go to the others."""
+
+import contextlib
+import json
+import os
+import socket
+
+import pytest
+from harness import eventually, returning, skip_unless, zip_of
+
+
+@pytest.fixture
+def three_workers(own_cluster):
+    return own_cluster("--partitions", 1, "--workers", 3)
+
+
+def cold_start(tenant, number, **options):
+    tenant.deploy(f"f{number}", **{"code": returning(number), "Timeout": 10} | options)
+    return tenant.invoke(f"f{number}").result
+
+
+@contextlib.contextmanager
+def without_stores(cluster, name):
+    """Restarts a worker with addresses for NATS at which nothing answers."""
+    path = cluster.dir / "machine.json"
+    machine = json.loads(original := path.read_text())
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        for node in machine["topology"]["nodes"]:
+            if node["role"] == "nats":
+                node["address"] = f"127.0.0.1:{silent.getsockname()[1]}"
+        path.write_text(json.dumps(machine))
+        cluster.cli("node", "restart", name)
+        path.write_text(original)
+        cluster.until_serving()
+        yield
+
+
+def test_cold_starts_go_round_a_full_disk(three_workers):
+    skip_unless(os.geteuid() == 0, "mounting a small disk takes root")
+    cluster, tenant = three_workers, three_workers.new_tenant()
+    mount = 'mount -t tmpfs -o size=4k none "$0" && exec "$@"'
+    cluster.cli("node", "stop", "worker-0")
+    disk = cluster.dir / "data/worker-0/code"
+    cluster.cli("node", "start", "worker-0", through=["unshare", "-m", "sh", "-c", mount, disk])
+    cluster.until_serving()
+
+    assert [cold_start(tenant, number) for number in range(1, 10)] == list(range(1, 10))
+    assert cluster.metric("worker", "lanternfish_leases_refused_total")
+
+
+def test_cold_starts_go_round_a_worker_that_reaches_no_store(three_workers):
+    tenant = three_workers.new_tenant()
+    with without_stores(three_workers, "worker-0"):
+        assert [cold_start(tenant, number) for number in range(1, 10)] == list(range(1, 10))
+        eventually(lambda: three_workers.metric("worker", "lanternfish_worker_failing") == 1)
+
+
+def test_no_code_waits_for_a_drained_worker_that_reaches_no_store(three_workers):
+    cluster, tenant = three_workers, three_workers.new_tenant()
+    cluster.cli("worker", "drain", "worker-0")
+    code = zip_of({"index.py": "handler = lambda *_: 1", "assets": os.urandom(45 << 20)})
+    with without_stores(cluster, "worker-0"):
+        assert cold_start(tenant, 1, code=code, Timeout=6) == 1
