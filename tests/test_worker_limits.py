@@ -185,3 +185,17 @@ def test_a_busy_function_keeps_its_sandbox_when_smaller_tenants_fill_the_code_ca
         other.deploy(code=with_assets(2, "handler = lambda *_: 1"))
         assert other.invoke().result
         assert shop.invoke().result["sandbox"] == sandbox
+
+
+def test_a_template_that_one_huge_run_evicted_is_built_again_when_that_run_is_over(own_cluster):
+    cluster = own_cluster(*ONE_HOST, "--set", "worker_memory_mb=200")
+    hog, neighbour = cluster.new_tenant(), cluster.new_tenant()
+    hog.deploy(code=hoarding(240), MemorySize=512, Timeout=100)
+    neighbour.deploy_with_snap_start()
+    built = "lanternfish_sandbox_start_seconds_count{runtime=.python3.11.,kind=.template"
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        pool.submit(hog.invoke, event=hold.event)
+        eventually(lambda: hold.runs and cluster.metric("worker", EVICTED_FOR_MEMORY))
+
+    eventually(lambda: cluster.metric("worker", built) == 2, within=40)

@@ -22,6 +22,11 @@ class Hold:
     def runs(self):
         return len(self._files())
 
+    @property
+    def pids(self):
+        """One of each run's processes."""
+        return [int(file.split("/")[2]) for file in self._files()]
+
     def release(self):
         for file in self._files():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # Its sandbox has just died.

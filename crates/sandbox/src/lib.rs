@@ -20,6 +20,7 @@ pub mod channel;
 mod compile_cache;
 mod confined;
 mod cpu_shares;
+mod growth;
 mod helper;
 mod launch;
 mod log_writer;

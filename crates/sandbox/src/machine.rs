@@ -25,6 +25,7 @@ use tokio::sync::Semaphore;
 use crate::cgroup::{self, Cgroup, Memory, OwnedCgroup};
 use crate::compile_cache::CompileCaches;
 use crate::cpu_shares::{self, TenantCgroups};
+use crate::growth::GrowthLimits;
 use crate::helper::{self, EgressPolicy, Keeper, Order, PlatformAccess, Setup, Spawners};
 use crate::launch::{Folders, Launch, find_extensions};
 use crate::output::Log;
@@ -55,6 +56,8 @@ struct Inner {
     /// Holds every clone spawner, and the init of each clone until that clone is built.
     clone_builders: Arc<OwnedCgroup>,
     tenants: Arc<TenantCgroups>,
+    growth_limits: GrowthLimits,
+    workers_on_machine: u64,
     builders: Semaphore,
     spares: Mutex<Vec<Spare>>,
     warden: Warden,
@@ -130,6 +133,8 @@ impl Machine {
             accounts: Accounts::default(),
             deadline,
             tenants: cpu_shares::start(cgroup.clone(), config.workers_on_machine())?,
+            growth_limits: GrowthLimits::default(),
+            workers_on_machine: config.workers_on_machine() as u64,
             clone_builders: cgroup.add_builders()?,
             socket_audit: SocketAudit::start(&cgroup, config.workers_on_machine())?,
             cgroup,
@@ -298,7 +303,7 @@ impl Machine {
 
     /// Reads a few small files in `/proc` and `/sys`.
     pub fn memory(&self) -> Memory {
-        let (total, available) = self.0.cgroup.memory_around(0);
+        let (total, available) = self.0.cgroup.memory_around(0, self.0.workers_on_machine);
         Memory { total, available, sandboxes: self.0.cgroup.total_memory_bytes() }
     }
 
@@ -308,8 +313,16 @@ impl Machine {
         let used = self.0.cgroup.total_memory_bytes();
         let unaccounted = used.saturating_sub(accounted + self.cached_file_bytes());
         let leftovers = unaccounted.min(self.0.cgroup.kernel_cache_bytes());
-        let (total, available) = self.0.cgroup.memory_around(leftovers);
+        let (total, available) = self.0.cgroup.memory_around(leftovers, self.0.workers_on_machine);
         Memory { total, available, sandboxes: used - leftovers }
+    }
+
+    /// Limits what each tenant may take until the next call, given an exact reading. It returns at once.
+    pub fn limit_growth(&self, memory: Memory) {
+        let inner = self.0.clone();
+        tokio::task::spawn_blocking(move || {
+            inner.growth_limits.renew(&inner.tenants, memory);
+        });
     }
 
     /// How much of the sandboxes' memory is files that they read, which stay charged after they have gone.
@@ -364,13 +377,14 @@ impl Inner {
         if tenants.len() == tenants.capacity() {
             tenants.retain(|_, cgroup| cgroup.strong_count() > 0);
         }
-        let (cgroup, spare) = match tenants.get(&tenant).and_then(Weak::upgrade) {
-            Some(cgroup) => (cgroup, None),
-            None => match take_spare() {
-                Some(spare) => (spare.tenant_cgroup, Some(spare.sandbox)),
-                None => (self.cgroup.add_tenant()?, None),
-            },
+        if let Some(cgroup) = tenants.get(&tenant).and_then(Weak::upgrade) {
+            return Ok((cgroup, None));
+        }
+        let (cgroup, spare) = match take_spare() {
+            Some(spare) => (spare.tenant_cgroup, Some(spare.sandbox)),
+            None => (self.cgroup.add_tenant()?, None),
         };
+        self.growth_limits.apply_to_new(&cgroup);
         tenants.insert(tenant, Arc::downgrade(&cgroup));
         Ok((cgroup, spare))
     }

@@ -92,9 +92,12 @@ impl Copies {
 }
 
 impl Templates {
-    /// Building it again is likely to evict others, which would be built again in their turn.
+    /// The first may be for one large run that will soon end. After that, building it again is likely to evict others, which
+    /// would be built again in their turn.
     pub fn note_eviction(&mut self, version: VersionId) {
-        if let Some((_, delay)) = self.versions.get_mut(&version).and_then(|copies| copies.backoff.as_mut()) {
+        if let Some((_, delay)) = self.versions.get_mut(&version).and_then(|copies| copies.backoff.as_mut())
+            && *delay > START_BACKOFF
+        {
             *delay = TEMPLATE_IDLE_TIMEOUT.max(*delay);
         }
     }

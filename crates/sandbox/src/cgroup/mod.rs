@@ -36,7 +36,7 @@ pub struct Cgroup {
     pids: PathBuf,
 }
 
-/// In bytes. The first two are the machine's, or those of a cgroup around the worker if it is tighter.
+/// In bytes. The first two are of this worker's part of the machine, or of a cgroup around the worker if that is tighter.
 #[derive(Clone, Copy, Debug)]
 pub struct Memory {
     pub total: u64,
@@ -246,26 +246,36 @@ impl Cgroup {
         read_number(&self.memory, file, label).unwrap_or(0)
     }
 
-    /// The total and the available memory of the machine, or of a cgroup around this one if that is tighter.
-    /// `kernel_caches` count as available in such a cgroup, as they do in the machine's own figure.
-    pub fn memory_around(&self, kernel_caches: u64) -> (u64, u64) {
+    /// The total and the available memory of one worker's part of the machine, or of a cgroup around this one if that is
+    /// tighter. Cached files and `kernel_caches` count as available in a cgroup, as they do in the machine's own figure.
+    pub fn memory_around(&self, kernel_caches: u64, workers_on_machine: u64) -> (u64, u64) {
         let machine =
             |label| read_number(Path::new("/proc"), "meminfo", label).map_or(u64::MAX, |kb| kb << 10);
-        let (mut total, mut available) = (machine("MemTotal:"), machine("MemAvailable:"));
-        let (limit, used, reclaimable) = match self.memory == self.unified {
-            true => ("memory.max", "memory.current", "inactive_file "),
-            false => ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file "),
-        };
-        for dir in self.memory.ancestors() {
-            let Some(limit) = read_number(dir, limit, "").ok().filter(|limit| *limit < total) else {
-                continue;
+        let narrow = |(total, available): (u64, u64), dir: &Path| {
+            let unified = if self.memory == self.unified { dir } else { &self.unified };
+            let cgroup = Self { memory: dir.into(), unified: unified.into(), ..self.clone() };
+            let Some(limit) =
+                read_number(dir, self.memory_limit_file(), "").ok().filter(|limit| *limit <= total)
+            else {
+                return (total, available);
             };
-            let [used, reclaimable] = [(used, ""), ("memory.stat", reclaimable)]
-                .map(|(file, label)| read_number(dir, file, label).unwrap_or(0));
-            (total, available) =
-                (limit, available.min((limit + reclaimable + kernel_caches).saturating_sub(used)));
-        }
-        (total, available)
+            let used = cgroup.memory_bytes().unwrap_or(0);
+            // That figure is costly, and matters only when memory may be short.
+            let reclaimable = if used > limit / 2 { cgroup.cached_file_bytes() } else { 0 };
+            (limit, available.min((limit + reclaimable + kernel_caches).saturating_sub(used)))
+        };
+        let whole = (machine("MemTotal:"), machine("MemAvailable:"));
+        let (total, available) = self.memory.ancestors().skip(1).fold(whole, narrow);
+        narrow((total / workers_on_machine, available / workers_on_machine), &self.memory)
+    }
+
+    /// For a cgroup of several sandboxes. At this limit the kernel drops its caches, and then kills one of its processes.
+    pub fn limit_total_memory(&self, bytes: u64) -> anyhow::Result<()> {
+        write(&self.memory, self.memory_limit_file(), bytes.min(i64::MAX as u64))
+    }
+
+    fn memory_limit_file(&self) -> &'static str {
+        if self.memory == self.unified { "memory.max" } else { "memory.limit_in_bytes" }
     }
 
     /// How many processes and threads it has, and its limit on them.

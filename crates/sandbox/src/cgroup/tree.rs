@@ -99,6 +99,7 @@ pub fn make_root(state_dir: &Path, workers_on_machine: usize) -> anyhow::Result<
     root.create().context(DELEGATION_ADVICE)?;
     root.delegate()?;
     root.set_cpu_weight(SANDBOXES_CPU_WEIGHT / workers_on_machine as f64)?;
+    root.limit_total_memory(root.memory_around(0, workers_on_machine as u64).0)?;
     write(&root.pids, "pids.max", max_processes(workers_on_machine as u64)? * 3 / 4)?;
     Ok(root)
 }
@@ -115,6 +116,7 @@ impl OwnedCgroup {
         let (_, limit_for_all) = self.pids()?;
         let tenant = self.add_child(limit_for_all * 2 / 3, Cgroup::ensure_empty)?;
         tenant.delegate()?;
+        tenant.limit_total_memory(u64::MAX)?;
         tenant.set_reusable(true);
         Ok(tenant)
     }

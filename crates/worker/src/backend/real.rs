@@ -29,7 +29,6 @@ pub struct Real {
     relay: Arc<Relay>,
     /// This worker's share of the machine's.
     cores: usize,
-    workers_on_machine: u64,
     logs: LogSink,
     memory_limit: Option<u64>,
 }
@@ -69,7 +68,6 @@ impl Real {
             code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,
             cores,
-            workers_on_machine: config.workers_on_machine() as u64,
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })
@@ -234,14 +232,14 @@ impl Backend for Real {
     }
 
     fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading> {
-        let sandbox::Memory { total, available, sandboxes } = match accounted {
+        let memory @ sandbox::Memory { total, available, sandboxes } = match accounted {
             Some(accounted) => self.machine.memory_without_leftovers(accounted),
             None => self.machine.memory(),
         };
         let sandboxes = sandboxes + payload_bytes;
         // The reserve is for what running sandboxes may allocate before the next reading.
         let reserve = total / 10;
-        let share = (total - reserve) / self.workers_on_machine;
+        let share = total - reserve;
         let under_the_limit = match self.memory_limit.map(|limit| limit as i64 - sandboxes as i64) {
             // Evicting frees no cached file, and the kernel drops those at need.
             Some(over @ ..0) => over.saturating_add_unsigned(self.machine.cached_file_bytes()),
@@ -253,12 +251,14 @@ impl Backend for Real {
         let free = under_the_limit.min(available as i64 - reserve as i64);
         let reading = MemoryReading {
             budget,
-            capacity: sandboxes.saturating_add_signed(free).min(budget),
+            // Whatever others have taken, a tenant that holds little is no borrower.
+            capacity: sandboxes.saturating_add_signed(free).clamp(budget / 8, budget),
             free,
             critical_shortfall: if is_to_blame { (reserve / 2).saturating_sub(available) } else { 0 },
         };
         // A tight reading is followed by a more exact one.
         if accounted.is_some() || !reading.is_tight() {
+            self.machine.limit_growth(memory);
             metrics::gauge!("lanternfish_sandbox_memory_bytes").set(sandboxes as f64);
         }
         Some(reading)

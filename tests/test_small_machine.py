@@ -1,0 +1,133 @@
+"""On a machine that runs out of memory, the tenant that grows is the one that fails."""
+
+import os
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from harness import Hold, eventually, zip_of
+
+SOURCE = """
+import mmap, os, time
+
+def take(mb, pause=0):
+    held = mmap.mmap(-1, mb << 20, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    for at in range(0, len(held), 4096):
+        held[at] = 1
+        if pause and at % (4 << 20) == 0:
+            time.sleep(pause)
+    return held
+
+def handler(event, context):
+    for _ in range(event.get("children", 0)):
+        if not os.fork():
+            held = take(40)
+            time.sleep(1)
+            os._exit(0)
+    for _ in range(event.get("children", 0)):
+        os.wait()
+    for _ in range(event.get("reads", 0)):
+        with open("/var/task/data", "rb", buffering=0) as data:
+            while data.read(1 << 20):
+                pass
+    held = take(event.get("mb", 1), event.get("pause", 0))
+    if "hold" in event:
+        os.mknod(file := "/tmp/" + event["hold"])
+        while os.path.exists(file):
+            time.sleep(0.02)
+    return "finished"
+"""
+
+
+@pytest.fixture
+def small_machine(own_cluster):
+    """Starts a cluster whose workers, one for each partition, share a cgroup of so many MB."""
+    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
+    if "memory" not in paths or os.geteuid() != 0:
+        pytest.skip("it takes root, and the memory controller of cgroup v1")
+    cgroup, clusters = Path(f"/sys/fs/cgroup/memory{paths['memory']}/small-{uuid.uuid4().hex}"), []
+
+    def start(mb, workers=1):
+        cgroup.mkdir()
+        (cgroup / "memory.limit_in_bytes").write_text(f"{mb}M")
+        clusters.append(
+            cluster := own_cluster("--workers", workers, "--partitions", workers, "--hosts-per-worker", 1)
+        )
+        join = ["sh", "-c", 'echo 0 >"$0" && exec "$@"', cgroup / "cgroup.procs"]
+        for node in cluster.nodes("worker"):
+            cluster.cli("node", "restart", node["name"], through=join)
+        cluster.until_serving()
+        return cluster
+
+    def is_removed():
+        with suppress(OSError):
+            cgroup.rmdir()
+        return not cgroup.exists()
+
+    yield start
+    for cluster in clusters:
+        cluster.down()
+    eventually(is_removed)
+
+
+def tenant_in(cluster, partition=0):
+    tenant = cluster.new_tenant()
+    cluster.cli("partition", "take", partition, "--tenant", tenant.name)
+    tenant.deploy(code=zip_of({"index.py": SOURCE}), MemorySize=1024, Timeout=100)
+    return tenant
+
+
+@pytest.mark.parametrize(
+    "workers, steady_mb, growth",
+    [(1, 100, {"children": 20}), (1, 380, {"mb": 400, "pause": 0.05}), (2, 220, {"mb": 800, "pause": 0.025})],
+    ids=["quickly", "slowly, beside a larger run", "on another worker"],
+)
+def test_a_steady_run_outlives_a_tenant_that_grows(small_machine, workers, steady_mb, growth):
+    cluster = small_machine(800, workers)
+    hog, steady = tenant_in(cluster), tenant_in(cluster, workers - 1)
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        run = pool.submit(steady.invoke, event=hold.event | {"mb": steady_mb, "pause": 0.02})
+        eventually(lambda: hold.runs)
+        for _ in range(3):
+            with suppress(hog.client.exceptions.ClientError):
+                hog.invoke(event=growth)
+
+    assert run.result().result == "finished"
+
+
+def test_a_hog_on_one_worker_takes_nothing_from_another(small_machine):
+    cluster = small_machine(900, workers=2)
+    hog, neighbour = tenant_in(cluster), tenant_in(cluster, 1)
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        run = pool.submit(hog.invoke, event=hold.event | {"mb": 730, "pause": 0.02})
+        eventually(lambda: hold.runs or run.done())
+
+        can_have_three_sandboxes(neighbour)
+
+
+def test_cached_files_leave_room_for_sandboxes(small_machine):
+    cluster = small_machine(600)
+    reader, neighbour = cluster.new_tenant(), tenant_in(cluster)
+    for number in range(4):
+        code = zip_of({"index.py": SOURCE, "data": bytes([number]) * (135 << 20)})
+        reader.deploy(name := f"f{number}", code=code)
+        assert reader.invoke(name, {"reads": 2}).result
+        reader.client.delete_function(FunctionName=name)
+
+    can_have_three_sandboxes(neighbour)
+
+
+def can_have_three_sandboxes(tenant):
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        runs = []
+        for count in 1, 2, 3:
+            runs.append(pool.submit(tenant.invoke, event=hold.event))
+            eventually(lambda count=count: hold.runs == count or runs[-1].done())
+            # So that the worker has measured it before the next.
+            time.sleep(0.3)
+    assert all(run.result().result for run in runs)
