@@ -65,6 +65,21 @@ def test_configure_does_not_take_over_a_local_cluster(cluster):
     assert done.returncode == 1 and "lanternfish up" in done.stderr
 
 
+def test_a_first_start_that_fails_does_not_make_the_folder_ours(folder):
+    assert folder.cli("up", "--set", "nonsense=1", check=False).returncode == 1
+    (folder.dir / "cluster.toml").write_text("the only copy")
+
+    assert "cluster.toml" in refusal_to_start(folder)
+
+
+def test_a_strangers_empty_folder_is_not_adopted(folder):
+    skip_unless(os.geteuid() == 0, "only root can give a file away")
+    (folder.dir / "data/etcd-0").mkdir(parents=True)
+    os.chown(folder.dir / "data/etcd-0", STRANGER, STRANGER)
+
+    assert "data" in refusal_to_start(folder)
+
+
 def test_no_cluster_is_begun_in_a_shared_folder(folder):
     folder.dir.chmod(0o1777)
 

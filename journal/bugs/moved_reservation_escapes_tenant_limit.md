@@ -18,3 +18,6 @@ the loss of the clauses that they guard.
 **Cost:** Two more table look-ups for each lease. The protocol's version rises to 6, so this upgrade needs a full stop. A tenant that has
 lowered a limit or deleted a reserved function just before or after a takeover with a silent host may get 503 until its longest timeout has
 passed.
+
+**Tried:** At first that charge alone decided, so deleting a function that had never run could block others in a nearly empty account. An invoke
+is now also admitted if the account has room with every pool's whole charge counted.

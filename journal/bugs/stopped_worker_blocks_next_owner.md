@@ -3,15 +3,19 @@
 **Showed:** An idle worker was stopped, and the owner restarted. A function with a limit of 1 then got 503 for its whole timeout, up to 15
 minutes, though nothing ran anywhere.
 
-**Cause:** The host stayed on the roster for 30 s, and a successor counts a host on the roster that it has not heard from as full.
+**Cause:** A successor counts a host on the roster that it has not heard from as full, and nothing recorded that this one had finished its
+runs.
 
-**Fix:** A stopping host leaves the roster with its last run, as a drained one does. Each acknowledgement tells a host whether it is on the
-roster, and the worker waits for that for up to 5 s, unless no placement node is linked. The roster may become empty, so that the next start
-depends on no one worker.
+**Fix:** The owner records a stopping host in `Cell::stopped` after its last run, and a successor does not charge it. It gets no lease until
+a write has taken it out again. Each acknowledgement tells a host whether it would be charged, and the worker waits for that for up to 5 s,
+unless no placement node is linked.
 
-**Test:** `test_a_worker_that_was_stopped_blocks_nothing_after_a_takeover` in `tests/test_routine_work.py`, three stories in
+**Test:** `test_a_worker_that_was_stopped_blocks_nothing_after_a_takeover` in `tests/test_routine_work.py`, five stories in
 `crates/proof/src/stories/routine.rs`, and a new range of the simulator's seeds, in which workers are stopped.
 
-**Cost:** A worker takes up to 5 s longer to stop while etcd is down. Its restart changes the ring twice, so small functions may start cold
-on other hosts. If all workers were stopped before their owner, the next start takes about 2 s longer. A worker that crashes is still
-charged if a takeover follows within 30 s.
+**Cost:** A new field in the cell, and two writes for each restart. A worker takes up to 5 s longer to stop while etcd is down. A worker
+that crashes is still charged if a takeover follows within 30 s.
+
+**Tried:** Taking the host off the roster, as a drain does. That made two new bugs. With two workers, the roster was then one host, whose
+crash left the partition without an owner. And the smaller ring was kept as a past roster, on which one silent host's allowances were a
+pool's whole limit. Two of the stories show these.

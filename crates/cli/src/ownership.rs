@@ -48,8 +48,21 @@ struct Marker {
     format: u32,
 }
 
+/// Dropping it takes the mark away again if the command has written nothing else.
+#[must_use]
+pub struct Claim<'a>(&'a Path);
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        let mut others = OUR_NAMES.into_iter().filter(|name| *name != MARKER_FILE);
+        if !others.any(|name| self.0.join(name).exists()) && !self.0.join(CLUSTER_FILE).exists() {
+            _ = fs::remove_file(self.0.join(MARKER_FILE));
+        }
+    }
+}
+
 /// Marks a new folder as being of this kind, or checks that an old one is.
-pub fn claim(dir: &Path, kind: Kind) -> Result<()> {
+pub fn claim(dir: &Path, kind: Kind) -> Result<Claim<'_>> {
     if kind_of(dir)?.is_none() {
         check_is_unused(dir, kind)?;
         files::create_private_folder(dir)?;
@@ -58,7 +71,9 @@ pub fn claim(dir: &Path, kind: Kind) -> Result<()> {
     }
     let shown = dir.display();
     match kind_of(dir)?.filter(|found| *found != kind) {
-        None => files::write_json(&dir.join(MARKER_FILE), &Marker { kind, format: FORMAT }),
+        None => {
+            files::write_json(&dir.join(MARKER_FILE), &Marker { kind, format: FORMAT }).map(|()| Claim(dir))
+        }
         Some(Kind::Local) => bail!("{shown} holds a cluster of `lanternfish up`; give --dir another folder"),
         Some(Kind::Operator) => {
             bail!("{shown} describes a cluster of `lanternfish configure`; give --dir another folder")
@@ -117,16 +132,18 @@ fn check_is_unused(dir: &Path, kind: Kind) -> Result<()> {
         dir.display()
     );
     let names = OUR_NAMES.into_iter().chain((kind == Kind::Local).then_some(CLUSTER_FILE));
-    if let Some(taken) = names.map(|name| dir.join(name)).find(|path| holds_a_file(path)) {
+    if let Some(taken) =
+        names.map(|name| dir.join(name)).find(|path| is_taken(&path.canonicalize().unwrap_or(path.clone())))
+    {
         bail!("{} is not a cluster's, and would be overwritten; give --dir a new folder", taken.display());
     }
     Ok(())
 }
 
-/// Empty folders are let be, since disks may have been mounted on them beforehand.
-fn holds_a_file(path: &Path) -> bool {
+/// Our own empty folders are let be, since disks may have been mounted on them beforehand.
+fn is_taken(path: &Path) -> bool {
     fs::symlink_metadata(path).is_ok_and(|entry| {
         let mut children = fs::read_dir(path).into_iter().flatten().flatten();
-        !entry.is_dir() || children.any(|child| holds_a_file(&child.path()))
+        !entry.is_dir() || check_owner(path, &entry).is_err() || children.any(|child| is_taken(&child.path()))
     })
 }

@@ -356,8 +356,12 @@ mod tests {
 
     fn vet(state: &mut State, tenant: u64) -> Ticket {
         let target = Target { tenant: TenantId(tenant), function: "mail".into(), qualifier: None };
-        let request =
-            |ticket| Request::Vet(PARTITION, Acquire { ticket, target, pass: Pass::default(), dice: 0 });
+        let request = |ticket| {
+            Request::Vet(
+                PARTITION,
+                Acquire { ticket, target, pass: Pass::default(), dice: 0, refused_by: Vec::new() },
+            )
+        };
         state.enqueue(PARTITION, request, Duration::MAX, oneshot::channel().0)
     }
 

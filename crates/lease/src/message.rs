@@ -393,7 +393,8 @@ pub enum Order {
     },
     Ack {
         stamp: Time,
-        is_on_roster: bool,
+        /// A later owner that did not hear from the host would count it as full (rule 4).
+        would_be_charged: bool,
     },
     /// Use up this serial, unless it is running.
     Revoke {

@@ -148,8 +148,12 @@ pub const CLAUSES: &[Clause] = &[
         "if «self.authority.alone_for(turn.now).is_some()»", "true"),
     clause("drain-before-leaving", "a_draining_host_stays", "lease/src/owner/recording.rs",
         "&& «!may_be_running»", "true"),
-    clause("stopping-hosts-leave", "a_worker_that_was_stopped", "lease/src/owner/recording.rs",
-        "«member.stopping»", "false"),
+    clause("stopped-hosts-are-not-charged", "a_worker_that_was_stopped", "lease/src/owner/inheritance.rs",
+        "«cell.roster.difference(&cell.stopped)»", "cell.roster.difference(const { &std::collections::BTreeSet::new() })"),
+    clause("stopped-only-when-idle", "a_stopping_worker_is_charged", "lease/src/owner/recording.rs",
+        "is_alone && «is_idle»", "true"),
+    clause("no-leases-while-stopped", "a_worker_that_returns_gets_no_lease", "lease/src/owner/member.rs",
+        "«!self.is_recorded_as_stopped»", "true"),
     clause("no-leases-while-leaving", "a_host_that_may_have_left", "lease/src/owner/member.rs",
         "«!self.leaving»", "true"),
     clause("ask-etcd-before-admitting", "a_forgetful_worker", "lease/src/owner/hearing.rs",
@@ -268,7 +272,7 @@ pub const CLAUSES: &[Clause] = &[
     clause("a-template-is-used-by-its-clones", ADVERSARY, "lease/src/scheduler/memory.rs",
         "«sandboxes.iter().map(|&(_, since)| since).fold(pool.last_used, Time::max)»", "Time(0)"),
     clause("evicted-provisioning-waits", ADVERSARY, "lease/src/scheduler/memory.rs",
-        "«!self.overprovisioned.contains_key(&tenant)»", "true"),
+        "«!self.overprovisioned.get(&tenant).is_some_and(|it| it.is_waiting)»", "true"),
 
     // Sharing its start permits.
     clause("permits-can-be-taken-back", ADVERSARY, "lease/src/scheduler/ledger.rs",

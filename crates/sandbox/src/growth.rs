@@ -55,7 +55,7 @@ impl GrowthLimits {
     }
 
     /// It blocks, unless another round is under way.
-    pub fn renew(&self, table: &TenantCgroups, memory: Memory) {
+    pub fn renew(&self, table: &TenantCgroups, memory: Memory, read_again: impl FnOnce() -> Memory) {
         let Ok(mut state) = self.state.try_lock() else { return };
         // Whoever has the table may be waiting for the kernel's cgroup lock. New tenants can wait for the next round.
         for (&id, cgroup) in table.try_lock().iter().flat_map(|table| table.iter()) {
@@ -75,20 +75,28 @@ impl GrowthLimits {
             state.last_full_round = Some((Instant::now(), spare));
         }
         state.tenants.retain(|_, tenant| tenant.cgroup.strong_count() > 0);
-        let largest = state.tenants.values().map(|tenant| tenant.held).max().unwrap_or(0);
-        self.for_new_tenant.store(next_limit(0, u64::MAX, largest, memory), Ordering::Relaxed);
+        let is_due = |tenant: &Tenant, cgroup: &OwnedCgroup| {
+            is_full_round || tenant.is_growing || cgroup.runs.load(Ordering::Relaxed) > 0
+        };
+        let (mut measured, mut largest) = (Vec::new(), 0);
         for tenant in state.tenants.values_mut() {
-            if let Some(cgroup) = tenant.cgroup.upgrade()
-                && (is_full_round || tenant.is_growing || cgroup.runs.load(Ordering::Relaxed) > 0)
-                && let Ok(used) = cgroup.memory_bytes()
-            {
+            let cgroup = tenant.cgroup.upgrade().filter(|cgroup| is_due(tenant, cgroup));
+            let used = cgroup.and_then(|cgroup| Some((cgroup.memory_bytes().ok()?, cgroup)));
+            if let Some((used, cgroup)) = &used {
                 // Its cached files are part of what is available, so they must not count twice.
-                let is_large = used > memory.total / 1000 * ALWAYS_SMALL;
+                let is_large = *used > memory.total / 1000 * ALWAYS_SMALL;
                 let held = used.saturating_sub(if is_large { cgroup.cached_file_bytes() } else { 0 });
-                let limit = next_limit(held, tenant.limit, largest, memory);
-                let is_set = cgroup.limit_total_memory(limit).is_ok();
-                (tenant.is_growing, tenant.held, tenant.limit) = (held > tenant.held || !is_set, held, limit);
+                (tenant.is_growing, tenant.held) = (held > tenant.held, held);
             }
+            largest = largest.max(tenant.held);
+            measured.extend(used.map(|(_, cgroup)| (tenant, cgroup)));
+        }
+        // Nor must what a tenant has taken since the reading.
+        let memory = read_again();
+        self.for_new_tenant.store(next_limit(0, u64::MAX, largest, memory), Ordering::Relaxed);
+        for (tenant, cgroup) in measured {
+            tenant.limit = next_limit(tenant.held, tenant.limit, largest, memory);
+            tenant.is_growing |= cgroup.limit_total_memory(tenant.limit).is_err();
         }
     }
 }
@@ -111,7 +119,12 @@ mod tests {
     use super::*;
 
     fn limit(held: u64, last_limit: u64, largest: u64, available: u64) -> u64 {
-        next_limit(held, last_limit, largest, Memory { total: 1000, available, sandboxes: 1000 - available })
+        next_limit(
+            held,
+            last_limit,
+            largest,
+            Memory { total: 1000, available, sandboxes: 1000 - available, leftovers: 0 },
+        )
     }
 
     #[test]

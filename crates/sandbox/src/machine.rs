@@ -303,8 +303,17 @@ impl Machine {
 
     /// Reads a few small files in `/proc` and `/sys`.
     pub fn memory(&self) -> Memory {
-        let (total, available) = self.0.cgroup.memory_around(0, self.0.workers_on_machine);
-        Memory { total, available, sandboxes: self.0.cgroup.total_memory_bytes() }
+        self.memory_without(0)
+    }
+
+    fn memory_without(&self, leftovers: u64) -> Memory {
+        let (total, available) = self.0.cgroup.memory_around(leftovers, self.0.workers_on_machine);
+        Memory {
+            total,
+            available,
+            sandboxes: self.0.cgroup.total_memory_bytes().saturating_sub(leftovers),
+            leftovers,
+        }
     }
 
     /// The same, without the kernel's caches that dead sandboxes have left, such as the names that they looked up. No eviction
@@ -312,16 +321,17 @@ impl Machine {
     pub fn memory_without_leftovers(&self, accounted: u64) -> Memory {
         let used = self.0.cgroup.total_memory_bytes();
         let unaccounted = used.saturating_sub(accounted + self.cached_file_bytes());
-        let leftovers = unaccounted.min(self.0.cgroup.kernel_cache_bytes());
-        let (total, available) = self.0.cgroup.memory_around(leftovers, self.0.workers_on_machine);
-        Memory { total, available, sandboxes: used - leftovers }
+        self.memory_without(unaccounted.min(self.0.cgroup.kernel_cache_bytes()))
     }
 
     /// Limits what each tenant may take until the next call, given an exact reading. It returns at once.
     pub fn limit_growth(&self, memory: Memory) {
-        let inner = self.0.clone();
+        let machine = self.clone();
         tokio::task::spawn_blocking(move || {
-            inner.growth_limits.renew(&inner.tenants, memory);
+            machine
+                .0
+                .growth_limits
+                .renew(&machine.0.tenants, memory, || machine.memory_without(memory.leftovers));
         });
     }
 

@@ -12,8 +12,8 @@ use crate::backend::Backend;
 
 /// Time for the owners to hear, for the leases that they had granted to arrive, and for logs to leave.
 const QUIET: Duration = Duration::from_millis(300);
-/// Enough for a takeover, after which the new owner may not change its roster for 2 s.
-const TIME_TO_LEAVE_ROSTERS: Duration = Duration::from_secs(5);
+/// Enough for a takeover, after which the new owner records no stop for 2 s.
+const TIME_TO_BE_RECORDED: Duration = Duration::from_secs(5);
 
 /// Counts the runs whose callers have yet to be answered.
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Owed {
 
 impl<B: Backend> Worker<B> {
     /// Asks for no more leases, and returns when it owes nothing and none has come for a while. It then waits
-    /// briefly for its hosts to leave their rosters.
+    /// briefly for the owners to record that it has stopped.
     pub async fn finish_up(self: &Rc<Self>) {
         tracing::info!("stopping, once every run has ended");
         metrics::gauge!(model::READY_GAUGE).set(0);
@@ -49,13 +49,13 @@ impl<B: Backend> Worker<B> {
             }
         }
         let began = Instant::now();
-        let may_yet_leave = || {
+        let may_yet_be_recorded = || {
             let state = self.state.borrow();
-            state.scheduler.is_on_a_roster()
+            state.scheduler.would_be_charged()
                 && !state.placements.is_empty()
-                && began.elapsed() < TIME_TO_LEAVE_ROSTERS
+                && began.elapsed() < TIME_TO_BE_RECORDED
         };
-        while may_yet_leave() || self.owed.begun != self.owed.answered {
+        while may_yet_be_recorded() || self.owed.begun != self.owed.answered {
             sleep(HEARTBEAT).await;
         }
     }

@@ -113,7 +113,7 @@ impl Up {
         node::engine_path("etcd")?;
         node::engine_path("nats-server")?;
         let dir = &std::path::absolute(&self.folder.dir)?;
-        ownership::claim(dir, Kind::Local)?;
+        let _claim = ownership::claim(dir, Kind::Local)?;
         let path = dir.join("cluster.toml");
         let is_new = !Machine::is_in(dir);
         let mut file = self.amend(if is_new { default_file() } else { read_local_file(&path)? });

@@ -45,7 +45,7 @@ pub struct Configure {
 impl Configure {
     pub fn run(self) -> Result<()> {
         let (file, dir) = (ClusterFile::read(&self.file)?, &self.folder.dir);
-        ownership::claim(dir, Kind::Operator)?;
+        let _claim = ownership::claim(dir, Kind::Operator)?;
         let (plan, secrets) = (Plan::make(&file, dir, Ports::Lowest)?, Secrets::open(dir)?);
         Manifest::new(&plan.topology, &plan.topology.nodes)?.write(dir)?;
         for machine in &file.machines {

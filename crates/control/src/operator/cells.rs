@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use axum::routing::put;
 use lease::message::Condition;
-use model::{Catalog, Epoch, HostId, HostOrder, PartitionId, PlacementId, Role};
+use model::{Catalog, Cell, HostId, HostOrder, PartitionId, PlacementId, Role};
 use serde::Deserialize;
 use store::Change;
 
@@ -101,7 +101,7 @@ async fn hand_over(
         if cell.owner == heir {
             return Ok(StatusCode::NO_CONTENT);
         }
-        silent = if force { None } else { silent_host(&control, partition, cell.epoch).await };
+        silent = if force { None } else { silent_host(&control, partition, cell).await };
         if silent.is_none() {
             check_client_is_waiting().await?;
             control.owners.ask_to_take_over(partition, heir);
@@ -118,8 +118,13 @@ async fn hand_over(
 }
 
 /// Also `None` if the owner does not answer, since a hand-over is then the cure.
-async fn silent_host(control: &Control, partition: PartitionId, epoch: Epoch) -> Option<HostId> {
+async fn silent_host(control: &Control, partition: PartitionId, cell: &Cell) -> Option<HostId> {
     let mut claims = control.owners.status().await.into_iter().flat_map(|(_, claims)| claims);
-    let claim = claims.find(|claim| (claim.partition, claim.epoch) == (partition, epoch) && claim.serving)?;
-    claim.hosts.iter().find(|host| host.condition == Condition::Silent).map(|host| host.host)
+    let claim =
+        claims.find(|claim| (claim.partition, claim.epoch) == (partition, cell.epoch) && claim.serving)?;
+    claim
+        .hosts
+        .iter()
+        .find(|host| host.condition == Condition::Silent && !cell.stopped.contains(&host.host))
+        .map(|host| host.host)
 }

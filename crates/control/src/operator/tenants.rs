@@ -19,6 +19,7 @@ use crate::request::{Body, Path, in_range, plain_name};
 use crate::{Control, Routes, keys};
 
 const MOST_CONCURRENCY: u32 = 10_000_000;
+const NO_HOST: &str = "No host could serve the tenant there. Resume a worker, or add one";
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -41,7 +42,7 @@ async fn create(
     let catalog = control.mirror.catalog();
     partitions.retain(|&partition| has_host(&control, &catalog, partition, None));
     if partitions.is_empty() {
-        return Err(Error::conflict("No host could serve the tenant there. Resume a worker, or add one"));
+        return Err(Error::conflict(NO_HOST));
     }
     let turn = control.tenants_dealt.fetch_add(usize::from(new.partition.is_none()), Ordering::Relaxed);
     let partition = partitions[turn % partitions.len()];
@@ -129,6 +130,9 @@ async fn move_to(
     Body(Destination { partition }): Body<Destination>,
 ) -> Result<Json<TenantSummary>> {
     existing(&control, partition)?;
+    if !has_host(&control, &*control.catalog().await?, partition, None) {
+        return Err(Error::conflict(NO_HOST));
+    }
     let tenant = act_as(&control, &name).await?;
     let edit = |account: &mut Account| {
         account.move_to(partition);

@@ -31,7 +31,7 @@ pub struct Host {
     capacity: Capacity,
     stopping: bool,
     /// As far as it knows.
-    pub is_on_roster: bool,
+    pub would_be_charged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -72,7 +72,7 @@ impl Host {
             running: Table::default(),
             capacity: Capacity::default(),
             stopping: false,
-            is_on_roster: false,
+            would_be_charged: false,
         }
     }
 
@@ -148,9 +148,9 @@ impl Host {
                 self.tell_owner(News::Report(report), out);
                 out.push(HostEffect::Reported);
             }
-            Order::Ack { stamp, is_on_roster } => {
+            Order::Ack { stamp, would_be_charged } => {
                 self.contact.heard(stamp);
-                self.is_on_roster = is_on_roster;
+                self.would_be_charged = would_be_charged;
             }
             Order::Revoke { seat, serial } => self.revoke(seat, serial, now, out),
             Order::Clear { seat, serial, if_idle_for } => self.clear(seat, serial, if_idle_for, now, out),

@@ -59,7 +59,8 @@ impl Owner {
         let (held, shares) = (self.seats.held_by(wanted.tenant), self.seats.shares());
         let under_way = self.seats.work_under_way(wanted.tenant).into();
         let is_borrowing = self.seats.is_borrowing(wanted.tenant);
-        let spares_small_tenants = cause == Cause::Prewarm && is_borrowing;
+        // A guess is not worth a sandbox that a small tenant is using, nor a borrower's guess one that it may use again.
+        let spared_from = if is_borrowing { Class::Idle } else { Class::InUse };
         move |id| {
             let (State::Idle { version, tenant, since, .. } | State::Starting { version, tenant, since }) =
                 self.seats[id].state
@@ -87,7 +88,7 @@ impl Owner {
             };
             let rank = budget::rank(item, requester_holds, shares, now)?;
             let is_spared =
-                spares_small_tenants && rank.class >= Class::Idle && rank.is_of_small_tenant(shares);
+                cause == Cause::Prewarm && rank.class >= spared_from && rank.is_of_small_tenant(shares);
             (version != wanted.id && !is_spared).then_some(rank)
         }
     }

@@ -206,10 +206,10 @@ impl Owner {
     }
 
     fn room_in_account(&self, wish @ Wish { terms, claim, .. }: &Wish, turn: &Turn) -> u32 {
-        let limit = terms.account_limit.saturating_sub(terms.all_left_behind);
-        let Some(charge) = self.inheritance.charges(claim.tenant, self.authority.alone_for(turn.now)) else {
-            return limit.saturating_sub(self.seats.runs_in(claim.account()));
-        };
+        let known = self.seats.runs_in(claim.account()).saturating_add(terms.all_left_behind);
+        let (room, alone_for) =
+            (terms.account_limit.saturating_sub(known), self.authority.alone_for(turn.now));
+        let Some(charge) = self.inheritance.charges(claim.tenant, alone_for) else { return room };
         // The charges of all pools can add up to twice the limit. But a pool whose limit has never been higher is within
         // it, so it is enough to take the other pools for full, and to leave room for what they may have beyond that.
         let is_other = |pool| pool != claim.pool() && (claim.reserved || !terms.has_lapsed(pool));
@@ -217,7 +217,10 @@ impl Owner {
             |&(pool, limit)| self.seats.runs_in(pool).saturating_add(charge(pool)).saturating_sub(limit);
         let excess = terms.lowered.iter().filter(|(pool, _)| is_other(*pool)).map(beyond);
         let excess = excess.chain([terms.deleted_limit, terms.all_left_behind]).fold(0, u32::saturating_add);
-        self.room_in_pool(wish, turn).saturating_sub(excess)
+        match self.room_in_pool(wish, turn).saturating_sub(excess) {
+            0 if excess > 0 => room.saturating_sub(self.inheritance.total_charge(claim.tenant, alone_for)),
+            room => room,
+        }
     }
 
     /// A function that has changed pool brings along the runs that it had, and they count in both.

@@ -96,8 +96,11 @@ impl Owner {
             }
         }
         if follows_us {
-            let is_on_roster = self.members[index].position.is_some();
-            self.order(index, Order::Ack { stamp: turn.now, is_on_roster }, turn);
+            let member = &self.members[index];
+            let is_recorded = || self.catalog.cell(self.partition).cell.stopped.contains(&member.host);
+            let would_be_charged =
+                member.position.is_some() && !(member.is_recorded_as_stopped && is_recorded());
+            self.order(index, Order::Ack { stamp: turn.now, would_be_charged }, turn);
             self.release_if_drained(index, turn);
         }
     }

@@ -44,7 +44,7 @@ impl Inheritance {
             partition,
             catalog: Some(catalog.clone()),
             ring_sizes: rings.iter().map(Vec::len).collect(),
-            unheard: cell.roster.iter().map(|&host| (host, positions(host))).collect(),
+            unheard: cell.roster.difference(&cell.stopped).map(|&host| (host, positions(host))).collect(),
             longest_timeout_s: timeouts_s.values().copied().max().unwrap_or(0),
             timeouts_s,
         }
@@ -79,6 +79,14 @@ impl Inheritance {
             bound.map_or(0, |bound| self.allowances(pool, bound, alone_for))
         };
         (!has_ended(self.timeouts_s.count(&tenant), alone_for)).then_some(charge)
+    }
+
+    /// The same for all of them together, deleted functions included.
+    pub fn total_charge(&self, tenant: TenantId, alone_for: Option<Duration>) -> u32 {
+        let record = self.catalog.as_ref().and_then(|catalog| record_in(self.partition, tenant, catalog));
+        let Some((record, charge)) = record.zip(self.charges(tenant, alone_for)) else { return 0 };
+        let pools = record.reserved.keys().map(|&id| Pool::Reserved(id)).chain([Pool::Shared(tenant)]);
+        pools.map(charge).fold(record.deleted_limit, u32::saturating_add)
     }
 
     pub fn account_for(&mut self, host: HostId) {

@@ -21,6 +21,8 @@ pub struct Member {
     pub position: Option<usize>,
     /// A write that takes it off the roster may have committed.
     pub leaving: bool,
+    /// The cell says that it has stopped, or a write that says so may have committed.
+    pub is_recorded_as_stopped: bool,
     pub order: Option<HostOrder>,
     /// It is to be drained and then released, for another partition to have.
     pub belongs_elsewhere: bool,
@@ -63,6 +65,7 @@ impl Member {
             host,
             position: None,
             leaving: false,
+            is_recorded_as_stopped: false,
             order: None,
             belongs_elsewhere: false,
             incarnation: None,
@@ -97,7 +100,11 @@ impl Member {
     }
 
     pub fn takes_leases(&self) -> bool {
-        self.is_heard() && self.order.is_none() && !self.leaving && !self.stopping
+        self.is_heard()
+            && self.order.is_none()
+            && !self.leaving
+            && !self.stopping
+            && !self.is_recorded_as_stopped
     }
 
     /// Whether its seats will be of no use for a while. Its provisioned sandboxes are then replaced elsewhere.

@@ -123,6 +123,7 @@ impl Owner {
             leases_granted: 0,
         };
         owner.adopt_roster(turn);
+        owner.adopt_stopped();
         for index in owner.ring.clone() {
             owner.fence(index, turn);
         }
@@ -136,6 +137,9 @@ impl Owner {
         self.recorder.observe(&before, &after, turn.now);
         if before.cell.ring != after.cell.ring {
             self.adopt_roster(turn);
+        }
+        if before.revision != after.revision {
+            self.adopt_stopped();
         }
         let rosters_matter = !catalog.host_moves.is_empty() && previous.cells != catalog.cells;
         if previous.host_orders != catalog.host_orders

@@ -87,6 +87,7 @@ impl Owner {
         if self.authority.alone_for(turn.now).is_some() {
             self.revise_roster(&mut write.cell, turn);
         }
+        self.revise_stopped(&mut write.cell, turn);
         self.move_tenants(&mut write, turn);
         (write.cell != stored.cell || !write.allowances.is_empty() || !write.homes.is_empty())
             .then_some(write)
@@ -137,11 +138,34 @@ impl Owner {
         }
     }
 
+    /// A stopped host stays on the roster, since a smaller one would rest on fewer hosts and give each a larger allowance.
+    fn revise_stopped(&mut self, cell: &mut Cell, turn: &Turn) {
+        let is_alone = self.authority.alone_for(turn.now).is_some();
+        for &index in &self.ring {
+            let member = &mut self.members[index];
+            let is_idle = self.seats.load(index).leased == 0 && !self.inheritance.is_charged(member.host);
+            if member.stopping && is_alone && is_idle {
+                cell.stopped.insert(member.host);
+                member.is_recorded_as_stopped = true;
+            } else if member.is_heard() && !member.stopping {
+                cell.stopped.remove(&member.host);
+            }
+        }
+        cell.stopped.retain(|host| cell.roster.contains(host));
+    }
+
+    /// Once no write is in doubt.
+    pub(super) fn adopt_stopped(&mut self) {
+        let cell = &self.catalog.cell(self.partition).cell;
+        for member in &mut self.members {
+            member.is_recorded_as_stopped = cell.stopped.contains(&member.host);
+        }
+    }
+
     fn revise_roster(&mut self, cell: &mut Cell, turn: &Turn) {
         let before = cell.clone();
         for (index, member) in self.members.iter_mut().enumerate() {
-            let unwanted =
-                member.order.is_some() || member.stopping || turn.awake - member.heard_at > ABSENT_AFTER;
+            let unwanted = member.order.is_some() || turn.awake - member.heard_at > ABSENT_AFTER;
             let may_be_running =
                 self.seats.load(index).leased > 0 || self.inheritance.is_charged(member.host);
             if member.takes_leases() {

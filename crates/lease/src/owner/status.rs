@@ -44,7 +44,9 @@ impl Owner {
     }
 
     pub fn summary(&self, now: Time, awake: Time) -> Owned {
-        let is_silent = |it: &Member| !it.in_step || awake - it.heard_at >= MAX_SILENCE_FOR_HAND_OVER;
+        let is_silent = |it: &Member| {
+            !it.is_recorded_as_stopped && (!it.in_step || awake - it.heard_at >= MAX_SILENCE_FOR_HAND_OVER)
+        };
         Owned {
             partition: self.partition,
             running: self.ring.iter().map(|&index| self.seats.load(index).leased).sum(),

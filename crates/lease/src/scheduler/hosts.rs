@@ -88,8 +88,8 @@ impl Hosts {
         self.hosts.values_mut().for_each(Host::begin_stopping);
     }
 
-    pub fn any_is_on_roster(&self) -> bool {
-        self.hosts.values().any(|host| host.is_on_roster)
+    pub fn would_be_charged(&self) -> bool {
+        self.hosts.values().any(|host| host.would_be_charged)
     }
 
     pub fn seats(&self, host: HostId) -> &[SeatReport] {

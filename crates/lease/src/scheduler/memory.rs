@@ -8,6 +8,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::{HostId, TenantId, Version, VersionId};
 
@@ -17,7 +18,7 @@ use crate::Time;
 use crate::budget::{self, Reclaimable, Shares};
 use crate::message::Capacity;
 use crate::table::Table;
-use crate::tuning::UNUSED_AFTER;
+use crate::tuning::{START_BACKOFF, UNUSED_AFTER};
 
 /// In bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,11 +47,20 @@ pub struct Memory {
     pub capacity: Capacity,
     /// The tenants that get no new process until the next reading.
     refused: Vec<TenantId>,
-    /// The tenants that have had a provisioned process evicted, with its size and the time. The owner orders such a
-    /// one again at once, so they get no more until it would fit, or for [`UNUSED_AFTER`].
-    overprovisioned: Table<TenantId, (u64, Time)>,
+    overprovisioned: Table<TenantId, Overprovisioned>,
     /// How many of each version's sandboxes are provisioned, as each host's owner has said.
     pinned: Table<HostId, Vec<(VersionId, u32)>>,
+}
+
+/// A tenant that has had a provisioned process evicted. The owner orders such a one again at once, so the tenant gets no more
+/// until it would fit, or for [`UNUSED_AFTER`].
+#[derive(Clone, Copy, Debug, Hash)]
+struct Overprovisioned {
+    size: u64,
+    evicted_at: Time,
+    /// It waits this long even if there seems to be room, which it may outgrow again (exponential backoff).
+    backoff: Duration,
+    is_waiting: bool,
 }
 
 /// A process that no invoke is using or waiting for.
@@ -62,7 +72,17 @@ impl Memory {
     }
 
     pub fn admits_provisioned(&self, tenant: TenantId) -> bool {
-        !self.overprovisioned.contains_key(&tenant)
+        !self.overprovisioned.get(&tenant).is_some_and(|it| it.is_waiting)
+    }
+
+    fn note_provisioned_eviction(&mut self, tenant: TenantId, size: u64, now: Time) {
+        let backoff = match self.overprovisioned.get(&tenant) {
+            None => Duration::ZERO,
+            Some(last) if last.is_waiting => last.backoff,
+            Some(last) => (4 * last.backoff).clamp(2 * START_BACKOFF, UNUSED_AFTER),
+        };
+        self.overprovisioned
+            .insert(tenant, Overprovisioned { size, evicted_at: now, backoff, is_waiting: true });
     }
 
     pub fn pin(&mut self, host: HostId, pinned: Vec<(VersionId, u32)>) {
@@ -117,7 +137,11 @@ impl Scheduler {
             self.kill_largest(reading.critical_shortfall - freed, out);
         }
         let free = free.max(0).unsigned_abs();
-        self.memory.overprovisioned.retain(|_, &mut (size, at)| free < size && now - at < UNUSED_AFTER);
+        self.memory.overprovisioned.retain(|_, it| {
+            let waited = now - it.evicted_at;
+            it.is_waiting &= waited < it.backoff || free < it.size && waited < UNUSED_AFTER;
+            waited < 2 * UNUSED_AFTER
+        });
         self.memory.capacity = Capacity {
             used_memory_percent: 100 - (free * 100 / reading.budget.max(1)).min(100) as u8,
             is_short_of_memory: reading.is_tight()
@@ -143,7 +167,7 @@ impl Scheduler {
             }
             freed += item.size;
             if item.is_provisioned {
-                self.memory.overprovisioned.insert(tenant, (item.size, now));
+                self.memory.note_provisioned_eviction(tenant, item.size, now);
             }
             self.stop(id, StopReason::EvictedForMemory, now, out);
         }

@@ -263,8 +263,8 @@ impl Scheduler {
     }
 
     /// If it exited now, a later owner would have to count that host as full (rule 4).
-    pub fn is_on_a_roster(&self) -> bool {
-        self.hosts.any_is_on_roster()
+    pub fn would_be_charged(&self) -> bool {
+        self.hosts.would_be_charged()
     }
 
     /// What each of a host's seats holds.

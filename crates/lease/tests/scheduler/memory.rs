@@ -121,6 +121,22 @@ fn they_are_replaced_when_they_would_fit_or_a_minute_later() {
 }
 
 #[test]
+fn one_that_keeps_outgrowing_its_room_is_replaced_ever_less_often() {
+    let (mut rig, provisioned) = (Rig::new(), version(1, 1));
+    for _ in 0..60 {
+        rig.prewarm(0, &provisioned, true);
+        if !rig.starts.is_empty() {
+            rig.end_start(0, Ok(600 * MB));
+            rig.read_memory(-50, 0);
+        }
+        rig.wait(ms(1000));
+        rig.read_memory(700, 0);
+    }
+
+    assert_eq!(rig.destroyed.len(), 4);
+}
+
+#[test]
 fn a_tenants_runs_evict_none_of_a_smaller_ones_provisioned_sandboxes_however_many_tenants_there_are() {
     let mut rig = Rig::new();
     (50..90).for_each(|seat| _ = rig.run(seat, &version(seat.into(), seat.into()), MB));

@@ -195,6 +195,14 @@ mod tests {
     }
 
     #[test]
+    fn seeds_that_once_failed_break_no_promise() {
+        for seed in [1_100_101_834, 1_700_008_774, 1_700_016_735, 3_100_100_601, 3_700_001_818, 3_700_006_611]
+        {
+            sweep(seed..seed + 1).unwrap_or_else(|failure| panic!("{failure}"));
+        }
+    }
+
+    #[test]
     fn a_seed_replays_exactly() {
         assert_eq!(format!("{:?}", simulate(7, false)), format!("{:?}", simulate(7, false)));
     }

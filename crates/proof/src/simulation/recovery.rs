@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lease::message::Condition;
+use lease::tuning::IN_USE_FOR;
 use model::{Account, HostOrder, InvokeError};
 
 use super::storm::LONGEST_FAULT;
@@ -36,7 +37,10 @@ pub fn expect(world: &mut World) {
     GREEDY.into_iter().for_each(|name| world.change(Change::Provision(name, 0)));
     world.eventually(PATIENCE, Promise::ServiceResumes, World::outage);
     for name in [PATIENT].into_iter().chain(GREEDY) {
-        fill(world, name);
+        if fill(world, name, false) {
+            world.run_for(IN_USE_FOR + Duration::from_secs(1));
+            fill(world, name, true);
+        }
     }
 }
 
@@ -109,10 +113,11 @@ impl World {
     }
 }
 
-/// A function can use all of its limit, as far as one host has seats for it, and no more.
-fn fill(world: &mut World, name: Name) {
+/// A function can use all of its limit, as far as one host has seats for it, and no more. Beyond its tenant's share
+/// it may have to wait until other tenants' sandboxes are no longer in use, and this returns whether it had to.
+fn fill(world: &mut World, name: Name, is_alone: bool) -> bool {
     let account = world.etcd.catalog.accounts[&name.tenant].clone();
-    let (Some((function, _)), None) = (name.resolve(&account), &world.judge.verdict) else { return };
+    let (Some((function, _)), None) = (name.resolve(&account), &world.judge.verdict) else { return false };
     let limit = function.reserved_concurrency.unwrap_or(account.unreserved_concurrency());
     let fits = limit.min(world.setup.seats.into());
     let invoke = |world: &mut World| world.invoke_at(Node::Caller(0), name, Duration::from_millis(400));
@@ -121,7 +126,17 @@ fn fill(world: &mut World, name: Name) {
     let excess = (fits == limit && world.judge.verdict.is_none()).then(|| invoke(world));
     world.run_for(Duration::from_millis(800));
 
-    let failed = calls.into_iter().find(|&call| !world.judge.call(call).succeeded());
+    let (served, failed): (Vec<_>, Vec<_>) =
+        calls.iter().partition(|&&call| world.judge.call(call).succeeded());
+    let tenants = world.etcd.catalog.accounts.values().filter(|it| it.home() == account.home()).count();
+    let had_its_share = served.len() >= usize::from(world.setup.seats) / (tenants + 1);
+    let found_no_seat =
+        |&call: &_| matches!(world.judge.call(call).answer, Some(Err(InvokeError::OutOfCapacity)));
+    let must_wait = !failed.is_empty() && failed.iter().all(found_no_seat) && had_its_share && !is_alone;
+    if must_wait && excess.iter().all(found_no_seat) {
+        return true;
+    }
+    let failed = failed.first().copied();
     let let_through = excess.filter(|&call| {
         let answer = &world.judge.call(call).answer;
         !matches!(answer, Some(Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit)))
@@ -131,4 +146,5 @@ fn fill(world: &mut World, name: Name) {
             format!("{call} of {name}, whose limit is {limit}, got {:?}", world.judge.call(call).answer);
         world.judge.condemn(Promise::ServiceResumes, evidence);
     }
+    false
 }

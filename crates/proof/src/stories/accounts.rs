@@ -47,6 +47,22 @@ fn a_silent_host_costs_an_account_that_changed_nothing_only_its_allowances() {
 }
 
 #[test]
+fn a_function_that_is_deleted_while_a_host_is_silent_blocks_no_other_in_a_large_account() {
+    const BRIEF: Name = Name { tenant: TOLLGATE, function: "brief" };
+    let mut world = World::selling(workers(4), 20, 900);
+    world.change(Change::Tenant { id: TOLLGATE, concurrency: 1000 });
+    world.fail_over_without(A);
+    world.change(Change::Deploy { name: BRIEF, timeout_s: 3 });
+    world.change(Change::Reserve(BRIEF, Some(20)));
+    world.wait(secs(1));
+
+    world.change(Change::Delete(BRIEF));
+    reserve_for_search(&mut world, 1);
+
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
 fn runs_that_are_left_behind_are_charged_to_the_account() {
     let mut world = World::selling(Setup { partitions: 2, ..workers(4) }, 1, 30);
     world.occupy();

@@ -8,7 +8,7 @@ fn a_worker_that_was_stopped_is_not_charged_by_the_next_owner() {
     world.wait(secs(2));
     world.inflict(Fault::Stop(D));
     world.wait(ms(300));
-    assert!(!world.workers[&D].scheduler.is_on_a_roster());
+    assert!(!world.workers[&D].scheduler.would_be_charged());
 
     world.fail_over_without(D);
 
@@ -16,7 +16,7 @@ fn a_worker_that_was_stopped_is_not_charged_by_the_next_owner() {
 }
 
 #[test]
-fn a_stopping_worker_stays_on_the_roster_until_its_runs_have_ended() {
+fn a_stopping_worker_is_charged_until_its_runs_have_ended() {
     let mut world = World::selling(workers(4), 1, 30);
     let busy = world.occupy();
     world.inflict(Fault::Stop(busy));
@@ -28,14 +28,53 @@ fn a_stopping_worker_stays_on_the_roster_until_its_runs_have_ended() {
 }
 
 #[test]
-fn any_one_worker_can_serve_after_all_were_stopped_in_turn() {
-    let mut world = World::selling(workers(3), 1, 900);
-    for (worker, away_for) in [(A, secs(5)), (B, FOR_GOOD), (C, FOR_GOOD)] {
-        world.inflict(Fault::Stop(worker));
-        world.wait(secs(1));
-        world.inflict(Fault::Kill(worker, away_for));
-    }
+fn a_worker_that_returns_gets_no_lease_while_it_is_recorded_as_stopped() {
+    let mut world = World::selling(workers(4), 4, 30);
+    world.wait(secs(2));
+    world.inflict(Fault::Stop(A));
+    world.wait(ms(300));
+    world.inflict(Fault::Kill(A, ms(10)));
+    // The owner gets etcd's word that admits it, but never the write that says that it is back.
+    world.inflict(Fault::Lag { from: FIRST, to: Node::Etcd, by: secs(1), span: FOR_GOOD });
+    world.wait(ms(1300));
+    world.buy_for_good(4);
+
+    world.inflict(Fault::Usurp(SECOND, PARTITION));
+    world.separate(&[A], &[SECOND, THIRD], FOR_GOOD);
+    world.wait(secs(1));
+
+    assert_eq!(world.try_to_buy(), Err(FunctionAtLimit));
+}
+
+#[test]
+fn a_worker_that_was_stopped_still_counts_towards_a_takeover() {
+    let mut world = World::selling(workers(2), 10, 3);
+    world.wait(secs(2));
+    world.inflict(Fault::Stop(A));
+    world.wait(secs(1));
+
+    world.inflict(Fault::Kill(A, secs(1)));
+    world.inflict(Fault::Kill(B, FOR_GOOD));
     world.inflict(Fault::Kill(FIRST, FOR_GOOD));
+
+    world.wait(secs(10));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
+fn a_restart_does_not_raise_what_a_silent_host_is_charged() {
+    let mut world = World::selling(workers(3), 100, 900);
+    world.wait(secs(2));
+    let busy = world.occupy();
+    let [restarted, lost] = [A, B, C].into_iter().filter(|&it| it != busy).collect::<Vec<_>>()[..] else {
+        unreachable!()
+    };
+    world.inflict(Fault::Stop(restarted));
+    world.wait(secs(1));
+    world.inflict(Fault::Kill(restarted, ms(10)));
+    world.wait(secs(2));
+
+    world.fail_over_without(lost);
 
     assert_eq!(world.try_to_buy(), Ok(Success));
 }

@@ -43,6 +43,8 @@ pub struct Memory {
     pub available: u64,
     /// What this worker's sandboxes use.
     pub sandboxes: u64,
+    /// The kernel's caches that dead sandboxes have left, which count as available.
+    pub leftovers: u64,
 }
 
 impl Cgroup {

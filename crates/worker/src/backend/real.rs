@@ -232,7 +232,7 @@ impl Backend for Real {
     }
 
     fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading> {
-        let memory @ sandbox::Memory { total, available, sandboxes } = match accounted {
+        let memory @ sandbox::Memory { total, available, sandboxes, .. } = match accounted {
             Some(accounted) => self.machine.memory_without_leftovers(accounted),
             None => self.machine.memory(),
         };
