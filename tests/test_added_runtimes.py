@@ -157,6 +157,27 @@ def handler(event, context):
     assert answer.data == b"true"
 
 
+def test_a_worker_that_was_paused_starts_no_sandbox_of_a_replaced_image(own_cluster, base, tmp_path):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
+    for number in range(8):
+        tenant.deploy(f"mark{number}", code=READS_MARK)
+    tenant.deploy("warm", code=READS_MARK)
+    assert tenant.invoke("warm").error
+    image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
+
+    cluster.signal(worker, signal.SIGSTOP)
+    assert "worker-0 does not answer" in cluster.cli("runtime", "add", "python3.11", image).stderr
+    cluster.signal(worker, signal.SIGCONT)
+
+    def first_answer(number):
+        path = INVOKE.replace("sample", f"mark{number}")
+        return eventually(lambda: (sent := tenant.http("POST", path, {})).status == 200 and sent).json()
+
+    assert at_once(8, first_answer) == ["new"] * 8
+    assert tenant.invoke("warm").result == "new"
+
+
 def test_a_new_runtime_reaches_a_worker_that_was_down_and_a_restored_cluster(
     cluster, tenant, base, own_cluster, tmp_path
 ):

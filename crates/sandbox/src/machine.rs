@@ -175,7 +175,8 @@ impl Machine {
 
     /// No sandbox of the runtime can be started until another image is installed.
     pub fn uninstall(&self, runtime: Runtime) {
-        self.0.runtimes.lock().expect("nothing here panics").remove(&runtime);
+        let earlier = self.0.runtimes.lock().expect("nothing here panics").remove(&runtime);
+        earlier.inspect(|earlier| earlier.mark_replaced());
     }
 
     pub fn runtime(&self, runtime: Runtime) -> Option<Arc<InstalledRuntime>> {

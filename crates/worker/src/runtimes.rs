@@ -1,7 +1,8 @@
 //! The runtimes that this worker can start: the built-in ones, and those that an operator has added.
 //!
 //! An updated runtime is fetched and unpacked while the old one serves. Then new sandboxes get the new image, and old
-//! sandboxes end when they are next idle.
+//! sandboxes end when they are next idle. A worker that was paused or cut off starts no sandbox of a replaced image meanwhile,
+//! because `runtime add` may have returned without it.
 
 use std::cell::{Cell, RefCell};
 use std::fs;
@@ -15,13 +16,15 @@ use image::AddedImages;
 use model::{AddedRuntime, AddedRuntimes, NodeConfig, RUNTIMES_REVISION_GAUGE, Revision, Runtime};
 use sandbox::{InstalledRuntime, Machine};
 use store::nats::{CodeStore, RuntimeList};
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::{Mutex, Notify, OnceCell};
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a restarted worker waits for the store, before it goes by the list that it saved.
-const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a worker waits for the store, before it goes by the list that it has.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A worker that has not read the list for this long has been away. `runtime add` waits longer for a silent one.
+const MAX_LIST_AGE: Duration = Duration::from_secs(5);
 
 pub struct Runtimes {
     machine: Machine,
@@ -32,6 +35,11 @@ pub struct Runtimes {
     added_file: PathBuf,
     /// Of that list, if it came from the store.
     revision: Cell<Revision>,
+    /// When the last read of the list that succeeded was begun, and the last that timed out.
+    read_at: Cell<Duration>,
+    timed_out_at: Cell<Duration>,
+    reading: Mutex<()>,
+    list_changed: Notify,
     /// Until there is a list, any built-in image may be one that was replaced, so nothing is started.
     has_list: OnceCell<()>,
     /// Held while a runtime is installed, so that all the starts that need it share one attempt.
@@ -48,6 +56,10 @@ impl Runtimes {
             added: RefCell::default(),
             added_file: config.data_dir.join("runtimes.json"),
             revision: Cell::default(),
+            read_at: Cell::default(),
+            timed_out_at: Cell::default(),
+            reading: Mutex::default(),
+            list_changed: Notify::new(),
             has_list: OnceCell::new(),
             installing: Mutex::default(),
         });
@@ -57,6 +69,12 @@ impl Runtimes {
 
     /// Waits for a runtime that is not installed yet.
     pub async fn get(self: &Rc<Self>, runtime: Runtime) -> Option<Arc<InstalledRuntime>> {
+        if self.has_list.initialized() && self.may_be_behind() {
+            let _reading = self.reading.lock().await;
+            if self.may_be_behind() {
+                self.read_list().await;
+            }
+        }
         if !self.has_list.initialized() || self.machine.runtime(runtime).is_none() {
             // In a task of its own, so that the lock is held to the end even if this start is given up.
             let this = self.clone();
@@ -65,6 +83,11 @@ impl Runtimes {
             }
         }
         self.machine.runtime(runtime)
+    }
+
+    /// While the store is too slow to answer, starts don't wait for it.
+    fn may_be_behind(&self) -> bool {
+        sandbox::now() - self.read_at.get().max(self.timed_out_at.get()) > MAX_LIST_AGE
     }
 
     async fn install_missing(&self, runtime: Runtime) -> Result<()> {
@@ -90,14 +113,21 @@ impl Runtimes {
 
     async fn follow(self: Rc<Self>) {
         self.has_list.get_or_init(|| self.read_first_list()).await;
+        // In a task of its own, so that a long installation does not look like an absence.
+        let this = self.clone();
+        spawn_local(async move {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                this.read_list().await;
+            }
+        });
         loop {
             let installing = self.installing.lock().await;
             if let Err(error) = self.install_added().await {
                 tracing::warn!("{error:#}");
             }
             drop(installing);
-            sleep(POLL_INTERVAL).await;
-            self.read_list().await;
+            let _ = timeout(POLL_INTERVAL, self.list_changed.notified()).await;
         }
     }
 
@@ -105,8 +135,8 @@ impl Runtimes {
     async fn read_first_list(&self) {
         let saved = fs::read(&self.added_file).ok().and_then(|json| serde_json::from_slice(&json).ok());
         loop {
-            let next_try = sleep(FIRST_READ_TIMEOUT);
-            if let Ok(Ok(list)) = timeout(FIRST_READ_TIMEOUT, self.store.newest_runtime_list()).await {
+            let next_try = sleep(READ_TIMEOUT);
+            if let Ok(Ok(list)) = timeout(READ_TIMEOUT, self.store.newest_runtime_list()).await {
                 self.adopt(list).await;
                 break;
             }
@@ -128,18 +158,38 @@ impl Runtimes {
         }
     }
 
+    /// A store that is out of reach is reported elsewhere, and what is installed goes on serving.
     async fn read_list(&self) {
-        // A store that is out of reach is reported elsewhere, and what is installed goes on serving.
-        if let Ok(list) = self.store.runtime_list().await
-            && list.revision > self.revision.get()
-        {
+        let began = sandbox::now();
+        let Ok(read) = timeout(READ_TIMEOUT, self.store.runtime_list()).await else {
+            return self.timed_out_at.set(began.max(self.timed_out_at.get()));
+        };
+        let Ok(list) = read else { return };
+        let is_newer = list.revision > self.revision.get();
+        if sandbox::now() - self.read_at.get() > MAX_LIST_AGE {
+            let newest = if is_newer { list.runtimes.clone() } else { self.added.borrow().clone() };
+            self.uninstall_replaced(&newest);
+        }
+        self.read_at.set(began.max(self.read_at.get()));
+        if is_newer {
             self.adopt(list).await;
+        }
+    }
+
+    /// Starts of these then wait for the new image.
+    fn uninstall_replaced(&self, newest: &AddedRuntimes) {
+        for (runtime, added) in newest {
+            let installed = self.machine.runtime(*runtime);
+            if installed.is_some_and(|installed| self.images.find(added).as_ref() != Some(&installed.image)) {
+                self.machine.uninstall(*runtime);
+            }
         }
     }
 
     async fn adopt(&self, RuntimeList { revision, runtimes }: RuntimeList) {
         self.revision.set(revision);
         self.added.replace(runtimes.clone());
+        self.list_changed.notify_one();
         let file = self.added_file.clone();
         // A file that a crash has cut short is not valid JSON, and counts as missing.
         let save = move || fs::write(file, serde_json::to_vec(&runtimes)?);
@@ -159,6 +209,7 @@ impl Runtimes {
     }
 
     async fn install(&self, runtime: Runtime, added: AddedRuntime) -> Result<()> {
+        let archive = added.archive;
         let image = match self.images.find(&added) {
             Some(image) => image,
             None => {
@@ -166,7 +217,8 @@ impl Runtimes {
                 spawn_blocking(move || images.unpack(&added, &archive)).await??
             }
         };
-        if self.machine.runtime(runtime).is_some_and(|installed| installed.image == image) {
+        let is_outdated = self.added.borrow().get(&runtime).is_none_or(|newest| newest.archive != archive);
+        if is_outdated || self.machine.runtime(runtime).is_some_and(|installed| installed.image == image) {
             return Ok(());
         }
         let machine = self.machine.clone();

@@ -22,6 +22,8 @@ use crate::{Folder, api};
 const MAX_ARCHIVE_BYTES: usize = 1 << 30;
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After so long an absence, a worker reads the list of runtimes before it starts a sandbox.
+const MAX_SILENCE: Duration = Duration::from_secs(6);
 const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
@@ -92,20 +94,26 @@ async fn wait_for_workers(config: &NodeConfig, revision: Revision) -> Result<()>
         Ok(installed.is_none_or(|installed| installed < revision.0 as f64))
     };
     let deadline = Instant::now() + INSTALL_TIMEOUT;
-    let mut waiting: Vec<_> = config.topology.with_role(Role::Worker).collect();
-    while let Some(first) = waiting.first() {
+    let mut waiting: Vec<_> =
+        config.topology.with_role(Role::Worker).map(|worker| (worker, Instant::now())).collect();
+    while let Some((first, _)) = waiting.first() {
         ensure!(
             Instant::now() < deadline,
             "the change is saved, but {} has not installed it; see its log",
             first.name
         );
         tokio::time::sleep(POLL_INTERVAL).await;
-        let mut answers = join_all(waiting.iter().map(|worker| is_behind(worker))).await.into_iter();
-        waiting.retain(|worker| {
-            answers.next().and_then(Result::ok).unwrap_or_else(|| {
+        let mut answers = join_all(waiting.iter().map(|(worker, _)| is_behind(worker))).await.into_iter();
+        waiting.retain_mut(|(worker, heard_at)| match answers.next() {
+            Some(Ok(is_behind)) => {
+                *heard_at = Instant::now();
+                is_behind
+            }
+            _ if heard_at.elapsed() < MAX_SILENCE => true,
+            _ => {
                 note!("{} does not answer, and will install it when it is back", worker.name);
                 false
-            })
+            }
         });
     }
     Ok(())
