@@ -11,6 +11,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import pytest
 import urllib3
 from harness import eventually, refused, require, run, skip_unless, zip_of
+from harness.clocks import restart_with_clock
 from harness.events import HANDLER, arn, dead_letters, deploy, runs, send
 from harness.links import dial
 from harness.netns import in_new_network
@@ -314,3 +315,65 @@ def test_a_dispatcher_with_an_old_catalog_runs_no_event_on_a_new_function(isolat
         assert runs(tenant) == []
 
     eventually(lambda: [letter["cause"] for letter in dead_letters(tenant)] == ["FunctionGone"])
+
+
+def test_a_dispatcher_with_an_old_catalog_knows_of_a_new_destination(isolated_cluster):
+    cluster = isolated_cluster
+    firewall = Firewall(cluster, ["dispatcher-0", "dispatcher-1"])
+    tenant = cluster.new_tenant()
+    for name in "receipts", "mail":
+        deploy(tenant, name)
+    send(tenant)
+    eventually(lambda: runs(tenant) and queued(tenant) == 0)
+
+    with firewall.cut_from("etcd"):
+        on_success(tenant, "mail", "receipts")
+        event = send(tenant)
+
+        [record] = eventually(lambda: runs(tenant, "receipts"))
+        assert record["event"]["requestContext"]["requestId"] == event
+
+
+def test_settings_that_change_during_a_run_decide_what_follows_it(tenant):
+    deploy(tenant, "alarm")
+    deploy_without_retries(tenant)
+    send(tenant, {"fail": True, "sleep": 8})
+    eventually(lambda: runs(tenant))
+
+    alarm = {"OnFailure": {"Destination": arn(tenant, "alarm")}}
+    tenant.client.update_function_event_invoke_config(FunctionName="mail", DestinationConfig=alarm)
+
+    eventually(lambda: runs(tenant, "alarm"), within=30)
+
+
+def test_an_event_that_waits_for_a_retry_gets_none_once_retries_are_turned_off(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--set", "event_retry_ms=1000")
+    tenant = cluster.new_tenant()
+    deploy(tenant)
+    send(tenant, {"fail": True, "sleep": 3})
+    eventually(lambda: runs(tenant))
+    reserve(tenant, "mail", 0)
+    eventually(lambda: cluster.metric("dispatcher", 'lanternfish_event_attempts_total{result="throttled"'))
+
+    tenant.client.put_function_event_invoke_config(FunctionName="mail", MaximumRetryAttempts=0)
+    reserve(tenant, "mail", 1)
+
+    [letter] = eventually(lambda: dead_letters(tenant))
+    assert (letter["cause"], letter["attempts"]) == ("RetriesExhausted", len(runs(tenant)))
+    assert letter["error"] is None, "it was given up without another run"
+
+
+def test_a_front_ends_slow_clock_does_not_make_an_event_older(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 1)
+    tenant = cluster.new_tenant()
+    deploy(tenant)
+    tenant.client.put_function_event_invoke_config(FunctionName="mail", MaximumEventAgeInSeconds=60)
+    reserve(tenant, "mail", 0)
+    restart_with_clock(cluster, "frontend-0", -58)
+
+    send(tenant)
+    time.sleep(4)  # By the front-end's clock it is now over a minute old.
+    reserve(tenant, "mail", 1)
+
+    eventually(lambda: queued(tenant) == 0)
+    assert dead_letters(tenant) == []

@@ -4,7 +4,10 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
-use model::{Answer, Cause, Event, FunctionId, Invocation, InvokeError, Pass, Target};
+use model::{
+    Answer, Cause, Event, EventPolicy, EventTerms, FunctionId, Invocation, InvokeError, PartitionId, Pass,
+    Qualifier, Target,
+};
 use store::nats::events::{BacklogLimits, Failure, Progress, Record, Slot, Written};
 use tokio::time::{sleep, timeout};
 use wire::unix_ms;
@@ -22,6 +25,8 @@ pub const LONG_RUN: Duration = Duration::from_millis(300);
 /// Covers the wait for a lease, which is not part of an event's timeout.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(3);
 const VET_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for a partition to fail over.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(8);
 /// The wait after the stores failed to give an event or to take a record.
 const STORE_RETRY: Duration = Duration::from_secs(1);
 /// How often a record whose write was not confirmed is looked at.
@@ -85,13 +90,17 @@ impl Attempt<'_> {
         let mirror = &self.desk.services.mirror;
         // The owner checks this too, since our catalog may not yet know that the function was replaced.
         let pass = Pass { function: self.progress.redriven_to.or(self.event.function_id), ..Pass::default() };
-        let mut terms = policy::terms(&mirror.catalog(), &self.event, &pass);
-        if terms.is_none() {
+        let mut partition = policy::partition(&mirror.catalog(), &self.event, &pass);
+        if partition.is_none() {
             let Ok(catalog) = mirror.catch_up().await else { return End::Unavailable };
-            terms = policy::terms(&catalog, &self.event, &pass);
+            partition = policy::partition(&catalog, &self.event, &pass);
         }
-        let Some(terms) = terms else {
+        let Some(partition) = partition else {
             return self.keep_as_dead_letter(self.progress.clone(), Cause::FunctionGone, None);
+        };
+        let terms = match self.terms(partition, &pass).await {
+            Ok(terms) => terms,
+            Err(error) => return not_started(error),
         };
         if let Some(cause) = policy::reason_not_to_run(&self.event, &self.progress, &terms, unix_ms()) {
             return self.give_up(self.progress.clone(), cause, &terms, None).await;
@@ -101,13 +110,46 @@ impl Attempt<'_> {
             return count("throttled", End::Throttled);
         }
         match self.invoke(&terms, &pass).await {
-            Ok(answer) => self.settle(&answer, &terms).await,
-            Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit | InvokeError::TenantSuspended) => {
-                count("throttled", End::Throttled)
+            Ok(answer) => {
+                let policy = timeout(OWNER_TIMEOUT, self.policy_after(&answer, partition, &pass)).await;
+                // Without one the function is gone, the tenant suspended, or the partition down.
+                let policy = policy.ok().flatten().unwrap_or(terms.policy);
+                self.settle(&answer, &Terms { policy, ..terms }).await
             }
-            // "Not found" too: the owner may be behind the catalog, which will tell us if it is so.
-            Err(_) => count("unavailable", End::Unavailable),
+            Err(error) => not_started(error),
         }
+    }
+
+    /// Asks the owner, since our catalog may lack a change that has been acknowledged.
+    async fn terms(&self, partition: PartitionId, pass: &Pass) -> Result<Terms, InvokeError> {
+        let terms = timeout(VET_TIMEOUT, self.ask_owner(partition, &self.event.target, pass));
+        let terms = terms.await.unwrap_or(Err(InvokeError::Unavailable))?;
+        let queued_by = self.desk.ledger.borrow().event(self.slot).map_or(0, |it| it.queued_by_unix_ms);
+        Ok(Terms::new(partition, terms, queued_by))
+    }
+
+    /// The policy may have changed during the run, and so may the version that an alias leads to.
+    async fn policy_after(
+        &self,
+        answer: &Answer,
+        partition: PartitionId,
+        pass: &Pass,
+    ) -> Option<EventPolicy> {
+        let terms = self.ask_owner(partition, &self.event.target, pass).await.ok()?;
+        if terms.policy_of.is_none_or(|version| version == answer.version) {
+            return Some(terms.policy);
+        }
+        let ran = Target { qualifier: Some(Qualifier::Version(answer.version)), ..self.event.target.clone() };
+        Some(self.ask_owner(partition, &ran, pass).await.ok()?.policy)
+    }
+
+    async fn ask_owner(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+    ) -> Result<EventTerms, InvokeError> {
+        self.desk.services.invoker.event_terms(partition, target, pass, self.event.id.dice()).await
     }
 
     async fn invoke(&self, terms: &Terms, pass: &Pass) -> Result<Answer, InvokeError> {
@@ -235,6 +277,16 @@ impl Attempt<'_> {
             .borrow()
             .event(self.slot)
             .is_none_or(|it| it.progress.revision != self.revision.get())
+    }
+}
+
+fn not_started(error: InvokeError) -> End {
+    match error {
+        InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit | InvokeError::TenantSuspended => {
+            count("throttled", End::Throttled)
+        }
+        // "Not found" too: the owner may be behind the catalog, which will tell us if it is so.
+        _ => count("unavailable", End::Unavailable),
     }
 }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use model::{
-    Catalog, Cause, Ending, Event, EventPolicy, FunctionId, Outcome, PartitionId, Pass, Qualifier, Settings,
-    Target, TenantId,
+    Catalog, Cause, Ending, Event, EventPolicy, EventTerms, FunctionId, MAX_CLOCK_SKEW_MS, Outcome,
+    PartitionId, Pass, Qualifier, Settings, Target, TenantId,
 };
 use store::nats::events::Progress;
 
@@ -22,33 +22,40 @@ const MAX_INIT_TIMEOUTS: u8 = 100;
 /// A handler that timed out this close to its whole timeout has had its attempt.
 const TIMEOUT_TOLERANCE: Duration = Duration::from_millis(200);
 
-/// What the catalog says about running an event now.
+/// The terms on which an event runs now.
 pub struct Terms {
     pub partition: PartitionId,
     pub timeout: Duration,
     pub policy: EventPolicy,
-    /// When the tenant's last suspension ended, or `u64::MAX` during one. No event grows older before this.
+    /// The event grows no older before this.
     pub ages_from_unix_ms: u64,
 }
 
-/// `None` if its function, version or alias does not exist, even if another function has taken its name.
-pub fn terms(catalog: &Catalog, event: &Event, pass: &Pass) -> Option<Terms> {
+impl Terms {
+    /// The event was accepted or redriven no later than `queued_by_unix_ms`.
+    pub fn new(partition: PartitionId, terms: EventTerms, queued_by_unix_ms: u64) -> Self {
+        Self {
+            partition,
+            timeout: Duration::from_secs(terms.timeout_s.into()),
+            policy: terms.policy,
+            // A suspension ends by a control node's clock.
+            ages_from_unix_ms: queued_by_unix_ms.max(terms.resumed_unix_ms + MAX_CLOCK_SKEW_MS),
+        }
+    }
+}
+
+/// The latest that something can have happened by our clock, if we learn of it now and another node's clock said `unix_ms`.
+pub fn at_the_latest(unix_ms: u64) -> u64 {
+    wire::unix_ms().min(unix_ms.saturating_add(MAX_CLOCK_SKEW_MS))
+}
+
+/// The partition of an event's tenant. `None` if its function, version or alias does not exist, even if another function has
+/// taken its name.
+pub fn partition(catalog: &Catalog, event: &Event, pass: &Pass) -> Option<PartitionId> {
     let account = catalog.accounts.get(&event.target.tenant)?;
     let function = account.functions.get(&event.target.function).filter(|function| pass.admits(function))?;
-    let qualifier = event.target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
-    let version = function.resolve(qualifier, event.id.dice())?;
-    let policy = |qualifier: String| function.event_policies.get(&qualifier);
-    let policy = policy(qualifier.to_string()).or_else(|| policy(version.number.to_string()));
-    Some(Terms {
-        partition: account.home(),
-        timeout: version.timeout(),
-        policy: policy.cloned().unwrap_or_default(),
-        ages_from_unix_ms: if account.tenant.is_suspended {
-            u64::MAX
-        } else {
-            account.tenant.resumed_unix_ms
-        },
-    })
+    function.resolve(event.target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST), event.id.dice())?;
+    Some(account.home())
 }
 
 pub fn function_named(catalog: &Catalog, target: &Target) -> Option<FunctionId> {
@@ -79,6 +86,10 @@ pub fn reason_not_to_run(event: &Event, progress: &Progress, terms: &Terms, now_
         .saturating_sub(event.accepted_unix_ms.max(progress.redriven_unix_ms).max(terms.ages_from_unix_ms));
     if max_age_s.is_some_and(|max_age_s| age_ms > u64::from(max_age_s) * 1000) {
         return Some(Cause::EventAgeExceeded);
+    }
+    // The tenant may have lowered the retries since the last attempt.
+    if progress.attempts > terms.policy.retries.unwrap_or(DEFAULT_RETRIES) {
+        return Some(Cause::RetriesExhausted);
     }
     (event.hops > MAX_HOPS && progress.redriven_unix_ms == 0).then_some(Cause::RecursiveLoop)
 }

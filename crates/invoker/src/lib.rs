@@ -163,21 +163,39 @@ impl Invoker {
     /// Waits for as long as there is none.
     pub async fn vet(
         &self,
-        mut partition: PartitionId,
+        partition: PartitionId,
         target: &Target,
         pass: &Pass,
     ) -> Result<FunctionId, InvokeError> {
-        loop {
-            match self.owners.vet(partition, target, pass).await {
-                Ok(function) => return Ok(function),
-                // etcd may still answer.
-                Err(Denial::Because(InvokeError::Overloaded)) => {}
-                Err(Denial::Because(error)) => return Err(error),
-                Err(Denial::Moved(home)) => partition = home,
-                Err(Denial::NotNow | Denial::Crowded) => {}
-            }
-            sleep(VET_AGAIN_AFTER).await;
+        ask_owner(partition, |partition| self.owners.vet(partition, target, pass)).await
+    }
+
+    /// The owner's word on an event's terms. Waits in the same way.
+    pub async fn event_terms(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+        dice: u32,
+    ) -> Result<model::EventTerms, InvokeError> {
+        ask_owner(partition, |partition| self.owners.event_terms(partition, target, pass, dice)).await
+    }
+}
+
+async fn ask_owner<T, F: Future<Output = Result<T, Denial>>>(
+    mut partition: PartitionId,
+    ask: impl Fn(PartitionId) -> F,
+) -> Result<T, InvokeError> {
+    loop {
+        match ask(partition).await {
+            Ok(answer) => return Ok(answer),
+            // A front-end may still get an answer from etcd.
+            Err(Denial::Because(InvokeError::Overloaded)) => {}
+            Err(Denial::Because(error)) => return Err(error),
+            Err(Denial::Moved(home)) => partition = home,
+            Err(Denial::NotNow | Denial::Crowded) => {}
         }
+        sleep(VET_AGAIN_AFTER).await;
     }
 }
 

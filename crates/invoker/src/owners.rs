@@ -140,6 +140,27 @@ impl Owners {
         }
     }
 
+    /// Waits in the same way.
+    pub async fn event_terms(
+        &self,
+        partition: PartitionId,
+        target: &Target,
+        pass: &Pass,
+        dice: u32,
+    ) -> Result<model::EventTerms, Denial> {
+        let acquire = |ticket| Acquire {
+            ticket,
+            target: target.clone(),
+            pass: pass.clone(),
+            dice,
+            refused_by: Vec::new(),
+        };
+        match self.ask(partition, |ticket| Request::Terms(partition, acquire(ticket)), Duration::MAX).await {
+            Response::Terms(_, terms) => Ok(*terms),
+            other => Err(denial(other)),
+        }
+    }
+
     pub fn linked_share(&self) -> f64 {
         self.state.borrow().links.len() as f64 / self.placement_nodes.max(1) as f64
     }
@@ -196,7 +217,7 @@ impl Owners {
                         sender.send(&Request::Unused(partition, Unused::unsent(lease)));
                     }
                 }
-                Response::Vetted(ticket, _) | Response::Denied(ticket, _) => {
+                Response::Vetted(ticket, _) | Response::Terms(ticket, _) | Response::Denied(ticket, _) => {
                     _ = state.answer(ticket, node, response)
                 }
                 Response::Held(ticket) => state.release_slot(ticket, true),
@@ -238,7 +259,7 @@ impl State {
         let ticket = self.last_ticket;
         let request = request(ticket);
         let slot = match &request {
-            Request::Acquire(_, acquire) | Request::Vet(_, acquire) => {
+            Request::Acquire(_, acquire) | Request::Vet(_, acquire) | Request::Terms(_, acquire) => {
                 match self.window(partition).admit(acquire.target.tenant, ticket, time_left, wire::now) {
                     Admission::Send => Slot::Taken,
                     Admission::Wait => Slot::Awaited,
@@ -286,7 +307,8 @@ impl State {
     /// A vet that was sent keeps its slot until it is answered. Its asker waits only briefly before it turns to etcd, so a
     /// flood of events would otherwise pass through the window however far behind the owner was.
     fn withdraw(&mut self, ticket: Ticket) {
-        let is_sent_vet = |it: &Waiting| matches!(it.request, Request::Vet(..)) && it.asked.is_some();
+        let is_sent_vet =
+            |it: &Waiting| matches!(it.request, Request::Vet(..) | Request::Terms(..)) && it.asked.is_some();
         if !self.waiting.get(&ticket).is_some_and(is_sent_vet) {
             self.release_slot(ticket, false);
             self.waiting.remove(&ticket);

@@ -83,6 +83,8 @@ pub enum Request {
     Acquire(PartitionId, Acquire),
     /// Is the pass good, and does the function exist? For an invoke that needs no lease yet.
     Vet(PartitionId, Acquire),
+    /// On what terms does this event run? A change is acknowledged once the owner has it, whatever a dispatcher has.
+    Terms(PartitionId, Acquire),
     /// The caller has no answer from the worker and wants none: revoke this lease, unless it is running.
     Unused(PartitionId, Unused),
     /// The caller's view of a worker has changed. A new link starts with all of them reachable.
@@ -130,6 +132,7 @@ pub enum Response {
     Granted(PartitionId, Ticket, Grant),
     /// With the function that has the target's name.
     Vetted(Ticket, FunctionId),
+    Terms(Ticket, Box<model::EventTerms>),
     Denied(Ticket, Denial),
     /// Send [`Request::Tallies`] for these tenants, for the next few seconds.
     Watched(Vec<TenantId>),

@@ -106,6 +106,15 @@ impl Placement {
                 };
                 out.push(Effect::Respond(caller, response));
             }
+            Request::Terms(partition, acquire) => {
+                let owner = self.owner(partition, now, out);
+                let response =
+                    match owner.map_or(Err(Denial::NotNow), |(owner, _)| owner.event_terms(&acquire, now)) {
+                        Ok(terms) => Response::Terms(acquire.ticket, Box::new(terms)),
+                        Err(denial) => Response::Denied(acquire.ticket, denial),
+                    };
+                out.push(Effect::Respond(caller, response));
+            }
             Request::Unused(partition, unused) => {
                 if let Some((owner, mut turn)) = self.owner(partition, now, out) {
                     owner.unused(unused, &mut turn);

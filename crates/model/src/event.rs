@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FunctionId, Qualifier, RequestId, Target};
+use crate::{Function, FunctionId, Qualifier, RequestId, Target, Tenant, Version, VersionNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
@@ -104,4 +104,31 @@ pub struct DeadLetterPage {
     /// How many dead letters a redrive left alone, because their function has been deleted.
     #[serde(default)]
     pub skipped: u64,
+}
+
+/// What decides whether an event is tried again, and where its record goes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EventTerms {
+    pub timeout_s: u32,
+    /// That of the alias, or else of the version.
+    pub policy: EventPolicy,
+    /// The version, if the policy depends on which one runs.
+    pub policy_of: Option<VersionNumber>,
+    /// When the tenant's last suspension ended.
+    pub resumed_unix_ms: u64,
+}
+
+impl EventTerms {
+    /// For an event that was sent to `target`, and is to run on `version`.
+    pub fn of(tenant: &Tenant, function: &Function, target: &Target, version: &Version) -> Self {
+        let policy = |qualifier: String| function.event_policies.get(&qualifier);
+        let qualifier = target.qualifier.as_ref().unwrap_or(&Qualifier::LATEST);
+        let own = policy(qualifier.to_string());
+        Self {
+            timeout_s: version.timeout().as_secs() as u32,
+            policy: own.or_else(|| policy(version.number.to_string())).cloned().unwrap_or_default(),
+            policy_of: own.is_none().then_some(version.number),
+            resumed_unix_ms: tenant.resumed_unix_ms,
+        }
+    }
 }

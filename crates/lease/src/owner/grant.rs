@@ -30,8 +30,8 @@ pub enum Place {
 
 /// An acquire with its names looked up.
 pub struct Wish<'a> {
-    terms: &'a Terms,
-    function: &'a Function,
+    pub terms: &'a Terms,
+    pub function: &'a Function,
     pub version: &'a Arc<Version>,
     pub claim: Claim,
     pub limit: u32,

@@ -210,6 +210,12 @@ impl Owner {
         self.accounts.terms(tenant).map(|_| key.is_revoked_key_in(&self.catalog))
     }
 
+    pub fn event_terms(&self, acquire: &Acquire, now: Time) -> Result<model::EventTerms, Denial> {
+        self.vet(acquire, now)?;
+        let found = self.resolve(acquire)?;
+        Ok(model::EventTerms::of(&found.terms.account.tenant, found.function, &acquire.target, found.version))
+    }
+
     pub fn announcement(&self) -> Response {
         Response::Owns(self.partition, self.epoch)
     }

@@ -87,7 +87,7 @@ impl Judge {
                 let given_back = self.in_transit.iter_mut().filter(|(other, ..)| other == lease);
                 return given_back.for_each(|(.., until)| *until = now.min(*until));
             }
-            Request::Vet(..) | Request::Reach { .. } | Request::Tallies { .. } => return,
+            Request::Vet(..) | Request::Terms(..) | Request::Reach { .. } | Request::Tallies { .. } => return,
         };
         self.in_transit.retain(|&(.., until)| now - until < AFTERLIFE);
         let call = CallId::of(acquire.ticket);

@@ -180,7 +180,7 @@ impl World {
                     self.release_slot(node, CallId::of(ticket));
                 }
             }
-            Response::Vetted(..) | Response::Watched(_) => {}
+            Response::Vetted(..) | Response::Terms(..) | Response::Watched(_) => {}
             Response::Denied(ticket, denial) => {
                 self.judge.denied(ticket, port.peer);
                 self.answer(node, ticket, asked, CallEvent::Denied(denial));

@@ -1,0 +1,13 @@
+# Event settings that changed during a run were ignored when it ended
+
+**Showed:** A destination or more retries were acknowledged while an event ran. When the run ended, the event got no record, or
+was given up.
+
+**Cause:** An attempt was settled by the policy that was read before it began.
+
+**Fix:** The dispatcher asks the owner again when the run has ended. If an alias has moved meanwhile, the version that ran still
+decides. If the owner has no answer within 8 s, the earlier policy applies.
+
+**Test:** `test_settings_that_change_during_a_run_decide_what_follows_it` in `tests/test_event_attempts.py`.
+
+**Cost:** Another request to the owner for each run.
