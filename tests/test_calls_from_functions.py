@@ -112,6 +112,27 @@ def test_a_loop_is_stopped_after_sixteen_runs(tenant, kind):
     assert sorted(printed()) == sorted(expected)
 
 
+def test_a_run_as_a_destination_counts_in_a_loop(tenant, client):
+    code = (
+        PYTHON
+        + """
+def handler(event, context):
+    print("run")
+    invoke("prices", InvocationType="Event")
+"""
+    )
+    tenant.deploy("prices", code=returning(90))
+    arn = tenant.deploy(code=zip_of({"index.py": code}), MemorySize=256)["FunctionArn"]
+    destination = {"OnSuccess": {"Destination": arn}}
+    client.put_function_event_invoke_config(FunctionName="prices", DestinationConfig=destination)
+
+    tenant.invoke()
+
+    [letter] = eventually(lambda: json_lines(tenant, "events", "list"))
+    assert letter["cause"] == "RecursiveLoop"
+    eventually(lambda: [line["message"] for line in json_lines(tenant, "logs", "sample")] == ["run"] * 16)
+
+
 def test_a_stranger_cannot_make_a_call_look_like_a_loop(tenant, client):
     tenant.deploy("prices", code=returning(90))
     shop = """

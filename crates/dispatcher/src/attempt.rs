@@ -220,6 +220,7 @@ impl Attempt<'_> {
         let Some(mut record) = report.for_destination(&self.event, &terms.policy, region) else {
             return true;
         };
+        policy::count_in_chain(&services.mirror.catalog(), &self.event, &mut record);
         let (limits, shard_weight) = self.backlog();
         if !self.desk.ledger.borrow_mut().records.reserve(&record, limits, shard_weight) {
             metrics::counter!("lanternfish_destination_records_refused_total").increment(1);

@@ -25,10 +25,10 @@ use crate::admission::arrival::Arrival;
 use crate::admission::{Holder, count_shed};
 use crate::directory::Directory;
 use crate::gateway::Received;
-use crate::lineage::{Hop, without_lineage};
 use crate::links::Links;
 use crate::route;
 use crate::timing::{self, Moments, SERVER_TIMING};
+use invoker::lineage::{Hop, without_lineage};
 
 pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
 const INVOCATION_TYPE: HeaderName = HeaderName::from_static("x-amz-invocation-type");

@@ -17,7 +17,6 @@ mod error;
 mod foreign_errors;
 mod gateway;
 mod invoke;
-mod lineage;
 mod links;
 pub mod proxy;
 pub mod route;

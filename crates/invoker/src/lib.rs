@@ -4,6 +4,7 @@
 //! [`lease::Call`] makes every decision. This crate gives it sockets and a clock.
 
 mod hedge;
+pub mod lineage;
 mod owners;
 mod retry_budget;
 mod shared;

@@ -19,7 +19,7 @@ use super::Address;
 use super::forwarding::{self, Peer};
 use crate::admission::memory::header_line_bytes;
 use crate::invoke::JSON;
-use crate::lineage::without_lineage;
+use invoker::lineage::without_lineage;
 
 /// These frame the response or control the connection, which is the front-end's job.
 const CONNECTION_HEADERS: [&str; 8] = [

@@ -7,7 +7,8 @@ use http::StatusCode;
 use model::{ApiError, RequestId};
 
 const MAX_RUNS_IN_CHAIN: u32 = 16;
-/// A chain forgets its earliest functions beyond this, to keep the header short.
+/// Keeps the header short. A further function takes over the lowest count, as in the Space-Saving algorithm (Metwally and
+/// others, 2005). So no count is ever too low, and none is too high before a chain has had more functions than this.
 const MAX_FUNCTIONS: usize = 24;
 const KEPT_FIELDS: [&str; 3] = ["Root=", "Parent=", "Sampled="];
 const MAX_FIELD_BYTES: usize = 48;
@@ -28,16 +29,18 @@ impl Hop<'_> {
         if runs.is_empty() {
             runs.push((hash(self.caller), 1));
         }
-        let callee = hash(self.callee);
-        let earlier =
-            runs.iter().position(|(function, _)| *function == callee).map_or(0, |at| runs.remove(at).1);
-        if earlier >= MAX_RUNS_IN_CHAIN && !self.callee_allows_recursion {
-            return Err(self.refusal());
+        if !self.callee_allows_recursion {
+            let callee = hash(self.callee);
+            let lowest = (0..runs.len()).min_by_key(|&at| runs[at].1).filter(|_| runs.len() == MAX_FUNCTIONS);
+            let at = runs.iter().position(|(function, _)| *function == callee).or(lowest);
+            let earlier = at.map_or(0, |at| runs.remove(at).1);
+            if earlier >= MAX_RUNS_IN_CHAIN {
+                return Err(self.refusal());
+            }
+            runs.push((callee, earlier + 1));
         }
-        runs.push((callee, earlier.saturating_add(1).min(MAX_RUNS_IN_CHAIN)));
-        let recent = &runs[runs.len().saturating_sub(MAX_FUNCTIONS)..];
         let lineage: Vec<_> =
-            recent.iter().map(|(function, count)| format!("{function:08x}:{count}")).collect();
+            runs.iter().map(|(function, count)| format!("{function:08x}:{count}")).collect();
 
         let kept = KEPT_FIELDS.map(|name| field(name).filter(|field| field.len() <= MAX_FIELD_BYTES));
         let new_root = || format!("Root=1-{:08x}-{:024x}", wire::unix_s(), self.request_id.0.as_u128() >> 32);
@@ -61,6 +64,10 @@ impl Hop<'_> {
 pub fn without_lineage(trace: &str) -> String {
     let kept = trace.split(';').filter(|field| !field.to_ascii_lowercase().contains("lineage="));
     kept.collect::<Vec<_>>().join(";")
+}
+
+pub fn has_lineage(trace: &str) -> bool {
+    trace.split(';').any(|field| field.starts_with("Lineage="))
 }
 
 fn parse(lineage: &str) -> Vec<(u32, u32)> {
@@ -93,7 +100,7 @@ mod tests {
     }
 
     #[test]
-    fn each_function_of_a_loop_runs_sixteen_times() {
-        assert_eq!([1, 2, 24, 100].map(runs_in_loop), [16, 32, 384, 1000]);
+    fn no_function_of_a_loop_runs_more_than_sixteen_times() {
+        assert_eq!([1, 2, 24, 100].map(runs_in_loop), [16, 32, 384, 384]);
     }
 }
