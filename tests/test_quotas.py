@@ -128,6 +128,16 @@ def test_a_tenant_that_has_written_too_many_bytes_can_still_delete(start):
     assert_can_clean_up(flooder, spare_key)
 
 
+def test_no_rate_refuses_deletions_that_are_made_at_once(start):
+    _, tenant, _ = start(change_kb_per_tenant_per_s=1)
+    tenant.client.tag_resource(Resource=tenant.arn, Tags={f"t{number}": "" for number in range(40)})
+    until_refused(lambda n: add_large_alias(tenant, n), 30, 429, "TooManyRequestsException", "too much data")
+
+    at_once(40, lambda number: tenant.client.untag_resource(Resource=tenant.arn, TagKeys=[f"t{number}"]))
+
+    assert tenant.client.list_tags(Resource=tenant.arn)["Tags"] == {}
+
+
 def create_large_function(tenant, number):
     tenant.deploy(
         f"f{number}", code=returning(1), Environment={"Variables": {"PAD": "x" * 4000}}, Publish=True

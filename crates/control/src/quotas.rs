@@ -146,9 +146,12 @@ impl Quotas {
         // The partition's owner may rewrite its record of the tenant's limits because of this change.
         let record = catalog.allowances.get(&new.tenant.id).map_or(0, |record| record.max_encoded_bytes());
         let changes = 1 + (published + new.functions.len()) / VERSIONS_PER_EXTRA_CHANGE;
+        // Such deletions are no more than the changes that made what they delete, and those kept to the rates.
+        let only_frees = written == 0;
         let spend = |rate: &mut RateUsage, amount: u64, per_s: u64| {
             let cost = Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64);
-            let is_slowed = enforcement == Enforcement::SlowDown && rate.retry_after(now).is_some();
+            let is_slowed =
+                enforcement == Enforcement::SlowDown && !only_frees && rate.retry_after(now).is_some();
             rate.spend(cost, now);
             if is_slowed { cost.min(MAX_DELETION_DELAY) } else { Duration::ZERO }
         };

@@ -103,8 +103,17 @@ impl Proxy {
         headers.extend(origin.try_into().ok().map(|origin| (HeaderName::from_static(ORIGIN_HEADER), origin)));
         headers.insert(REQUEST_ID, header_of(request_id));
 
-        let turns = self.turns_of(principal, request.method() == Method::DELETE);
-        let turn = async { (turns.acquire().await, self.calls.acquire().await) };
+        let is_deletion = request.method() == Method::DELETE;
+        let turns = self.turns_of(principal, is_deletion);
+        // A tenant's rate slows its deletions down, and must not refuse those that wait behind them.
+        let own_turn = if is_deletion { Some(turns.acquire().await) } else { None };
+        let turn = async {
+            let own_turn = match own_turn {
+                Some(turn) => turn,
+                None => turns.acquire().await,
+            };
+            (own_turn, self.calls.acquire().await)
+        };
         let _turn = timeout(LONGEST_WAIT, turn)
             .await
             .map_err(|_| ApiError::throttled("Rate Exceeded: too many management calls at once."))?;
