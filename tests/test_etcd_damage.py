@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 import urllib3
 from botocore.exceptions import ClientError
-from harness import at_once, etcd, eventually, returning, run, skip_unless, zip_of
+from harness import BINARY, at_once, etcd, eventually, returning, run, skip_unless, zip_of
 from harness.etcd import MEMBERS, SMALL
 
 COLLECTING = (*SMALL, "--set=unused_code_retention_s=2")
@@ -117,11 +117,18 @@ def test_a_running_leader_that_is_damaged_is_repaired(own_cluster):
     etcd.until_scrubbed(cluster)
 
 
-def test_a_database_that_is_deleted_under_its_member_is_replaced(own_cluster):
-    cluster = own_cluster(*SMALL)
+def test_a_database_that_is_deleted_under_its_member_is_replaced(own_cluster, tmp_path):
+    for name in "etcd", "nats-server", "runtimes":
+        (tmp_path / name).symlink_to(BINARY.with_name(name))
+    program = Path(shutil.copy(BINARY, tmp_path))
+    cluster = own_cluster(*SMALL, binary=program)
+    # An upgrade has been unpacked since the member started.
+    Path(shutil.copy(BINARY, tmp_path / "new")).replace(program)
+    damaged = cluster.node("etcd-0")
 
     etcd.database(cluster, "etcd-0").unlink()
 
+    eventually(lambda: cluster.node("etcd-0") != damaged)
     etcd.until_scrubbed(cluster)
     assert etcd.database(cluster, "etcd-0").exists()
 

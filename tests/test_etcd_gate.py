@@ -6,12 +6,14 @@ import shutil
 import signal
 import socket
 import subprocess
+from contextlib import suppress
 
 import pytest
 import urllib3
 from harness import SAMPLE, etcd, eventually, returning
 from harness.cluster import is_ready
 from harness.etcd import MEMBERS, SMALL
+from harness.links import dial, secured
 
 
 def until_all_serve(cluster):
@@ -165,3 +167,13 @@ def test_a_machine_that_was_replaced_does_not_put_out_its_replacement(machines):
 
     eventually(lambda: "switch one of the two off" in said() or "joining them" in said())
     assert "joining them" not in said() and is_ready(new.node("etcd-2"))
+
+
+def test_etcd_hangs_up_on_a_client_that_has_frozen(cluster):
+    """Otherwise a node that freezes while it copies a member's database pins that member's pages until it is full."""
+    with secured(dial(cluster, "etcd"), cluster.credentials("etcd"), "h2") as client:
+        client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0]))
+
+        with suppress(ConnectionError):
+            while client.recv(4096):
+                pass

@@ -11,4 +11,4 @@ tell which is right, and is too far behind to do without a database, it waits.
 
 **Test:** `test_restarting_the_members_in_turn_does_not_spread_the_leaders_damage` in `tests/test_etcd_damage.py`.
 
-**Cost:** A lone restart first reads both other databases, and waits if its disk has no room for a copy of one.
+**Cost:** A lone restart first reads both other databases, and waits if neither its disk nor its memory has room for a copy of one.

@@ -89,6 +89,15 @@ pub fn lock(path: &Path) -> Result<File> {
     Ok(file)
 }
 
+/// Where this program was started from, even if an upgrade has since put another in its place.
+pub fn this_program() -> Result<std::path::PathBuf> {
+    let path = std::env::current_exe()?;
+    Ok(path
+        .to_str()
+        .and_then(|path| path.strip_suffix(" (deleted)"))
+        .map_or_else(|| path.clone(), Into::into))
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::{FileExt, symlink};

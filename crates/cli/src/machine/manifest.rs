@@ -50,7 +50,7 @@ impl Manifest {
                 .with_role(Role::Frontend)
                 .map(|node| format!("http://{}", node.address))
                 .collect(),
-            binary: std::env::current_exe()?,
+            binary: files::this_program()?,
             nodes: nodes.into_iter().map(Entry::new).collect(),
         })
     }

@@ -174,7 +174,7 @@ impl Machine {
     fn spawn(&self, name: &str) -> Result<Child> {
         crate::files::create_private_folder(&self.dir.join("logs"))?;
         let log = files::open_private(&self.log_file(name), File::options().append(true))?;
-        let program = std::env::current_exe()?;
+        let program = files::this_program()?;
         let mut command = match self.node(name)?.role {
             Role::Worker => sandbox::in_own_cgroup(&program),
             _ => Command::new(program),

@@ -73,7 +73,7 @@ async fn become_engine(
 
 /// Starts `lanternfish node monitor`, which stays beside the engine that this process is about to become.
 fn start_companion(machine: &Machine, config: &NodeConfig) -> Result<()> {
-    let mut companion = Command::new(std::env::current_exe()?);
+    let mut companion = Command::new(crate::files::this_program()?);
     companion.args(["node", "monitor", &config.node.name, "--dir"]).arg(&machine.dir).spawn()?;
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Finding out which running members are sound. None of this needs the seal key.
 
+use std::fs::{self, File};
 use std::path::Path;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use etcd_client::Client;
 use futures::future::join_all;
 use model::Revision;
 use ring::digest;
+use rustix::fs::{MemfdFlags, memfd_create, statvfs};
 use tokio::io::AsyncWriteExt;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -86,12 +88,7 @@ async fn state_at(member: &Client, revision: Revision) -> Option<State> {
 pub async fn find_damage(member: &Client, scratch_dir: &Path) -> Result<Option<String>> {
     let mut member = member.maintenance_client();
     let size = timeout(PATIENCE, member.status()).await??.db_size() as u64;
-    let disk = rustix::fs::statvfs(scratch_dir)?;
-    ensure!(
-        disk.f_bavail * disk.f_frsize > size + size / 4,
-        "this disk has no room for a copy of the database"
-    );
-    let mut copy = tokio::fs::File::from_std(tempfile::tempfile_in(scratch_dir)?);
+    let mut copy = tokio::fs::File::from_std(scratch_file(scratch_dir, size)?);
     let mut parts = timeout(PATIENCE, member.snapshot()).await??;
     loop {
         let part = timeout(PATIENCE, parts.message()).await??.context("the copy was cut short")?;
@@ -106,6 +103,20 @@ pub async fn find_damage(member: &Client, scratch_dir: &Path) -> Result<Option<S
     Ok(checked.err().map(|damage| format!("{damage:#}")))
 }
 
+/// In memory if the disk is short, as it is when a NATS server beside us has filled it.
+fn scratch_file(dir: &Path, size: u64) -> Result<File> {
+    let disk = statvfs(dir)?;
+    if disk.f_bavail * disk.f_frsize > 2 * size {
+        return Ok(tempfile::tempfile_in(dir)?);
+    }
+    let memory = fs::read_to_string("/proc/meminfo")?;
+    let available_kb =
+        memory.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.split_whitespace().next());
+    let available = available_kb.context("the free memory is unknown")?.parse::<u64>()? << 10;
+    ensure!(available > 2 * size, "neither this disk nor the memory has room for a copy of the database");
+    Ok(memfd_create("etcd-copy", MemfdFlags::CLOEXEC)?.into())
+}
+
 /// The leader's database is what a member gets that is new or far behind. Does nothing unless `from` leads.
 pub async fn pass_lead(from: &Client, to: &Client) -> Result<()> {
     let pass = async {
@@ -116,4 +127,17 @@ pub async fn pass_lead(from: &Client, to: &Client) -> Result<()> {
         anyhow::Ok(())
     };
     timeout(PATIENCE, pass).await?.context("moving the leadership to a sound member")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_kept_in_memory_if_the_disk_has_no_room() {
+        let without_room = Path::new("/proc");
+
+        assert!(scratch_file(without_room, 1 << 20).is_ok());
+        assert!(scratch_file(without_room, 1 << 60).is_err());
+    }
 }

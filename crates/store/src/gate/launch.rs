@@ -50,6 +50,9 @@ impl Launch {
             ("peer-cert-allowed-hostname", wire::role_hostname(Role::Etcd).into()),
             // The name above is the proof. A source address may be any of a machine's.
             ("peer-skip-client-san-verification", "true".into()),
+            // A client that freezes while it copies the database would keep etcd from reusing any page, and so fill it.
+            ("grpc-keepalive-interval", "5s".into()),
+            ("grpc-keepalive-timeout", "5s".into()),
             ("tls-min-version", "TLS1.3".into()),
             // A partition's new owner needs etcd, so a lost leader must be replaced well within a second.
             ("heartbeat-interval", "50".into()),
