@@ -213,3 +213,19 @@ def test_losing_every_placement_node_kills_nothing_that_is_running_or_warm(own_c
 
     assert sandboxes_on_offer(cluster) >= len(sandboxes)
     until_each_serves_again(tenant, sandboxes)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_a_worker_that_restarts_while_etcd_is_down_serves_again(own_cluster):
+    cluster = own_cluster("--workers", 3, "--partitions", 1)
+    cluster.kill_all("etcd")
+
+    cluster.signal(cluster.node("worker-0"), SIGKILL)
+
+    def conditions():
+        return [host["condition"] for host in cluster.status()["hosts"]]
+
+    eventually(lambda: "silent" in conditions())
+    cluster.cli("node", "start", "worker-0")
+
+    eventually(lambda: conditions() == ["serving"] * 3, within=10)
