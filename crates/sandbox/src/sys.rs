@@ -319,6 +319,21 @@ pub fn may_be_in_epoll_set(pid: Pid, set: RawFd, number: RawFd) -> bool {
         .is_err_and(|error| matches!(error.raw_os_error(), Some(libc::EBADF | libc::EINVAL | libc::ENOENT)))
 }
 
+/// Whether `file` and descriptor `number` of the process `pid` are copies of one another.
+pub fn is_same_open_file(file: impl AsFd, pid: Pid, number: RawFd) -> bool {
+    const KCMP_FILE: i32 = 0;
+    let [own, other, kind, file, number] = [
+        rustix::process::getpid().as_raw_pid(),
+        pid.as_raw_pid(),
+        KCMP_FILE,
+        file.as_fd().as_raw_fd(),
+        number,
+    ]
+    .map(libc::c_long::from);
+    // SAFETY: it takes only integers.
+    unsafe { libc::syscall(libc::SYS_kcmp, own, other, kind, file, number) == 0 }
+}
+
 /// Gives this thread an empty descriptor table of its own. It must not use any descriptor that was opened elsewhere.
 pub fn empty_descriptor_table() -> io::Result<()> {
     // SAFETY: the table is unshared first, so no other thread loses a descriptor.

@@ -9,6 +9,7 @@ mod copier;
 mod egress;
 mod epoll;
 mod extensions;
+mod file_locks;
 mod http;
 mod init;
 mod jail;

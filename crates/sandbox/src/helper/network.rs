@@ -23,6 +23,7 @@ use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
 use serde::{Deserialize, Serialize};
 
 use super::api_proxy::ApiProxy;
+use super::file_locks::{self, FileLocks};
 use super::kernel_objects::{KernelObjects, is_process_lock};
 use super::{EgressPolicy, epoll};
 use crate::AccountKey;
@@ -65,6 +66,7 @@ pub struct Network {
     name_server: UdpSocket,
     api_proxy: ApiProxy,
     objects: KernelObjects,
+    file_locks: FileLocks,
     /// Tells the sandbox's sockets from the machine's.
     inner_namespace: Vec<u8>,
     policy: EgressPolicy,
@@ -87,6 +89,7 @@ impl Network {
             name_server,
             api_proxy: ApiProxy::new(api_listener),
             objects,
+            file_locks: FileLocks::default(),
             inner_namespace,
             policy,
             tenant,
@@ -113,6 +116,13 @@ impl Network {
             }
             libc::SYS_setsockopt => return self.calls.answer(call.id, set_keep_alive_time(&call)),
             libc::SYS_fcntl => |_: &Self, call: &_| lock_whole_file(call),
+            libc::SYS_flock
+                if first_descriptor(&call).is_ok_and(|(_, file)| !file_locks::is_shared(file)) =>
+            {
+                self.calls.let_through(call.id);
+                return;
+            }
+            libc::SYS_flock => Self::lock_shared_file,
             _ => Self::make,
         };
         let this = self.clone();
@@ -121,6 +131,11 @@ impl Network {
         {
             self.calls.answer(call.id, Err(error));
         }
+    }
+
+    fn lock_shared_file(&self, call: &libc::seccomp_notif) -> io::Result<()> {
+        let (Caller(caller), file) = first_descriptor(call)?;
+        self.file_locks.flock(caller, file, call.data.args[1] as i32)
     }
 
     /// A query that can't be served is lost, as on any network.
@@ -297,6 +312,11 @@ fn set_keep_alive_time(call: &libc::seccomp_notif) -> io::Result<()> {
         other => other,
     };
     sys::set_socket_option(caller.descriptor(fd as RawFd)?, level as i32, name as i32, &seconds.to_ne_bytes())
+}
+
+fn first_descriptor(call: &libc::seccomp_notif) -> io::Result<(Caller, OwnedFd)> {
+    let caller = Caller::of(call)?;
+    caller.descriptor(call.data.args[0] as RawFd).map(|file| (caller, file))
 }
 
 /// An open file's own locks outlast its descriptors, so they can't be counted. It may have one, on all of the file.

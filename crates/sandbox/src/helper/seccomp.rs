@@ -59,6 +59,8 @@ fn limited_calls() -> Vec<(c_long, Code)> {
     let locks = [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW];
     let keep_alive = if_one_of(2, &[TCP_KEEPIDLE, TCP_KEEPINTVL], notify(), socket_options());
     vec![
+        // And this, which would reach other sandboxes through the files that they share.
+        (SYS_flock, notify()),
         (SYS_fcntl, if_one_of(1, &locks, notify(), file_controls())),
         (SYS_socket, socket_kinds(if_any_bit(1, SOCK_DGRAM, notify(), allow()))),
         (SYS_setsockopt, if_one_of(1, &[IPPROTO_TCP], keep_alive, socket_options())),

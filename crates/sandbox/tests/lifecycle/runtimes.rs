@@ -6,6 +6,7 @@ use model::Invocation;
 use serde_json::json;
 
 use crate::bench::{Bench, PATIENCE, error_type, eventually, invocation, invoke, result};
+use crate::templates::{eval, evaluating};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![in_every_kind_of_sandbox:
@@ -20,6 +21,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
+        a_file_lock_holds_within_its_sandbox_and_reaches_no_other,
         a_runtime_may_ask_again_for_an_event_that_it_gave_up_waiting_for,
         a_custom_runtime_is_busy_until_it_asks_for_another_event,
         a_stack_trace_has_none_of_the_bootstraps_frames,
@@ -294,4 +296,37 @@ while True:"#;
     let mut sandbox = bench.start("bootstrap", &custom_runtime("").replace("while True:", asks_twice)).await;
     eventually("it has asked twice", || !bench.printed.borrow().is_empty()).await;
     assert_eq!(result(&invoke(&mut sandbox, json!("sold")).await), "sold");
+}
+
+async fn a_file_lock_holds_within_its_sandbox_and_reaches_no_other(bench: &Bench) {
+    let setup = "import fcntl, os, signal, subprocess, sys, threading
+from fcntl import LOCK_EX, LOCK_NB, LOCK_SH
+def lock(path, operation, alarm_s=0):
+    file = open(path)
+    signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
+    try: signal.setitimer(signal.ITIMER_REAL, alarm_s); return fcntl.flock(file, operation) or file
+    except (BlockingIOError, ZeroDivisionError): return None
+def contend(path):
+    readers = [lock(path, LOCK_SH), lock(path, LOCK_SH | LOCK_NB)]
+    assert all(readers) and not lock(path, LOCK_EX | LOCK_NB)
+    child = subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[readers[0].fileno()])
+    readers.clear()
+    assert not lock(path, LOCK_EX, alarm_s=0.1), 'the child has it'
+    threading.Timer(0.05, child.stdin.close).start()
+    kept.append(lock(path, LOCK_EX))
+    assert not lock(path, LOCK_SH | LOCK_NB)
+    fcntl.flock(kept[-1], fcntl.LOCK_UN)
+    return kept.append(lock(path, LOCK_EX | LOCK_NB)) or bool(kept[-1])
+kept = []";
+    let mut sandboxes =
+        [bench.start("app.py", &evaluating(setup)).await, bench.start("app.py", &evaluating(setup)).await];
+    for sandbox in &mut sandboxes {
+        for path in ["sys.executable", "'/dev/zero'", "open('/tmp/lock', 'w').name"] {
+            assert_eq!(
+                eval(sandbox, &format!("bool(lock({path}, LOCK_EX | LOCK_NB)) and contend({path})")).await,
+                true,
+                "{path}"
+            );
+        }
+    }
 }

@@ -1,0 +1,102 @@
+//! `flock` on the files that sandboxes share: the code, the runtime's image and the devices, which are all mounted read-only.
+//!
+//! The kernel's lock would be refused to every other sandbox, of any tenant. So init keeps these locks for its own alone.
+
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::Mutex;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use libc::{LOCK_EX, LOCK_NB, LOCK_SH, LOCK_UN};
+use rustix::fs::{FileType, StatVfsMountFlags, fstat, fstatvfs};
+use rustix::io::Errno;
+use rustix::process::Pid;
+
+use crate::sys;
+
+/// Each takes one of init's descriptors.
+const MAX_LOCKS: usize = 128;
+/// Init is not told when a file is closed.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct FileLocks(Mutex<Vec<Lock>>);
+
+struct Lock {
+    /// The open file that holds it, for as long as the tenant has a descriptor of that.
+    file: OwnedFd,
+    inode: (u64, u64),
+    is_exclusive: bool,
+}
+
+pub fn is_shared(file: impl AsFd) -> bool {
+    fstatvfs(file).is_ok_and(|mount| mount.f_flag.contains(StatVfsMountFlags::RDONLY))
+}
+
+impl FileLocks {
+    /// Does what `flock(file, operation)` would for the thread `caller`, and so may block.
+    pub fn flock(&self, caller: Pid, file: OwnedFd, operation: i32) -> io::Result<()> {
+        if ![LOCK_SH, LOCK_EX, LOCK_UN].contains(&(operation & !LOCK_NB)) {
+            return Err(Errno::INVAL.into());
+        }
+        let status = fstat(&file)?;
+        let (inode, is_exclusive) = ((status.st_dev, status.st_ino), operation & LOCK_EX != 0);
+        let conflicts = |other: &Lock| other.inode == inode && (is_exclusive || other.is_exclusive);
+        // A template finds its locks in `fdinfo`. Nobody can take a write lock on these files, so a read lock is in nobody's way.
+        let show = |file: &OwnedFd, kind: i32| {
+            let mut whole_file = [0; size_of::<libc::flock>()];
+            whole_file[..2].copy_from_slice(&(kind as i16).to_ne_bytes());
+            if FileType::from_raw_mode(status.st_mode) != FileType::CharacterDevice {
+                let _ = sys::set_lock(file, libc::F_OFD_SETLK, &whole_file);
+            }
+        };
+        show(&file, libc::F_UNLCK);
+        loop {
+            let mut locks = self.0.lock().expect("nothing here panics");
+            // As in the kernel, converting a lock first gives it up.
+            locks.retain(|lock| !sys::is_same_open_file(&lock.file, Pid::INIT, file.as_raw_fd()));
+            if operation & LOCK_UN != 0 {
+                return Ok(());
+            }
+            let is_full = locks.len() == MAX_LOCKS;
+            locks.retain(|lock| !(is_full || conflicts(lock)) || is_open_in_sandbox(&lock.file));
+            if locks.len() == MAX_LOCKS {
+                return Err(Errno::NOLCK.into());
+            }
+            if !locks.iter().any(conflicts) {
+                show(&file, libc::F_RDLCK);
+                locks.push(Lock { file, inode, is_exclusive });
+                return Ok(());
+            }
+            drop(locks);
+            if operation & LOCK_NB != 0 {
+                return Err(Errno::WOULDBLOCK.into());
+            }
+            thread::sleep(POLL_INTERVAL);
+            // That is how programs limit their wait, and the kernel does not interrupt a call that init has taken up.
+            if has_signal_pending(caller)? {
+                return Err(Errno::INTR.into());
+            }
+        }
+    }
+}
+
+fn is_open_in_sandbox(file: &OwnedFd) -> bool {
+    let numbers_in = |folder: String| {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok())
+    };
+    let mut processes = numbers_in("/proc".into()).filter_map(Pid::from_raw).filter(|pid| !pid.is_init());
+    processes
+        .any(|pid| numbers_in(format!("/proc/{pid}/fdinfo")).any(|fd| sys::is_same_open_file(file, pid, fd)))
+}
+
+fn has_signal_pending(thread: Pid) -> io::Result<bool> {
+    let status = fs::read(format!("/proc/{thread}/status"))?;
+    let status = String::from_utf8_lossy(&status);
+    let mask = |label| {
+        let digits = status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or_default();
+        u64::from_str_radix(digits.trim(), 16).unwrap_or(0)
+    };
+    Ok((mask("SigPnd:") | mask("ShdPnd:")) & !mask("SigBlk:") != 0)
+}
