@@ -12,7 +12,7 @@ const { checksum } = require("./addon.node");
 const MAX_CACHE_BYTES = 6_000_000;
 const WRAPPER_START = "(function (exports, require, module, __filename, __dirname) {\n";
 // In Node 20, `import()` fails in a script that came from cached data, and in code that such a script evaluates.
-const MAY_IMPORT_DYNAMICALLY = /\b(?:import|eval|(?:Async)?Function)\s*\(/;
+const MAY_IMPORT_DYNAMICALLY = /\b(?:import|eval|(?:Async)?Function)\s*(?:\(|\/[*/])/;
 
 /**
  * Takes modules from `cache` until the returned function is called. If `cache` is empty, that function returns a new

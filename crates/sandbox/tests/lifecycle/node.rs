@@ -187,6 +187,7 @@ async fn a_compile_cache_counts_as_the_memory_of_what_keeps_it(bench: &Bench) {
 async fn modules_behave_the_same_from_the_compile_cache(bench: &Bench) {
     bench.other_files.borrow_mut().extend([
         ("dynamic.js", "module.exports = () => import('./module.js')"),
+        ("commented.js", "module.exports = () => import /* webpackIgnore: true */ ('./module.js')"),
         ("module.js", "export const kind = 'ES module'"),
         ("script.js", "#!/usr/bin/env node\nmodule.exports = 'script' // No newline follows."),
     ]);
@@ -195,13 +196,13 @@ async fn modules_behave_the_same_from_the_compile_cache(bench: &Bench) {
         require('fs').writeFileSync('/tmp/generated.js', `module.exports = '${id}'`);
         const seen = [stack.split('\\n')[1].trim(), require('/tmp/generated.js') === id, this === exports];
         seen.push(require('./script.js'), require('./module.js').kind);
-        const load = require('./dynamic.js');
-        exports.handler = async () => [...seen, (await load()).kind]";
+        const [load, other] = [require('./dynamic.js'), require('./commented.js')];
+        exports.handler = async () => [...seen, (await load()).kind, (await other()).kind]";
     let (version, code) = bench.deploy("app.js", source);
     let start = || bench.machine.start(&version, Folders { code: &code, layers: None }, bench.sink());
     let place = "at Object.<anonymous> (/var/task/app.js:1:15)";
     for mut sandbox in [start().await.unwrap(), start().await.unwrap()] {
         let seen = result(&invoke(&mut sandbox, json!({})).await);
-        assert_eq!(seen, json!([place, true, true, "script", "ES module", "ES module"]));
+        assert_eq!(seen, json!([place, true, true, "script", "ES module", "ES module", "ES module"]));
     }
 }
