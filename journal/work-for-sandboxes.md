@@ -86,6 +86,5 @@ a sandbox's own limit of 256 would look the same.
 ## Still open
 
 - The limit on pids is for each worker, so on a machine with several workers one tenant can take them all. Two tenants can reach the three quarters that all share.
-- A tenant's own busy sandboxes can starve its new init until building it times out, and that still counts as the platform's failure. This is from reading.
 - A relayed connection is charged for its four socket buffers. One that is stalled in both directions also has 64 KiB of copy buffers, and TLS's.
 - Reading a result is not charged to the share, though it is done in parts of 128 KiB.

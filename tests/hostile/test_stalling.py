@@ -114,3 +114,7 @@ def test_a_flood_of_calls_gets_only_its_tenants_share_of_the_relay(flood, cluste
     assert (
         0 < share_of_thread(cluster, "api-relay", lambda: at_once(4, lambda _: function.got(flood, 1))) < 0.5
     )
+
+
+def test_init_does_only_so_much_work_for_one_connect(fresh):
+    assert fresh().got("connect_from_huge_epoll_set") == "ENOBUFS"

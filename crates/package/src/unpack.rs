@@ -38,7 +38,9 @@ impl Package {
         let write = || self.write_batches(&folders, &next_batch);
         let threads = max_threads.min((self.unpacked_bytes() / BYTES_PER_THREAD) as usize);
         thread::scope(|scope| {
-            let others: Vec<_> = (1..threads).map(|_| scope.spawn(write)).collect();
+            // It goes on with as many threads as can be made.
+            let others: Vec<_> =
+                (1..threads).flat_map(|_| thread::Builder::new().spawn_scoped(scope, write)).collect();
             write()?;
             others.into_iter().try_for_each(|other| other.join().expect("unpacking does not panic"))
         })?;

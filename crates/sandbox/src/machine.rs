@@ -38,6 +38,9 @@ use crate::{Accounts, LogWriter, Monitor, Sandbox, message, sys};
 /// Every `mkdir` of a cgroup takes one kernel lock. More builders would only make clones and thaws wait longer for it.
 const CGROUP_BUILDERS: usize = 2;
 
+/// A sandbox's among its tenant's others, until its runtime starts. If they could starve it, that would be our failure.
+const BUILDING_CPU_WEIGHT: f64 = 100.0;
+
 /// Dropping the last clone, like the death of this process, kills every sandbox.
 #[derive(Clone)]
 pub struct Machine(Arc<Inner>);
@@ -402,6 +405,7 @@ impl Inner {
 
     fn order_in(&self, tenant: &Arc<OwnedCgroup>) -> anyhow::Result<Ordered> {
         let cgroup = tenant.add_sandbox()?;
+        cgroup.set_cpu_weight(BUILDING_CPU_WEIGHT)?;
         self.send_order(&Order { cgroup: Cgroup::clone(&cgroup), template: None }, cgroup)
     }
 
@@ -488,6 +492,11 @@ impl Blank {
         self.channel.write_all(&message::encode(&launch)).await.context("the blank sandbox is dead")?;
         receipt(&self.channel).await?;
 
+        if !self.is_template {
+            let cgroup = self.cgroup.clone();
+            // If this fails, only the tenant's own sandboxes suffer.
+            tokio::task::spawn_blocking(move || cgroup.set_cpu_weight(1.0));
+        }
         machine.socket_audit.admit(&self.cgroup, Some(&self.init), version.memory_mb);
         let ward = machine.warden.admit(self.cgroup, version.memory_mb, self.is_template);
         Sandbox::new(version, self.init, self.channel, self.output, log, ward, account)

@@ -4,7 +4,6 @@
 //! handshakes and large payloads don't hold up the worker's invokes. A connection's memory is held under its sandbox's
 //! [account](sandbox::Account), and its work is done within its tenant's [`ThreadShare`].
 
-use std::cell::RefCell;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -12,9 +11,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select_ok;
-use model::{CallingFunction, FairShare, TenantId};
+use model::{CallingFunction, FairShare};
 use rand::seq::SliceRandom;
-use rustc_hash::FxHashMap;
 use rustix::net::sockopt;
 use sandbox::{AccountKey, Accounts, Machine, ThreadShare};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
@@ -22,8 +20,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Stream};
 
-/// A lone tenant gets half of the capacity.
-const CONNECTIONS: FairShare = FairShare { capacity: 8192, guaranteed: 16 };
+use crate::descriptors::Quota;
+
 /// The size of each of a connection's four socket buffers. The kernel would otherwise let them grow to megabytes.
 const BUFFER_BYTES: usize = 64 << 10;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,7 +29,12 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-pub fn start(machine: &Machine, identity: Identity, frontends: Vec<SocketAddr>) -> io::Result<()> {
+pub fn start(
+    machine: &Machine,
+    identity: Identity,
+    frontends: Vec<SocketAddr>,
+    share: FairShare,
+) -> io::Result<()> {
     let (listener, accounts) = (machine.api_listener()?, machine.accounts().clone());
     listener.set_nonblocking(true)?;
     // Accepted sockets inherit these. Without the last, a closed one would keep the bytes that the tenant never reads.
@@ -40,7 +43,7 @@ pub fn start(machine: &Machine, identity: Identity, frontends: Vec<SocketAddr>) 
     sockopt::set_socket_linger(&listener, Some(Duration::ZERO))?;
     let serve = async move || {
         let listener = TcpListener::from_std(listener).expect("an event loop is running");
-        let relay = Rc::new(Relay { identity, frontends, accounts, connections: RefCell::default() });
+        let relay = Rc::new(Relay { identity, frontends, accounts, connections: Quota::new(share) });
         loop {
             match listener.accept().await {
                 Ok((socket, _)) => drop(tokio::task::spawn_local(relay.clone().serve(socket))),
@@ -56,7 +59,7 @@ struct Relay {
     identity: Identity,
     frontends: Vec<SocketAddr>,
     accounts: Accounts,
-    connections: RefCell<Connections>,
+    connections: Quota,
 }
 
 impl Relay {
@@ -70,11 +73,10 @@ impl Relay {
                 tracing::debug!(%tenant, %error, "a function's connection to the API failed");
             }
         };
-        let mut is_admitted = self.connections.borrow_mut().open(tenant);
-        if is_admitted {
-            is_admitted = account.hold(4 * BUFFER_BYTES as u32, copy).await;
-            self.connections.borrow_mut().close(tenant);
-        }
+        let is_admitted = match self.connections.take(tenant) {
+            Some(_permit) => account.hold(4 * BUFFER_BYTES as u32, copy).await,
+            None => false,
+        };
         metrics::counter!("lanternfish_api_connections_refused_total").increment((!is_admitted).into());
     }
 
@@ -113,48 +115,4 @@ fn limit_buffers(socket: impl AsFd) -> io::Result<()> {
     // The kernel doubles what it is asked for.
     sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES / 2)?;
     Ok(sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES / 2)?)
-}
-
-/// How many are open. Each takes two of the worker's descriptors.
-#[derive(Default)]
-struct Connections {
-    total: u64,
-    tenants: FxHashMap<TenantId, u64>,
-}
-
-impl Connections {
-    /// Returns false if the tenant may have no more.
-    fn open(&mut self, tenant: TenantId) -> bool {
-        let is_admitted = CONNECTIONS.admits(self.tenants.get(&tenant).copied().unwrap_or(0), self.total);
-        if is_admitted {
-            *self.tenants.entry(tenant).or_default() += 1;
-            self.total += 1;
-        }
-        is_admitted
-    }
-
-    fn close(&mut self, tenant: TenantId) {
-        self.total -= 1;
-        if let Some(open @ 2..) = self.tenants.remove(&tenant) {
-            self.tenants.insert(tenant, open - 1);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_tenant_that_holds_too_many_connections_leaves_room_for_others() {
-        let mut connections = Connections::default();
-
-        let held = std::iter::repeat_with(|| connections.open(TenantId(1))).take_while(|it| *it).count();
-
-        assert_eq!(held, 4096);
-        assert!(connections.open(TenantId(2)));
-        connections.close(TenantId(1));
-        connections.close(TenantId(1));
-        assert!(connections.open(TenantId(1)));
-    }
 }

@@ -6,6 +6,7 @@
 mod api_relay;
 pub mod backend;
 mod code;
+mod descriptors;
 mod effects;
 mod guard;
 mod links;

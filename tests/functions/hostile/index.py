@@ -484,6 +484,21 @@ def be_costly_to_wake(what, wakes):
     os._exit(0)
 
 
+def connect_from_huge_epoll_set():
+    """Init looks through the caller's sets before it connects, even if the sandbox has been frozen meanwhile."""
+    caller, watcher = socket.socket(), select.epoll()
+    for _ in range(20):
+        kept.append(file := os.eventfd(0))
+        copies = [os.dup(file) for _ in range(500)]
+        for copy in copies:
+            watcher.register(copy, select.EPOLLIN)
+        for copy in copies:
+            os.close(copy)
+    watcher.register(caller, select.EPOLLIN)
+    kept.extend(os.dup(watcher.fileno()) for _ in range(100))
+    return errno.errorcode.get(caller.connect_ex(("127.0.0.53", 53)))
+
+
 def pass_descriptors():
     channel = socket.socket(fileno=os.dup(3))
     socket.send_fds(channel, [reply({"got": "passed"}, token())], [os.open("/dev/null", os.O_RDONLY)] * 250)

@@ -13,6 +13,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -251,8 +253,12 @@ impl Cgroup {
     /// The total and the available memory of one worker's part of the machine, or of a cgroup around this one if that is
     /// tighter. Cached files and `kernel_caches` count as available in a cgroup, as they do in the machine's own figure.
     pub fn memory_around(&self, kernel_caches: u64, workers_on_machine: u64) -> (u64, u64) {
-        let machine =
-            |label| read_number(Path::new("/proc"), "meminfo", label).map_or(u64::MAX, |kb| kb << 10);
+        // A reading fails if the worker is out of descriptors, which says nothing about memory.
+        static LAST: [AtomicU64; 2] = [const { AtomicU64::new(i64::MAX as u64) }; 2];
+        let machine = |label, last: &AtomicU64| {
+            let _ = read_number(Path::new("/proc"), "meminfo", label).map(|kb| last.store(kb << 10, Relaxed));
+            last.load(Relaxed)
+        };
         let narrow = |(total, available): (u64, u64), dir: &Path| {
             let unified = if self.memory == self.unified { dir } else { &self.unified };
             let cgroup = Self { memory: dir.into(), unified: unified.into(), ..self.clone() };
@@ -266,7 +272,7 @@ impl Cgroup {
             let reclaimable = if used > limit / 2 { cgroup.cached_file_bytes() } else { 0 };
             (limit, available.min((limit + reclaimable + kernel_caches).saturating_sub(used)))
         };
-        let whole = (machine("MemTotal:"), machine("MemAvailable:"));
+        let whole = (machine("MemTotal:", &LAST[0]), machine("MemAvailable:", &LAST[1]));
         let (total, available) = self.memory.ancestors().skip(1).fold(whole, narrow);
         narrow((total / workers_on_machine, available / workers_on_machine), &self.memory)
     }

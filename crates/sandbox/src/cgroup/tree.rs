@@ -100,7 +100,7 @@ pub fn make_root(state_dir: &Path, workers_on_machine: usize) -> anyhow::Result<
     root.delegate()?;
     root.set_cpu_weight(SANDBOXES_CPU_WEIGHT / workers_on_machine as f64)?;
     root.limit_total_memory(root.memory_around(0, workers_on_machine as u64).0)?;
-    write(&root.pids, "pids.max", max_processes(workers_on_machine as u64)? * 3 / 4)?;
+    write(&root.pids, "pids.max", max_processes(&base, workers_on_machine as u64)? * 3 / 4)?;
     Ok(root)
 }
 
@@ -336,11 +336,14 @@ fn root_prefix(state_dir: &Path) -> String {
     format!("lanternfish-{:016x}-", hasher.finish())
 }
 
-/// How many processes and threads the kernel has room for, in one worker's part of the machine. `pid_max` is not divided
-/// among the workers, because a small one would leave them too little. `lanternfish doctor` asks for a large one.
-fn max_processes(workers_on_machine: u64) -> anyhow::Result<u64> {
+/// How many processes and threads the kernel and the cgroups around the worker have room for, in one worker's part of the
+/// machine. `pid_max` is not divided among the workers, because a small one would leave them too little. `lanternfish doctor`
+/// asks for a large one.
+fn max_processes(base: &Cgroup, workers_on_machine: u64) -> anyhow::Result<u64> {
     let limit = |name| read_number(Path::new("/proc/sys/kernel"), name, "");
-    Ok((limit("pid_max")? / PID_NUMBERS_PER_PROCESS).min(limit("threads-max")? / workers_on_machine))
+    let around = base.pids.ancestors().flat_map(|dir| read_number(dir, "pids.max", ""));
+    let threads = around.fold(limit("threads-max")?, u64::min);
+    Ok((limit("pid_max")? / PID_NUMBERS_PER_PROCESS).min(threads / workers_on_machine))
 }
 
 #[cfg(test)]

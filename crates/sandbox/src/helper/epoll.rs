@@ -10,10 +10,13 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::{fs, io, thread};
 
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::io::fcntl_dupfd_cloexec;
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags};
 
 use crate::sys;
+
+/// Reading a set's members costs init in proportion. This is some 25 sets of all the descriptors that a process can have.
+const MAX_LISTING_BYTES: usize = 2 << 20;
 
 /// A socket's membership of one epoll set.
 pub struct Registration {
@@ -32,15 +35,18 @@ pub fn registrations(
     copy: impl Fn(RawFd) -> io::Result<OwnedFd>,
 ) -> io::Result<Vec<Registration>> {
     let inode = rustix::fs::fstat(socket)?.st_ino;
-    let read = |set: RawFd| {
-        let info = fs::read_to_string(format!("/proc/{caller}/fdinfo/{set}")).ok()?;
-        let (events, data) = info.lines().find_map(|line| parse_member(line, number, inode))?;
-        Some(Registration { set: copy(set).ok()?, events, data })
-    };
-    Ok((0..table_size)
-        .filter(|set| sys::may_be_in_epoll_set(caller, *set, number))
-        .filter_map(read)
-        .collect())
+    let (mut registrations, mut listed_bytes) = (Vec::new(), 0);
+    for set in (0..table_size).filter(|set| sys::may_be_in_epoll_set(caller, *set, number)) {
+        let Ok(info) = fs::read_to_string(format!("/proc/{caller}/fdinfo/{set}")) else { continue };
+        listed_bytes += info.len();
+        if listed_bytes > MAX_LISTING_BYTES {
+            return Err(Errno::NOBUFS.into());
+        }
+        if let Some((events, data)) = info.lines().find_map(|line| parse_member(line, number, inode)) {
+            registrations.extend(copy(set).map(|set| Registration { set, events, data }));
+        }
+    }
+    Ok(registrations)
 }
 
 /// Reads a line such as `tfd: 5 events: 19 data: 7f0000000005 pos:0 ino:61af sdev:8`, if it is about this socket.

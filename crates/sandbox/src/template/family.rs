@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use crate::cgroup::OwnedCgroup;
 use crate::machine::Init;
+use crate::warden::{Ward, Warden};
 
 /// A clone's kernel structures are allocated before it joins its own cgroup, so the template is charged for them. This
 /// much is allowed for each, and more for its page tables in proportion to the function's memory.
@@ -44,6 +45,8 @@ pub(super) struct Family {
     /// The template's. Its pid namespace contains those of the clones, so they all die with it.
     pub init: Arc<Init>,
     pub cgroups: Cgroups,
+    /// It is never at rest, so the helpers are capped like a sandbox and never frozen.
+    _helpers: Ward,
     memory_bytes: u64,
     has_template: AtomicBool,
     clones: AtomicU64,
@@ -56,10 +59,11 @@ pub(super) struct Family {
 }
 
 impl Family {
-    pub fn new(init: Arc<Init>, cgroups: Cgroups, memory_mb: u32) -> Arc<Self> {
+    pub fn new(init: Arc<Init>, cgroups: Cgroups, memory_mb: u32, warden: &Warden) -> Arc<Self> {
         let memory_bytes = u64::from(memory_mb) << 20;
         Arc::new(Self {
             init,
+            _helpers: warden.admit(cgroups.helpers.clone(), memory_mb, false),
             cgroups,
             memory_bytes,
             has_template: true.into(),

@@ -135,7 +135,7 @@ impl Machine {
             rustix::io::ioctl_fionbio(&spawner, true)?;
             let (blank, cgroups) = self.prepare_template(version.tenant, far_spawner).await?;
             self.socket_audit().admit(&cgroups.helpers, None, version.memory_mb);
-            let family = Family::new(blank.init(), cgroups, version.memory_mb);
+            let family = Family::new(blank.init(), cgroups, version.memory_mb, self.warden());
             Ok((blank.launch(version, folders, log, is_primed).await?, family, spawner))
         };
         let (mut process, family, spawner) = launch.await.map_err(StartError::Platform)?;

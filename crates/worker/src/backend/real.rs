@@ -17,6 +17,7 @@ use store::nats::{CodeStore, LogSink};
 use super::{Backend, Monitor, Sandbox, Template};
 use crate::api_relay;
 use crate::code::{self, Cache, Relay, Unpacked};
+use crate::descriptors::{Budget, Permit, Quota};
 use crate::runtimes::Runtimes;
 
 const SPARES: usize = 8;
@@ -29,6 +30,7 @@ pub struct Real {
     relay: Arc<Relay>,
     /// This worker's share of the machine's.
     cores: usize,
+    templates: Quota,
     logs: LogSink,
     memory_limit: Option<u64>,
 }
@@ -49,6 +51,7 @@ pub struct Process {
 pub struct TemplateProcess {
     template: sandbox::Template,
     code: Code,
+    _permit: Permit,
 }
 
 impl Real {
@@ -56,7 +59,14 @@ impl Real {
     pub fn open(config: &NodeConfig, identity: &wire::Identity) -> Result<Self> {
         let machine = Machine::open(config)?;
         tokio::task::spawn_local(keep_spares(machine.clone()));
-        api_relay::start(&machine, identity.clone(), config.topology.addresses(Role::Frontend))?;
+        code::start_threads();
+        let budget = Budget::of(config);
+        api_relay::start(
+            &machine,
+            identity.clone(),
+            config.topology.addresses(Role::Frontend),
+            budget.api_connections,
+        )?;
         let cores = std::thread::available_parallelism()?.get() / config.workers_on_machine();
         let cache_limit = config.settings.code_cache_mb << 20;
         let cache_root = config.data_dir.join("code");
@@ -68,6 +78,7 @@ impl Real {
             code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,
             cores,
+            templates: Quota::new(budget.templates),
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
         })
@@ -135,7 +146,7 @@ impl Backend for Real {
         on_init: impl Fn(Self::Monitor),
     ) -> Result<Process, StartError> {
         // A clone has its template's mounts, whatever has been fetched since.
-        if let Some(TemplateProcess { template, code }) = template {
+        if let Some(TemplateProcess { template, code, .. }) = template {
             if code.is_recalled() {
                 return Err(StartError::TemplateLost);
             }
@@ -172,12 +183,13 @@ impl Backend for Real {
         cause: Option<RequestId>,
         on_init: impl Fn(Self::Monitor),
     ) -> Result<TemplateProcess, StartError> {
+        let permit = self.templates.take(version.tenant).ok_or(StartError::Platform(Refusal::NoRoom))?;
         match self
             .machine
             .build_template(version, code.folders(), self.log_for(version, cause), on_init)
             .await
         {
-            Ok(template) => Ok(TemplateProcess { template, code }),
+            Ok(template) => Ok(TemplateProcess { template, code, _permit: permit }),
             Err(TemplateError::NotCloneable(reason)) => Err(self.not_cloneable(version, reason)),
             Err(TemplateError::Start(error)) => Err(self.start_error(version, error).await),
         }

@@ -26,6 +26,11 @@ static PORTERS: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("a worker can make threads")
 });
 
+/// Called as the worker starts, because threads may be scarce later.
+pub fn start_threads() {
+    LazyLock::force(&PORTERS);
+}
+
 pub fn serve_peer(relay: Arc<Relay>, peer: wire::Stream) {
     PORTERS.spawn(async move { relay.serve(peer).await });
 }

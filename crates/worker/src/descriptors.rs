@@ -1,0 +1,119 @@
+//! Divides the worker's limit on open files, so that nothing that tenants hold can leave a start without any.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use model::{FairShare, NodeConfig, TenantId};
+use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
+
+const PER_SEAT: u64 = 3;
+/// For links, spares, and what starts and loads have open for a moment.
+const RESERVE: u64 = 500;
+/// With its spare clone.
+const PER_TEMPLATE: u64 = 9;
+const PER_API_CONNECTION: u64 = 2;
+/// Each also has buffers in the worker and in a front-end.
+const MAX_API_CONNECTIONS: u64 = 8192;
+
+/// How many of each the tenants share.
+pub struct Budget {
+    pub templates: FairShare,
+    pub api_connections: FairShare,
+}
+
+impl Budget {
+    pub fn of(config: &NodeConfig) -> Self {
+        let seats = config.node.hosts.len() as u64 * u64::from(config.settings.sandboxes_per_host);
+        Self::new(getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX), seats)
+    }
+
+    fn new(limit: u64, seats: u64) -> Self {
+        // A worker that has more seats than it could fill must still have some. `lanternfish doctor` warns of it.
+        let left = limit.saturating_sub(PER_SEAT * seats + RESERVE).max(limit / 4);
+        // Each has half, of which half is a `FairShare`'s reserve.
+        let capacity = |each| left / 4 / each;
+        Self {
+            templates: FairShare { capacity: capacity(PER_TEMPLATE), guaranteed: 2 },
+            api_connections: FairShare {
+                capacity: capacity(PER_API_CONNECTION).min(MAX_API_CONNECTIONS),
+                guaranteed: 16,
+            },
+        }
+    }
+}
+
+/// Counts what each tenant holds of one of those.
+pub struct Quota {
+    share: FairShare,
+    held: Rc<RefCell<Held>>,
+}
+
+#[derive(Default)]
+struct Held {
+    total: u64,
+    tenants: FxHashMap<TenantId, u64>,
+}
+
+/// Dropping it gives one back.
+pub struct Permit(Rc<RefCell<Held>>, TenantId);
+
+impl Quota {
+    pub fn new(share: FairShare) -> Self {
+        Self { share, held: Rc::default() }
+    }
+
+    pub fn take(&self, tenant: TenantId) -> Option<Permit> {
+        let Held { total, tenants } = &mut *self.held.borrow_mut();
+        self.share.admits(tenants.get(&tenant).copied().unwrap_or(0), *total).then(|| {
+            *tenants.entry(tenant).or_default() += 1;
+            *total += 1;
+            Permit(self.held.clone(), tenant)
+        })
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let Held { total, tenants } = &mut *self.0.borrow_mut();
+        *total -= 1;
+        if let Some(held @ 2..) = tenants.remove(&self.1) {
+            tenants.insert(self.1, held - 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take_all(quota: &Quota, tenant: u32) -> Vec<Permit> {
+        std::iter::from_fn(|| quota.take(TenantId(tenant.into()))).collect()
+    }
+
+    #[test]
+    fn a_tenant_that_holds_too_many_connections_leaves_room_for_others() {
+        let connections = Quota::new(Budget::new(1 << 20, 400).api_connections);
+
+        let mut held = take_all(&connections, 1);
+
+        assert_eq!(held.len(), 4096);
+        let _other = connections.take(TenantId(2)).unwrap();
+        held.truncate(4094);
+        assert!(connections.take(TenantId(1)).is_some());
+    }
+
+    #[test]
+    fn any_number_of_tenants_leave_enough_for_the_seats() {
+        let Budget { templates, api_connections } = Budget::new(4096, 400);
+        let most = |share| {
+            let quota = Quota::new(share);
+            (0..1000).flat_map(|tenant| take_all(&quota, tenant)).collect::<Vec<_>>().len() as u64
+        };
+
+        assert!(
+            most(templates) * PER_TEMPLATE + most(api_connections) * PER_API_CONNECTION
+                <= 4096 - 1200 - RESERVE
+        );
+    }
+}

@@ -1,0 +1,142 @@
+"""A worker that has few pids or open files keeps some for itself and for the next tenant."""
+
+import os
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from harness import Hold, eventually, returning, skip_unless, zip_of
+
+SOURCE = """
+import os, socket, threading, time
+
+def handler(event, context):
+    threading.stack_size(1 << 16)
+    held, file = [], "/tmp/" + event["hold"]
+    try:
+        for _ in range(event.get("threads", 0)):
+            threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+        for _ in range(event.get("connections", 0)):
+            held.append(socket.create_connection(("127.0.0.1", 902)))
+    except (RuntimeError, OSError):
+        pass
+    os.mknod(file)
+    while os.path.exists(file):
+        os.path.exists("/tmp/spin") or time.sleep(0.02)
+"""
+HOG = zip_of({"index.py": SOURCE})
+NEIGHBOUR = """
+import threading, time
+
+def handler(event, context):
+    for _ in range(20):
+        threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+    return 1
+"""
+ONE_WORKER = ["--workers", 1, "--partitions", 1, "--hosts-per-worker", 1]
+
+
+def restart_worker(cluster, *through):
+    cluster.cli("node", "stop", "worker-0")
+    cluster.cli("node", "start", "worker-0", through=through)
+    cluster.until_serving()
+    return cluster
+
+
+def cgroup_of(pid, controller):
+    paths = dict(line.split(":", 2)[1:] for line in Path(f"/proc/{pid}/cgroup").read_text().splitlines())
+    mount = next((names for names in paths if controller in names.split(",")), None)
+    skip_unless(mount and os.geteuid() == 0, f"it takes root, and the {controller} controller of cgroup v1")
+    return Path(f"/sys/fs/cgroup/{mount}{paths[mount]}")
+
+
+@pytest.fixture
+def with_400_pids(own_cluster):
+    container = cgroup_of("self", "pids") / f"container-{uuid.uuid4().hex}"
+    cluster = own_cluster(*ONE_WORKER)
+    container.mkdir()
+    (container / "pids.max").write_text("400")
+    yield restart_worker(cluster, "sh", "-c", 'echo 0 >"$0" && exec "$@"', container / "cgroup.procs")
+    cluster.down()
+
+    def is_removed():
+        with suppress(OSError):
+            for folder, _, _ in os.walk(container, topdown=False):
+                os.rmdir(folder)
+        return not container.exists()
+
+    eventually(is_removed)
+
+
+@pytest.fixture
+def with_1024_files(own_cluster):
+    return restart_worker(own_cluster(*ONE_WORKER, "--seats", 8), "prlimit", "--nofile=1024")
+
+
+def neighbour_starts_beside(cluster, hogs, event):
+    """Each hog has one run, which takes what it can and holds it."""
+    neighbour = cluster.new_tenant()
+    # Its zip is unpacked by several threads.
+    neighbour.deploy(code=zip_of({"index.py": NEIGHBOUR, "data": bytes(8 << 20)}), Timeout=10)
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        for count, hog in enumerate(hogs):
+            hog.deploy(name := f"hog-{count}", code=HOG, MemorySize=512, Timeout=100)
+            run = pool.submit(hog.invoke, name, hold.event | event)
+            eventually(lambda count=count, run=run: hold.runs > count or run.done())
+        assert neighbour.invoke().result == 1
+
+
+def test_a_tenants_threads_leave_room_within_a_containers_limit(with_400_pids):
+    neighbour_starts_beside(with_400_pids, [with_400_pids.new_tenant()] * 2, {"threads": 240})
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_two_tenants_threads_leave_room_for_a_third(with_400_pids):
+    hogs = [with_400_pids.new_tenant() for _ in range(2)]
+    neighbour_starts_beside(with_400_pids, hogs, {"threads": 240})
+
+
+def test_connections_to_the_api_leave_files_for_a_neighbours_start(with_1024_files):
+    neighbour_starts_beside(with_1024_files, [with_1024_files.new_tenant()], {"connections": 1000})
+
+
+def test_a_tenant_gets_only_a_part_of_the_workers_files_for_its_templates(with_1024_files):
+    cluster, snap_start = with_1024_files, {"SnapStart": {"ApplyOn": "PublishedVersions"}, "Publish": True}
+    hoarder, neighbour, names = cluster.new_tenant(), cluster.new_tenant(), [f"f{n}" for n in range(20)]
+    for name in names:
+        hoarder.deploy(name, code=returning(1), **snap_start)
+
+    def templates():
+        states = (
+            hoarder.client.get_function_configuration(FunctionName=name, Qualifier="1") for name in names
+        )
+        return sum(state["State"] == "Active" for state in states)
+
+    eventually(
+        lambda: cluster.metric("worker", "lanternfish_sandbox_start_failures_total") or templates() == 20
+    )
+    neighbour.deploy_with_snap_start()
+    assert neighbour.invoke("sample:1").result
+    assert templates() < 10 and hoarder.invoke(f"{names[-1]}:1").result == 1
+
+
+def test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next(own_cluster):
+    """Twenty with the highest weight stand in for five thousand, on one core."""
+    cluster = restart_worker(own_cluster(*ONE_WORKER), "taskset", "--cpu-list", max(os.sched_getaffinity(0)))
+    tenant, wrapped = cluster.new_tenant(), {"Variables": {"AWS_LAMBDA_EXEC_WRAPPER": "/usr/bin/env"}}
+    tenant.deploy("busy", code=HOG, Environment=wrapped, Timeout=100)
+    tenant.deploy("next", Timeout=12)
+
+    with ThreadPoolExecutor(20) as pool, Hold() as hold:
+        for count in range(20):
+            pool.submit(tenant.invoke, "busy", hold.event)
+            eventually(lambda count=count: hold.runs > count)
+        for pid in hold.pids:
+            (cgroup_of(pid, "cpu") / "cpu.shares").write_text("262144")
+            Path(f"/proc/{pid}/root/tmp/spin").touch()
+        # Its runtime is then starved too, which is the function's own timeout.
+        tenant.invoke("next")
+
+    assert "can't start a sandbox" not in (cluster.dir / "logs/worker-0.log").read_text()
