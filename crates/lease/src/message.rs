@@ -426,10 +426,12 @@ pub enum Order {
     DropTemplate(VersionId),
     /// Unless something is running, begin a new incarnation, which any partition may admit.
     Release,
-    /// Answer at once. The link is ordered, so every run that has ended is then known to have.
+    /// Answer once these leases have arrived or been revoked. The link is ordered, so every run that has ended is then known to
+    /// have, and so is every lease that will never run.
     Recount {
         pool: Pool,
         round: u64,
+        recent: Vec<(SeatNumber, Serial)>,
     },
 }
 

@@ -248,3 +248,13 @@ fn an_owner_that_lacks_a_caller_hands_over_to_a_node_that_has_more() {
     region.nodes[1].links = LINKS;
     assert_eq!((region.run(600.0).owners(), region.bids), (vec![1, 1], 1));
 }
+
+/// A known issue.
+#[test]
+#[should_panic = "it stays"]
+fn a_starved_owner_hands_its_partition_over_although_a_host_is_silent() {
+    let mut region = Region::new(2, &[0]);
+    (region.nodes[0].cpu, region.has_silent_host) = (0.2, true);
+
+    assert!(region.run(60.0).owners() == [1], "it stays");
+}

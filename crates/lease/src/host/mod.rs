@@ -28,6 +28,8 @@ pub struct Host {
     /// For each running seat, when its run times out.
     deadlines: Vec<Time>,
     running: Table<Pool, u32>,
+    /// The round of each recount that has not been answered, and the leases that it waits for.
+    recounts: Table<Pool, (u64, Vec<(SeatNumber, Serial)>)>,
     capacity: Capacity,
     stopping: bool,
     /// As far as it knows.
@@ -70,6 +72,7 @@ impl Host {
             seats: vec![SeatReport::default(); seats.into()],
             deadlines: vec![Time(0); seats.into()],
             running: Table::default(),
+            recounts: Table::default(),
             capacity: Capacity::default(),
             stopping: false,
             would_be_charged: false,
@@ -143,6 +146,7 @@ impl Host {
         match message.order {
             Order::Fence { call, stamp } => {
                 self.contact.heard(stamp);
+                self.recounts.clear();
                 let heartbeat = self.heartbeat(now);
                 let report = Report { call, heartbeat, worker: self.worker, seats: self.seats.clone() };
                 self.tell_owner(News::Report(report), out);
@@ -165,9 +169,25 @@ impl Host {
             Order::BuildTemplate(version) => out.push(HostEffect::BuildTemplate(version)),
             Order::DropTemplate(version) => out.push(HostEffect::DropTemplate(version)),
             Order::Release => self.release(now, out),
-            Order::Recount { pool, round } => {
-                self.tell_owner(News::Recounted { pool, round, overdue: self.overdue(pool, now) }, out)
-            }
+            Order::Recount { pool, round, recent } => _ = self.recounts.insert(pool, (round, recent)),
+        }
+        self.answer_recounts(now, out);
+    }
+
+    /// To be called after each lease has been dealt with.
+    pub fn answer_recounts(&mut self, now: Time, out: &mut Vec<HostEffect>) {
+        let is_settled = |&mut (number, serial): &mut (SeatNumber, Serial)| {
+            let seat = self.seats.get(usize::from(number));
+            seat.is_none_or(|seat| seat.serial >= serial || matches!(seat.state, SeatState::Running { .. }))
+        };
+        let mut answered = Vec::new();
+        self.recounts.retain(|&pool, (round, recent)| {
+            while recent.pop_if(is_settled).is_some() {}
+            answered.extend(recent.is_empty().then_some((pool, *round)));
+            !recent.is_empty()
+        });
+        for (pool, round) in answered {
+            self.tell_owner(News::Recounted { pool, round, overdue: self.overdue(pool, now) }, out);
         }
     }
 

@@ -3,6 +3,7 @@
 //! A client can have its answer, and ask again, before we hear from the host that the run ended. So a full
 //! pool's hosts are asked to answer once. Each told us of a run's end before it told the client, and links
 //! are ordered, so after that round trip we have heard of every run that ended before the acquire arrived.
+//! A host answers only when the leases that were on their way have arrived, since their invokes may be gone.
 //! Waiters are served in order: a later one could otherwise take the slot that an earlier one had freed.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -11,6 +12,7 @@ use std::time::Duration;
 use super::Owner;
 use super::grant::Place;
 use super::member::MemberIndex;
+use super::seats::{Seat, State};
 use crate::message::*;
 use crate::placement::Turn;
 use crate::table::Table;
@@ -22,7 +24,7 @@ const MOST_WAITERS: usize = 4096;
 const PAUSE_PER_HOST: Duration = Duration::from_micros(50);
 const UNPACED_HOSTS: usize = 20;
 /// A lease this old that has not reached its host may have been lost on its way to or from a caller. It is
-/// revoked before the recount, so that it can't cause a 429.
+/// revoked, so that it can't hold up a recount.
 const STRAY_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -41,6 +43,8 @@ struct Recount {
     /// The runs that hosts are still killing. Their clients may have had an answer, so they justify no 429.
     overdue: u32,
     not_before: Time,
+    /// When the leases that hosts may be waiting for are strays.
+    revokes_at: Option<Time>,
 }
 
 impl Recounts {
@@ -91,8 +95,15 @@ impl Owner {
     }
 
     pub(super) fn advance_recounts(&mut self, turn: &mut Turn) {
+        let (now, mut late) = (turn.now, BTreeSet::new());
         for recount in self.recounts.pools.values_mut() {
             recount.awaited.retain(|&index| self.members[index].is_heard_in(recount.round));
+            if recount.revokes_at.take_if(|at| now >= *at).is_some() {
+                late.extend(&recount.awaited);
+            }
+        }
+        for index in late {
+            self.revoke_where(index, |run| now - run.granted_at >= STRAY_AFTER, turn);
         }
         for pool in self.recounts.pools.keys().copied().collect::<Vec<_>>() {
             self.serve_waiters(pool, turn);
@@ -130,7 +141,7 @@ impl Owner {
         let now = turn.now;
         self.recounts.rounds += 1;
         (recount.round, recount.covered) = (self.recounts.rounds, recount.waiters.len());
-        recount.overdue = 0;
+        (recount.overdue, recount.revokes_at) = (0, Some(now + STRAY_AFTER));
         // A function that has changed pool has runs in more than one.
         let mut pools = Vec::new();
         if let Ok(wish) = self.resolve(&recount.waiters[0].1) {
@@ -143,7 +154,10 @@ impl Owner {
         let counts = |claim: Claim| pools.contains(&claim.pool()) || pool == claim.account();
         for &index in &recount.awaited {
             self.revoke_where(index, |run| counts(run.claim) && now - run.granted_at >= STRAY_AFTER, turn);
-            self.order(index, Order::Recount { pool, round: recount.round }, turn);
+            let is_recent = |seat: &Seat| matches!(seat.state, State::Leased(run) if run.holder.is_some() && counts(run.claim));
+            let seats = (0..=SeatNumber::MAX).zip(self.seats.of(index)).filter(|(_, seat)| is_recent(seat));
+            let recent = seats.map(|(number, seat)| (number, seat.serial)).collect();
+            self.order(index, Order::Recount { pool, round: recount.round, recent }, turn);
         }
     }
 }

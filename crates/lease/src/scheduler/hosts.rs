@@ -50,6 +50,10 @@ impl Hosts {
         admitted
     }
 
+    pub fn answer_recounts(&mut self, host: HostId, now: Time, out: &mut Vec<WorkerEffect>) {
+        self.step(host, out, |host, effects| host.answer_recounts(now, effects));
+    }
+
     pub fn finish(&mut self, seat: Seat, holds: SeatState, now: Time, out: &mut Vec<WorkerEffect>) {
         self.step(seat.host, out, |host, effects| host.finish(seat.number, holds, now, effects));
     }

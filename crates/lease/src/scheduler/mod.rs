@@ -143,6 +143,17 @@ impl Scheduler {
         now: Time,
         out: &mut Vec<WorkerEffect>,
     ) -> Result<Option<SandboxId>, Refusal> {
+        let admitted = self.seat_run(run, now, out);
+        self.hosts.answer_recounts(run.lease.host, now, out);
+        admitted
+    }
+
+    fn seat_run(
+        &mut self,
+        run: &Run,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) -> Result<Option<SandboxId>, Refusal> {
         let (lease, seat) = (&run.lease, Seat::of(&run.lease));
         let deadline = run.deadline(now);
         let held = self.hosts.admit(lease, deadline, now, out)?;

@@ -11,7 +11,6 @@ use crate::world::{Name, Node};
 
 /// How long past its timeout a call whose caller lost sight of it may go on holding a slot.
 const AFTERLIFE: Duration = Duration::from_secs(5);
-pub(super) const STRAY_LIFE: Duration = Duration::from_millis(260);
 
 impl Judge {
     /// Lowering a limit stops nothing that was granted, so each run is held to a limit that could apply to
@@ -42,8 +41,8 @@ impl Judge {
     /// A 429 is true if the client had the pool's limit of other invokes in flight when it asked the node
     /// that refused it.
     ///
-    /// One thing is excused. An owner can't tell a lease that is on its way from one that a broken or stalled
-    /// link has left without an invoke, so that counts as an invoke for a moment.
+    /// One thing is excused. Waiters are served in order, so a lease that is granted to one that had asked earlier counts
+    /// as an invoke, even if that one has been given up meanwhile.
     pub(super) fn check_429(&mut self, call: CallId) {
         let record @ Record { name, asks, denier, .. } = self.call(call);
         let ask = denier.and_then(|denier| asks.get(&denier));
@@ -56,7 +55,7 @@ impl Judge {
     }
 
     fn was_full(&self, &Record { name, floor, .. }: &Record, asked_at: Time, rivals: &[CallId]) -> bool {
-        let recent = self.in_transit.iter().filter(|&&(.., until)| asked_at <= until);
+        let recent = self.in_transit.iter().filter(|&&(.., granted_at)| asked_at <= granted_at);
         let holders: Vec<_> = recent.map(|&(_, holder, _)| holder).collect();
         let holds_one = |rival: &CallId| holders.contains(rival) && self.call(*rival).run.is_none();
         let rivals: Vec<_> =
@@ -81,15 +80,8 @@ impl Judge {
     }
 
     pub fn requested(&mut self, node: Node, request: &Request, now: Time) {
-        let acquire = match request {
-            Request::Acquire(_, acquire) => acquire,
-            Request::Unused(_, Unused { lease, .. }) => {
-                let given_back = self.in_transit.iter_mut().filter(|(other, ..)| other == lease);
-                return given_back.for_each(|(.., until)| *until = now.min(*until));
-            }
-            Request::Vet(..) | Request::Terms(..) | Request::Reach { .. } | Request::Tallies { .. } => return,
-        };
-        self.in_transit.retain(|&(.., until)| now - until < AFTERLIFE);
+        let Request::Acquire(_, acquire) = request else { return };
+        self.in_transit.retain(|&(.., granted_at)| now - granted_at < AFTERLIFE);
         let call = CallId::of(acquire.ticket);
         self.contenders.retain(|_, until| until.is_none_or(|until| now < until));
         let is_rival =

@@ -57,7 +57,7 @@ pub struct Judge {
     running: BTreeSet<CallId>,
     /// The calls that may be holding a slot, and until when if they are over.
     contenders: BTreeMap<CallId, Option<Time>>,
-    /// Recent leases that have not reached their worker, and until when each may fairly cause a 429.
+    /// Recent leases that have not reached their worker, and when each was granted.
     in_transit: Vec<(Lease, CallId, Time)>,
     grants: u64,
 }
@@ -148,7 +148,7 @@ impl Judge {
             rank: (self.history.moves(lease.claim.tenant), lease.epoch, self.grants),
             ceiling,
         };
-        self.in_transit.push((lease, CallId::of(ticket), now + limits::STRAY_LIFE));
+        self.in_transit.push((lease, CallId::of(ticket), now));
         let record = self.record(CallId::of(ticket));
         record.leases.push(granted);
         record.timeouts = (record.timeouts.0.min(timeout), record.timeouts.1.max(timeout));

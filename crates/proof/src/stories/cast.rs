@@ -34,6 +34,15 @@ impl World {
         self.outcome(call)
     }
 
+    /// The same, and it must be answered sooner than a stray lease would be revoked.
+    #[track_caller]
+    pub fn buy_without_waiting_for_strays(&mut self) -> Result<Ending, InvokeError> {
+        let began = self.now;
+        let outcome = self.try_to_buy();
+        assert!(self.now - began < ms(200), "it took {:?}", self.now - began);
+        outcome
+    }
+
     /// Checkouts that run until they are killed.
     #[track_caller]
     pub fn buy_for_good(&mut self, buyers: usize) -> Vec<CallId> {

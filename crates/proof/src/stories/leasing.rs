@@ -76,6 +76,19 @@ fn a_lease_that_never_reached_its_caller_causes_no_429() {
 }
 
 #[test]
+fn a_lease_that_is_still_on_its_way_to_a_dead_caller_causes_no_429() {
+    let mut world = World::selling(workers(3), 1, 10);
+    world.lag(FIRST, CALLER, ms(100));
+    world.buy(ms(1));
+    world.inflict(Fault::PowerOff(CALLER, FOR_GOOD));
+
+    let again = world.buy_at(OTHER_CALLER, ms(1));
+
+    world.wait(ms(500));
+    assert!(world.judge.call(again).succeeded());
+}
+
+#[test]
 fn nor_does_it_after_its_function_has_changed_pool() {
     let mut world = World::selling(workers(3), 1, 1);
     world.inflict(Fault::Cut(vec![FIRST], vec![CALLER], FOR_GOOD));
@@ -111,7 +124,7 @@ fn a_dead_caller_is_not_given_the_slot_that_it_was_waiting_for() {
     world.inflict(Fault::Kill(OTHER_CALLER, FOR_GOOD));
 
     assert_eq!(world.outcome(first), Ok(Success));
-    assert_eq!(world.try_to_buy(), Ok(Success));
+    assert_eq!(world.buy_without_waiting_for_strays(), Ok(Success));
 }
 
 #[test]

@@ -13,6 +13,8 @@ mod inheriting;
 #[cfg(test)]
 mod keys;
 #[cfg(test)]
+mod known_issues;
+#[cfg(test)]
 mod leasing;
 #[cfg(test)]
 mod moving;

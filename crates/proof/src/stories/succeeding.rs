@@ -148,7 +148,7 @@ fn an_unused_lease_goes_back_to_the_owner_that_granted_it() {
     world.inflict(Fault::Usurp(SECOND, PARTITION));
     world.wait(ms(100));
 
-    assert_eq!(world.try_to_buy(), Ok(Success));
+    assert_eq!(world.buy_without_waiting_for_strays(), Ok(Success));
 }
 
 #[test]

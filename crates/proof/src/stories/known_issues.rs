@@ -1,0 +1,55 @@
+//! Each of these is expected to fail, and is among README.md's known issues.
+
+use super::cast::*;
+use crate::world::Event;
+
+#[test]
+#[should_panic = "WithinTheLimit"]
+fn a_machine_that_is_frozen_with_its_clock_takes_no_function_over_its_limit() {
+    let mut world = World::selling(workers(3), 1, 3);
+    let frozen = world.occupy();
+    world.inflict(Fault::Pause(frozen, secs(7)));
+    world.agenda.cancel_all(|event| matches!(event, Event::GuardFires(at, _) if at == frozen));
+    world.wait(secs(6));
+
+    world.buy(FOR_GOOD);
+
+    world.wait(secs(2));
+}
+
+#[test]
+#[should_panic = "HostsSilent"]
+fn a_vanished_host_does_not_hold_a_slot_for_a_whole_timeout() {
+    let mut world = World::selling(workers(3), 1, 900);
+    let busy = world.occupy();
+
+    world.inflict(Fault::PowerOff(busy, FOR_GOOD));
+
+    world.wait(secs(60));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
+#[should_panic = "HostsSilent"]
+fn a_tenant_that_has_just_moved_gets_429_for_its_excess() {
+    let mut world = World::selling(Setup { partitions: 2, ..workers(6) }, 1, 10);
+    world.occupy();
+
+    world.change(Change::MoveTenant(TOLLGATE, PartitionId(1)));
+
+    world.wait(ms(100));
+    assert_eq!(world.try_to_buy(), Err(FunctionAtLimit));
+}
+
+#[test]
+#[should_panic = "Unavailable"]
+fn a_tenant_is_served_if_etcd_fails_just_as_it_is_handed_over() {
+    let mut world = World::selling(Setup { partitions: 2, ..workers(6) }, 1, 10);
+    world.lag(FIRST, Node::Etcd, ms(100));
+    world.change(Change::MoveTenant(TOLLGATE, PartitionId(1)));
+    world.wait(ms(140));
+
+    world.inflict(Fault::Pause(Node::Etcd, FOR_GOOD));
+
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}

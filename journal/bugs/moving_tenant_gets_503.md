@@ -1,0 +1,15 @@
+# A tenant that is moving can get 503
+
+Open.
+
+**Showed:** The documents admitted both cases. While it has runs left behind, its excess gets 503 and not 429. And if etcd fails just as the
+old owner lets go, it is not served until etcd is back.
+
+**Cause:** The new owner knows only a bound on the runs that are left, and a 429 must rest on runs that are known to be alive. The old owner
+can't grant while the write that gives the tenant away may have committed.
+
+**Fix:** Not fixed. Both answers are true, and say that nothing ran. The first needs a recount across two owners. The second can't be
+decided without etcd, unless the owners agree on it between themselves.
+
+**Test:** `a_tenant_that_has_just_moved_gets_429_for_its_excess` and `a_tenant_is_served_if_etcd_fails_just_as_it_is_handed_over` in
+`crates/proof/src/stories/known_issues.rs`, expected to fail.
