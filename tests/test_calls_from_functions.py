@@ -208,3 +208,14 @@ def test_results_that_a_function_never_reads_take_no_more_of_the_workers_memory_
     sockets = (line.split() for line in Path(f"/proc/{worker}/net/tcp").read_text().splitlines()[1:])
     queues = (row[4].split(":") for row in sockets if f"socket:[{row[9]}]" in descriptors)
     assert 0 < sum(int(length, 16) for queue in queues for length in queue) < 20 * (256 << 10)
+
+
+def test_calls_go_to_a_front_end_that_is_newer_than_the_worker(own_cluster):
+    cluster = own_cluster("--workers", 1, "--frontends", 1)
+    tenant = cluster.new_tenant()
+    deploy(tenant)
+
+    cluster.up("--frontends", 2).cli("node", "stop", "frontend-0")
+
+    answer = tenant.connect(frontend=1).invoke(FunctionName="sample", Payload=json.dumps("invoke('prices')"))
+    assert json.load(answer["Payload"]) == 90

@@ -20,9 +20,7 @@ use std::time::{Duration, Instant};
 
 use lease::message::Denial;
 use lease::{Call, CallEvent, Step, Time};
-use model::{
-    Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Tally, Target,
-};
+use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Tally, Target};
 use owners::Owners;
 use retry_budget::RetryBudgets;
 pub use shared::{LinkThread, SharedInvoker};
@@ -43,7 +41,7 @@ pub struct Invoker {
 impl Invoker {
     pub fn new(config: &NodeConfig, identity: &Identity) -> Self {
         let owners = Owners::connect(identity, &config.topology);
-        let workers = Workers::connect(identity, config.topology.addresses(Role::Worker), &owners);
+        let workers = Workers::connect(identity, config, &owners);
         Self { owners, workers, retry_budgets: RetryBudgets::default() }
     }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use lease::message::*;
 use lease::time::WORKER_LINK_SILENCE;
 use lease::{Budget, CallEvent, Hedge, Reach, Time};
-use model::{Invocation, Outcome};
+use model::{Invocation, NodeConfig, Outcome, Role};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{spawn_local, yield_now};
@@ -27,16 +27,23 @@ const HEADROOM_BYTES: usize = 1 << 20;
 
 pub struct Workers {
     identity: Identity,
+    /// Our own address, if this is a front-end.
+    frontend: Option<SocketAddr>,
     owners: Rc<Owners>,
     workers: RefCell<FxHashMap<SocketAddr, Rc<Worker>>>,
 }
 
 impl Workers {
     /// Dials every known worker now, so that no invoke waits for a handshake.
-    pub fn connect(identity: &Identity, addresses: Vec<SocketAddr>, owners: &Rc<Owners>) -> Self {
-        let workers =
-            Self { identity: identity.clone(), owners: owners.clone(), workers: RefCell::default() };
-        for address in addresses {
+    pub fn connect(identity: &Identity, config: &NodeConfig, owners: &Rc<Owners>) -> Self {
+        let frontend = (config.node.role == Role::Frontend).then_some(config.node.address);
+        let workers = Self {
+            identity: identity.clone(),
+            frontend,
+            owners: owners.clone(),
+            workers: RefCell::default(),
+        };
+        for address in config.topology.addresses(Role::Worker) {
             workers.at(address);
         }
         workers
@@ -59,9 +66,12 @@ impl Workers {
         let owners = self.owners.clone();
         let (state, answered, doubted, watched, silences) = Default::default();
         let worker = Rc::new(Worker { address, owners, state, answered, doubted, watched, silences });
-        let (linked, identity) = (worker.clone(), self.identity.clone());
+        let (linked, identity, frontend) = (worker.clone(), self.identity.clone(), self.frontend);
         spawn_local(async move {
-            let session = async |sender, receiver| linked.session(sender, receiver).await;
+            let session = async |sender: Sender<Errand>, receiver| {
+                frontend.inspect(|&address| sender.send(&Errand::Introduce(address)));
+                linked.session(sender, receiver).await
+            };
             wire::keep_linked(&identity, address, LIMITS, session).await
         });
         spawn_local(worker.clone().probe_while_doubted());

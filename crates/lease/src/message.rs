@@ -173,6 +173,8 @@ pub enum Errand {
     Credit(Ticket, usize),
     /// Nobody reads this run's response any more. The run goes on.
     Abandon(Ticket),
+    /// The caller is a front-end, and takes functions' own calls at this address. It may be newer than the worker's topology.
+    Introduce(SocketAddr),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

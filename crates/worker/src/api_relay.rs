@@ -4,10 +4,12 @@
 //! handshakes and large payloads don't hold up the worker's invokes. A connection's memory is held under its sandbox's
 //! [account](sandbox::Account), and its work is done within its tenant's [`ThreadShare`].
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::select_ok;
@@ -29,10 +31,12 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
+pub type Frontends = Arc<Mutex<BTreeSet<SocketAddr>>>;
+
 pub fn start(
     machine: &Machine,
     identity: Identity,
-    frontends: Vec<SocketAddr>,
+    frontends: Frontends,
     share: FairShare,
 ) -> io::Result<()> {
     let (listener, accounts) = (machine.api_listener()?, machine.accounts().clone());
@@ -57,7 +61,7 @@ pub fn start(
 
 struct Relay {
     identity: Identity,
-    frontends: Vec<SocketAddr>,
+    frontends: Frontends,
     accounts: Accounts,
     connections: Quota,
 }
@@ -96,7 +100,8 @@ impl Relay {
     }
 
     async fn connect(&self) -> io::Result<Stream> {
-        let mut frontends = self.frontends.clone();
+        let mut frontends =
+            Vec::from_iter(self.frontends.lock().expect("nothing panics while holding it").clone());
         frontends.shuffle(&mut rand::rng());
         let attempt = async |(turn, address): (u32, SocketAddr)| {
             if turn > 0 {

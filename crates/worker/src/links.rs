@@ -90,6 +90,7 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
     let outlets = Rc::new(RefCell::new(FxHashMap::<Ticket, Rc<Outlet>>::default()));
     while let Ok((errand, payload)) = receiver.recv_with_cargo().await {
         match errand {
+            Errand::Introduce(address) => worker.backend.add_frontend(address),
             Errand::Offer => sender.send(&Reply::Ready),
             Errand::Run(mut run) => {
                 run.invocation.payload = payload;

@@ -2,6 +2,7 @@
 
 mod real;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,9 @@ pub trait Backend: 'static {
     fn cloned_languages(&self) -> Vec<Language> {
         Vec::new()
     }
+
+    /// Functions' own calls may go there from now on.
+    fn add_frontend(&self, _: SocketAddr) {}
 
     /// Answers another worker's request for code. Hanging up sends it elsewhere.
     fn serve_peer(&self, _peer: wire::Stream) {}

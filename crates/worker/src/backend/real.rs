@@ -1,7 +1,8 @@
 //! Sandboxes as isolated Linux processes, with their code from the cache and their output sent to the store.
 
+use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -28,6 +29,7 @@ pub struct Real {
     runtimes: Rc<Runtimes>,
     code: Rc<Cache<Arc<Relay>>>,
     relay: Arc<Relay>,
+    frontends: api_relay::Frontends,
     /// This worker's share of the machine's.
     cores: usize,
     templates: Quota,
@@ -61,12 +63,8 @@ impl Real {
         tokio::task::spawn_local(keep_spares(machine.clone()));
         code::start_threads();
         let budget = Budget::of(config);
-        api_relay::start(
-            &machine,
-            identity.clone(),
-            config.topology.addresses(Role::Frontend),
-            budget.api_connections,
-        )?;
+        let frontends = Arc::new(Mutex::new(config.topology.addresses(Role::Frontend).into_iter().collect()));
+        api_relay::start(&machine, identity.clone(), frontends.clone(), budget.api_connections)?;
         let cores = std::thread::available_parallelism()?.get() / config.workers_on_machine();
         let cache_limit = config.settings.code_cache_mb << 20;
         let cache_root = config.data_dir.join("code");
@@ -77,6 +75,7 @@ impl Real {
             machine,
             code: Cache::open(cache_root, cache_limit, cores, relay.clone())?,
             relay,
+            frontends,
             cores,
             templates: Quota::new(budget.templates),
             logs: LogSink::connect(config)?,
@@ -206,6 +205,10 @@ impl Backend for Real {
     /// One core is left for warm invokes. A start also spends part of its time waiting for the kernel.
     fn start_permits(&self) -> usize {
         self.cores.saturating_sub(1).max(2)
+    }
+
+    fn add_frontend(&self, address: SocketAddr) {
+        self.frontends.lock().expect("nothing panics while holding it").insert(address);
     }
 
     fn serve_peer(&self, peer: wire::Stream) {
