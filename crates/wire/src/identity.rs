@@ -118,10 +118,10 @@ impl Identity {
     }
 
     /// The name that whoever answers at `address` must prove, so that no node can pose as another.
-    /// Only workers join without the others being told, so an unknown address must be a worker's.
-    pub(crate) fn expected_at(&self, address: SocketAddr) -> io::Result<ServerName<'static>> {
+    /// Workers and front-ends join without the others being told, so an unknown address must prove the `role` that is called.
+    pub(crate) fn expected_at(&self, address: SocketAddr, role: Role) -> io::Result<ServerName<'static>> {
         let name = self.0.names.get(&address).map(|name| format!("{name}{NODE_SUFFIX}"));
-        ServerName::try_from(name.unwrap_or_else(|| role_hostname(Role::Worker))).map_err(io::Error::other)
+        ServerName::try_from(name.unwrap_or_else(|| role_hostname(role))).map_err(io::Error::other)
     }
 }
 

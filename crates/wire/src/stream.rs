@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use model::Role;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -31,12 +32,12 @@ pub const SHARED_PORT_MARK: u8 = 0xfe;
 
 /// Calls the node at `address`, which must prove that it belongs there. Gives up by itself within seconds.
 pub async fn connect(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
-    connect_after(&[], identity, address).await
+    connect_after(&[], identity, address, Role::Worker).await
 }
 
 /// As [`connect`], to a port that serves strangers too. [`SHARED_PORT_MARK`] tells the two apart.
 pub async fn connect_to_shared_port(identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
-    connect_after(&[SHARED_PORT_MARK], identity, address).await
+    connect_after(&[SHARED_PORT_MARK], identity, address, Role::Frontend).await
 }
 
 /// The listener's side of [`connect_to_shared_port`], for a socket whose first unread byte is the mark.
@@ -45,8 +46,13 @@ pub async fn admit_on_shared_port(identity: Identity, mut socket: TcpStream) -> 
     admit(identity, socket).await
 }
 
-async fn connect_after(prefix: &[u8], identity: &Identity, address: SocketAddr) -> io::Result<Stream> {
-    let name = identity.expected_at(address)?;
+async fn connect_after(
+    prefix: &[u8],
+    identity: &Identity,
+    address: SocketAddr,
+    role_if_unknown: Role,
+) -> io::Result<Stream> {
+    let name = identity.expected_at(address, role_if_unknown)?;
     let mut socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     let (connector, _) = identity.tls(prepare(&socket)?);
     let handshake = async {
