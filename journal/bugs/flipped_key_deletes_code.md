@@ -20,7 +20,7 @@ It passed with seeds 0 to 19. At 7454c13, with a 5 s wait in place of the scrub'
 **Cost:** Each node has three watches and not one, reads the catalog twice as it starts, and asks two members for the
 revision. A commit takes one more read. A node must reach two members, where one used to do, and with one member damaged and
 another down nothing can be changed. Each etcd node has one more process, which reads 2 MiB a second at most and needs room
-for a copy of the database.
+for a copy of the database. On a busy machine, alternating with 7454c13, the median change took 11 to 14 ms against 13 to 14.
 
 **Tried:** etcd's `HashKV` remembers its answers, so an idle member never reads its disk again. Its own corruption checks
 compare each member with the leader alone, and their alarm stops all writes though two members are sound. Both stay unused.
