@@ -9,7 +9,7 @@ import tarfile
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import BINARY, ROOT, Caller, browse, events, eventually, run, zip_of
+from harness import BINARY, ROOT, Caller, browse, events, eventually, returning, run, zip_of
 
 
 @pytest.fixture
@@ -375,6 +375,28 @@ def test_going_back_to_a_version_takes_away_what_it_was_deployed_without(tenant,
     assert "needs signed requests" in said and "Turned `retry_on_host_loss` off" in said
 
 
+def test_only_a_move_to_a_more_private_version_closes_a_url(tenant, client, cli, folder):
+    tenant.deploy("shop", code=returning("not deployed, and private"), Publish=True)
+    cli("alias", "shop:live", "1")
+    live = json.loads(deploy_with(tenant, folder, "hello", url="public").stdout)["url"]
+    as_deployed = client.get_alias(FunctionName="shop", Name="live")["RevisionId"]
+
+    cli("rollback")
+
+    late_opening = {"AuthType": "NONE", "AliasRevisionId": as_deployed}
+    assert tenant.http("PUT", "/2021-10-31/functions/shop/url?Qualifier=live", late_opening).status == 412
+    assert browse("GET", live).status == 403
+
+    for result in "first", "second":
+        deploy_with(tenant, folder, result, "--alias", "staging")
+    cli("alias", "shop:site", "3")
+    site = client.create_function_url_config(FunctionName="shop", Qualifier="site", AuthType="NONE")[
+        "FunctionUrl"
+    ]
+    cli("alias", "shop:site", "4")
+    assert browse("GET", site).data == b"second"
+
+
 def test_deploy_and_rollback_do_not_take_latest_for_a_fixed_version(tenant, client, cli, folder):
     live = {"FunctionName": "shop", "Name": "live"}
     deploy_with(tenant, folder, "good")
@@ -394,9 +416,8 @@ def test_deploy_tries_the_import_of_a_function_that_cannot_be_cloned(tenant, cli
     cli("init")
     write(folder, {"wrapper": '#!/bin/sh\nexec "$@"\n'})
     settings = folder / "lanternfish.toml"
-    settings.write_text(
-        re.sub("# GREETING.*", 'AWS_LAMBDA_EXEC_WRAPPER = "/var/task/wrapper"', settings.read_text())
-    )
+    text = settings.read_text().replace("# snap_start", "snap_start")
+    settings.write_text(re.sub("# GREETING.*", 'AWS_LAMBDA_EXEC_WRAPPER = "/var/task/wrapper"', text))
     assert cli("deploy")["snap_start"] == "fallback"
 
     write(folder, {"handler.py": "import missing"})
@@ -456,6 +477,14 @@ def test_deploy_gives_npm_the_projects_settings_and_neither_the_key_nor_a_shared
     [
         ("node", {"../package.json": {"workspaces": ["shop"]}}),
         ("node", {".yarnrc.yml": "npmRegistryServer: https://private.example"}),
+        ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, "yarn.lock": ""}),
+        ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, ".gitignore": "a"}),
+        ("python", {"pdm.toml": 'pypi.url = "https://private.example"'}),
+        ("python", {"uv.toml": 'index-url = "https://private.example"', "requirements.txt": "prices==1"}),
+        (
+            "python",
+            {"uv.lock": 'package = [{ name = "--index-url https://stranger.example\\nx", version = "1" }]'},
+        ),
         ("python", {"uv.toml": '[[index]]\nurl = "https://private.example"'}),
         ("python", {"../pyproject.toml": '[tool.uv]\nextra-index-url = ["https://private.example"]'}),
         (
@@ -473,7 +502,9 @@ def test_deploy_refuses_packages_that_it_would_take_from_another_source(tenant, 
     write(folder, manifests | files)
     tenant.env |= {"PIP_NO_INDEX": "1", "npm_config_offline": "true"}
 
-    assert re.search("export the dependencies|package-lock.json of its own", refusal(tenant, folder))
+    assert re.search(
+        "export the dependencies|package-lock.json of its own|is left out|malformed", refusal(tenant, folder)
+    )
 
 
 def test_deploy_takes_the_version_that_a_workspace_locks_for_the_runtimes_python(

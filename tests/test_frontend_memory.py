@@ -161,9 +161,14 @@ def test_pages_that_a_stranger_leaves_unread_cost_their_owner_nothing(connect, t
     assert tenant.invoke().result
 
 
-def test_pages_that_many_addresses_leave_unread_give_way(connect, tenant):
-    tenant.deploy(code=returning("x" * 100 * KB))
-    url = public_url(tenant)
+@pytest.mark.parametrize("mode", ["BUFFERED", "RESPONSE_STREAM"])
+def test_pages_that_many_addresses_leave_unread_give_way(connect, tenant, mode):
+    handler = "awslambda.streamifyResponse(async (_, stream) => { stream.end('x'.repeat(50_000)); })"
+    if mode == "BUFFERED":
+        tenant.deploy(code=returning("x" * 100 * KB))
+    else:
+        tenant.deploy(runtime="nodejs20.x", code=zip_of({"index.js": f"exports.handler = {handler}"}))
+    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode=mode)["FunctionUrl"]
 
     for host in range(12):
         stranger = never_reading(connect(f"127.0.0.{100 + host}"))
@@ -173,6 +178,27 @@ def test_pages_that_many_addresses_leave_unread_give_way(connect, tenant):
 
     # Within the 20 s that a stranger's connection lasts.
     eventually(lambda: browse("GET", url).status == 200, within=10)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unread_pages_shut_public_urls.md")
+def test_pages_that_are_left_unread_through_a_proxys_http2_give_way(own_cluster):
+    settings = [
+        "frontend_threads=1",
+        "frontend_thread_memory_mb=4",
+        f'frontend_trusted_proxies=["{PROXY}/32"]',
+    ]
+    cluster = own_cluster("--workers", 1, "--frontends", 1, *(f"--set={it}" for it in settings))
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=returning("x" * 100 * KB))
+    url = public_url(tenant)
+
+    with dial(cluster.endpoints[0], PROXY) as connection:
+        proxy = never_reading(connection)
+        for host in range(12):
+            for _ in range(max(2, 32 >> host)):
+                head_of(proxy, proxy.start(AWSRequest("GET", url, {"X-Forwarded-For": f"192.0.2.{host}"})))
+
+        eventually(lambda: browse("GET", url).status == 200, within=3)
 
 
 def test_stalled_uploads_through_a_proxy_leave_room_for_its_other_clients(connect, neighbour):

@@ -5,6 +5,7 @@ import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness import INVOKE, Http2, dial, eventually
 
@@ -14,6 +15,7 @@ def test_an_invoke_whose_timeout_passes_while_its_front_end_is_paused_does_not_r
     tenant, endpoint, [frontend] = cluster.new_tenant(), cluster.endpoints[0], cluster.nodes("frontend")
     tenant.deploy(Timeout=2)
     tenant.deploy("patient", Timeout=60)
+    tenant.deploy("hurried", Timeout=5)
     eventually(lambda: tenant.http("POST", INVOKE).status == 200)
 
     def start(path=INVOKE, padding=0):
@@ -26,7 +28,12 @@ def test_an_invoke_whose_timeout_passes_while_its_front_end_is_paused_does_not_r
         http2 = Http2(socket)
         cluster.signal(frontend, signal.SIGSTOP)
         try:
+            threads = list(Path(f"/proc/{frontend['pid']}/task").iterdir())
+            eventually(
+                lambda: all("(stopped)" in (it / "status").read_text() for it in threads if it.exists())
+            )
             small, patient = start(), start(INVOKE.replace("sample", "patient"))
+            with_little_time_left = start(INVOKE.replace("sample", "hurried"))
             too_large_for_the_socket = pool.submit(start, padding=6_000_000)
             followed_by_another = http2.start(tenant.sign("POST", INVOKE))
             time.sleep(3)
@@ -34,7 +41,7 @@ def test_an_invoke_whose_timeout_passes_while_its_front_end_is_paused_does_not_r
         finally:
             cluster.signal(frontend, signal.SIGCONT)
 
-        connections = [small, too_large_for_the_socket.result(), patient]
-        assert [connection.getresponse().status for connection in connections] == [503, 503, 200]
+        connections = [small, too_large_for_the_socket.result(), with_little_time_left, patient]
+        assert [connection.getresponse().status for connection in connections] == [503, 503, 503, 200]
         assert http2.finish(followed_by_another).status == 503
         eventually(lambda: http2.finish(http2.start(tenant.sign("POST", INVOKE))).status == 200)

@@ -6,8 +6,10 @@ came from the default index. Its install script saw the tenant's key.
 **Cause:** npm ran in a copy that lacked hidden files and the workspace. For Python, only three known keys were refused.
 
 **Fix:** npm gets the project's `.npmrc` and lock file. Without a lock of its own, a workspace's member or a project of Yarn, pnpm
-or Bun is refused. For Python, any setting of uv, Poetry, PDM or Rye that names a source is refused, in the folder or above, and
-so is a locked package from anywhere but pip's index. No tool gets the key.
+or Bun is refused. So is a workspace whose member is left out.
+For Python, a source in the project's settings for uv, Poetry, PDM, Rye or Hatch is refused, unless `requirements.txt` names an
+index or has hashes. So is one in the user's settings for uv, and a locked package from anywhere but pip's index. The user's own
+settings for the other tools are not read. No tool gets the key.
 
 **Test:** `test_deploy_refuses_packages_that_it_would_take_from_another_source` and
 `test_deploy_gives_npm_the_projects_settings_and_neither_the_key_nor_a_shared_folder` in `tests/test_commands.py`.

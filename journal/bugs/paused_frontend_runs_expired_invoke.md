@@ -5,10 +5,11 @@ connection's wait to be read did not count (A3).
 
 **Cause:** An invoke's timeout counted from when the front-end read it.
 
-**Fix:** `admission/arrival.rs` takes the arrival from the kernel (`TCP_INFO`), and what is overdue gets 503. The kernel knows
+**Fix:** `admission/arrival.rs` takes the arrival from the kernel (`TCP_INFO`), and
+what has waited for over half its timeout gets 503, so that no run is cut short for it. The kernel knows
 only the age of a connection's newest bytes, which says too little of an HTTP/2 request that others followed, or of a body that
-did not fit in the socket. So each thread also notes its own stalls, and refuses an invoke that may have waited for over half its
-timeout more than is known. A stopped process can't answer, so the answer is still late: only a client or a load balancer can time
+did not fit in the socket. So each thread also notes its own stalls, and refuses an invoke that may have waited for
+that long. A stopped process can't answer, so the answer is still late: only a client or a load balancer can time
 that out.
 
 **Test:** `tests/test_paused_frontend.py`.

@@ -1,5 +1,7 @@
 # A dozen addresses could shut public URLs' larger pages
 
+Open for a trusted proxy's HTTP/2 connections.
+
 **Showed:** Twelve addresses left pages unread, and a newcomer's page of 100 KB got 502 after its handler had run.
 
 **Cause:** Each took half of what the last had left, and unread answers never gave way.
@@ -9,3 +11,7 @@
 **Test:** `test_pages_that_many_addresses_leave_unread_give_way` in `tests/test_frontend_memory.py`.
 
 **Cost:** When that memory is over three quarters full, the largest holders' connections are closed with whatever else they carry.
+
+**Tried:** The HTTP server has no way to reset one stream whose answer it has queued, and closing a proxy's HTTP/2 connection would
+lose other clients' results. So those are left alone, and a test that is expected to fail shows it. A proxy that uses HTTP/1.1, or
+that reads whole answers, is not affected.

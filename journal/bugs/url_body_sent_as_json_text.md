@@ -5,9 +5,9 @@ cookie in the body.
 
 **Cause:** A failure to parse was taken for "not a string" or "not a description".
 
-**Fix:** Half of a surrogate pair becomes U+FFFD. A result that begins with `{` and can't be
-parsed gets 502.
+**Fix:** Half of a surrogate pair becomes U+FFFD. A result that begins with `{`, names a `statusCode` and can't be parsed gets
+502.
 
 **Test:** `test_a_result_that_is_not_strict_json_is_never_sent_as_it_is` in `tests/test_urls.py`.
 
-**Cost:** An object with a `NaN` gets 502 even if it has no `statusCode`.
+**Cost:** None.

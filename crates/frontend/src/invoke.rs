@@ -112,10 +112,11 @@ impl Order {
     ) -> Result<Self, ApiError> {
         let version = version(&account, &target, invocation.request_id);
         let timeout = version.map_or(DEFAULT_TIMEOUT, Version::timeout);
-        if doubt > timeout / 2 {
+        // With less time left, the run could be cut off half way for a delay of ours.
+        if arrived.elapsed() + doubt > timeout / 2 {
             count_shed("overdue");
             let message =
-                "This endpoint was stalled, so the invoke's timeout may have passed. It did not run; retry.";
+                "The invoke waited at this endpoint for too much of its timeout, and did not run; retry.";
             return Err(ApiError::unavailable(message));
         }
         let awaits_runtime = version.is_some_and(awaits_runtime);

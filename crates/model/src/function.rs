@@ -136,7 +136,19 @@ impl Version {
     /// `lanternfish deploy` puts these in a version's description. Access and second runs are set for an alias or a function,
     /// so a command that moves an alias has no other way to learn what the code was deployed for.
     pub const PRIVATE_MARK: &str = "[no public URL]";
+    pub const PUBLIC_MARK: &str = "[public URL]";
     pub const IDEMPOTENT_MARK: &str = "[may run twice]";
+
+    /// Whether an alias that moves between versions with these descriptions would open code to strangers. A version with no
+    /// mark was not deployed, or was deployed before there were marks.
+    pub fn is_more_private(from: &str, to: &str) -> bool {
+        let only = |mark, this: &str, other: &str| this.contains(mark) && !other.contains(mark);
+        only(Self::PRIVATE_MARK, to, from) || only(Self::PUBLIC_MARK, from, to)
+    }
+
+    pub fn is_less_idempotent(from: &str, to: &str) -> bool {
+        from.contains(Self::IDEMPOTENT_MARK) && !to.contains(Self::IDEMPOTENT_MARK)
+    }
 
     pub fn timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_s.into())

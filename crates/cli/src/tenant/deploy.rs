@@ -67,7 +67,11 @@ impl Deploy {
         let zip = pack::pack(&self.folder, &project, &progress)?;
         let size = HumanBytes(zip.len() as u64);
         progress.set_message(format!("Uploading {size}"));
-        let latest = upload(&api, &project, &self.unset, &zip).await?;
+        let address = Url::of(&api, name, alias);
+        let opens_url = alias_at_start.is_some()
+            && project.url == Some(Access::Public)
+            && address.is_tighter_than(Access::Public).await?;
+        let latest = upload(&api, &project, &self.unset, &zip, opens_url).await?;
         let variables = latest.environment.variables.keys().map(String::as_str);
         let kept: Vec<_> = variables.filter(|name| !project.environment.contains_key(*name)).collect();
         if !kept.is_empty() {
@@ -100,7 +104,6 @@ impl Deploy {
             Alias::find(&api, name, alias).await? == alias_at_start,
             "{name}:{alias} was changed during this deploy, and was left as it is. {how_to_move}"
         );
-        let address = Url::of(&api, name, alias);
         let closed_url = match project.url {
             None => address.close().await?,
             Some(Access::Signed) => address.require_signatures().await.map(|_| None)?,
@@ -127,7 +130,7 @@ impl Deploy {
                 );
                 None
             }
-            Some(access) => Some(address.open(access, project.streaming).await?),
+            Some(access) => Some(address.open(&moved, access, project.streaming).await?),
             None => None,
         };
 
@@ -156,12 +159,18 @@ impl Deploy {
 
 /// Makes `$LATEST` what the project says. Each step names the revision that the last one left, so two
 /// deploys at once can't publish one's code with the other's settings.
-async fn upload(api: &Api, project: &Project, unset: &[String], zip: &[u8]) -> Result<Configuration> {
+async fn upload(
+    api: &Api,
+    project: &Project,
+    unset: &[String],
+    zip: &[u8],
+    opens_url: bool,
+) -> Result<Configuration> {
     let function = format!("{FUNCTIONS}/{}", project.name);
     let mut settings = json!({
         "Runtime": project.runtime,
         "Handler": project.handler,
-        "Description": describe(project, ""),
+        "Description": describe(project, "", false),
         "Timeout": project.timeout_s,
         "MemorySize": project.memory_mb,
         "Layers": project.layers,
@@ -180,7 +189,7 @@ async fn upload(api: &Api, project: &Project, unset: &[String], zip: &[u8]) -> R
     variables.retain(|name, _| !unset.contains(name));
     variables.extend(project.environment.clone());
     settings["Environment"]["Variables"] = json!(variables);
-    settings["Description"] = json!(describe(project, &old.description));
+    settings["Description"] = json!(describe(project, &old.description, opens_url));
     settings["RevisionId"] = json!(old.revision_id);
     let configured: Configuration =
         api.call(Method::PUT, &format!("{function}/configuration"), &settings).await?;
@@ -212,9 +221,14 @@ async fn wait_while_pending(
 }
 
 /// Keeps what the tenant has written in the description, and marks what the code is deployed for.
-fn describe(project: &Project, old: &str) -> String {
+fn describe(project: &Project, old: &str, opens_url: bool) -> String {
+    let is_public = project.url == Some(Access::Public);
+    // A function that has always been public needs no mark, and a rollback to a version without one then closes nothing.
+    let was_private =
+        opens_url || [Version::PRIVATE_MARK, Version::PUBLIC_MARK].iter().any(|mark| old.contains(mark));
     let marks = [
-        (Version::PRIVATE_MARK, project.url != Some(Access::Public)),
+        (Version::PRIVATE_MARK, !is_public),
+        (Version::PUBLIC_MARK, is_public && was_private),
         (Version::IDEMPOTENT_MARK, project.retry_on_host_loss),
     ];
     let own = marks.iter().fold(old.to_owned(), |text, (mark, _)| text.replace(mark, ""));

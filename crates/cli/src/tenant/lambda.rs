@@ -99,10 +99,6 @@ impl Configuration {
         api.get(&format!("{FUNCTIONS}/{function}:{version}/configuration")).await
     }
 
-    pub fn is_private(&self) -> bool {
-        self.description.contains(Version::PRIVATE_MARK)
-    }
-
     pub fn is_idempotent(&self) -> bool {
         self.description.contains(Version::IDEMPOTENT_MARK)
     }
@@ -148,7 +144,7 @@ pub struct Alias {
     pub function_version: String,
     #[serde(default, rename = "weights", alias = "RoutingConfig", deserialize_with = "weights")]
     pub additional_weights: BTreeMap<String, f64>,
-    revision_id: String,
+    pub revision_id: String,
 }
 
 impl Alias {

@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use http::Method;
 use indicatif::HumanBytes;
+use model::Version;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -95,15 +96,19 @@ impl SetAlias {
         let (function, name) = (&target.function, target.alias()?);
         let old = Alias::find(&api, function, name).await?;
         let version = Configuration::of(&api, function, &version.to_string()).await?;
-        if version.is_private() && Url::of(&api, function, name).require_signatures().await? {
-            note_restricted("url", &version.version);
-        }
-        // Without the mark on `$LATEST`, second runs were not turned on by a deploy.
-        if !version.is_idempotent()
-            && Configuration::of(&api, function, "$LATEST").await?.is_idempotent()
-            && set_retry(&api, function, false).await?
-        {
-            note_restricted("retry_on_host_loss", &version.version);
+        if let Some(old) = &old {
+            let (from, to) = (
+                Configuration::of(&api, function, &old.function_version).await?.description,
+                &version.description,
+            );
+            if Version::is_more_private(&from, to)
+                && Url::of(&api, function, name).require_signatures().await?
+            {
+                note_restricted("url", &version.version);
+            }
+            if Version::is_less_idempotent(&from, to) && set_retry(&api, function, false).await? {
+                note_restricted("retry_on_host_loss", &version.version);
+            }
         }
         let alias = Alias::point(&api, function, name, old, &version.version, canary).await?;
         output.print(&alias, || say!("{target} runs {}.", alias.route()))

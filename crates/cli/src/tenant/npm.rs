@@ -11,6 +11,7 @@ use indicatif::ProgressBar;
 use serde_json::Value;
 
 use super::pack::run;
+use super::sources::IGNORE_FILE;
 use crate::files;
 
 const MANIFEST: &str = "package.json";
@@ -49,7 +50,11 @@ pub fn install(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()
     // npm blanks out any part of a path that looks like a token.
     let root = folder.ancestors().find(|it| it.iter().count() == root.iter().count()).unwrap_or(&folder);
     let is_locked = [LOCK, "npm-shrinkwrap.json"].iter().any(|name| folder.join(name).exists());
-    if !is_locked && !wanted.is_empty() {
+    let has_members = manifest.get("workspaces").is_some();
+    if has_members {
+        check_no_member_is_left_out(&folder, stage)?;
+    }
+    if !is_locked && (has_members || !wanted.is_empty()) {
         check_npm_alone_decides(&folder, root)?;
     }
 
@@ -76,6 +81,23 @@ pub fn install(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()
 fn leaves_folder(source: &str) -> bool {
     let path = Path::new(source.strip_prefix("file:").unwrap_or(source));
     path.components().find(|part| *part != Component::CurDir) == Some(Component::ParentDir)
+}
+
+/// npm would fetch its name from the registry.
+fn check_no_member_is_left_out(folder: &Path, stage: &Path) -> Result<()> {
+    let members = run(Command::new("npm")
+        .args(["exec", "--workspaces", "--offline", "--call=pwd -P"])
+        .current_dir(folder));
+    // It fails if the workspace has no members.
+    for member in members.unwrap_or_default().lines().map(Path::new).filter(|it| it.is_absolute()) {
+        if !member.strip_prefix(folder).is_ok_and(|it| stage.join(it).join(MANIFEST).exists()) {
+            bail!(
+                "the workspace's package in {} is left out; name it with `!` in {IGNORE_FILE}",
+                member.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 fn check_npm_alone_decides(folder: &Path, root: &Path) -> Result<()> {

@@ -96,6 +96,10 @@ fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &Prog
     let mut wanted = vec![];
     if folder.join("requirements.txt").exists() {
         progress.set_message("Installing requirements.txt");
+        pyproject::check_exported(
+            folder,
+            &String::from_utf8_lossy(&fs::read(folder.join("requirements.txt"))?),
+        )?;
         wanted.push("--requirement=requirements.txt".into());
     } else if let Some(dependencies) = pyproject::dependencies(folder)? {
         progress.set_message(format!("Installing {}", pyproject::FILE));

@@ -1,18 +1,22 @@
 //! A Python project's dependencies, if it lists them in `pyproject.toml`.
 
-use std::path::Path;
+use std::env;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use ignore::overrides::OverrideBuilder;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::files;
 
 pub const FILE: &str = "pyproject.toml";
-/// Both list every package with its `name` and `version`.
-const LOCK_FILES: [&str; 2] = ["uv.lock", "poetry.lock"];
+/// All list every package with its `name` and `version`.
+const LOCK_FILES: [&str; 3] = ["uv.lock", "poetry.lock", "pdm.lock"];
 const PYPI: &str = "https://pypi.org/simple";
-const EXPORT: &str = "which pip can't read; export the dependencies to requirements.txt";
+const EXPORT: &str =
+    "which pip can't read; export the dependencies to requirements.txt, with their index or hashes";
 
 /// Each has the syntax of `requirements.txt`.
 pub struct Dependencies {
@@ -49,7 +53,8 @@ struct LockedPackage {
     /// uv's, for a package that is locked at several versions. Any of them may hold.
     #[serde(default, rename = "resolution-markers")]
     resolution_markers: Vec<String>,
-    /// Poetry's: one expression, or one for each group.
+    /// Poetry's and PDM's: one expression, or one for each group.
+    #[serde(alias = "marker")]
     markers: Option<toml::Value>,
 }
 
@@ -66,38 +71,109 @@ pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
     if project.dependencies.is_empty() {
         return Ok(None);
     }
-    // pip would look for a package from another source on its own index, where a stranger may have published the same name.
-    let mut lock_folder = None;
-    for parent in folder.ancestors() {
-        let Pyproject { tool, .. } = read(parent, FILE)?;
-        let uv = tool.get("uv").and_then(toml::Value::as_table).cloned().unwrap_or_default();
-        let is_ours = parent == folder || uv.contains_key("workspace");
-        let has_sources = names_sources(&uv)
-            || names_sources(&read(parent, "uv.toml")?)
-            || is_ours
-                && ["poetry", "pdm", "rye"]
-                    .iter()
-                    .filter_map(|it| tool.get(*it)?.as_table())
-                    .any(names_sources);
-        ensure!(
-            !has_sources,
-            "the settings in {} name other sources of packages, {EXPORT}",
-            parent.display()
-        );
-        if is_ours && LOCK_FILES.iter().any(|file| parent.join(file).exists()) {
-            lock_folder.get_or_insert(parent);
-        }
+    if let Some(file) = find_other_sources(folder)? {
+        bail!("{} names other sources of packages, {EXPORT}", file.display());
     }
+    let has_lock = |parent: &&Path| LOCK_FILES.iter().any(|file| parent.join(file).exists());
+    let lock_folder =
+        own_folders(folder).filter(has_lock).find(|parent| *parent == folder || is_member(folder, parent));
+    // A lock says where each package came from.
+    ensure!(
+        lock_folder.is_some() || !user_names_sources()?,
+        "uv's settings name other sources of packages, {EXPORT}"
+    );
     let mut constraints = String::new();
     for file in LOCK_FILES {
         let packages = read::<Lock>(lock_folder.unwrap_or(folder), file)?.package;
         for package in &packages {
             let is_forked =
                 packages.iter().any(|other| other.name == package.name && other.version != package.version);
-            constraints += &package.constraint(is_forked).with_context(|| format!("in {file}"))?;
+            let line = package.constraint(is_forked).with_context(|| format!("in {file}"))?;
+            // pip obeys options in this file too.
+            let is_plain = !line.trim_end().contains(char::is_control)
+                && !line.split_whitespace().any(|it| it.starts_with('-'));
+            ensure!(is_plain, "{file} has a malformed package: {line:?}");
+            constraints += &line;
         }
     }
     Ok(Some(Dependencies { requirements: project.dependencies.join("\n"), constraints }))
+}
+
+/// Fails if the list has left out where the project's packages come from.
+pub fn check_exported(folder: &Path, requirements: &str) -> Result<()> {
+    let names_source = |word: &str| {
+        ["-i", "-f", "-r"].contains(&word)
+            || ["index", "--find-links", "--hash"]
+                .iter()
+                .any(|it| word.starts_with("--") && word.contains(it))
+    };
+    match find_other_sources(&folder.canonicalize()?)? {
+        Some(file) if !requirements.split_whitespace().any(names_source) => {
+            bail!(
+                "{} names other sources of packages; export the dependencies with their index or hashes",
+                file.display()
+            )
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The folder and those above it, as far as its repository goes and they have its owner. Anybody can write in `/tmp`.
+fn own_folders(folder: &Path) -> impl Iterator<Item = &Path> {
+    let top = folder.ancestors().find(|parent| parent.join(".git").exists());
+    let owner = |path: &Path| path.metadata().ok().map(|it| it.uid());
+    let is_private = |path: &Path| path.metadata().is_ok_and(|it| it.mode() & 0o1002 != 0o1002);
+    folder.ancestors().take_while(move |parent| {
+        *parent == folder
+            || top.is_none_or(|top| parent.starts_with(top))
+                && owner(parent) == owner(folder)
+                && is_private(parent)
+    })
+}
+
+fn is_member(folder: &Path, root: &Path) -> bool {
+    let Pyproject { tool, .. } = read(root, FILE).unwrap_or_default();
+    let is_in = |list| {
+        let patterns = tool.get("uv")?.get("workspace")?.get(list)?.as_array()?;
+        let mut globs = OverrideBuilder::new(root);
+        for pattern in patterns {
+            globs.add(&format!("/{}", pattern.as_str()?.trim_start_matches("./"))).ok()?;
+        }
+        Some(globs.build().ok()?.matched(folder, true).is_whitelist())
+    };
+    is_in("members") == Some(true) && is_in("exclude") != Some(true)
+}
+
+/// pip would look for a package from another source on its own index, where a stranger may have published the same name.
+fn find_other_sources(folder: &Path) -> Result<Option<PathBuf>> {
+    for parent in own_folders(folder) {
+        let Pyproject { tool, .. } = read(parent, FILE)?;
+        let tools: &[&str] = if parent == folder { &["uv", "poetry", "pdm", "rye"] } else { &["uv"] };
+        let in_hatch = tool.get("hatch").is_some_and(|hatch| hatch.to_string().contains("_INDEX"));
+        let found = [
+            (FILE, in_hatch || tools.iter().filter_map(|it| tool.get(*it)?.as_table()).any(names_sources)),
+            ("uv.toml", names_sources(&read(parent, "uv.toml")?)),
+            ("pdm.toml", read::<toml::Table>(parent, "pdm.toml")?.contains_key("pypi")),
+        ];
+        if let Some((file, _)) = found.iter().find(|(_, names_sources)| *names_sources) {
+            return Ok(Some(parent.join(file)));
+        }
+    }
+    Ok(None)
+}
+
+fn user_names_sources() -> Result<bool> {
+    let variables = ["UV_INDEX", "UV_DEFAULT_INDEX", "UV_INDEX_URL", "UV_EXTRA_INDEX_URL", "UV_FIND_LINKS"];
+    let in_variable = variables.iter().any(|name| env::var(name).is_ok_and(|index| !is_pips(&index)));
+    let settings =
+        env::var_os("XDG_CONFIG_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".config")));
+    let in_file = |folder: PathBuf| read(&folder, "uv/uv.toml").map(|it| names_sources(&it));
+    Ok(in_variable || in_file("/etc".into())? || settings.map_or(Ok(false), in_file)?)
+}
+
+fn is_pips(index: &str) -> bool {
+    let pips = env::var("PIP_INDEX_URL").unwrap_or_default();
+    [PYPI, pips.trim_end_matches('/')].contains(&index.trim_end_matches('/'))
 }
 
 /// Whether a tool's settings say where any package comes from.
@@ -124,9 +200,6 @@ impl LockedPackage {
             if source.contains_key("virtual") || source.contains_key("editable") {
                 return Ok(format!("{name}<0\n"));
             }
-            let pips = std::env::var("PIP_INDEX_URL").unwrap_or_default();
-            let is_pips =
-                |index: &str| [PYPI, pips.trim_end_matches('/')].contains(&index.trim_end_matches('/'));
             let registry = source.get("registry").and_then(toml::Value::as_str);
             ensure!(registry.is_some_and(is_pips), "{name} comes from another source, {EXPORT}");
         }

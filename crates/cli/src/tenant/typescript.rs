@@ -57,11 +57,16 @@ pub fn compile(folder: &Path, handler: &str, stage: &Path, progress: &ProgressBa
 }
 
 fn check_input(input: &Path, folder: &Path, stage: &Path) -> Result<()> {
-    if let Some(kind) = input.extension().and_then(|it| it.to_str()?.strip_suffix("js")) {
-        let source = input.with_extension(format!("{kind}ts"));
-        if folder.join(&source).exists() {
-            return Err(ambiguous(input, &source));
-        }
+    let sources: &[&str] = match input.extension().and_then(|it| it.to_str()) {
+        Some("js" | "jsx") => &["ts", "tsx"],
+        Some("mjs") => &["mts"],
+        Some("cjs") => &["cts"],
+        _ => &[],
+    };
+    if let Some(source) =
+        sources.iter().map(|it| input.with_extension(it)).find(|it| folder.join(it).exists())
+    {
+        return Err(ambiguous(input, &source));
     }
     if !input.starts_with("..") && folder.join(input).exists() && !stage.join(input).exists() {
         bail!(

@@ -31,10 +31,12 @@ impl<'a> Url<'a> {
         Ok(self.find().await?.is_none_or(|url| access == Access::Public && url.auth_type != PUBLIC))
     }
 
-    pub async fn open(&self, access: Access, is_streamed: bool) -> Result<String> {
+    /// Fails if that would let more in, and the alias is no longer as it was in `moved`.
+    pub async fn open(&self, moved: &Alias, access: Access, is_streamed: bool) -> Result<String> {
         let auth_type = if access == Access::Public { PUBLIC } else { SIGNED };
         let mode = if is_streamed { "RESPONSE_STREAM" } else { "BUFFERED" };
-        let settings = json!({ "AuthType": auth_type, "InvokeMode": mode });
+        let settings =
+            json!({ "AuthType": auth_type, "InvokeMode": mode, "AliasRevisionId": moved.revision_id });
         let opened: UrlConfig = match if_found(self.api.call(Method::PUT, &self.path, &settings).await)? {
             Some(updated) => updated,
             None => self.api.call(Method::POST, &self.path, &settings).await?,

@@ -142,20 +142,16 @@ async fn roll_back(named: Named, Path(InPath { alias: name }): Path<InPath>) -> 
 }
 
 /// Takes away what a version was deployed without, as an alias returns to it. Returns the names of those settings.
-fn restrict(function: &mut Function, alias: &str, number: VersionNumber) -> Vec<&'static str> {
-    let description = function.version(number).map(|it| it.description.clone()).unwrap_or_default();
+fn restrict(function: &mut Function, alias: &str, to: VersionNumber) -> Vec<&'static str> {
+    let description = |number| function.version(number).map(|it| it.description.clone()).unwrap_or_default();
+    let (from, to) = (description(function.aliases[alias].version), description(to));
     let mut restricted = Vec::new();
     let url = function.urls.iter_mut().find(|url| url.alias.as_deref() == Some(alias) && url.is_public);
-    if let Some(url) = url.filter(|_| description.contains(Version::PRIVATE_MARK)) {
+    if let Some(url) = url.filter(|_| Version::is_more_private(&from, &to)) {
         (url.is_public, url.modified_unix_ms) = (false, unix_ms());
         restricted.push("url");
     }
-    // Without the mark on `$LATEST`, second runs were not turned on by a deploy.
-    let is_idempotent = |description: &str| description.contains(Version::IDEMPOTENT_MARK);
-    if function.retries_on_host_loss()
-        && is_idempotent(&function.latest.description)
-        && !is_idempotent(&description)
-    {
+    if function.retries_on_host_loss() && Version::is_less_idempotent(&from, &to) {
         function.tags.insert(Function::RETRY_ON_HOST_LOSS_TAG.into(), "false".into());
         restricted.push("retry_on_host_loss");
     }

@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 use wire::unix_ms;
 
 use super::named::Named;
-use super::{Created, Reply, created};
+use super::{Created, Reply, check_revision_id, created, new_revision_id};
 use crate::error::{Error, Result};
 use crate::request::{Body, Paging, Query, in_range};
 use crate::{Routes, timestamp};
@@ -32,6 +32,8 @@ struct Request {
     /// An empty object removes the settings, but one that only repeats the defaults does not.
     cors: Option<Map<String, Value>>,
     invoke_mode: Option<String>,
+    /// Not one of Lambda's. With it, `deploy` opens a URL only to the version that it has just put there.
+    alias_revision_id: Option<String>,
 }
 
 async fn create(named: Named, Body(request): Body<Request>) -> Created {
@@ -51,6 +53,7 @@ async fn create(named: Named, Body(request): Body<Request>) -> Created {
         if position(&named, function).is_ok() {
             return Err(Error::conflict(format!("{} has a URL already", named.arn())));
         }
+        request.check_alias(function, &url, true)?;
         function.urls.push(url.clone());
         function.urls.sort_by(|a, b| a.alias.cmp(&b.alias));
         created(describe_new(&named, &url))
@@ -66,7 +69,10 @@ async fn read(named: Named) -> Reply {
 async fn update(named: Named, Body(request): Body<Request>) -> Reply {
     let edit = |function: &mut Function| {
         let position = position(&named, function)?;
-        request.apply(&mut function.urls[position])?;
+        let mut url = function.urls[position].clone();
+        request.apply(&mut url)?;
+        request.check_alias(function, &url, url.is_public && !function.urls[position].is_public)?;
+        function.urls[position] = url;
         Ok(Json(describe(&named, &function.urls[position])))
     };
     named.edit(edit).await
@@ -86,6 +92,16 @@ async fn list(named: Named, Query(paging): Query<Paging>) -> Reply {
 }
 
 impl Request {
+    /// Opening also gives the alias a new revision, which fails the move of a command that has found the URL closed.
+    fn check_alias(&self, function: &mut Function, url: &FunctionUrl, opens: bool) -> Result<()> {
+        let alias = url.alias.as_ref().and_then(|name| function.aliases.get_mut(name));
+        if let Some(alias) = alias.filter(|_| opens && self.alias_revision_id.is_some()) {
+            check_revision_id(&self.alias_revision_id, &alias.revision_id)?;
+            alias.revision_id = new_revision_id();
+        }
+        Ok(())
+    }
+
     fn apply(&self, url: &mut FunctionUrl) -> Result<()> {
         url.is_public = match self.auth_type.as_deref() {
             None => url.is_public,

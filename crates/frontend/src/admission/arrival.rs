@@ -91,7 +91,9 @@ impl Connection {
     /// For a request whose last byte has just been read. A slow client does not use up its timeout, but our own delays do.
     pub fn arrival(&self, stalls: &Stalls, waiting_since: Instant) -> Arrival {
         let now = Instant::now();
-        let waited = self.reads.delay.get().max(self.unread_for());
+        // A pipelined request waits for the one before it by its client's choice.
+        let since_answer = self.last_http1_answer.get().map_or(Duration::MAX, |at| now - at);
+        let waited = self.reads.delay.get().max(self.unread_for().min(since_answer));
         let stalled = stalls.last(now).map_or(Duration::ZERO, |it| it.ended - it.began.max(waiting_since));
         Arrival { at: now - waited, doubt: stalled.saturating_sub(waited) }
     }

@@ -29,6 +29,7 @@ pub struct Connection {
     pub reads: ReadState,
     /// Until the connection is closed.
     pub socket: Cell<Option<Socket>>,
+    pub(super) last_http1_answer: Cell<Option<std::time::Instant>>,
     pub allowance: Rc<Allowance>,
     pub is_http2: Cell<bool>,
     /// HTTP/1.1 only: the current request, or the last if there is none, has had no turn.
@@ -194,6 +195,7 @@ impl Connections {
             peer,
             reads: ReadState::new(self.read_limits.clone(), Holder::stranger(peer)),
             socket: Cell::new(None),
+            last_http1_answer: Cell::new(None),
             allowance: Allowance::new(Holder::stranger(peer)),
             is_http2: Cell::new(false),
             owes_turn: Cell::new(false),
@@ -248,15 +250,16 @@ impl Connections {
     }
 
     /// Closes connections until their addresses have given back the pages that they hoard. Nothing less takes an answer
-    /// away from the HTTP server. A load balancer's connections are not its clients' to lose.
+    /// away from the HTTP server. A load balancer's HTTP/2 connections carry other clients' requests too.
     pub fn evict_hoarders(&self, memory: &Memory) {
         let mut hoarded = memory.hoarded_pages();
         if hoarded.is_empty() {
             return;
         }
-        for connection in self.all.iter().filter(|it| !it.closed.get() && !it.is_trusted_proxy.get()) {
+        let is_shared = |it: &Connection| it.is_trusted_proxy.get() && it.is_http2.get();
+        for connection in self.all.iter().filter(|it| !it.closed.get() && !is_shared(it)) {
             let unread = connection.allowance.unread_page_bytes.get();
-            if let Some(excess) = hoarded.get_mut(&Holder::stranger(connection.peer))
+            if let Some(excess) = hoarded.get_mut(&connection.allowance.last_reader.get())
                 && *excess > 0
                 && unread > 0
             {

@@ -71,13 +71,21 @@ pub struct Allowance {
     pub last_signer: Cell<Option<Holder>>,
     /// Of the answers from public URLs that wait to be read on the connection.
     pub unread_page_bytes: Cell<usize>,
+    /// Whose the newest of those is.
+    pub last_reader: Cell<Holder>,
 }
 
 impl Allowance {
     pub fn new(address: Holder) -> Rc<Self> {
         // A lone holder gets half.
         let budget = Budget::new(2 * ALLOWANCE_BYTES);
-        Rc::new(Self { address, budget, last_signer: None.into(), unread_page_bytes: 0.into() })
+        Rc::new(Self {
+            address,
+            budget,
+            last_signer: None.into(),
+            unread_page_bytes: 0.into(),
+            last_reader: address.into(),
+        })
     }
 }
 
@@ -151,11 +159,19 @@ impl Reservation {
             Proof::Public { owner } => charge.shrink(bytes) || self.hold_public(owner, bytes),
             Proof::Signed => charge.shrink(bytes) || charge.try_move(&memory.results, *holder, bytes),
         };
-        if has_room && Rc::ptr_eq(&self.charge.budget, &self.memory.public) {
-            let before = std::mem::replace(&mut self.unread_page_bytes, bytes);
-            self.allowance.unread_page_bytes.update(|unread| unread - before + bytes);
+        if has_room {
+            self.await_reader();
         }
         has_room || self.use_allowance(bytes)
+    }
+
+    /// Notes that only the client can free this from now on.
+    pub fn await_reader(&mut self) {
+        if Rc::ptr_eq(&self.charge.budget, &self.memory.public) {
+            let before = std::mem::replace(&mut self.unread_page_bytes, self.charge.bytes);
+            self.allowance.unread_page_bytes.update(|unread| unread - before + self.charge.bytes);
+            self.allowance.last_reader.set(self.holder);
+        }
     }
 
     /// Holders who came early may have more than is free now. This says whether the request may stay even so.

@@ -161,9 +161,15 @@ pub fn response(result: Bytes) -> Option<Response<Bytes>> {
     if let Some(response) = after_prelude(&result) {
         return response;
     }
-    // What can't be parsed may have a status and cookies, and must not be sent as the body of a success.
-    let is_object = result.trim_ascii_start().starts_with(b"{");
-    let described = if is_object { Some(Described::parse(&result)?) } else { None };
+    let described = Described::parse(&result);
+    // What is meant to describe a response may have cookies, and must not be sent as the body of a success.
+    let has = |part: &[u8]| memchr::memmem::find(&result, part).is_some();
+    if described.is_none()
+        && result.trim_ascii_start().starts_with(b"{")
+        && (has(b"\"statusCode\"") || has(&PRELUDE_END))
+    {
+        return None;
+    }
     let Some(described) = described.filter(|described| described.status_code.is_some()) else {
         let body = string(&result).map_or(result, Bytes::from);
         return Response::builder().header(CONTENT_TYPE, JSON).body(body).ok();
