@@ -21,6 +21,7 @@ REPLY_HEADER = Struct("<II")
 FLUSHES = (sys.stdout.flush, sys.stderr.flush)
 LOGS_JSON = os.environ.get("AWS_LAMBDA_LOG_FORMAT") == "JSON"
 LAYER_FOLDERS = ("/opt/python/lib/python{}.{}/site-packages".format(*sys.version_info), "/opt/python")
+MAX_PTH_BYTES = 64 << 10
 SDK_FOLDER = os.path.dirname(os.__file__) + "/site-packages"
 running = SimpleNamespace(request_id="")
 
@@ -130,7 +131,8 @@ class Fault(Exception):
 def load_site_files():
     """Does what `site` would for the function's own folders. That runs its code, so it comes just before the handler."""
     own_folders = [sys.path[0], *filter(os.path.isdir, LAYER_FOLDERS)]
-    with_pth = [it for it in own_folders if any(name.endswith(".pth") for name in os.listdir(it))]
+    paths = (f"{folder}/{name}" for folder in own_folders for name in sorted(os.listdir(folder)))
+    pth_files = [os.path.split(path) for path in paths if path.endswith(".pth") and is_short_text(path)]
     customizations = [
         f"{folder}/sitecustomize{ending}"
         for folder in os.environ.get("PYTHONPATH", "").split(":")
@@ -138,14 +140,24 @@ def load_site_files():
         for ending in (".py", "")
     ]
     is_customized = any(map(os.path.exists, customizations))
-    if with_pth or is_customized:
+    if pth_files or is_customized:
         import site
 
         if is_customized:
             site.execsitecustomize()
-        for folder in with_pth:
-            site.addsitedir(folder)
+        for folder, name in pth_files:
+            if not name.startswith("."):
+                site.addpackage(folder, name, None)
         sys.path.sort(key=SDK_FOLDER.__eq__)
+
+
+def is_short_text(path):
+    """PyTorch's weights end in `.pth` too."""
+    try:
+        with open(path, "rb") as file:
+            return "\0" not in file.read(MAX_PTH_BYTES).decode() and not file.read(1)
+    except (OSError, ValueError):
+        return False
 
 
 def load_handler(name):

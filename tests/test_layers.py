@@ -93,7 +93,7 @@ def test_python_runs_pth_files_and_sitecustomize(tenant, client):
         "import boto3, from_layer, from_site, from_task, sys\nhandler = lambda *_: [sys.ran, boto3.__file__]"
     )
     tenant.deploy_with_snap_start(
-        code=zip_of(with_pth("", "task") | {"index.py": source}),
+        code=zip_of(with_pth("", "task") | {"index.py": source, "model.pth": b"\x80\x02weights"}),
         Layers=[publish(client, "agent", zip_of(layer))],
         Environment={"Variables": {"PYTHONPATH": "/opt/agent"}},
     )

@@ -4,7 +4,7 @@
 
 **Cause:** Python is started with `-S`, to save time.
 
-**Fix:** The bootstrap looks for both just before it imports the handler, and loads `site` only if there are any. The SDK stays last on the path. A function that sets `PYTHONPATH` also lost its layers' folders, and now keeps them.
+**Fix:** The bootstrap looks for both just before it imports the handler, and loads `site` only if there are any. The SDK stays last on the path. A function that sets `PYTHONPATH` also lost its layers' folders, and now keeps them. A `.pth` file that is not short text, such as a PyTorch model, is left alone.
 
 **Test:** `test_python_runs_pth_files_and_sitecustomize`.
 
