@@ -229,10 +229,17 @@ function invoke(handler, event, done) {
     } else if (!calledBack && handler.length < 3) {
       // A wrapper's length hides that it passes the callback on, so the value counts only once no callback can come.
       whenLoopEmpties = () => succeed(returned);
+      if (returned !== undefined && !context.callbackWaitsForEmptyEventLoop && !mayTakeCallback(handler)) succeed(returned);
     }
   } catch (error) {
     fail(error);
   }
+}
+
+/** For a handler whose `length` is under three. It says yes unless the parameters are plain names or patterns. */
+function mayTakeCallback(handler) {
+  const source = Function.prototype.toString.call(handler);
+  return !/^[\w$\s]*(\([\w$\s,{}:]*\)|=>)/.test(source) || /\barguments\b|\[native code\]/.test(source);
 }
 
 /** X-Ray's libraries and OpenTelemetry's each look in a variable of their own. */

@@ -21,6 +21,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
+        a_node_handler_that_takes_no_callback_need_not_wait_for_its_loop,
         a_file_lock_holds_within_its_sandbox_and_reaches_no_other,
         a_runtime_may_ask_again_for_an_event_that_it_gave_up_waiting_for,
         a_custom_runtime_is_busy_until_it_asks_for_another_event,
@@ -329,4 +330,11 @@ kept = []";
             );
         }
     }
+}
+
+async fn a_node_handler_that_takes_no_callback_need_not_wait_for_its_loop(bench: &Bench) {
+    let source = "setInterval(() => {}, 1000);
+        exports.handler = (event, context) => { context.callbackWaitsForEmptyEventLoop = false; return { ...event } }";
+    let mut sandbox = bench.start("app.js", source).await;
+    assert_eq!(result(&invoke(&mut sandbox, json!({"seat": 7})).await), json!({"seat": 7}));
 }
