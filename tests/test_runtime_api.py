@@ -75,3 +75,16 @@ def test_a_runtime_written_in_shell(tenant):
     tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": SHELL}))
     for event in ({"seat": 14}, {"pad": "x" * 3_000_000}):
         assert tenant.invoke(event=event).result == event
+
+
+@pytest.mark.xfail(
+    strict=True, reason="init can't tell this from a runtime that has read the event and run it"
+)
+def test_a_runtime_that_hangs_up_just_as_its_event_arrives_gets_it_again(tenant):
+    hangs_up = r"""#!/bin/bash
+exec 5<>/dev/tcp/${AWS_LAMBDA_RUNTIME_API/:/\/}
+printf 'GET /2018-06-01/runtime/invocation/next HTTP/1.1\r\n\r\n' >&5
+read -N1 <&5; exec 5>&-
+"""
+    tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": hangs_up + SHELL}), Timeout=2)
+    assert tenant.invoke(event={"seat": 14}).result == {"seat": 14}

@@ -1,16 +1,19 @@
 //! Lambda's Runtime API, for every runtime but Python and Node. Init translates it to and from the channel, so the worker has
 //! one protocol for all runtimes and never parses a tenant's HTTP.
 
+use std::cell::Cell;
 use std::io::{self, BufRead, BufReader, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::ThreadId;
 use std::{mem, thread};
 
 use bytes::Bytes;
 use model::{Outcome, limits};
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::extensions::Extensions;
 use super::http::{self, Request};
@@ -19,6 +22,8 @@ use crate::channel::{self, Event, Kind, Token};
 /// In the sandbox's own network. The port is a privileged one, so it is never in the tenant's way.
 pub const RUNTIME_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 901);
 
+const HANG_UP_WAIT: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+
 pub struct RuntimeApi {
     channel: UnixStream,
     function_arn: String,
@@ -26,6 +31,8 @@ pub struct RuntimeApi {
     extensions: Option<Arc<Extensions>>,
     /// Also held for every write to the channel.
     state: Mutex<State>,
+    /// The runtime has given up a request for an event before, so its client has a timeout.
+    has_hung_up: AtomicBool,
 }
 
 enum State {
@@ -76,7 +83,13 @@ impl RuntimeApi {
         extensions: Option<Arc<Extensions>>,
     ) -> Arc<Self> {
         let state = Mutex::new(State::Initializing);
-        Arc::new(Self { channel, function_arn: function_arn.into(), extensions, state })
+        Arc::new(Self {
+            channel,
+            function_arn: function_arn.into(),
+            extensions,
+            state,
+            has_hung_up: false.into(),
+        })
     }
 
     /// Each connection gets a thread, or is closed if the sandbox has used up its pids.
@@ -85,7 +98,8 @@ impl RuntimeApi {
         let this = self.clone();
         let _ = thread::Builder::new().spawn(move || {
             connection.set_nodelay(true)?;
-            this.serve(BufReader::new(&connection), &connection)
+            let client = Client { socket: connection, is_probed: false.into() };
+            this.serve_client(BufReader::new(&client.socket), &client, Some(&client))
         });
     }
 
@@ -98,7 +112,16 @@ impl RuntimeApi {
     }
 
     /// Serves one connection to its end.
-    pub fn serve(&self, mut input: impl BufRead, mut output: impl Write) -> io::Result<()> {
+    pub fn serve(&self, input: impl BufRead, output: impl Write) -> io::Result<()> {
+        self.serve_client(input, output, None)
+    }
+
+    fn serve_client(
+        &self,
+        mut input: impl BufRead,
+        mut output: impl Write,
+        client: Option<&Client>,
+    ) -> io::Result<()> {
         loop {
             let mut request = Request::read_head(&mut input, &mut output)?;
             let path = mem::take(&mut request.path);
@@ -120,7 +143,7 @@ impl RuntimeApi {
                 None => {}
             }
             let handled = match (request.method.as_str(), &route[..]) {
-                ("GET", ["invocation", "next"]) => self.next()?.map(Some),
+                ("GET", ["invocation", "next"]) => self.next(client)?.map(Some),
                 ("POST", ["invocation", id, "response"]) => self.finish(id, request, false)?.map(|()| None),
                 ("POST", ["invocation", id, "error"]) => self.finish(id, request, true)?.map(|()| None),
                 ("POST", ["init", "error"]) => self.fail_init(request)?.map(|()| None),
@@ -137,7 +160,7 @@ impl RuntimeApi {
         }
     }
 
-    fn next(&self) -> io::Result<Result<Event, Refusal>> {
+    fn next(&self, client: Option<&Client>) -> io::Result<Result<Event, Refusal>> {
         let mut state = self.state();
         match &*state {
             State::Initializing => self.reply(Kind::Ready, &[], Token::NONE)?,
@@ -151,7 +174,8 @@ impl RuntimeApi {
         }
         *state = State::Waiting(thread::current().id());
         drop(state);
-        rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&self.channel, PollFlags::IN)], None))?;
+        client.map_or(Ok(()), |client| self.await_event_for(client))?;
+        poll_one(&self.channel, PollFlags::IN, None)?;
         match &mut *self.state() {
             state if matches!(*state, State::Waiting(id) if id == thread::current().id()) => {
                 *state = State::Receiving
@@ -162,6 +186,22 @@ impl RuntimeApi {
         let stream = if event.accepts_stream { Stream::Accepted } else { Stream::None };
         *self.state() = State::Running { request_id: event.request_id.clone(), token: event.token, stream };
         Ok(Ok(event))
+    }
+
+    /// Fails if the client hangs up first, so that the event stays unread until it asks again.
+    fn await_event_for(&self, client: &Client) -> io::Result<()> {
+        let mut both =
+            [PollFd::new(&self.channel, PollFlags::IN), PollFd::new(&client.socket, PollFlags::RDHUP)];
+        rustix::io::retry_on_intr(|| poll(&mut both, None))?;
+        // A timeout that passed while the sandbox was frozen fires at the very thaw that brings the event.
+        let has_stopped_sending = !both[1].revents().is_empty()
+            || (self.has_hung_up.load(Relaxed)
+                && poll_one(&client.socket, PollFlags::RDHUP, Some(HANG_UP_WAIT))?);
+        if has_stopped_sending && client.is_closed() {
+            self.has_hung_up.store(true, Relaxed);
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        Ok(())
     }
 
     fn deliver(&self, event: &Event, output: impl Write) -> io::Result<()> {
@@ -246,6 +286,35 @@ impl RuntimeApi {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no connection panics")
     }
+}
+
+struct Client {
+    socket: TcpStream,
+    /// The first byte of the next response, which is always the same, has been sent.
+    is_probed: Cell<bool>,
+}
+
+impl Client {
+    /// Only a write tells a client that has closed its socket from one that has shut down its sending side.
+    fn is_closed(&self) -> bool {
+        self.is_probed.set(true);
+        (&self.socket).write_all(b"H").is_err()
+            || poll_one(&self.socket, PollFlags::HUP, Some(HANG_UP_WAIT)).unwrap_or(true)
+    }
+}
+
+impl Write for &Client {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.is_probed.take() { Ok(1) } else { (&self.socket).write(bytes) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn poll_one(socket: impl AsFd, events: PollFlags, timeout: Option<Timespec>) -> io::Result<bool> {
+    Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&socket, events)], timeout.as_ref()))? > 0)
 }
 
 fn error_in(request: Request) -> Bytes {

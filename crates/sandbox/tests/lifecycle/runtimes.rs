@@ -21,6 +21,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
+        an_event_waits_for_a_runtime_that_has_hung_up_to_ask_again,
         a_node_handler_that_takes_no_callback_need_not_wait_for_its_loop,
         a_file_lock_holds_within_its_sandbox_and_reaches_no_other,
         a_runtime_may_ask_again_for_an_event_that_it_gave_up_waiting_for,
@@ -337,4 +338,18 @@ async fn a_node_handler_that_takes_no_callback_need_not_wait_for_its_loop(bench:
         exports.handler = (event, context) => { context.callbackWaitsForEmptyEventLoop = false; return { ...event } }";
     let mut sandbox = bench.start("app.js", source).await;
     assert_eq!(result(&invoke(&mut sandbox, json!({"seat": 7})).await), json!({"seat": 7}));
+}
+
+async fn an_event_waits_for_a_runtime_that_has_hung_up_to_ask_again(bench: &Bench) {
+    // It also shuts down its sending side, which is no hanging up.
+    let hangs_up = r#"import socket
+api.request('GET', '/2018-06-01/runtime/invocation/next'); api.close()
+print('hung up', flush=True); os.system('sleep 1')
+api.request('GET', '/2018-06-01/runtime/invocation/next'); api.sock.shutdown(socket.SHUT_WR)
+response = api.getresponse(); event = response.read(); api.close()
+post('invocation/' + response.headers['Lambda-Runtime-Aws-Request-Id'] + '/response', event)
+while True:"#;
+    let mut sandbox = bench.start("bootstrap", &custom_runtime("").replace("while True:", hangs_up)).await;
+    eventually("it has hung up", || !bench.printed.borrow().is_empty()).await;
+    assert_eq!(result(&invoke(&mut sandbox, json!("sold")).await), "sold");
 }
