@@ -16,7 +16,7 @@ wrong: clones repeated UUIDs, charged a priming order 120 times, sent Redis comm
 | An idle HTTP connection | It is in a pool of `urllib3` or `httpcore`, or has the mark that Node's agent or undici gives an idle one | `test_client_libraries.py` |
 | OpenBLAS's threads | They are gone after the handlers of `pthread_atfork` have run | numpy, in `test_snapstart.py` |
 | A `random.Random()` that has no seed, such as aiohttp makes | Each clone seeds it again | `exact_copies.rs` |
-| The AWS SDKs' request IDs, Fastify's and OpenTelemetry's keys, `bson`'s counter and five bytes | By the source around the draw | `test_repeated_ids.py`, `test_applications.py` |
+| The AWS SDKs' request IDs, the keys of Fastify, core-js, `rich` and OpenTelemetry, `cuid2`'s fingerprint, `bson`'s counter and five bytes | By the source around the draw | `test_repeated_ids.py`, `test_applications.py` |
 | The seeds of Rust's hash tables, such as pydantic's | `GRND_INSECURE`, or 64 bytes for a library that contains `ahash` | `test_applications.py` |
 
 The pools of `uuid`, `nanoid` and their like are still refilled, but no longer excuse a draw. They hand out IDs, and `hyperid` keeps one as the prefix of all of its own.
@@ -37,13 +37,15 @@ for its whole import in each sandbox.
 | The same over gRPC; `ddtrace` | Cloned | Falls back | Not tried |
 | psycopg's pool, a `pino` transport, `node-redis` and its bundle | Fell back | Fall back | Not tried again |
 
-The lab's two checkouts are cloned and primed as before. FastAPI, Express, Fastify, Mongoose and both AWS SDKs are cloned unchanged. A primed handler that makes an ID of its own,
+The lab's two checkouts are cloned and primed as before. FastAPI, Express, Fastify, Mongoose and both AWS SDKs are cloned unchanged. NestJS (through `uid`), `pymongo`, Python's `redis`,
+the OpenAI SDK and `dd-trace` draw as they load, and Litestar starts a thread, so these now fall back. `uid` and `pymongo` do keep state from which they make IDs. A primed handler that makes an ID of its own,
 or that starts a thread, as FastAPI's synchronous routes do, is cloned without priming.
 
 ## What it does not catch
 
-- A value or a seed that was taken from the clock, unless it went into `random.Random` or a generator of numpy's.
+- A value or a seed that was taken from the clock, unless it went into `random.Random`, C's `srand` or a generator of numpy's. Nearly every
+  program reads the clock as it starts, so that can't cause a fallback. A test that is expected to fail shows it.
 - Work in a list of the function's own, or in a scheduler other than asyncio's and Node's.
-- Native code that draws from OpenSSL or the processor, or that makes the system call itself. Rust's `getrandom` did that before 0.3.
-- `Math.random` in a `vm` context, and a draw among over 2,000 accepted ones of its size from one function of Node's, of which only a sample is traced.
+- Native code that draws from OpenSSL, or that has its own instruction for the processor's generator or the system call.
+- A draw among over 2,000 accepted ones of its size from one function of Node's, of which only a sample is traced.
 - Whatever follows from a draw that the tenant has accepted.

@@ -19,6 +19,8 @@ HARMLESS_DRAWS = {
     "botocore.handlers": b"params[name] = str(uuid.uuid4())",
     # A key in the process's own dictionaries. FastAPI makes some as it is imported.
     "opentelemetry.context": b'return keyname + "-" + str(uuid4())',
+    # The first ID of a link in a terminal. httpx imports this if it is installed.
+    "rich.style": b"_id_generator = count(getrandbits(24))",
 }
 STANDARD_FOLDER = os.path.dirname(os.__file__) + "/"
 MAX_NAMES = 4
@@ -50,8 +52,7 @@ def review():
     for module, file, line in sorted(finish(), reverse=True):
         if not is_harmless(module, file, line):
             found[module.partition(".")[0]] = f"{file.removeprefix('/var/task/')}:{line}"
-    if has_numpy_generator():
-        found["numpy"] = "a generator of numpy's"
+    found |= numpy_draws()
     accepted = os.environ.get(SETTING, "").replace(",", " ").split()
     names = [] if "*" in accepted else sorted(found.keys() - accepted)[:MAX_NAMES]
     return names and (
@@ -87,16 +88,21 @@ def is_harmless(module, file, line):
         return False
 
 
-def has_numpy_generator():
-    """Whether there is any but the one behind `numpy.random`'s functions, or that one has been given a seed."""
+def numpy_draws():
+    """`numpy.random`'s functions have a name of their own, because they are reseeded, and so are safer to accept."""
     if not (numpy_random := sys.modules.get("numpy.random")):
-        return False
+        return {}
+    found, unsafe = {}, {"numpy": "a generator of numpy's"}
     try:
         shared, kind = numpy_random.mtrand._rand._bit_generator, numpy_random.BitGenerator
-        others = (it for it in gc.get_objects() if issubclass(type(it), kind) and it is not shared)
-        return shared._seed_seq is None or any(others)
-    except AttributeError:
-        return True
+        # It has no sequence once it has been given a seed.
+        now, at_first = shared.state["state"], type(shared)(shared._seed_seq).state["state"]
+        if now["pos"] != at_first["pos"] or (now["key"] != at_first["key"]).any():
+            found["numpy.random"] = "numpy.random"
+    except (AttributeError, KeyError):
+        return unsafe
+    has_others = any(issubclass(type(it), kind) and it is not shared for it in gc.get_objects())
+    return found | unsafe if has_others else found
 
 
 def reseed():

@@ -124,6 +124,7 @@ def test_a_tracer_with_threads_falls_back_and_loses_no_span(tenant, setup):
 
     assert "started a thread" in version["StateReason"]
     assert sell_in_several_sandboxes(tenant, times_collected) == {"on-demand"}
+    assert times_collected(f"import-of-{setup}") >= 1
 
 
 @pytest.mark.parametrize(

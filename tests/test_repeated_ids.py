@@ -113,6 +113,7 @@ def test_libraries_with_pools_of_random_bytes_are_cloned_and_give_distinct_ids(
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"snap-start"}
 
 
+@pytest.mark.parametrize("runtime", NODES)
 @pytest.mark.parametrize(
     "module, name",
     [
@@ -121,8 +122,8 @@ def test_libraries_with_pools_of_random_bytes_are_cloned_and_give_distinct_ids(
         *((f"bundled/{name}.js",) * 2 for name in ("hyperid", "nanoid", "uuid", "uuid14")),
     ],
 )
-def test_any_other_library_that_drew_is_not_cloned_and_is_named(tenant, module, name):
-    version = deploy(tenant, NODES[-1], module)
+def test_any_other_library_that_drew_is_not_cloned_and_is_named(tenant, runtime, module, name):
+    version = deploy(tenant, runtime, module)
 
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"on-demand"}
     assert f"it drew random values during init ({name}" in version["StateReason"]

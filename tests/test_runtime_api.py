@@ -66,6 +66,7 @@ def test_a_python_result_has_the_bytes_that_lambdas_own_client_sends(runtime, te
         "{b'state': b'paid', 1: None, None: 0.1, True: float('inf')}",
         "b'\\xff'",
         "{1, 2}",
+        "{Decimal('1.5'): 1}",
         "(cycle := []).extend([cycle, cycle]) or cycle",
     ]:
         assert answer("ours", expression) == answer("theirs", expression), expression

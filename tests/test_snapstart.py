@@ -30,7 +30,7 @@ exports.handler = async (event, context) => {
   return { kind, sandbox: context.logStreamName, value: (await eval(event.expression)) ?? null };
 };
 """
-ACCEPTS_OWN_DRAWS = {"Environment": {"Variables": {"LANTERNFISH_ACCEPTED_DRAWS": "index"}}}
+ACCEPTS_OWN_DRAWS = {"Environment": {"Variables": {"LANTERNFISH_ACCEPTED_DRAWS": "index,numpy.random"}}}
 
 
 @pytest.fixture(scope="module")
@@ -212,6 +212,30 @@ def test_a_function_that_cannot_be_cloned_starts_as_usual_and_says_why(tenant, d
     assert (status["State"], status["SnapStart"]["OptimizationStatus"]) == ("Active", "Off")
     assert reason in status["StateReason"]
     eventually(lambda: f"can't be cloned safely: {reason}" in function.log())
+
+
+@pytest.mark.parametrize(
+    "requirement, setup, culprit",
+    [
+        ("uuid-utils==0.10.0", "import uuid_utils; uuid_utils.uuid4()", "_uuid_utils"),
+        ("ulid-transform==2.2.9", "import ulid_transform; ulid_transform.ulid_now()", "_ulid_impl"),
+        ("numpy==2.4.6", "import numpy; ID = numpy.random.randint(2**62)", "numpy.random"),
+        ("numpy==2.4.6", "import numpy.random", None),
+        ("rich==15.0.0", "import rich.style", None),
+    ],
+)
+def test_a_packages_draw_prevents_cloning_unless_it_is_known_to_be_harmless(
+    tenant, requirement, setup, culprit
+):
+    reason = Function(tenant, setup, package(requirement), MemorySize=512).configuration().get("StateReason")
+    assert f"drew random values during init ({culprit})" in str(reason) if culprit else reason is None
+
+
+@pytest.mark.xfail(strict=True, reason="a template can't tell a seed from any other use of the clock")
+def test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_in_clones(tenant):
+    function = NodeFunction(tenant, "let seed = Date.now() % 2147483647")
+    values = [it["value"] for it in function.first_answers(3, "seed = (seed * 48271) % 2147483647")]
+    assert len(set(values)) == len(values)
 
 
 def test_a_version_whose_clones_die_as_they_start_falls_back_and_fails_no_invoke(tenant):

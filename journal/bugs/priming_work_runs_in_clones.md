@@ -4,7 +4,7 @@
 
 **Cause:** Python looked only at the current loop's tasks. Node compared counts of timers, and took an idle pool for finished work.
 
-**Fix:** Python runs every loop until it has no task, timer or callback that the import did not leave. Node follows each timer that is set or refreshed during priming, with or without a `ref`, and waits until libuv has no request and no immediate is queued. After 3 s the template is built again without priming.
+**Fix:** Python runs every loop until it has no task, timer or callback that the import did not leave. Node follows each timer that is set or refreshed during priming, with or without a `ref`, and waits until libuv has no request and no immediate is queued. After 3 s the template is built again without priming. The timer of `AbortSignal.timeout` counts for as long as something listens to its signal.
 
 **Test:** `no_kind_of_work_that_priming_left_runs_in_a_clone`, in the sandbox crate.
 

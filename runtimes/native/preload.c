@@ -7,10 +7,12 @@
 // - A template is told of each request for random bytes, which its clones would share.
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <stdarg.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -32,20 +34,76 @@ long __sysconf(int);
 
 EXPORT draw_observer lanternfish_draw_observer;
 
-static ssize_t draw(const void *caller, void *bytes, size_t size, unsigned flags) {
-  if (lanternfish_draw_observer) lanternfish_draw_observer(caller, size, flags);
-  return syscall(SYS_getrandom, bytes, size, flags);
+#define NOTE_DRAW(size, flags) \
+  (lanternfish_draw_observer ? lanternfish_draw_observer(__builtin_return_address(0), size, flags) : (void)0)
+
+#ifdef __x86_64__
+static long call_kernel(long number, long first, long second, long third, long fourth, long fifth, long sixth) {
+  register long r10 __asm__("r10") = fourth, r8 __asm__("r8") = fifth, r9 __asm__("r9") = sixth;
+  __asm__ volatile("syscall"
+                   : "+a"(number)
+                   : "D"(first), "S"(second), "d"(third), "r"(r10), "r"(r8), "r"(r9)
+                   : "rcx", "r11", "memory");
+  return number < 0 && number > -4096 ? (errno = -number, -1) : number;
+}
+
+// Rust's `getrandom` crate called this until version 0.3. Allocators call it as they start, so `dlsym` can't find glibc's.
+EXPORT long syscall(long number, ...) {
+  long arguments[6];
+  va_list rest;
+  va_start(rest, number);
+  for (int index = 0; index < 6; index++) arguments[index] = va_arg(rest, long);
+  va_end(rest);
+  if (number == SYS_getrandom) NOTE_DRAW(arguments[1], arguments[2]);
+  return call_kernel(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+}
+#else
+#define call_kernel syscall
+#endif
+
+static ssize_t draw(void *bytes, size_t size, unsigned flags) {
+  return call_kernel(SYS_getrandom, (long)bytes, size, flags, 0, 0, 0);
+}
+
+static void fill(void *bytes, size_t size) {
+  for (ssize_t count; size; bytes = (char *)bytes + count, size -= count)
+    if ((count = TEMP_FAILURE_RETRY(draw(bytes, size, 0))) < 0) abort();
 }
 
 EXPORT ssize_t getrandom(void *bytes, size_t size, unsigned flags) {
-  return draw(__builtin_return_address(0), bytes, size, flags);
+  NOTE_DRAW(size, flags);
+  return draw(bytes, size, flags);
 }
 
-// The kernel never cuts short a request for up to 256 bytes.
 EXPORT int getentropy(void *bytes, size_t size) {
   if (size > 256) return errno = EIO, -1;
-  return draw(__builtin_return_address(0), bytes, size, 0) < 0 ? -1 : 0;
+  NOTE_DRAW(size, 0);
+  return fill(bytes, size), 0;
 }
+
+EXPORT void arc4random_buf(void *bytes, size_t size) {
+  NOTE_DRAW(size, 0);
+  fill(bytes, size);
+}
+
+EXPORT uint32_t arc4random(void) {
+  uint32_t word;
+  NOTE_DRAW(sizeof word, 0);
+  return fill(&word, sizeof word), word;
+}
+
+// C++'s `std::random_device`, which would ask the processor.
+ALIAS("arc4random") uint32_t _ZNSt13random_device9_M_getvalEv(void);
+
+// A seed counts as a draw, because it may have come from the clock.
+#define WATCH_SEED(name, type)                       \
+  EXPORT void name(type seed) {                      \
+    NOTE_DRAW(sizeof seed, 0);                       \
+    ((void (*)(type))dlsym(RTLD_NEXT, #name))(seed); \
+  }
+WATCH_SEED(srand, unsigned)
+WATCH_SEED(srandom, unsigned)
+WATCH_SEED(srand48, long)
 
 static void note_opened(const void *caller, const char *path) {
   if (lanternfish_draw_observer && (!strcmp(path, "/dev/urandom") || !strcmp(path, "/dev/random")))

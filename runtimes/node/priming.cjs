@@ -5,12 +5,15 @@
 const { clearTimeout, setTimeout } = require("node:timers");
 const { getActiveResourcesInfo } = process;
 const { framesBelow, lineOf, packageOf } = require("./callers.cjs");
+const native = require("./cloning.node");
 
 const MAX_FRAMES = 8;
+const MAX_COLLECTIONS = 6;
 
 /** By each timer that was set since priming began, the code that set it. It is undefined if there was no priming. */
 let timers;
 let stopWatching;
+let collections = 0;
 
 /** The variable stays set until the template is cloned, so that work which outlasts a call can also test it. */
 exports.begin = function () {
@@ -58,7 +61,10 @@ exports.flush = async function () {
 exports.findWork = function () {
   if (!timers) return;
   for (const [timer, caller] of timers) {
-    if (timer._destroyed || (!timer.hasRef() && caller?.isBuiltIn)) continue;
+    const isSignals = caller?.file === "node:internal/abort_controller";
+    if (timer._destroyed || (!timer.hasRef() && caller?.isBuiltIn && !isSignals)) continue;
+    // `AbortSignal.timeout` clears its timer once nothing listens to the signal and that has been collected.
+    if (isSignals && collections++ < MAX_COLLECTIONS) native.collectGarbage();
     const owner = caller && !caller.isBuiltIn ? `, in ${packageOf(caller) ?? lineOf(caller)}` : "";
     return `it left a timer that has not fired${owner}. Clear it in a hook of \`lanternfish.registerBeforeSnapshot\``;
   }

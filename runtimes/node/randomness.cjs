@@ -53,6 +53,14 @@ const HARMLESS_DRAWS = {
     before: /\.headers\[[\w$.]+\]\s*=\s*(\(0,\s*)?[\w$.]*\)?$/,
     after: /^[^]{0,400}`attempt=\$\{/,
   },
+  "core-js's suffix for the names of its symbols": { after: /^random\(\)[^]{0,200}["']Symbol\(["']/ },
+  "a key with which core-js tests the engine": { after: /^random\(\)[^]{0,300}__defineSetter__\.call\(null,/ },
+  // superagent imports it. Each ID is a hash of these two and of new random digits.
+  "cuid2's counter": { after: /^[\w$]+\(\)\s*\*\s*[\w$]+\)\),\s*length\b[^]{0,30}\bfingerprint\b/ },
+  "cuid2's fingerprint": {
+    depth: 1,
+    before: /\bglobalObj\b[^]{0,400}Object\.keys\([\w$]+\)\.toString\(\)[^]{0,80}\?\s*[\w$]+\s*\+\s*$/,
+  },
   "Fastify's key for a plugin's load time": {
     before: /=\s*`\$\{[\w$]+\}-\$\{Math\.$/,
     after: /^random\(\)\}`[^]{0,400}\bdiff:\s*-1/,
@@ -70,10 +78,11 @@ let isRecording = false;
 exports.record = function () {
   isRecording = true;
   const webCrypto = Object.getPrototypeOf(crypto.webcrypto);
-  const generators = /^(random(Bytes|Fill|Int|UUID)|pseudoRandomBytes|generate(Key|Prime))/;
+  const generators = /^(random(Bytes|Fill|Int|UUID)|pseudoRandomBytes|p?rng$|generate(Key|Prime))/;
   for (const name of Object.getOwnPropertyNames(crypto)) if (generators.test(name)) watch(crypto, name);
   for (const name of ["getRandomValues", "randomUUID"]) watch(webCrypto, name);
   watch(Object.getPrototypeOf(crypto.subtle), "generateKey");
+  for (const name of ["ECDH", "DiffieHellman", "DiffieHellmanGroup"]) watch(crypto[name].prototype, "generateKeys");
   native.recordDraws();
   watch(Math, "random");
 };
@@ -114,7 +123,12 @@ function noteDraw(frames, result) {
   kindOfPool.set(result, draw.pool);
 }
 
-const callersOf = (callee) => framesBelow(callee, MAX_FRAMES).filter(({ isBuiltIn }) => !isBuiltIn);
+/** It is empty if Node's `fetch` drew for itself. A generator that was passed as a callback has no caller to name. */
+function callersOf(callee) {
+  const frames = framesBelow(callee, MAX_FRAMES);
+  const callers = frames.filter(({ isBuiltIn }) => !isBuiltIn);
+  return callers.length || frames[0]?.file.startsWith("node:internal/deps/") ? callers : [{ file: "callbacks", site: "" }];
+}
 
 /** Returns a reason if clones would share something random. */
 exports.review = function () {
@@ -126,6 +140,7 @@ exports.review = function () {
     const name = packageOf(frames[0]) ?? lineOf({ file: frames[0].file });
     if (!found.has(name)) found.set(name, packageOf(frames[0]) ?? lineOf(frames[0]));
   }
+  if (contextState[3] !== contextStateAtFirst) found.set("vm", "a vm context");
   const accepted = process.env[SETTING]?.split(/[\s,]+/) ?? [];
   const names = [...found.keys()].filter((name) => !accepted.includes(name)).slice(0, MAX_NAMES);
   if (names.length === 0 || accepted.includes("*")) return;
@@ -140,6 +155,7 @@ exports.stopRecording = () => (isRecording = false);
 /** Called in each clone, once OpenSSL has been reseeded. */
 exports.renew = function (isBeforeImport) {
   randomFillSync(mathRandomState);
+  if (!isRecording) randomFillSync(contextState);
   if (isBeforeImport) return;
   // This uses up the bytes that Node has fetched ahead, so that the next value comes from a new batch.
   for (let count = 0; count < UUIDS_PER_BATCH; count++) randomUUID();
@@ -174,7 +190,7 @@ function replaceMathRandomInNewContexts() {
   function prepare(context) {
     if (prepared.has(context) || !vm.isContext(context)) return context;
     prepared.add(context);
-    runInContext.call(replacer, context)(mathRandomState);
+    runInContext.call(replacer, context)(contextState);
     return context;
   }
   vm.createContext = (...options) => prepare(createContext(...options));
@@ -185,5 +201,8 @@ function replaceMathRandomInNewContexts() {
 }
 
 const mathRandomState = randomFillSync(new Int32Array(4));
+// Its last word counts the draws.
+const contextState = randomFillSync(new Int32Array(4));
+const contextStateAtFirst = contextState[3];
 replaceMathRandom(mathRandomState);
 replaceMathRandomInNewContexts();

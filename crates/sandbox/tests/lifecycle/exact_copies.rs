@@ -103,6 +103,10 @@ async fn a_node_draw_prevents_cloning_until_it_is_accepted(bench: &Bench) {
         ("Math.random()", "app.js:1", "app.js"),
         ("require('crypto').generateKeySync('hmac', { length: 64 })", "app.js:1", "app.js"),
         ("require('fs').openSync('/dev/urandom')", "/dev/urandom", "/dev/urandom"),
+        ("require('crypto').createECDH('prime256v1').generateKeys()", "app.js:1", "app.js"),
+        ("require('crypto').rng(16)", "app.js:1", "app.js"),
+        ("Promise.resolve(16).then(require('crypto').randomBytes)", "callbacks", "callbacks"),
+        ("require('vm').runInNewContext('Math.random()')", "a vm context", "vm"),
         (in_package, "uuid", "uuid"),
     ] {
         let source = format!("{setup}; exports.handler = () => 1");

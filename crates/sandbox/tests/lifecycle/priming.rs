@@ -15,6 +15,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_handler_that_throws_or_ruins_its_template_is_still_cloned,
         work_that_priming_left_ends_in_the_template_and_can_tell,
         no_kind_of_work_that_priming_left_runs_in_a_clone,
+        the_timeout_of_a_request_that_has_ended_does_not_prevent_priming,
         a_handler_that_draws_is_primed_only_if_that_is_accepted,
     ];
     let others = crate::trials![
@@ -181,6 +182,7 @@ exports.handler = async (order) => {
         ("app.py", "loop.call_soon(charge, order)"),
         ("app.js", "clearTimeout(ofImport); ofImport = setTimeout(charge, 500, order)"),
         ("app.js", "clearTimeout(ofImport); setTimeout(charge, 500, order).unref()"),
+        ("app.js", "clearTimeout(ofImport); AbortSignal.timeout(500).onabort = () => charge(order)"),
         (
             "app.js",
             "latest = 'warm up'; if (order === 'real') sleep(600).then(() => charge(order)); else ofImport.refresh()",
@@ -203,6 +205,13 @@ exports.handler = async (order) => {
             "{start}"
         );
     }
+}
+
+async fn the_timeout_of_a_request_that_has_ended_does_not_prevent_priming(bench: &Bench) {
+    let source = "require('http').createServer((_, response) => response.end('sold')).listen(8000);
+        exports.handler = async () => (await fetch('http://127.0.0.1:8000', { signal: AbortSignal.timeout(600_000) })).text()";
+    let template = primed(bench, "app.js", source).await;
+    assert_eq!((first_answer(bench, &template).await, template.warning()), (json!("sold"), None));
 }
 
 async fn a_slow_handler_is_called_once_and_one_that_hangs_is_not_primed(bench: &Bench) {
