@@ -1,7 +1,10 @@
 """Each resource that events and logs share has a bound for one tenant, at which a neighbour is unharmed."""
 
+import json
 import time
 
+import pytest
+import urllib3
 from botocore.exceptions import ClientError
 from harness import at_once, eventually, refused, zip_of
 from harness.events import arn, deploy, json_lines, runs, send
@@ -127,3 +130,34 @@ def test_a_flood_of_reads_holds_up_only_its_own_tenant(cluster):
 
     assert statuses[: len(paths)] == [{200}, {200}]
     assert set().union(*statuses) <= {200, 429}
+
+
+class WaitedForNeighbour(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=WaitedForNeighbour, strict=True, reason="a known issue")
+def test_after_a_takeover_an_event_does_not_wait_for_a_neighbours_backlog_to_be_read(own_cluster):
+    cluster, backlog = own_cluster("--workers", 1, "--partitions", 1), 60
+    hoarder, neighbour = tenants_of_one_shard(cluster, 2)
+    hoarder.client.put_function_concurrency(FunctionName="mail", ReservedConcurrentExecutions=0)
+    sends_and_runs(neighbour)
+    for node in cluster.nodes("dispatcher"):
+        cluster.cli("node", "stop", node["name"])
+    event = send(neighbour)
+    for _ in range(backlog):
+        send(hoarder, {"pad": "x" * 1_000_000})
+
+    def megabytes_read():
+        nodes = json.loads((cluster.dir / "topology.json").read_text())["nodes"]
+        # A server's monitoring port follows its main one.
+        ports = (int(node["address"].split(":")[1]) + 1 for node in nodes if node["role"] == "nats")
+        pages = (urllib3.request("GET", f"http://127.0.0.1:{port}/varz") for port in ports)
+        return sum(page.json()["out_bytes"] for page in pages) / 1e6
+
+    before = megabytes_read()
+    cluster.cli("node", "start", "dispatcher-0")
+    eventually(lambda: event in [run["id"] for run in runs(neighbour)])
+
+    if megabytes_read() - before >= 2 * backlog:
+        raise WaitedForNeighbour
