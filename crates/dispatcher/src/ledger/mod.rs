@@ -95,6 +95,10 @@ impl Ledger {
 
     pub fn disconnected(&mut self, server: usize) {
         self.views[server] = None;
+        // The end of its history will not come now, and the others may have events that it was first to show.
+        if self.is_complete() {
+            self.cleared.extend(self.in_doubt.drain(..));
+        }
     }
 
     pub fn view(&mut self, server: usize) -> Option<&mut View> {

@@ -211,3 +211,19 @@ fn no_event_is_lost_or_repeated_while_disks_fail_one_at_a_time() {
         }
     }
 }
+
+#[test]
+fn an_event_runs_though_the_replica_that_first_showed_it_dies_half_read() {
+    let mut world = World::new();
+    world.dispatcher_restarts(&[0, 1]);
+    let slot = Slot::default();
+    let batch =
+        Record::Batch(slot.batch, bodies().map(|(index, event)| (index, Progress::default(), event)).into());
+    world.ledger.connected(2, world.now);
+    world.ledger.read(2, 1, &batch, Part::History, world.now);
+    [0, 1].into_iter().for_each(|server| world.append(server, batch.clone()));
+
+    world.ledger.disconnected(2);
+
+    assert!(world.ledger.take_to_schedule().contains(&slot));
+}
