@@ -22,7 +22,9 @@ def handler(event, context):
         if not (child := os.fork()):
             b"x" * (event["child_mb"] << 20)
             os._exit(0)
-        return os.waitpid(child, 0)[1]
+        status = os.waitpid(child, 0)[1]
+        assert status == 0 or "needs_child" not in event
+        return status
     if "exit" in event:
         os._exit(event["exit"])
     if "forge_exit" in event:
@@ -120,7 +122,8 @@ def test_an_event_whose_worker_is_stopped_while_sending_it_still_runs(cluster):
     assert dead_letters(tenant) == []
 
 
-def test_a_kill_for_a_limit_that_is_not_the_functions_is_not_its_error(cluster):
+@pytest.mark.parametrize("event", [{"heap_mb": 300}, {"child_mb": 300, "needs_child": True}])
+def test_a_kill_for_a_limit_that_is_not_the_functions_is_not_its_error(cluster, event):
     tenant = deploy(cluster.new_tenant(), MemorySize=512)
     lines = Path(f"/proc/{init_of_idle_sandbox(tenant)}/cgroup").read_text().splitlines()
     paths = dict(line.split(":")[1:] for line in lines)
@@ -128,7 +131,7 @@ def test_a_kill_for_a_limit_that_is_not_the_functions_is_not_its_error(cluster):
     all_sandboxes = next(folder for folder in sandbox.parents if folder.name.startswith("lanternfish-"))
     (all_sandboxes / ("memory.limit_in_bytes" if "memory" in paths else "memory.max")).write_text("150M")
 
-    assert tenant.invoke(event={"heap_mb": 300}).error["errorType"] == UNKNOWN
+    assert tenant.invoke(event=event).error["errorType"] == UNKNOWN
 
 
 def test_a_child_that_ran_out_of_memory_in_an_earlier_run_explains_no_later_death(cluster):

@@ -110,6 +110,21 @@ def test_a_hog_on_one_worker_takes_nothing_from_another(small_machine):
         can_have_three_sandboxes(neighbour)
 
 
+def test_a_new_tenant_is_not_killed_on_a_worker_that_is_full_of_idle_sandboxes(small_machine):
+    cluster = small_machine(800)
+    idle, shop = cluster.new_tenant(), tenant_in(cluster)
+    keeps = zip_of(
+        {"index.py": "import time\nkept = b'x' * (24 << 20)\nhandler = lambda *_: time.sleep(0.1)"}
+    )
+    for number in range(40):
+        idle.deploy(f"f{number}", code=keeps)
+        idle.invoke(f"f{number}")
+        if cluster.metric("worker", "lanternfish_sandboxes_evicted_for_memory_total"):
+            break
+
+    assert shop.invoke(event={"mb": 55}).result == "finished"
+
+
 def test_cached_files_leave_room_for_sandboxes(small_machine):
     cluster = small_machine(600)
     reader, neighbour = cluster.new_tenant(), tenant_in(cluster)

@@ -6,13 +6,18 @@ MB, six times of six.
 **Cause:** Memory was only polled, every 100 ms, and the machine's OOM killer takes the largest process.
 
 **Fix:** A worker's sandboxes have a hard limit at its equal part of the machine. After each reading, `growth.rs` limits each tenant's
-cgroup to what it holds plus what is available above a floor of 6.5%, so the kernel kills within the tenant that grows. That run gets
-`OutcomeUnknown`. A tenant that others have squeezed keeps a cushion of 1%, and one with under half of the largest's holding may use the
-floor, so a hog can't harm others by sitting on it. The same file is written under cgroup v2 (`memory.max`), which has not been run.
+cgroup to what it holds plus most of what is available, so the kernel kills within the tenant that grows. That run gets `OutcomeUnknown`,
+also if only a child was killed and the handler then failed. A tenant under three quarters of the largest's holding is not held back. The
+same file is written under cgroup v2 (`memory.max`), which has not been run. [A neighbour that allocates at the hog's peak can still
+fail](memory_is_overcommitted.md).
 
 **Test:** `test_a_steady_run_outlives_a_tenant_that_grows` in `tests/test_small_machine.py`.
 
-**Cost:** Workers no longer borrow each other's memory, so no run can be larger than about 93% of one worker's part. On a worker that is
-full of idle sandboxes, a tenant can grow by only 3.5% of that part in each 100 ms, while those are evicted. A background thread reads and
-writes one file for each busy tenant at each reading, and for every tenant each second. Two tenants that grow in the same 100 ms can still
-reach the worker's limit, where the kernel takes the largest process.
+**Cost:** Workers no longer borrow each other's memory, so no run can be larger than 95% of one worker's part. In any 100 ms the largest
+tenants can't take the last 15% of that part, or more than 12% of it when less is available. A background thread reads and writes one file
+for each busy tenant at each reading, and for every tenant each second.
+
+**Tried:** The first limit was a floor of 6.5% that only tenants under half of the largest could use. It killed honest bursts on a worker
+that was full of idle sandboxes, since eviction keeps only 10% free, and let a sleeping hog get a neighbour's runs killed.
+`test_a_new_tenant_is_not_killed_on_a_worker_that_is_full_of_idle_sandboxes` guards against that. It also read what was available before
+what a tenant held, so a quick hog's growth between the two counted twice.

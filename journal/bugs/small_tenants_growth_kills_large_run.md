@@ -4,11 +4,9 @@
 
 **Cause:** When the machine ran short, the worker killed the largest tenant's sandboxes, whoever had grown.
 
-**Fix:** [The kernel now limits each worker and each tenant](quick_hog_gets_neighbours_oom_killed.md). The one that grows is stopped before
-the worker has to kill. Something remains: a tenant that holds under half as much as the largest may still grow into the floor, and the
-largest then loses runs. With overcommitted memory one of the two must fail, and the other choice lets one large run fail every small
-tenant.
+**Fix:** Among the tenants that hold at least three quarters of what the largest does, it kills those of the one that has grown most in the
+last few seconds. [A far smaller tenant's growth still costs the largest its runs](memory_is_overcommitted.md).
 
 **Test:** `test_a_steady_run_outlives_a_tenant_that_grows` in `tests/test_small_machine.py`.
 
-**Cost:** The same.
+**Cost:** None.

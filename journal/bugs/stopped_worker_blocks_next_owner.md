@@ -15,6 +15,7 @@ unless no placement node is linked.
 
 **Cost:** A new field in the cell, and two writes for each restart. A worker takes up to 5 s longer to stop while etcd is down. A worker
 that crashes is still charged if a takeover follows within 30 s.
+A stopped host still counts against the half of the roster that a takeover needs, for its first 30 s, as it always did.
 
 **Tried:** Taking the host off the roster, as a drain does. That made two new bugs. With two workers, the roster was then one host, whose
 crash left the partition without an owner. And the smaller ring was kept as a past roster, on which one silent host's allowances were a

@@ -308,6 +308,7 @@ impl Call {
         if self.shortfalls < MOST_SHORTFALLS && self.refused_by.len() < MAX_REFUSERS {
             return self.retry(now);
         }
+        self.give_back();
         self.grant = None;
         Step::Finish(Err(shortfall))
     }

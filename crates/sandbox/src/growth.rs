@@ -1,8 +1,9 @@
 //! Has the kernel stop a tenant's growth before its worker runs out of memory, so that the tenant that grows is the one
 //! that fails. The worker's readings are too slow for that, and the machine's OOM killer knows nothing of tenants.
 //!
-//! After each reading, a tenant's cgroup is limited to what it holds plus what is available, less a floor. Only a tenant
-//! that is far smaller than the largest may go below the floor, and the worker then takes memory back from the largest.
+//! After each reading, a tenant's cgroup is limited to what it holds plus most of what is available. So slow growth goes on
+//! until the worker acts on it. A tenant that is clearly smaller than the largest is not held back, since the worker would
+//! take memory from the largest for it.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,12 +15,13 @@ use model::TenantId;
 use crate::cgroup::{Memory, OwnedCgroup};
 use crate::cpu_shares::TenantCgroups;
 
-/// In thousandths of the worker's memory. The worker evicts below 100, and kills below 50.
-const FLOOR: u64 = 65;
-/// What a tenant is left to grow by when others have taken all that was available. It is not renewed.
-const CUSHION: u64 = 10;
-/// A tenant is small if it holds less than this, or than half as much as the largest.
-const ALWAYS_SMALL: u64 = 60;
+/// Of the worker's memory, what one burst must leave to others.
+const FLOOR_PERCENT: u64 = 15;
+/// A tenant may always grow by this much, if it is available. A worker that is full of idle sandboxes has little more.
+const MIN_STEP_PERCENT: u64 = 12;
+/// A tenant is small if it holds less than this, or than [`PEER_PERCENT`] of what the largest does.
+const ALWAYS_SMALL_PERCENT: u64 = 6;
+const PEER_PERCENT: u64 = 75;
 /// Tenants that are at rest are looked at this often, or when what is available has changed by a quarter.
 const FULL_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,14 +33,13 @@ pub(crate) struct GrowthLimits {
 #[derive(Default)]
 struct State {
     tenants: HashMap<TenantId, Tenant>,
-    /// When, and how much was above the floor then.
+    /// When, and how far a tenant could grow then.
     last_full_round: Option<(Instant, u64)>,
 }
 
 struct Tenant {
     cgroup: Weak<OwnedCgroup>,
     held: u64,
-    limit: u64,
     is_growing: bool,
 }
 
@@ -60,13 +61,10 @@ impl GrowthLimits {
         // Whoever has the table may be waiting for the kernel's cgroup lock. New tenants can wait for the next round.
         for (&id, cgroup) in table.try_lock().iter().flat_map(|table| table.iter()) {
             if !state.tenants.get(&id).is_some_and(|known| known.cgroup.ptr_eq(cgroup)) {
-                state.tenants.insert(
-                    id,
-                    Tenant { cgroup: cgroup.clone(), held: 0, limit: u64::MAX, is_growing: true },
-                );
+                state.tenants.insert(id, Tenant { cgroup: cgroup.clone(), held: 0, is_growing: true });
             }
         }
-        let spare = above_floor(memory);
+        let spare = step(memory);
         let is_recent = |(at, then): (Instant, u64)| {
             at.elapsed() < FULL_ROUND_INTERVAL && then.abs_diff(spare) <= then / 4
         };
@@ -84,7 +82,7 @@ impl GrowthLimits {
             let used = cgroup.and_then(|cgroup| Some((cgroup.memory_bytes().ok()?, cgroup)));
             if let Some((used, cgroup)) = &used {
                 // Its cached files are part of what is available, so they must not count twice.
-                let is_large = *used > memory.total / 1000 * ALWAYS_SMALL;
+                let is_large = *used > memory.total / 100 * ALWAYS_SMALL_PERCENT;
                 let held = used.saturating_sub(if is_large { cgroup.cached_file_bytes() } else { 0 });
                 (tenant.is_growing, tenant.held) = (held > tenant.held, held);
             }
@@ -93,49 +91,44 @@ impl GrowthLimits {
         }
         // Nor must what a tenant has taken since the reading.
         let memory = read_again();
-        self.for_new_tenant.store(next_limit(0, u64::MAX, largest, memory), Ordering::Relaxed);
+        self.for_new_tenant.store(next_limit(0, largest, memory), Ordering::Relaxed);
         for (tenant, cgroup) in measured {
-            tenant.limit = next_limit(tenant.held, tenant.limit, largest, memory);
-            tenant.is_growing |= cgroup.limit_total_memory(tenant.limit).is_err();
+            tenant.is_growing |= cgroup.limit_total_memory(next_limit(tenant.held, largest, memory)).is_err();
         }
     }
 }
 
-fn above_floor(Memory { total, available, .. }: Memory) -> u64 {
-    available.saturating_sub(total / 1000 * FLOOR)
+/// It is less than what is available, so that the tenant's own limit is reached before the machine's.
+fn step(Memory { total, available, .. }: Memory) -> u64 {
+    let above_floor = available.saturating_sub(total / 100 * FLOOR_PERCENT);
+    above_floor.max((total / 100 * MIN_STEP_PERCENT).min(available / 10 * 9))
 }
 
-fn next_limit(held: u64, last_limit: u64, largest: u64, memory: Memory) -> u64 {
-    let part = |thousandths| memory.total / 1000 * thousandths;
-    let for_anybody = held.saturating_add(above_floor(memory));
-    let cushioned = last_limit.min(held + part(CUSHION));
-    let while_small =
-        (largest / 2).max(part(ALWAYS_SMALL)).min(held.saturating_add(memory.available / 4 * 3));
-    for_anybody.max(cushioned).max(while_small)
+fn next_limit(held: u64, largest: u64, memory: Memory) -> u64 {
+    let while_small = (largest / 100 * PEER_PERCENT).max(memory.total / 100 * ALWAYS_SMALL_PERCENT);
+    held.saturating_add(step(memory)).max(while_small)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn limit(held: u64, last_limit: u64, largest: u64, available: u64) -> u64 {
+    fn limit(held: u64, largest: u64, available: u64) -> u64 {
         next_limit(
             held,
-            last_limit,
             largest,
             Memory { total: 1000, available, sandboxes: 1000 - available, leftovers: 0 },
         )
     }
 
     #[test]
-    fn at_the_floor_a_tenant_that_has_grown_gets_no_more_and_a_steady_one_keeps_a_little() {
-        assert_eq!(limit(300, 1000, 500, 200), 435);
-        assert_eq!(limit(435, 435, 500, 65), 435);
-        assert_eq!(limit(500, 635, 500, 65), 510);
+    fn one_burst_leaves_room_for_others_and_the_largest_never_takes_the_last() {
+        assert_eq!(limit(0, 100, 900), 750);
+        assert_eq!(limit(900, 900, 100), 990);
     }
 
     #[test]
-    fn a_large_tenant_at_the_floor_does_not_keep_a_small_one_from_growing() {
-        assert_eq!(limit(100, 110, 835, 64), 148);
+    fn a_large_tenant_that_fills_the_worker_does_not_hold_a_small_one_back() {
+        assert_eq!(limit(100, 800, 60), 600);
     }
 }

@@ -135,6 +135,16 @@ impl Sandbox {
                 Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
                 Outcome::success(body)
             }
+            // The kernel may have taken only a child, for which the handler then failed, or waited in vain.
+            Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut)
+                if matches!(
+                    self.oom_counts.kill_in_this_run(self.ward.cgroup()),
+                    Some(OomKill::ByMachine)
+                ) =>
+            {
+                self.in_step = false;
+                Outcome::unknown("One of its processes was killed, because its machine ran out of memory")
+            }
             Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
             Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
             Err(Failure::TimedOut) if !self.was_killed_by_platform() => {

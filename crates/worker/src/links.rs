@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::FutureExt;
-use lease::message::{Errand, FromWorker, Reply, Ticket, ToHost};
+use lease::message::{Errand, FromWorker, Refusal, Reply, Ticket, ToHost};
 use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
 use model::{NodeConfig, PlacementId, Role};
 use rustc_hash::FxHashMap;
@@ -92,6 +92,10 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
         match errand {
             Errand::Introduce(address) => worker.backend.add_frontend(address),
             Errand::Offer => sender.send(&Reply::Ready),
+            // Its caller gives the lease back.
+            Errand::Run(run) if !worker.payloads.admits(run.lease.claim.tenant, &payload) => {
+                sender.send(&Reply::Refused(run.ticket, Refusal::NoRoom))
+            }
             Errand::Run(mut run) => {
                 run.invocation.payload = payload;
                 let (ticket, tenant) = (run.ticket, run.lease.claim.tenant);

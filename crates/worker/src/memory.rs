@@ -52,6 +52,7 @@ impl<B: Backend> Worker<B> {
                 reading.free = reading.free.saturating_add_unsigned(dying).min(reading.free.max(0));
                 reading.critical_shortfall = reading.critical_shortfall.saturating_sub(dying);
             }
+            self.payloads.note_reading(self.backend.machine_memory().unwrap_or(reading));
             self.step(|state, out| {
                 state.dying.is_memory_tight = is_tight;
                 while state.dying.monitors.pop_front_if(|(since, _)| now() - *since > TEARDOWN_TIME).is_some()

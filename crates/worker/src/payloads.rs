@@ -1,35 +1,59 @@
 //! The events and results that the worker holds in its own memory, which count as their tenants'.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use lease::MemoryReading;
 use model::TenantId;
 use rustc_hash::FxHashMap;
 
 /// Anything smaller is little beside the sandbox that its invoke has, so warm invokes are spared the counting.
 const MIN_COUNTED_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Default)]
-pub struct Payloads(Rc<RefCell<FxHashMap<TenantId, u64>>>);
+#[derive(Default)]
+pub struct Payloads {
+    held: Rc<RefCell<FxHashMap<TenantId, u64>>>,
+    /// The last one, less the events that have come since.
+    reading: Cell<Option<MemoryReading>>,
+}
 
 /// A payload counts until this is dropped.
 pub struct HeldPayload {
-    payloads: Payloads,
+    held: Rc<RefCell<FxHashMap<TenantId, u64>>>,
     tenant: TenantId,
     bytes: u64,
 }
 
 impl Payloads {
+    pub fn note_reading(&self, reading: MemoryReading) {
+        self.reading.set(Some(reading));
+    }
+
+    /// No cgroup limits the worker's own memory, and events can arrive far faster than it is read. So once nothing is free,
+    /// a tenant that has a sixteenth of the budget in payloads gets no more in.
+    pub fn admits(&self, tenant: TenantId, event: &[u8]) -> bool {
+        let Some(reading) = self.reading.get().filter(|_| event.len() >= MIN_COUNTED_BYTES) else {
+            return true;
+        };
+        let is_admitted = reading.free > 0
+            || self.held.borrow().get(&tenant).is_none_or(|&held| held < reading.budget / 16);
+        if is_admitted {
+            // Its sandbox will have a copy.
+            self.note_reading(MemoryReading { free: reading.free - 2 * event.len() as i64, ..reading });
+        }
+        is_admitted
+    }
+
     pub fn hold(&self, tenant: TenantId, payload: &[u8]) -> Option<HeldPayload> {
         (payload.len() >= MIN_COUNTED_BYTES).then(|| {
             let bytes = payload.len() as u64;
-            *self.0.borrow_mut().entry(tenant).or_default() += bytes;
-            HeldPayload { payloads: self.clone(), tenant, bytes }
+            *self.held.borrow_mut().entry(tenant).or_default() += bytes;
+            HeldPayload { held: self.held.clone(), tenant, bytes }
         })
     }
 
     pub fn bytes_by_tenant(&self) -> Vec<(TenantId, u64)> {
-        let mut held = self.0.borrow_mut();
+        let mut held = self.held.borrow_mut();
         held.retain(|_, bytes| *bytes > 0);
         held.iter().map(|(&tenant, &bytes)| (tenant, bytes)).collect()
     }
@@ -37,6 +61,23 @@ impl Payloads {
 
 impl Drop for HeldPayload {
     fn drop(&mut self) {
-        self.payloads.0.borrow_mut().entry(self.tenant).and_modify(|bytes| *bytes -= self.bytes);
+        self.held.borrow_mut().entry(self.tenant).and_modify(|bytes| *bytes -= self.bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_tenants_events_stop_at_what_is_free_and_anothers_still_come_in() {
+        let (payloads, event) = (Payloads::default(), vec![0; 1 << 20]);
+        payloads.note_reading(MemoryReading { budget: 160 << 20, free: 40 << 20, ..Default::default() });
+
+        let hold = || payloads.admits(TenantId(1), &event).then(|| payloads.hold(TenantId(1), &event));
+        let held: Vec<_> = std::iter::from_fn(hold).take(1000).collect();
+
+        assert_eq!(held.len(), 20);
+        assert!(payloads.admits(TenantId(2), &event) && payloads.admits(TenantId(1), b"{}"));
     }
 }

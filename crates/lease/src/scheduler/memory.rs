@@ -3,8 +3,8 @@
 //!
 //! 1. If memory is short, idle sandboxes, templates and unclaimed starts are evicted.
 //! 2. A tenant whose runs would leave others no headroom gets no new process until the next reading.
-//! 3. If the machine itself is about to run out, the largest tenant's processes are killed, running or not, before the
-//!    kernel picks somebody else's.
+//! 3. If the machine itself is about to run out, processes are killed, running or not, before the kernel picks somebody
+//!    else's. They are those of the largest tenant, or of one nearly as large that has grown more lately.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -48,6 +48,8 @@ pub struct Memory {
     /// The tenants that get no new process until the next reading.
     refused: Vec<TenantId>,
     overprovisioned: Table<TenantId, Overprovisioned>,
+    /// While memory is tight, a moving average of each tenant's bytes over the last few seconds.
+    usual_bytes: Option<Table<TenantId, u64>>,
     /// How many of each version's sandboxes are provisioned, as each host's owner has said.
     pinned: Table<HostId, Vec<(VersionId, u32)>>,
 }
@@ -134,8 +136,9 @@ impl Scheduler {
         self.memory.refused =
             if reading.is_tight() { self.tenants_without_headroom(free, shares, now) } else { Vec::new() };
         if freed < reading.critical_shortfall {
-            self.kill_largest(reading.critical_shortfall - freed, out);
+            self.kill_hog(reading.critical_shortfall - freed, out);
         }
+        self.note_usual_bytes(reading.is_tight());
         let free = free.max(0).unsigned_abs();
         self.memory.overprovisioned.retain(|_, it| {
             let waited = now - it.evicted_at;
@@ -235,10 +238,29 @@ impl Scheduler {
         }
     }
 
-    fn kill_largest(&mut self, mut shortfall: u64, out: &mut Vec<WorkerEffect>) {
-        let largest = self.ledger.bytes_by_tenant().iter().max_by_key(|&(&tenant, &bytes)| (bytes, tenant));
-        let Some((&largest, _)) = largest else { return };
-        let own = self.ledger.processes().iter().filter(|(_, process)| process.tenant == largest);
+    fn note_usual_bytes(&mut self, is_tight: bool) {
+        let before = self.memory.usual_bytes.take();
+        if is_tight {
+            let mut usual = self.ledger.bytes_by_tenant().clone();
+            for (tenant, &bytes) in self.ledger.bytes_by_tenant().iter() {
+                let was = before.as_ref().map_or(bytes, |before| before.get(tenant).copied().unwrap_or(0));
+                usual.insert(*tenant, (was * 31 + bytes) / 32);
+            }
+            self.memory.usual_bytes = Some(usual);
+        }
+    }
+
+    fn kill_hog(&mut self, mut shortfall: u64, out: &mut Vec<WorkerEffect>) {
+        let tenants = self.ledger.bytes_by_tenant();
+        let most = tenants.values().copied().max().unwrap_or(0);
+        let growth = |tenant, bytes: u64| {
+            let usual = self.memory.usual_bytes.as_ref();
+            usual.map_or(0, |usual| bytes.saturating_sub(usual.get(&tenant).copied().unwrap_or(0)))
+        };
+        let peers = tenants.iter().filter(|&(_, &bytes)| bytes >= most / 4 * 3);
+        let hog = peers.max_by_key(|&(&tenant, &bytes)| (growth(tenant, bytes), bytes, tenant));
+        let Some((&hog, _)) = hog else { return };
+        let own = self.ledger.processes().iter().filter(|(_, process)| process.tenant == hog);
         let mut own: Vec<_> = own.map(|(&id, process)| (Reverse(process.bytes), id)).collect();
         own.sort_unstable();
         for (Reverse(bytes), id) in own {

@@ -80,6 +80,11 @@ pub trait Backend: 'static {
     /// `None` if sandboxes take no memory. The worker's `payload_bytes` count as theirs. `accounted` is the sum of all
     /// sandboxes' figures, if they were just measured. It tells their memory from the caches that dead ones have left.
     fn memory(&self, payload_bytes: u64, accounted: Option<u64>) -> Option<MemoryReading>;
+
+    /// The last of those readings, but without `worker_memory_mb`, which is no hard limit.
+    fn machine_memory(&self) -> Option<MemoryReading> {
+        None
+    }
 }
 
 /// Dropping one leaves its clones alive.

@@ -1,5 +1,6 @@
 //! Sandboxes as isolated Linux processes, with their code from the cache and their output sent to the store.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
@@ -35,6 +36,7 @@ pub struct Real {
     templates: Quota,
     logs: LogSink,
     memory_limit: Option<u64>,
+    machine_memory: Cell<Option<MemoryReading>>,
 }
 
 /// A version's unpacked zips, which the cache keeps for as long as this is held.
@@ -80,6 +82,7 @@ impl Real {
             templates: Quota::new(budget.templates),
             logs: LogSink::connect(config)?,
             memory_limit: config.settings.worker_memory_mb.map(|mb| mb << 20),
+            machine_memory: Cell::default(),
         })
     }
 
@@ -271,12 +274,21 @@ impl Backend for Real {
             free,
             critical_shortfall: if is_to_blame { (reserve / 2).saturating_sub(available) } else { 0 },
         };
+        self.machine_memory.set(Some(MemoryReading {
+            budget: share,
+            free: available as i64 - reserve as i64,
+            ..reading
+        }));
         // A tight reading is followed by a more exact one.
         if accounted.is_some() || !reading.is_tight() {
             self.machine.limit_growth(memory);
             metrics::gauge!("lanternfish_sandbox_memory_bytes").set(sandboxes as f64);
         }
         Some(reading)
+    }
+
+    fn machine_memory(&self) -> Option<MemoryReading> {
+        self.machine_memory.get()
     }
 }
 
