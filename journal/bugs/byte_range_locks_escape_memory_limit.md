@@ -4,8 +4,10 @@
 
 **Cause:** Linux charges locks to nobody.
 
-**Fix:** Init sees each call that sets or clears one. At one in 256, chosen at random, it counts the caller's locks, and kills the sandbox if there are over 2,048. An open file's own locks can be hidden from any count by mapping the file and closing it, so init sets those itself, and only on a whole file. Watching the machine's memory instead would have cost SQLite nothing, but would act late, and could not find hidden locks.
+**Fix:** Whenever the kernel's uncharged memory has grown by 48 MB, the worker counts the locks of the sandboxes that have run since their last count, busiest first (`locks.rs`). One with over 10,000 is killed as `Runtime.OutOfMemory`. So that none can hide, a process must have exactly one table of descriptors, and a sandbox that takes over a second to count is killed too. An open file's own locks can be hidden by mapping the file and closing it, so init sets those itself, and only on a whole file. `/proc/locks` is not used: reading it takes quadratic time, and decoys can fill its beginning.
 
-**Test:** `test_a_sandbox_with_thousands_of_byte_range_locks_is_killed`, `test_an_open_file_can_have_a_lock_of_its_own_only_on_the_whole`, and `test_sqlite_can_lock_and_unlock_for_as_long_as_it_likes`.
+**Test:** `test_a_sandbox_with_a_million_byte_range_locks_is_killed`, `test_a_process_has_exactly_one_table_of_descriptors`, `test_an_open_file_can_have_a_lock_of_its_own_only_on_the_whole`, and `test_a_signal_interrupts_no_call_that_never_waits_on_linux`.
 
-**Cost:** A round trip to init for each such call: a small SQLite transaction in `/tmp` took 160 µs, against 65. `F_OFD_SETLK` on part of a file fails with `ENOLCK`.
+**Cost:** None for SQLite. `F_OFD_SETLK` on part of a file fails with `ENOLCK`, `CLONE_FILES` without `CLONE_THREAD` with `EPERM`, and `CLOSE_RANGE_UNSHARE` with `EINVAL`.
+
+**Tried:** Having init see the calls, which stops the excess at once. But a call that waits for init can be interrupted by a signal, so SQLite, `socket` and `setsockopt` now and then failed with `EINTR`.

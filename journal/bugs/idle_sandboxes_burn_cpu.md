@@ -4,8 +4,10 @@
 
 **Cause:** The freezer does not stop timers.
 
-**Fix:** Init sets `TCP_KEEPIDLE` and `TCP_KEEPINTVL` for the tenant, to at least 10 s, and [sockets are counted](udp_buffers_escape_memory_limit.md). The script's sandbox now causes 150 segments a second.
+**Fix:** `TCP_KEEPIDLE` and `TCP_KEEPINTVL` succeed and do nothing. Init sets them to 30 and 15 s on each outbound connection, where they matter.
 
-**Test:** `test_keep_alive_probes_are_at_least_ten_seconds_apart`.
+**Test:** `test_no_option_enlarges_a_queue_that_is_not_charged_or_shortens_a_timer`.
 
-**Cost:** A round trip to init for each of those options. A dead peer is noticed later than a shorter keep-alive asked for.
+**Cost:** A function can't choose its keep-alive times.
+
+**Tried:** Having init see the calls, which stops the excess at once. But a call that waits for init can be interrupted by a signal, so SQLite, `socket` and `setsockopt` now and then failed with `EINTR`.

@@ -4,8 +4,8 @@
 
 **Cause:** A socket's error queue is charged to no cgroup.
 
-**Fix:** `IP_RECVERR` and `IPV6_RECVERR` succeed and do nothing. Transmit timestamps fill the same queue and need no option, so `SO_RCVBUF` does nothing either, and [sockets are counted](udp_buffers_escape_memory_limit.md).
+**Fix:** `IP_RECVERR` and `IPV6_RECVERR` succeed and do nothing. Transmit timestamps fill the same queue and need no option, so `SO_RCVBUF` does nothing either, and [sockets and their queues are counted](udp_buffers_escape_memory_limit.md).
 
-**Test:** `test_no_option_enlarges_a_queue_that_is_not_charged`, `test_a_sandbox_has_eight_sockets_for_each_megabyte`.
+**Test:** `test_no_option_enlarges_a_queue_that_is_not_charged_or_shortens_a_timer`.
 
 **Cost:** A function can't read ICMP errors from the error queue, or choose a receive buffer's size. TCP still tunes that itself.

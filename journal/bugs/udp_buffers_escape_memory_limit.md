@@ -4,8 +4,10 @@
 
 **Cause:** UDP's send side is charged to no cgroup, and sockets were unlimited.
 
-**Fix:** Init refuses a UDP socket or a loopback connection with `ENOBUFS` when the sandbox's network has eight sockets for each MB of its memory (`helper/kernel_objects.rs`). The kernel's own count includes those without descriptors. `MSG_MORE` stays allowed, since TCP programs use it.
+**Fix:** When the machine loses memory, `kernel_memory.rs` kills a sandbox that has over sixteen sockets for each MB of its limit, or twice that limit in its queues. `MSG_MORE` stays allowed, since TCP programs use it.
 
-**Test:** `test_a_sandbox_has_eight_sockets_for_each_megabyte`.
+**Test:** `test_a_sandbox_with_thousands_of_unfinished_datagrams_is_killed`.
 
-**Cost:** A function of 128 MB can have about 500 connections to itself. Making a UDP socket takes a round trip to init, and can be interrupted by a signal, as `connect` can.
+**Cost:** None.
+
+**Tried:** Having init see the calls, which stops the excess at once. But a call that waits for init can be interrupted by a signal, so SQLite, `socket` and `setsockopt` now and then failed with `EINTR`.

@@ -21,45 +21,42 @@ def ask(cluster, snap_start):
     tenant.client.delete_function(FunctionName="sample")
 
 
-@pytest.mark.parametrize(
-    "attack, sockets_in_each",
-    [("make_udp_sockets", 1), ("leave_connections_unaccepted", 2), ("make_connections", 2)],
-)
-def test_a_sandbox_has_eight_sockets_for_each_megabyte(ask, attack, sockets_in_each):
+@pytest.mark.parametrize("attack", ["leave_connections_unaccepted", "make_connections"])
+def test_a_sandbox_has_eight_sockets_for_each_megabyte(ask, attack):
     made, refusal = ask(attack).result
-    assert refusal == "ENOBUFS" and 1000 < made * sockets_in_each < 2200
+    assert refusal == "ENOBUFS" and 500 < made < 1100
 
 
-def test_no_option_enlarges_a_queue_that_is_not_charged(ask):
-    for option in (
-        (socket.SOL_SOCKET, socket.SO_RCVBUF),
-        (socket.SOL_SOCKET, socket.SO_RCVLOWAT),
-        (0, IP_RECVERR),
-    ):
-        before, after = ask("set_option", *option, 1 << 20).result
+def test_a_sandbox_with_thousands_of_unfinished_datagrams_is_killed(ask):
+    assert ask("leave_datagrams_unfinished").error["errorType"] == "Runtime.OutOfMemory"
+
+
+def test_no_option_enlarges_a_queue_that_is_not_charged_or_shortens_a_timer(ask):
+    options = [(socket.SOL_SOCKET, name) for name in (socket.SO_RCVBUF, socket.SO_RCVLOWAT)]
+    options += [(socket.IPPROTO_TCP, name) for name in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL)]
+    for option in [*options, (socket.IPPROTO_IP, IP_RECVERR)]:
+        before, after = ask("set_option", *option, 5).result
         assert before == after
-
-
-def test_keep_alive_probes_are_at_least_ten_seconds_apart(ask):
-    for option in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
-        assert [ask("set_option", socket.IPPROTO_TCP, option, wish).result[1] for wish in (1, 45)] == [10, 45]
 
 
 def test_a_sandbox_whose_unread_bytes_pin_pages_is_killed(ask):
     assert ask("pin_pages", 12_000).error["errorType"] == "Runtime.OutOfMemory"
 
 
-def test_a_sandbox_with_thousands_of_byte_range_locks_is_killed(ask):
-    assert ask("split_a_lock", 2000).result is None
-    assert ask("split_a_lock", 50_000).error["errorType"] == "Runtime.ExitError"
+def test_a_sandbox_with_a_million_byte_range_locks_is_killed(ask):
+    assert ask("split_a_lock", 1_000_000).error["errorType"] == "Runtime.OutOfMemory"
+
+
+def test_a_process_has_exactly_one_table_of_descriptors(ask):
+    assert ask("part_descriptors_from_process").result == [-1, -1]
 
 
 def test_an_open_file_can_have_a_lock_of_its_own_only_on_the_whole(ask):
     assert ask("lock_open_files").result == ["ENOLCK", None, "EAGAIN"]
 
 
-def test_sqlite_can_lock_and_unlock_for_as_long_as_it_likes(ask):
-    assert ask("use_sqlite", 1000).result == 1000
+def test_a_signal_interrupts_no_call_that_never_waits_on_linux(ask):
+    assert ask("use_sqlite_and_sockets_under_signals", 3000).result == 3000
 
 
 def test_the_limit_that_stops_core_dumps_cannot_be_changed(ask):

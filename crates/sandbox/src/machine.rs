@@ -27,10 +27,10 @@ use crate::compile_cache::CompileCaches;
 use crate::cpu_shares::{self, TenantCgroups};
 use crate::growth::GrowthLimits;
 use crate::helper::{self, EgressPolicy, Keeper, Order, PlatformAccess, Setup, Spawners};
+use crate::kernel_memory::KernelMemory;
 use crate::launch::{Folders, Launch, find_extensions};
 use crate::output::Log;
 use crate::runtime::InstalledRuntime;
-use crate::socket_audit::SocketAudit;
 use crate::template::Cgroups;
 use crate::warden::Warden;
 use crate::{Accounts, LogWriter, Monitor, Sandbox, message, sys};
@@ -64,7 +64,7 @@ struct Inner {
     builders: Semaphore,
     spares: Mutex<Vec<Spare>>,
     warden: Warden,
-    socket_audit: SocketAudit,
+    kernel_memory: KernelMemory,
     compile_caches: CompileCaches,
     _lock: File,
 }
@@ -139,7 +139,7 @@ impl Machine {
             growth_limits: GrowthLimits::default(),
             workers_on_machine: config.workers_on_machine() as u64,
             clone_builders: cgroup.add_builders()?,
-            socket_audit: SocketAudit::start(&cgroup, config.workers_on_machine())?,
+            kernel_memory: KernelMemory::start(&cgroup, config.workers_on_machine())?,
             cgroup,
             builders: Semaphore::new(CGROUP_BUILDERS),
             spares: Mutex::default(),
@@ -263,8 +263,8 @@ impl Machine {
         &self.0.accounts
     }
 
-    pub(crate) fn socket_audit(&self) -> &SocketAudit {
-        &self.0.socket_audit
+    pub(crate) fn kernel_memory(&self) -> &KernelMemory {
+        &self.0.kernel_memory
     }
 
     pub(crate) fn warden(&self) -> &Warden {
@@ -497,7 +497,7 @@ impl Blank {
             // If this fails, only the tenant's own sandboxes suffer.
             tokio::task::spawn_blocking(move || cgroup.set_cpu_weight(1.0));
         }
-        machine.socket_audit.admit(&self.cgroup, Some(&self.init), version.memory_mb);
+        machine.kernel_memory.admit(&self.cgroup, Some(&self.init), version.memory_mb);
         let ward = machine.warden.admit(self.cgroup, version.memory_mb, self.is_template);
         Sandbox::new(version, self.init, self.channel, self.output, log, ward, account)
     }

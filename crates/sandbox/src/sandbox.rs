@@ -405,9 +405,12 @@ impl Sandbox {
         }
         let oom_kill = self.oom_counts.kill_in_this_run(self.ward.cgroup());
         let (error_type, message) = match (failure, request) {
-            _ if self.ward.cgroup().killed_for_sockets.load(Ordering::SeqCst) => (
+            _ if self.ward.cgroup().killed_for_kernel_memory.load(Ordering::SeqCst) => (
                 "Runtime.OutOfMemory",
-                format!("The function's sockets held too much memory (the limit is {} MB)", self.memory_mb),
+                format!(
+                    "The function's sockets or file locks held too much memory (the limit is {} MB)",
+                    self.memory_mb
+                ),
             ),
             (Failure::HeldUp, _) => return Outcome::unknown("Its time ran out while its worker was held up"),
             (Failure::TimedOut, _) => {

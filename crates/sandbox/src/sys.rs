@@ -230,14 +230,6 @@ impl Intercepted {
         }
     }
 
-    /// Has a caller and its supervisor take turns on one core, which makes a round trip much shorter. Before Linux 6.6 it
-    /// does nothing.
-    pub fn wake_synchronously(&self) {
-        const SECCOMP_IOCTL_NOTIF_SET_FLAGS: libc::Ioctl = 0x4008_2104;
-        // SAFETY: this call takes an integer.
-        unsafe { libc::ioctl(self.0.as_raw_fd(), SECCOMP_IOCTL_NOTIF_SET_FLAGS, 1_u64) };
-    }
-
     /// The kernel never goes on to make the call itself.
     pub fn answer(&self, id: u64, result: io::Result<()>) {
         let error = result.map_or_else(|error| -error.raw_os_error().unwrap_or(libc::EIO), |()| 0);
@@ -246,13 +238,12 @@ impl Intercepted {
         unsafe { libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
     }
 
-    /// Has the kernel make the call, with whatever the caller's memory and descriptors hold by then. Returns false if the
-    /// caller is gone.
-    pub fn let_through(&self, id: u64) -> bool {
+    /// Has the kernel make the call, with whatever the caller's memory and descriptors hold by then.
+    pub fn let_through(&self, id: u64) {
         let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
         let answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags };
-        // SAFETY: this call takes that structure.
-        unsafe { libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) == 0 }
+        // SAFETY: this call takes that structure. It fails only if the caller is gone.
+        unsafe { libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
     }
 
     /// Replaces the caller's descriptor `number`.
@@ -353,13 +344,6 @@ pub fn set_lock(file: impl AsFd, command: i32, lock: &[u8; size_of::<libc::flock
     assert!(command == libc::F_OFD_SETLK || command == libc::F_OFD_SETLKW);
     // SAFETY: both commands only read that many bytes.
     check(unsafe { libc::fcntl(file.as_fd().as_raw_fd(), command, lock.as_ptr()) }).map(drop)
-}
-
-/// All the processes in the pid namespace of which the caller is pid 1.
-pub fn kill_all_others() {
-    assert!(rustix::process::getpid().is_init());
-    // SAFETY: it takes only integers.
-    unsafe { libc::kill(-1, libc::SIGKILL) };
 }
 
 /// At most `length` bytes of it.

@@ -65,7 +65,7 @@ impl ThreadShare {
 }
 
 /// Unlike the wall clock, it does not charge a tenant for the time in which a busy machine ran something else.
-fn thread_cpu_time() -> Duration {
+pub(crate) fn thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 

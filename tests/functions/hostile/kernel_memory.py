@@ -6,6 +6,7 @@ import fcntl
 import os
 import platform
 import resource
+import signal
 import socket
 import sqlite3
 import struct
@@ -40,8 +41,13 @@ def in_four_processes(step):
     return made, refusal
 
 
-def make_udp_sockets():
-    return in_four_processes(lambda: kept.append(socket.socket(type=socket.SOCK_DGRAM)))
+def leave_datagrams_unfinished():
+    def begin():
+        kept.append(one := socket.socket(type=socket.SOCK_DGRAM))
+        one.sendto(bytes(65_000), socket.MSG_MORE, ("127.0.0.1", 9))
+
+    in_four_processes(begin)
+    time.sleep(20)
 
 
 def leave_connections_unaccepted():
@@ -92,6 +98,7 @@ def split_a_lock(holes):
     lock(fd, fcntl.F_SETLK, fcntl.F_WRLCK, 0, 0)
     for hole in range(holes, 0, -1):
         lock(fd, fcntl.F_SETLK, fcntl.F_UNLCK, 2 * hole, 1)
+    time.sleep(20)
 
 
 def lock_open_files():
@@ -100,12 +107,27 @@ def lock_open_files():
     return [lock(fd, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, start, length) for fd, start, length in tries]
 
 
-def use_sqlite(transactions):
+def use_sqlite_and_sockets_under_signals(times):
+    """A call that had to wait for init would now and then fail with EINTR."""
     database = sqlite3.connect("/tmp/orders.db", isolation_level=None)
     database.execute("create table orders (number)")
-    for number in range(transactions):
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+    for number in range(times):
         database.execute("insert into orders values (?)", [number])
+        socket.socket(type=socket.SOCK_DGRAM).close()
+        set_option(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
+    signal.setitimer(signal.ITIMER_REAL, 0)
     return database.execute("select count(*) from orders").fetchone()[0]
+
+
+def part_descriptors_from_process():
+    """Either would let a process keep locks where they are not looked for."""
+    libc, clone_files, unshare = ctypes.CDLL(None), 0x400, 2
+    clone, close_range = {"x86_64": 56, "aarch64": 220}[platform.machine()], 436
+    if not (child := libc.syscall(clone, clone_files | signal.SIGCHLD, *[ctypes.c_long(0)] * 4)):
+        os._exit(0)
+    return child, libc.syscall(close_range, 1000, 1000, unshare)
 
 
 def lower_core_limit():

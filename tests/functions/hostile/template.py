@@ -117,8 +117,8 @@ def enter_sandbox(init, cheat):
         os.setsid()
     if cheat == "leaves a thread outside":
         # It has a working directory of its own, or the clone could not enter a mount namespace.
-        stack, vm_sighand_thread = ctypes.create_string_buffer(1 << 16), 0x10900
-        libc.clone(libc.pause, ctypes.byref(stack, len(stack)), vm_sighand_thread, None)
+        stack, vm_files_sighand_thread = ctypes.create_string_buffer(1 << 16), 0x10D00
+        libc.clone(libc.pause, ctypes.byref(stack, len(stack)), vm_files_sighand_thread, None)
     if cheat in ("claims to be init", "claims to be another"):
         pid = 1 if cheat == "claims to be init" else os.fork() or time.sleep(600)
         credentials = struct.pack("iII", pid, os.getuid(), os.getgid())

@@ -162,26 +162,29 @@ impl Cgroup {
         write(&self.unified, "cgroup.kill", 1)
     }
 
+    pub fn members(&self) -> anyhow::Result<HashSet<Pid>> {
+        let listing = read(&self.unified, "cgroup.procs")?;
+        Ok(listing.lines().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect())
+    }
+
     /// Kills the processes of a cgroup that has no children one by one, which needs no lock that others hold. It blocks
     /// until none can run again.
     pub fn kill_each(&self) -> anyhow::Result<()> {
         /// A child that was being forked as its parent was killed is listed a moment later.
         const QUIET_TIME: Duration = Duration::from_millis(200);
-        let members = || -> anyhow::Result<HashSet<Pid>> {
-            let listing = read(&self.unified, "cgroup.procs")?;
-            Ok(listing.lines().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect())
-        };
         write(&self.pids, "pids.max", 0)?;
         let (mut killed, mut last_found) = (HashSet::new(), Instant::now());
         loop {
-            let (is_quiet, listed) = (last_found.elapsed() >= QUIET_TIME, members()?);
+            let (is_quiet, listed) = (last_found.elapsed() >= QUIET_TIME, self.members()?);
             if listed.is_empty() || (is_quiet && listed.is_subset(&killed)) {
                 return Ok(());
             }
             for pid in &listed - &killed {
                 // Its pid may be a stranger's by the time it is opened, so it must still be a member afterwards.
                 match pidfd_open(pid, PidfdFlags::empty()) {
-                    Ok(process) if members()?.contains(&pid) => _ = pidfd_send_signal(process, Signal::KILL),
+                    Ok(process) if self.members()?.contains(&pid) => {
+                        _ = pidfd_send_signal(process, Signal::KILL)
+                    }
                     Ok(_) | Err(Errno::SRCH | Errno::INVAL | Errno::NOENT) => {}
                     Err(error) => return Err(error.into()),
                 }

@@ -36,8 +36,8 @@ pub struct OwnedCgroup {
     is_reusable: AtomicBool,
     /// The worker has killed its processes for a reason that is not the tenant's fault.
     pub killed_by_platform: AtomicBool,
-    /// The worker has killed them because their sockets held more than its limit.
-    pub killed_for_sockets: AtomicBool,
+    /// The worker has killed them because their sockets or locks held too much memory.
+    pub killed_for_kernel_memory: AtomicBool,
     /// Whether the tenant has a CPU quota now. It is set only on a tenant's own cgroup.
     pub is_throttled: AtomicBool,
     /// How many of the tenant's invokes are running. It is counted only on a tenant's own cgroup.
@@ -204,7 +204,7 @@ impl OwnedCgroup {
             cgroup,
             is_reusable: false.into(),
             killed_by_platform: false.into(),
-            killed_for_sockets: false.into(),
+            killed_for_kernel_memory: false.into(),
             is_throttled: false.into(),
             runs: 0.into(),
             charged_bytes: 0.into(),

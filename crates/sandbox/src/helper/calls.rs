@@ -16,7 +16,6 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::{self, SendFlags};
 
-use super::kernel_objects::passes_uncounted;
 use super::network::Network;
 use crate::message;
 
@@ -42,10 +41,9 @@ impl Calls {
 
     /// Starts on the next call. There may be none after all, if its caller has been killed.
     pub fn take(&self, network: &Arc<Network>) {
-        let next = || network.calls().next().ok().filter(|call| !passes_uncounted(network.calls(), call));
         let own_call = match self {
-            Self::Own => next(),
-            Self::Routed(router) => next().filter(|call| {
+            Self::Own => network.calls().next().ok(),
+            Self::Routed(router) => network.calls().next().ok().filter(|call| {
                 let forwarded = router.forward(call);
                 forwarded.map_err(|error| network.calls().answer(call.id, Err(error))) == Ok(false)
             }),

@@ -17,8 +17,8 @@ use rustix::thread::{CapabilitySet, UnshareFlags};
 use super::bridge::Bridge;
 use super::calls::{self, Calls};
 use super::init::{self, Running};
-use super::kernel_objects::{KernelObjects, open_network_figures};
 use super::network::{NAME_SERVER, Network, PLATFORM_API, PlatformAccess};
+use super::socket_budget::{SocketBudget, open_network_figures};
 use super::{Mould, jail};
 use crate::launch::Launch;
 use crate::{message, sys};
@@ -74,11 +74,10 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     // The template forks meanwhile.
     init::mount_tmp(launch)?;
     let (network_namespace, services, figures) = make_network().context("making a network namespace")?;
-    let objects = KernelObjects::new(figures, launch.memory_mb)?;
+    let sockets = SocketBudget::new(figures, launch.memory_mb)?;
     let namespaces = [File::open("/proc/self/ns/mnt")?, network_namespace];
     let intercepted = inheritance.intercepted.try_clone_to_owned()?;
     let mut bridge = Bridge::new(channel, output)?;
-    rustix::stdio::dup2_stderr(&bridge.output)?;
     // An ordinary init may inspect its runtime as the owner of its user namespace. This one is inside that namespace.
     jail::keep_capabilities(CapabilitySet::SYS_PTRACE)?;
     sys::install_filter(&mould.filters.init, 0).context("filtering init's system calls")?;
@@ -106,7 +105,7 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
     let ((log_stream, pages_to_prefetch, key), []) = message::receive::<(String, Vec<u8>, _), 0>(channel)?;
     let platform = PlatformAccess { key, ..launch.platform_access };
     let network =
-        Network::new(intercepted, services, objects, mould.setup.egress.clone(), launch.tenant, platform)?;
+        Network::new(intercepted, services, sockets, mould.setup.egress.clone(), launch.tenant, platform)?;
     bridge.open();
     // If the clone has ended, its exit status is reported like any other.
     let _ =

@@ -23,10 +23,10 @@ use super::bridge::Bridge;
 use super::calls::{Calls, Router};
 use super::clone_init::Inheritance;
 use super::extensions::Extensions;
-use super::kernel_objects::KernelObjects;
 use super::network::Network;
 use super::relay::Relay;
 use super::runtime_api::RuntimeApi;
+use super::socket_budget::SocketBudget;
 use super::{Mould, Order, clone_spawner, jail};
 use crate::cgroup::Cgroup;
 use crate::channel::{self, Kind, Token};
@@ -126,12 +126,11 @@ fn build(
     let network = Network::new(
         calls,
         (name_server.into(), platform_listener.into()),
-        KernelObjects::new([sockstat, sock_diag], launch.memory_mb)?,
+        SocketBudget::new([sockstat, sock_diag], launch.memory_mb)?,
         mould.setup.egress.clone(),
         launch.tenant,
         launch.platform_access,
     )?;
-    network.calls().wake_synchronously();
     for cgroup in std::iter::once(cgroup).chain(template) {
         cgroup.limit_memory(u64::from(launch.memory_mb) << 20)?;
     }

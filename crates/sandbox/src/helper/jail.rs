@@ -18,7 +18,7 @@ use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, Uns
 
 use super::network::{NAME_SERVER, PLATFORM_API};
 use super::root::{CODE_DIR, HOST_NAME, LAYERS_DIR, USER};
-use super::{Mould, RUNTIME_API, kernel_objects};
+use super::{Mould, RUNTIME_API, socket_budget};
 use crate::cgroup::Cgroup;
 use crate::channel::{self, Kind, Token};
 use crate::launch::{EXTENSIONS_DIR, Launch, MAX_EXTENSIONS};
@@ -102,7 +102,7 @@ fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd;
     let name_server = UdpSocket::bind(NAME_SERVER)?;
     let api = TcpListener::bind(RUNTIME_API)?;
     let platform = TcpListener::bind(PLATFORM_API)?;
-    let [sockstat, sock_diag] = kernel_objects::open_network_figures(&proc)?;
+    let [sockstat, sock_diag] = socket_budget::open_network_figures(&proc)?;
 
     enter_user_namespace(&proc, UnshareFlags::empty(), USER, USER).context("making a user namespace")?;
     for (resource, limit) in LIMITS {

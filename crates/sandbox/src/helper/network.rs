@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::api_proxy::ApiProxy;
 use super::file_locks::{self, FileLocks};
-use super::kernel_objects::{KernelObjects, is_process_lock};
+use super::socket_budget::SocketBudget;
 use super::{EgressPolicy, epoll};
 use crate::AccountKey;
 use crate::sys::{self, Intercepted};
@@ -37,16 +37,16 @@ const DNS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Keeps a function that is refused by the worker from trying again in a tight loop.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
-const MIN_KEEP_ALIVE_S: i32 = 10;
+/// A tenant can't choose these. The kernel goes on sending the probes while the sandbox is frozen, at nobody's expense.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(30);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// What libraries set before they connect.
-const CARRIED_OPTIONS: [(i32, i32); 8] = [
+const CARRIED_OPTIONS: [(i32, i32); 6] = [
     (libc::SOL_SOCKET, libc::SO_KEEPALIVE),
     (libc::SOL_SOCKET, libc::SO_RCVTIMEO),
     (libc::SOL_SOCKET, libc::SO_SNDTIMEO),
     (libc::IPPROTO_TCP, libc::TCP_NODELAY),
-    (libc::IPPROTO_TCP, libc::TCP_KEEPIDLE),
-    (libc::IPPROTO_TCP, libc::TCP_KEEPINTVL),
     (libc::IPPROTO_TCP, libc::TCP_KEEPCNT),
     (libc::IPPROTO_TCP, libc::TCP_USER_TIMEOUT),
 ];
@@ -65,7 +65,7 @@ pub struct Network {
     calls: Intercepted,
     name_server: UdpSocket,
     api_proxy: ApiProxy,
-    objects: KernelObjects,
+    sockets: SocketBudget,
     file_locks: FileLocks,
     /// Tells the sandbox's sockets from the machine's.
     inner_namespace: Vec<u8>,
@@ -78,7 +78,7 @@ impl Network {
     pub fn new(
         calls: OwnedFd,
         (name_server, api_listener): (UdpSocket, TcpListener),
-        objects: KernelObjects,
+        sockets: SocketBudget,
         policy: EgressPolicy,
         tenant: TenantId,
         platform: PlatformAccess,
@@ -88,7 +88,7 @@ impl Network {
             calls: Intercepted(calls),
             name_server,
             api_proxy: ApiProxy::new(api_listener),
-            objects,
+            sockets,
             file_locks: FileLocks::default(),
             inner_namespace,
             policy,
@@ -107,20 +107,11 @@ impl Network {
 
     pub fn start_call(self: &Arc<Self>, call: libc::seccomp_notif) {
         let make = match call.data.nr.into() {
-            _ if is_process_lock(&call) => return self.objects.count_locks(&self.calls, &call),
-            libc::SYS_socket => {
-                return match self.objects.check_room_for_socket() {
-                    Ok(()) => _ = self.calls.let_through(call.id),
-                    refusal => self.calls.answer(call.id, refusal),
-                };
-            }
-            libc::SYS_setsockopt => return self.calls.answer(call.id, set_keep_alive_time(&call)),
             libc::SYS_fcntl => |_: &Self, call: &_| lock_whole_file(call),
             libc::SYS_flock
                 if first_descriptor(&call).is_ok_and(|(_, file)| !file_locks::is_shared(file)) =>
             {
-                self.calls.let_through(call.id);
-                return;
+                return self.calls.let_through(call.id);
             }
             libc::SYS_flock => Self::lock_shared_file,
             _ => Self::make,
@@ -179,7 +170,7 @@ impl Network {
         match (wanted.filter(outside), is_inner) {
             // It stays within the sandbox.
             (None, true) if name == libc::SYS_connect && is_tcp => {
-                self.objects.check_room_for_socket()?;
+                self.sockets.check_room_for_socket()?;
                 sys::call_with_address(name, &socket, &address)
             }
             (None, true) => sys::call_with_address(name, &socket, &address),
@@ -299,21 +290,6 @@ impl Caller {
     }
 }
 
-/// `TCP_KEEPIDLE` or `TCP_KEEPINTVL`. The kernel goes on sending the probes while the sandbox is frozen, at nobody's expense.
-fn set_keep_alive_time(call: &libc::seccomp_notif) -> io::Result<()> {
-    let (caller, [fd, level, name, pointer, length, _]) = (Caller::of(call)?, call.data.args);
-    let mut seconds = [0; 4];
-    if (length as i32) < 4 {
-        return Err(Errno::INVAL.into());
-    }
-    sys::read_memory(caller.0, pointer, &mut seconds)?;
-    let seconds = match i32::from_ne_bytes(seconds) {
-        1..MIN_KEEP_ALIVE_S => MIN_KEEP_ALIVE_S,
-        other => other,
-    };
-    sys::set_socket_option(caller.descriptor(fd as RawFd)?, level as i32, name as i32, &seconds.to_ne_bytes())
-}
-
 fn first_descriptor(call: &libc::seccomp_notif) -> io::Result<(Caller, OwnedFd)> {
     let caller = Caller::of(call)?;
     caller.descriptor(call.data.args[0] as RawFd).map(|file| (caller, file))
@@ -334,6 +310,8 @@ fn lock_whole_file(call: &libc::seccomp_notif) -> io::Result<()> {
 /// Makes a socket in the machine's network behave like the tenant's.
 fn imitate(inner: &OwnedFd, outer: &OwnedFd) -> io::Result<()> {
     fcntl_setfl(outer, fcntl_getfl(inner)?)?;
+    sockopt::set_tcp_keepidle(outer, KEEP_ALIVE_AFTER)?;
+    sockopt::set_tcp_keepintvl(outer, KEEP_ALIVE_INTERVAL)?;
     for (level, name) in CARRIED_OPTIONS {
         sys::set_socket_option(outer, level, name, &sys::socket_option(inner, level, name, 16)?)?;
     }

@@ -32,7 +32,7 @@ impl Filters {
         let picking_ports = if_one_of(2, &[ports::IP_LOCAL_PORT_RANGE], allow(), socket_options());
         // Init looks up each destination in the machine's routing tables.
         let routing = if_one_of(2, &[NETLINK_ROUTE], allow(), fail(EPROTONOSUPPORT));
-        let routing = if_one_of(0, &[AF_NETLINK], routing, socket_kinds(allow()));
+        let routing = if_one_of(0, &[AF_NETLINK], routing, socket_kinds());
         let init_rules = [(SYS_setsockopt, picking_ports), (SYS_socket, routing)];
         let intercepted = [supervised.map(|call| (call, notify())).to_vec(), limited_calls()].concat();
         let entering = if_one_of(1, &[CLONE_NEWPID, CLONE_NEWNS, CLONE_NEWNET], allow(), fail(EPERM));
@@ -54,15 +54,17 @@ impl Filters {
     }
 }
 
-/// Init sees those that make kernel objects which no cgroup limits, or that set a timer which the freezer does not stop.
+/// These let [`locks`](crate::locks) find all of a sandbox's, and keep its timers from running while it is frozen.
 fn limited_calls() -> Vec<(c_long, Code)> {
-    let locks = [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW];
-    let keep_alive = if_one_of(2, &[TCP_KEEPIDLE, TCP_KEEPINTVL], notify(), socket_options());
+    let [shares_table, has_own_table] = [(plain_clone(), fail(EPERM)), (fail(EPERM), plain_clone())]
+        .map(|(yes, no)| if_any_bit(0, CLONE_FILES, yes, no));
+    let keep_alive = if_one_of(2, &[TCP_KEEPIDLE, TCP_KEEPINTVL], fail(0), socket_options());
     vec![
-        // And this, which would reach other sandboxes through the files that they share.
+        (SYS_clone, if_any_bit(0, CLONE_THREAD, shares_table, has_own_table)),
+        (SYS_close_range, if_any_bit(2, CLOSE_RANGE_UNSHARE as i32, fail(EINVAL), allow())),
+        // And this would reach other sandboxes through the files that they share.
         (SYS_flock, notify()),
-        (SYS_fcntl, if_one_of(1, &locks, notify(), file_controls())),
-        (SYS_socket, socket_kinds(if_any_bit(1, SOCK_DGRAM, notify(), allow()))),
+        (SYS_fcntl, if_one_of(1, &[F_OFD_SETLK, F_OFD_SETLKW], notify(), file_controls())),
         (SYS_setsockopt, if_one_of(1, &[IPPROTO_TCP], keep_alive, socket_options())),
     ]
 }
@@ -70,13 +72,6 @@ fn limited_calls() -> Vec<(c_long, Code)> {
 /// The calls that are allowed only with some arguments.
 fn checked_calls() -> Vec<(c_long, Code)> {
     const SIOCATMARK: i32 = 0x8905;
-    let namespaces = CLONE_NEWNS
-        | CLONE_NEWCGROUP
-        | CLONE_NEWUTS
-        | CLONE_NEWIPC
-        | CLONE_NEWUSER
-        | CLONE_NEWPID
-        | CLONE_NEWNET;
     // Not MADV_MERGEABLE or PR_SET_MEMORY_MERGE: merged pages would be shared between tenants.
     let advice = [
         MADV_NORMAL,
@@ -101,12 +96,12 @@ fn checked_calls() -> Vec<(c_long, Code)> {
     let plain_send = |flags| if_any_bit(flags, MSG_FASTOPEN | MSG_OOB, fail(EOPNOTSUPP), allow());
     let own_limits = if_one_of(1, &[RLIMIT_CORE as i32], if_null(2, allow(), fail(0)), allow());
     vec![
-        (SYS_clone, if_any_bit(0, namespaces, fail(EPERM), allow())),
+        (SYS_clone, plain_clone()),
         (SYS_madvise, if_one_of(2, &advice, allow(), fail(EINVAL))),
         (SYS_prctl, process_controls()),
         (SYS_fcntl, file_controls()),
         (SYS_ioctl, if_one_of(1, &requests, allow(), supervisor_requests())),
-        (SYS_socket, socket_kinds(allow())),
+        (SYS_socket, socket_kinds()),
         (SYS_socketpair, if_one_of(0, &[AF_UNIX], allow(), fail(EAFNOSUPPORT))),
         // The limit on core dumps must stay as `jail` set it. Programs often lower it, and some stop if that fails.
         (SYS_setrlimit, if_one_of(0, &[RLIMIT_CORE as i32], fail(0), allow())),
@@ -123,6 +118,17 @@ fn checked_calls() -> Vec<(c_long, Code)> {
         (SYS_sendmsg, plain_send(2)),
         (SYS_sendmmsg, plain_send(3)),
     ]
+}
+
+fn plain_clone() -> Code {
+    let namespaces = CLONE_NEWNS
+        | CLONE_NEWCGROUP
+        | CLONE_NEWUTS
+        | CLONE_NEWIPC
+        | CLONE_NEWUSER
+        | CLONE_NEWPID
+        | CLONE_NEWNET;
+    if_any_bit(0, namespaces, fail(EPERM), allow())
 }
 
 fn file_controls() -> Code {
@@ -154,9 +160,9 @@ fn process_controls() -> Code {
     if_one_of(0, &controls, allow(), fail(EINVAL))
 }
 
-/// Unix, TCP and UDP sockets. `internet` is the rule for the last two.
-fn socket_kinds(internet: Code) -> Code {
-    let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], internet, fail(EPROTONOSUPPORT));
+/// Unix, TCP and UDP sockets.
+fn socket_kinds() -> Code {
+    let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], allow(), fail(EPROTONOSUPPORT));
     let stream_or_datagram = if_any_bit(1, 0xc, fail(ESOCKTNOSUPPORT), tcp_or_udp);
     // Node takes ENOSYS to mean that there are no interfaces to list, and throws on any other error.
     let other_family = if_one_of(0, &[AF_NETLINK], fail(ENOSYS), fail(EAFNOSUPPORT));

@@ -134,7 +134,7 @@ impl Machine {
             let (spawner, far_spawner) = message::packet_pair()?;
             rustix::io::ioctl_fionbio(&spawner, true)?;
             let (blank, cgroups) = self.prepare_template(version.tenant, far_spawner).await?;
-            self.socket_audit().admit(&cgroups.helpers, None, version.memory_mb);
+            self.kernel_memory().admit(&cgroups.helpers, None, version.memory_mb);
             let family = Family::new(blank.init(), cgroups, version.memory_mb, self.warden());
             Ok((blank.launch(version, folders, log, is_primed).await?, family, spawner))
         };
@@ -206,7 +206,6 @@ impl Template {
         // If the write fails the clone is dead, and the read will tell how it died.
         let _ =
             message::send(&clone.channel, &(log.stream().to_string(), pages_to_prefetch, account.key), &[]);
-        self.0.machine.socket_audit().admit(&clone.cgroup, Some(&clone.init), version.memory_mb);
         let mut sandbox = Sandbox::new(version, clone.init, clone.channel, clone.output, log, ward, account)?;
         sandbox.set_membership(clone.membership);
         // Only a clone that imports the handler itself has a use for the cache.
@@ -299,6 +298,7 @@ impl Inner {
                 inner.process.borrow().ward().rest();
             }
             let clone = checked.inspect_err(|error| inner.retire(error))?;
+            inner.machine.kernel_memory().admit(&clone.cgroup, Some(&clone.init), inner.version.memory_mb);
             // A hostile template's spare may not be waiting, so it is frozen like any idle sandbox that uses CPU.
             let ward = inner.machine.warden().admit(clone.cgroup.clone(), inner.version.memory_mb, false);
             ward.rest();

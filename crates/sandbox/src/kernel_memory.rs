@@ -1,9 +1,10 @@
-//! A thread that kills sandboxes whose sockets hold memory that their limits miss.
+//! A thread that kills sandboxes whose sockets or [locks](crate::locks) hold memory that their limits miss.
 //!
 //! The kernel charges a queued packet for its bytes, but each of its 17 fragments keeps a whole page of 32 KB in use, however
 //! small it is. No figure says how many pages a socket pins. So when the machine loses memory that nothing in `/proc/meminfo`
 //! explains, this works out the most that each sandbox can be pinning, from its number of packets.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
@@ -16,14 +17,17 @@ use std::time::{Duration, Instant};
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 
 use crate::cgroup::OwnedCgroup;
-use crate::helper::{SOCK_DIAG_FD, SOCKSTAT_FD, count_sockets};
+use crate::helper::{SOCK_DIAG_FD, SOCKSTAT_FD, count_sockets, max_sockets};
+use crate::locks;
 use crate::machine::Init;
 use crate::sock_diag::{self, Queue, Socket};
+use crate::thread_share::thread_cpu_time;
 
 const ROUND: Duration = Duration::from_millis(200);
-/// The pause after a round is at least this many times as long as it took.
-const PAUSE_PER_ROUND_TIME: u32 = 5;
-/// Sockets are looked at whenever the machine's unexplained memory has grown by this much.
+/// The pause after a round is at least this many times its CPU time.
+const PAUSE_PER_ROUND_TIME: u32 = 2;
+/// Sockets are looked at whenever the machine's unexplained memory has grown by this much, and locks whenever the part that
+/// no cgroup is charged for has.
 const GROWTH_BETWEEN_SURVEYS: i64 = 48 << 20;
 const PAGE_BYTES: u64 = 32 << 10;
 /// A packet's own structures take at least 768 bytes.
@@ -38,7 +42,7 @@ const FEW_SOCKETS: u64 = 8;
 /// Sandboxes that merely may be pinning it are killed once the machine has lost this fraction of its memory.
 const TOLERATED_LOSS_DIVISOR: u64 = 32;
 
-pub(crate) struct SocketAudit(Sender<Record>);
+pub(crate) struct KernelMemory(Sender<Record>);
 
 struct Record {
     cgroup: Weak<OwnedCgroup>,
@@ -52,6 +56,9 @@ struct Record {
     /// The most that it was pinning when it was last looked at.
     pinned: u64,
     is_suspect: bool,
+    /// Its CPU time when its locks were last counted.
+    locks_counted_at: Duration,
+    is_lock_count_due: bool,
 }
 
 /// In bytes.
@@ -65,7 +72,7 @@ struct Holding {
     pinned_by_scraps: u64,
 }
 
-impl SocketAudit {
+impl KernelMemory {
     pub fn start(root: &Arc<OwnedCgroup>, workers_on_machine: usize) -> io::Result<Self> {
         let (sender, admitted) = mpsc::channel();
         let root = Arc::downgrade(root);
@@ -74,10 +81,11 @@ impl SocketAudit {
             workers_on_machine: workers_on_machine as u64,
             records: Vec::new(),
             least_since_survey: i64::MAX,
+            least_uncharged_since_lock_count: i64::MAX,
             unlisted_before: Unlisted::UNKNOWN,
         };
         std::thread::Builder::new()
-            .name("socket-audit".into())
+            .name("kernel-memory".into())
             .spawn(move || auditor.run(&root, &admitted))?;
         Ok(Self(sender))
     }
@@ -92,6 +100,8 @@ impl SocketAudit {
             unlisted_before: Unlisted::UNKNOWN,
             pinned: 0,
             is_suspect: false,
+            locks_counted_at: Duration::ZERO,
+            is_lock_count_due: false,
         };
         self.0.send(record).expect("the thread outlives its sender");
     }
@@ -102,6 +112,7 @@ struct Auditor {
     workers_on_machine: u64,
     records: Vec<Record>,
     least_since_survey: i64,
+    least_uncharged_since_lock_count: i64,
     /// The machine's unlisted memory, when this worker's sandboxes last could not account for much of it.
     unlisted_before: Unlisted,
 }
@@ -110,7 +121,7 @@ impl Auditor {
     fn run(mut self, root: &Weak<OwnedCgroup>, admitted: &Receiver<Record>) {
         let mut unlisted = Unlisted::UNKNOWN;
         while let Some(root) = root.upgrade() {
-            let began = Instant::now();
+            let began = thread_cpu_time();
             self.records.retain(|record| record.cgroup.strong_count() > 0);
             self.records
                 .extend(admitted.try_iter().map(|record| Record { unlisted_before: unlisted, ..record }));
@@ -120,11 +131,13 @@ impl Auditor {
                 Err(error) => tracing::warn!("can't look at the sandboxes' sockets: {error}"),
             }
             drop(root);
-            std::thread::sleep(ROUND.max(began.elapsed() * PAUSE_PER_ROUND_TIME));
+            let pause = if self.records.iter().any(|record| record.is_suspect) { ROUND / 2 } else { ROUND };
+            std::thread::sleep(pause.max((thread_cpu_time() - began) * PAUSE_PER_ROUND_TIME));
         }
     }
 
     fn review(&mut self, memory: &MachineMemory) -> io::Result<()> {
+        self.count_locks(memory.unlisted.0[1]);
         self.unlisted_before.lower_to(memory.unlisted);
         self.records.iter_mut().for_each(|record| record.unlisted_before.lower_to(memory.unlisted));
         self.least_since_survey = self.least_since_survey.min(memory.unexplained);
@@ -161,6 +174,32 @@ impl Auditor {
         Ok(())
     }
 
+    /// Does a round's worth. Making locks takes CPU, so those that have used the most come first.
+    fn count_locks(&mut self, uncharged: i64) {
+        let least = &mut self.least_uncharged_since_lock_count;
+        *least = uncharged.min(*least);
+        if uncharged - *least >= GROWTH_BETWEEN_SURVEYS {
+            *least = uncharged;
+            self.records.iter_mut().for_each(|record| record.is_lock_count_due = true);
+        }
+        let mut due = Vec::new();
+        for record in self.records.iter_mut().filter(|record| record.is_lock_count_due) {
+            let used = record.cgroup.upgrade().and_then(|cgroup| cgroup.cpu_time().ok()).unwrap_or_default();
+            match used.saturating_sub(record.locks_counted_at) {
+                Duration::ZERO => record.is_lock_count_due = false,
+                since => due.push((since, used, record)),
+            }
+        }
+        due.sort_by_key(|(since, ..)| Reverse(*since));
+        let began = Instant::now();
+        for (_, used, record) in due.into_iter().take_while(|_| began.elapsed() < ROUND) {
+            (record.locks_counted_at, record.is_lock_count_due) = (used, false);
+            if record.cgroup.upgrade().is_some_and(|cgroup| locks::has_too_many(&cgroup)) {
+                record.kill_at_own_limit();
+            }
+        }
+    }
+
     /// Kills those that are plainly over their limits for the second time in a row.
     fn survey(&mut self, unlisted: Unlisted) -> io::Result<()> {
         let mut outbound = None;
@@ -176,14 +215,15 @@ impl Auditor {
                 let charged = cgroup.socket_bytes();
                 // A dying init has none to lend, and without root it lends nothing.
                 let inner = record.init.upgrade().and_then(|init| inner_sockets(&init, charged).ok());
-                let holding = Holding::of(&inner.unwrap_or_default(), &outbound, charged);
+                let (count, inner) = inner.unwrap_or_default();
+                let holding = Holding::of(&inner, &outbound, charged);
+                let has_too_many = count > 2 * max_sockets((record.limit >> 20) as u32);
                 record.pinned = holding.pinned;
-                if holding.pinned.max(holding.queued) > record.limit / 4 {
-                    let is_over = holding.is_over(record.limit, unlisted.since(record.unlisted_before));
+                if has_too_many || holding.pinned.max(holding.queued) > record.limit / 4 {
+                    let is_over =
+                        has_too_many || holding.is_over(record.limit, unlisted.since(record.unlisted_before));
                     if std::mem::replace(&mut record.is_suspect, is_over) && is_over {
-                        cgroup.killed_for_sockets.store(true, Ordering::SeqCst);
-                        kill(&cgroup);
-                        record.cgroup = Weak::new();
+                        record.kill_at_own_limit();
                     }
                     continue;
                 }
@@ -191,6 +231,15 @@ impl Auditor {
             (record.idle_since, record.unlisted_before, record.is_suspect) = (used, unlisted, false);
         }
         Ok(())
+    }
+}
+
+impl Record {
+    fn kill_at_own_limit(&mut self) {
+        if let Some(cgroup) = std::mem::take(&mut self.cgroup).upgrade() {
+            cgroup.killed_for_kernel_memory.store(true, Ordering::SeqCst);
+            kill(&cgroup);
+        }
     }
 }
 
@@ -225,13 +274,18 @@ fn by_cgroup(sockets: Vec<Socket>) -> HashMap<u64, Vec<Socket>> {
     groups
 }
 
-fn inner_sockets(init: &Init, charged: u64) -> io::Result<Vec<Socket>> {
+/// Also returns how many it has, with those that the kernel does not list.
+fn inner_sockets(init: &Init, charged: u64) -> io::Result<(u64, Vec<Socket>)> {
     let borrow = |fd| pidfd_getfd(init, fd, PidfdGetfdFlags::empty());
-    if charged <= PAGE_BYTES && count_sockets(&File::from(borrow(SOCKSTAT_FD)?))? <= FEW_SOCKETS {
-        return Ok(Vec::new());
+    let count = count_sockets(&File::from(borrow(SOCKSTAT_FD)?))?;
+    if charged <= PAGE_BYTES && count <= FEW_SOCKETS {
+        return Ok((count, Vec::new()));
     }
     let diag = borrow(SOCK_DIAG_FD)?;
-    Ok([sock_diag::list(&diag, libc::IPPROTO_TCP)?, sock_diag::list(&diag, libc::IPPROTO_UDP)?].concat())
+    Ok((
+        count,
+        [sock_diag::list(&diag, libc::IPPROTO_TCP)?, sock_diag::list(&diag, libc::IPPROTO_UDP)?].concat(),
+    ))
 }
 
 impl Holding {
