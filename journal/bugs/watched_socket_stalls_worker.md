@@ -8,4 +8,4 @@
 
 **Test:** `test_the_tenant_pays_for_waking_a_socket_that_it_has_made_costly`, for each of the three sockets, in ordinary sandboxes and in clones.
 
-**Cost:** Two more hops for each invoke (about 100 µs at the median, on a busy machine), a copy of each payload, and one of the sandbox's 256 threads (two once it has called the API). What a sandbox prints in the instant before it is killed may be lost.
+**Cost:** Two more hops for each invoke (about 150 µs at the median, from 300, on a busy machine), a copy of each payload, and one of the sandbox's 256 threads (two once it has called the API). What a sandbox prints in the instant before it is killed may be lost.
