@@ -163,7 +163,7 @@ def test_pages_that_a_stranger_leaves_unread_cost_their_owner_nothing(connect, t
 
 @pytest.mark.parametrize("mode", ["BUFFERED", "RESPONSE_STREAM"])
 def test_pages_that_many_addresses_leave_unread_give_way(connect, tenant, mode):
-    handler = "awslambda.streamifyResponse(async (_, stream) => { stream.end('x'.repeat(50_000)); })"
+    handler = "awslambda.streamifyResponse(async (_, stream) => { stream.write('x'); setTimeout(() => stream.end(), 20); })"
     if mode == "BUFFERED":
         tenant.deploy(code=returning("x" * 100 * KB))
     else:
@@ -171,10 +171,12 @@ def test_pages_that_many_addresses_leave_unread_give_way(connect, tenant, mode):
     url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode=mode)["FunctionUrl"]
 
     for host in range(12):
-        stranger = never_reading(connect(f"127.0.0.{100 + host}"))
         with suppress(ConnectionError):
-            for _ in range(max(2, 32 >> host)):
-                head_of(stranger, stranger.start(AWSRequest("GET", url)))
+            for _ in range(40):
+                stranger = never_reading(connect(f"127.0.0.{100 + host}"))
+                if head_of(stranger, stranger.start(AWSRequest("GET", url))).status != 200:
+                    stranger.socket.close()
+                    break
 
     # Within the 20 s that a stranger's connection lasts.
     eventually(lambda: browse("GET", url).status == 200, within=10)
