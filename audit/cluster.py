@@ -56,7 +56,8 @@ class Cluster:
         self.nodes = listed(folder)
         self.size = len({node["machine"] for node in self.nodes.values()})
         endpoints = {urllib.parse.urlsplit(url).hostname: url for url in described["endpoints"]}
-        self.frontends = {node: endpoints[self.address(node)] for node in named("frontend")}
+        frontends = sorted(node for node in self.nodes if node.startswith("frontend"))
+        self.frontends = {node: endpoints[self.address(node)] for node in frontends}
 
     def address(self, node):
         return urllib.parse.urlsplit(self.nodes[node]["ready"]).hostname
@@ -102,16 +103,19 @@ class LocalCluster(Cluster):
 
     def __init__(self, folder, cores):
         folder.mkdir()
-        (folder / "cluster.toml").write_text(describe(self.ADDRESSES.values(), self.ROUTER))
+        (folder / "cluster.toml").write_text(self.description())
         run(PROGRAM, "configure", folder / "cluster.toml", "--dir", folder)
         super().__init__(folder, self.ROUTER)
         self.namespaces, self.running = [], {}
         self.on_its_cores = ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
+    def description(self):
+        return describe(self.ADDRESSES.values(), self.ROUTER)
+
     def start(self):
         run("ip", "-batch", "-", input=f"link set lo up\naddress add {self.ROUTER}/32 dev lo\n")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        for node in NODES:
+        for node in self.ADDRESSES:
             self.plug_in(node)
             self.running[node].run("machine", "bootstrap")
         self.on_all("machine", "start")

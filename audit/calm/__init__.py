@@ -1,0 +1,1 @@
+"""Promises that neither workload reaches, each tried on a small local cluster. See docs/long-audit.md."""
