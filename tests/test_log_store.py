@@ -115,6 +115,24 @@ def test_lines_outlive_the_replacement_of_every_disk_in_turn(own_cluster):
     assert printed(tenant) == ["on all", "on two"]
 
 
+def test_the_oldest_lines_go_first_in_whatever_order_a_repair_stored_them(own_cluster):
+    scene = Scene(own_cluster(*SMALL, "--set", "log_quota_mb=4"))
+    tenant = printer(scene.cluster)
+    print_bursts(tenant, 14, kilobytes=200)
+    eventually(lambda: kept(tenant) == 2.8 * MB)
+    with scene.down(STORES[0]):
+        say(tenant, "recent")
+    scene.until_copies(3)
+    for store in [*STORES[1:], STORES[0]]:
+        scene.replace_disk(store, shutil.rmtree)
+
+    print_bursts(tenant, 9, kilobytes=200)
+    say(tenant, "last")
+
+    eventually(lambda: kept(tenant) < 4.6 * MB)
+    assert "recent" in printed(tenant)
+
+
 def test_every_page_is_read_though_a_workers_clock_is_ahead(own_cluster):
     cluster = own_cluster(*SMALL)
     restart_with_clock(cluster, "worker-0", 30)

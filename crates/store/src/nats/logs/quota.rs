@@ -2,11 +2,11 @@
 //! filling up. A full stream takes no lines from anyone, so this keeps it from getting full.
 //! A tenant's routine reports are counted and trimmed as a log of their own.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use model::{LogEntry, LogId, Settings};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -24,6 +24,9 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(30);
 /// One round reads one log, or searches for forgeries, for no longer than this. The next goes on from there.
 const MAX_SCAN_TIME: Duration = Duration::from_secs(2);
+/// Late batches are stored in any order, so only reading all of them shows which are the oldest.
+const MAX_LATE_SCAN_TIME: Duration = Duration::from_secs(10);
+const DELETIONS_AT_ONCE: usize = 32;
 
 /// In bytes.
 #[derive(Clone, Copy)]
@@ -141,27 +144,37 @@ impl Trimmer<'_> {
         let limit = self.limits.per_tenant.min(share);
         // A little under, so that there is room for the notice and the next lines.
         let goal = limit / 8 * 7;
-        let oldest = self.oldest(account, usage.bytes - goal).await?;
+        let late = self.late(account).await?;
+        let oldest = self.oldest(account, late.clone(), usage.bytes - goal).await?;
         // Counted again only now, since another control node may have trimmed this log in the meantime.
         let mut left = 0;
         for order in Order::BOTH {
             let subjects = self.session.subjects("LOGS", &filter(account, order)).await?;
             left += usage_by_account(&subjects).get(&account).map_or(0, |usage| usage.bytes);
         }
-        let mut last_to_go = BTreeMap::new();
+        let (mut last_to_go, mut late_to_go) = (BTreeMap::new(), BTreeSet::new());
         for batch in oldest {
             // The newest batch stays, however large, unless the store needs its room.
             if left <= goal || (left <= batch.weight && left <= share) {
                 break;
             }
             left = left.saturating_sub(batch.weight);
-            last_to_go.insert(batch.order, batch.sequence);
+            match batch.order {
+                Order::OnTime => _ = last_to_go.insert(Order::OnTime, batch.sequence),
+                Order::Late => _ = late_to_go.insert(batch.sequence),
+            }
         }
+        // A purge takes those that come before the first that stays.
+        let leading = late.iter().take_while(|batch| late_to_go.remove(&batch.sequence));
+        last_to_go.extend(leading.last().map(|batch| (Order::Late, batch.sequence)));
         for (&order, sequence) in &last_to_go {
             self.session
                 .purge("LOGS", json!({ "filter": filter(account, order), "seq": sequence + 1 }))
                 .await?;
         }
+        // Another control node may have deleted one first. Any that is left is found by the next round.
+        let delete = |sequence| async move { _ = self.session.delete("LOGS", sequence).await };
+        stream::iter(late_to_go).for_each_concurrent(DELETIONS_AT_ONCE, delete).await;
         if let (log, false) = account {
             let (subject, notice) = notice(limit).message(log, usage.loudest_function.1);
             self.session.append(subject.to_string(), notice).await?;
@@ -169,13 +182,29 @@ impl Trimmer<'_> {
         Ok(())
     }
 
+    fn candidates(
+        &self,
+        account: Account,
+        order: Order,
+    ) -> impl futures::Stream<Item = Result<Candidate>> + Unpin + use<> {
+        let messages = self.session.scan("LOGS", filter(account, order), Start::Sequence(1));
+        messages.try_filter_map(|message| std::future::ready(Ok(Candidate::of(&message))))
+    }
+
+    /// In the order in which they were stored.
+    async fn late(&self, account: Account) -> Result<Vec<Candidate>> {
+        self.candidates(account, Order::Late).take_until(sleep(MAX_LATE_SCAN_TIME)).try_collect().await
+    }
+
     /// An account's oldest batches, up to this weight. Only reading them tells their sizes.
-    async fn oldest(&self, account: Account, weight: u64) -> Result<Vec<Candidate>> {
-        let scan = |order| {
-            let messages = self.session.scan("LOGS", filter(account, order), Start::Sequence(1));
-            messages.try_filter_map(|message| std::future::ready(Ok(Candidate::of(&message))))
-        };
-        let mut scans = Order::BOTH.map(scan);
+    async fn oldest(
+        &self,
+        account: Account,
+        mut late: Vec<Candidate>,
+        weight: u64,
+    ) -> Result<Vec<Candidate>> {
+        late.sort_by_key(|batch| batch.sent_ms);
+        let mut scans = [self.candidates(account, Order::OnTime).boxed(), stream::iter(late).map(Ok).boxed()];
         let mut heads = [scans[0].try_next().await?, scans[1].try_next().await?];
         let (mut oldest, mut sum, started) = (Vec::new(), 0, Instant::now());
         while sum < weight && started.elapsed() < MAX_SCAN_TIME {
