@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::Path;
 use std::time::Duration;
 
@@ -45,6 +45,10 @@ impl Count {
 
     /// Returns false if the thread has ended.
     fn add(&mut self, fdinfo: &Path) -> bool {
+        // Without root, that is so for our own helpers. Asking again would only run out the time.
+        if fs::read_dir(fdinfo).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied) {
+            return true;
+        }
         let descriptors = || fs::read_dir(fdinfo).into_iter().flatten().flatten();
         for info in descriptors().flat_map(|descriptor| File::open(descriptor.path())) {
             let lines = BufReader::new(info).lines().map_while(Result::ok);
