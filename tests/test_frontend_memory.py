@@ -4,6 +4,8 @@ import json
 import signal
 import struct
 from contextlib import suppress
+from http.client import HTTPResponse
+from urllib.parse import urlsplit
 
 import pytest
 from botocore.awsrequest import AWSRequest
@@ -159,6 +161,31 @@ def test_pages_that_a_stranger_leaves_unread_cost_their_owner_nothing(connect, t
     assert set(statuses) != {200}
     assert browse("GET", url).status == 200
     assert tenant.invoke().result
+
+
+def test_a_stream_that_is_still_being_written_is_no_unread_page(connect, tenant):
+    handler = "awslambda.streamifyResponse(async (_, stream) => { stream.write('x'); setTimeout(() => stream.end(), 5000); })"
+    tenant.deploy(runtime="nodejs20.x", code=zip_of({"index.js": f"exports.handler = {handler}"}), Timeout=60)
+    config = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode="RESPONSE_STREAM")
+
+    def begin(host):
+        connection = connect(f"127.0.0.{100 + host}")
+        connection.sendall(
+            f"GET / HTTP/1.1\r\nHost: {urlsplit(config['FunctionUrl']).netloc}\r\n\r\n".encode()
+        )
+        return HTTPResponse(connection)
+
+    def finish(response):
+        return response.read() if response.status == 200 else None
+
+    # One address takes a third of the memory, and then others leave little free.
+    responses = []
+    for hosts in [0] * 10, range(1, 19):
+        responses += map(begin, hosts)
+        for response in responses:
+            response.begin()
+
+    assert set(map(finish, responses)) - {None} == {b"x"}
 
 
 @pytest.mark.parametrize("mode", ["BUFFERED", "RESPONSE_STREAM"])

@@ -153,14 +153,18 @@ impl Download {
         start: Bytes,
         stream: Box<StreamBody>,
         connection: Rc<Connection>,
-        memory: Reservation,
+        mut memory: Reservation,
     ) -> Self {
+        let await_reader = memory.await_reader_later();
         if let Some(run_ended) = stream.run_ended() {
             let (connection, holder) = (connection.clone(), stream.tenant);
             tokio::task::spawn_local(async move {
                 let _running = connection.keep_open_for(holder);
                 run_ended.await;
+                await_reader();
             });
+        } else {
+            await_reader();
         }
         Self { stream: Some(stream), ..Self::new(start, connection, memory) }
     }

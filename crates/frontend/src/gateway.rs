@@ -115,7 +115,6 @@ impl Gateway {
             Received::Streamed(mut response, stream) => {
                 // This is no more than was reserved before the run.
                 _ = memory.hold_request(OVERHEAD_BYTES + STREAM_BYTES);
-                memory.await_reader();
                 response.headers_mut().insert(REQUEST_ID, header_of(request_id));
                 return Ok(response.map(|start| Download::streamed(start, stream, connection, memory)));
             }

@@ -49,7 +49,15 @@ impl Memory {
     /// For a request that has just arrived. Whoever has used its connection before, it is first of all its address's.
     pub fn open(self: &Rc<Self>, allowance: &Rc<Allowance>, holder: Holder) -> Reservation {
         let (memory, allowance, charge) = (self.clone(), allowance.clone(), self.uploads.open(holder));
-        Reservation { memory, allowance, proof: Proof::None, holder, charge, unread_page_bytes: 0 }
+        Reservation {
+            memory,
+            allowance,
+            proof: Proof::None,
+            holder,
+            charge,
+            unread_page_bytes: 0,
+            unread_stream_bytes: None,
+        }
     }
 
     /// How much each address should give back of the pages that it has not read. An address that came early keeps what
@@ -109,11 +117,13 @@ pub struct Reservation {
     holder: Holder,
     charge: Charge,
     unread_page_bytes: usize,
+    unread_stream_bytes: Option<Rc<Cell<usize>>>,
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.allowance.unread_page_bytes.update(|bytes| bytes - self.unread_page_bytes);
+        let unread = self.unread_page_bytes + self.unread_stream_bytes.as_deref().map_or(0, Cell::get);
+        self.allowance.unread_page_bytes.update(|bytes| bytes - unread);
     }
 }
 
@@ -166,11 +176,25 @@ impl Reservation {
     }
 
     /// Notes that only the client can free this from now on.
-    pub fn await_reader(&mut self) {
+    fn await_reader(&mut self) {
         if Rc::ptr_eq(&self.charge.budget, &self.memory.public) {
             let before = std::mem::replace(&mut self.unread_page_bytes, self.charge.bytes);
             self.allowance.unread_page_bytes.update(|unread| unread - before + self.charge.bytes);
             self.allowance.last_reader.set(self.holder);
+        }
+    }
+
+    /// The same for a stream, from when the returned function is called. Until its run ends, it is no unread page.
+    pub fn await_reader_later(&mut self) -> impl FnOnce() + use<> {
+        let bytes = if Rc::ptr_eq(&self.charge.budget, &self.memory.public) { self.charge.bytes } else { 0 };
+        let unread = Rc::downgrade(self.unread_stream_bytes.insert(Rc::default()));
+        let (allowance, holder) = (self.allowance.clone(), self.holder);
+        move || {
+            if let Some(unread) = unread.upgrade().filter(|_| bytes > 0) {
+                unread.set(bytes);
+                allowance.unread_page_bytes.update(|all| all + bytes);
+                allowance.last_reader.set(holder);
+            }
         }
     }
 
