@@ -103,6 +103,25 @@ def test_deploy_takes_dependencies_from_pyproject_at_their_locked_versions(tenan
     assert "requirements.txt" in tenant.cli("deploy", cwd=folder, check=False).stderr
 
 
+@pytest.mark.parametrize(
+    "language, files",
+    [
+        ("python", {"../pyproject.toml": "tool.uv.sources.other = { workspace = true }"}),
+        ("python", {"pyproject.toml": 'tool.poetry.source = [{ name = "PyPI", priority = "primary" }]'}),
+        ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, ".gitignore": "a"}),
+    ],
+)
+def test_deploy_ignores_the_sources_of_packages_that_it_does_not_need(
+    tenant, cli, folder, tmp_path, language, files
+):
+    cli("init", language)
+    write_wheel(tmp_path, "prices", "SEAT = 1", version=1)
+    write(folder, {"requirements.txt": "prices==1"} | files)
+    tenant.env |= {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": str(tmp_path), "npm_config_offline": "true"}
+
+    assert cli("deploy")["version"] == "1"
+
+
 @pytest.mark.parametrize("module_type", ["module", "commonjs"])
 def test_deploy_compiles_typescript(cli, folder, module_type):
     cli("init", "node")
@@ -478,7 +497,14 @@ def test_deploy_gives_npm_the_projects_settings_and_neither_the_key_nor_a_shared
         ("node", {"../package.json": {"workspaces": ["shop"]}}),
         ("node", {".yarnrc.yml": "npmRegistryServer: https://private.example"}),
         ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, "yarn.lock": ""}),
-        ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, ".gitignore": "a"}),
+        (
+            "node",
+            {
+                "package.json": {"workspaces": ["a"], "dependencies": {"a": "1"}},
+                "a/package.json": {"name": "a"},
+                ".gitignore": "a",
+            },
+        ),
         ("python", {"pdm.toml": 'pypi.url = "https://private.example"'}),
         ("python", {"uv.toml": 'index-url = "https://private.example"', "requirements.txt": "prices==1"}),
         (

@@ -15,3 +15,9 @@ settings for the other tools are not read. No tool gets the key.
 `test_deploy_gives_npm_the_projects_settings_and_neither_the_key_nor_a_shared_folder` in `tests/test_commands.py`.
 
 **Cost:** Such projects need a `package-lock.json` or a `requirements.txt`. A Node deploy runs npm once more.
+
+**A bug in the fix:** Ordinary projects were refused for sources that no deployed package came from, such as another member of a uv
+workspace, Poetry's explicit `PyPI`, or an npm member that was left out and not needed. A `requirements.txt` is now refused only if a
+package that it lists is redirected, or an index other than pip's is named. A left-out member is refused only if a deployed manifest
+depends on it. `test_deploy_ignores_the_sources_of_packages_that_it_does_not_need` guards that. Packages that the list needs and does not
+name [are not checked](smaller_open_defects.md).

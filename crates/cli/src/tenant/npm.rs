@@ -15,6 +15,7 @@ use super::sources::IGNORE_FILE;
 use crate::files;
 
 const MANIFEST: &str = "package.json";
+const LISTS: [&str; 3] = ["dependencies", "optionalDependencies", "peerDependencies"];
 const LOCK: &str = "package-lock.json";
 const SETTINGS: &str = ".npmrc";
 /// They choose registries, versions or a workspace's packages, and npm reads none of them.
@@ -34,8 +35,7 @@ pub fn install(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()
         return Ok(());
     }
     let (folder, manifest) = (folder.canonicalize()?, files::read_json::<Value>(&stage.join(MANIFEST))?);
-    let lists = ["dependencies", "optionalDependencies", "peerDependencies"];
-    let wanted: Vec<_> = lists.iter().filter_map(|list| manifest[list].as_object()).flatten().collect();
+    let wanted: Vec<_> = LISTS.iter().filter_map(|list| manifest[list].as_object()).flatten().collect();
     if wanted.is_empty() && manifest.get("scripts").is_none() && manifest.get("workspaces").is_none() {
         return Ok(());
     }
@@ -83,14 +83,23 @@ fn leaves_folder(source: &str) -> bool {
     path.components().find(|part| *part != Component::CurDir) == Some(Component::ParentDir)
 }
 
-/// npm would fetch its name from the registry.
+/// If anything that is deployed depends on it, npm would fetch its name from the registry.
 fn check_no_member_is_left_out(folder: &Path, stage: &Path) -> Result<()> {
     let members = run(Command::new("npm")
         .args(["exec", "--workspaces", "--offline", "--call=pwd -P"])
         .current_dir(folder));
     // It fails if the workspace has no members.
-    for member in members.unwrap_or_default().lines().map(Path::new).filter(|it| it.is_absolute()) {
-        if !member.strip_prefix(folder).is_ok_and(|it| stage.join(it).join(MANIFEST).exists()) {
+    let members = members.unwrap_or_default();
+    let (kept, left_out): (Vec<_>, Vec<_>) = (members.lines().map(Path::new).filter(|it| it.is_absolute()))
+        .partition(|member| {
+            member.strip_prefix(folder).is_ok_and(|it| stage.join(it).join(MANIFEST).exists())
+        });
+    let manifest_of = |member: &Path| files::read_json::<Value>(&member.join(MANIFEST));
+    let deployed = kept.into_iter().chain([folder]).map(manifest_of).collect::<Result<Vec<_>>>()?;
+    for member in left_out {
+        let manifest = manifest_of(member)?;
+        let name = manifest["name"].as_str().or_else(|| member.file_name()?.to_str()).unwrap_or_default();
+        if deployed.iter().any(|other| LISTS.iter().any(|list| other[list].get(name).is_some())) {
             bail!(
                 "the workspace's package in {} is left out; name it with `!` in {IGNORE_FILE}",
                 member.display()

@@ -71,7 +71,7 @@ pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
     if project.dependencies.is_empty() {
         return Ok(None);
     }
-    if let Some(file) = find_other_sources(folder)? {
+    if let Some(file) = find_other_sources(folder, names_sources)? {
         bail!("{} names other sources of packages, {EXPORT}", file.display());
     }
     let has_lock = |parent: &&Path| LOCK_FILES.iter().any(|file| parent.join(file).exists());
@@ -107,15 +107,43 @@ pub fn check_exported(folder: &Path, requirements: &str) -> Result<()> {
                 .iter()
                 .any(|it| word.starts_with("--") && word.contains(it))
     };
-    match find_other_sources(&folder.canonicalize()?)? {
-        Some(file) if !requirements.split_whitespace().any(names_source) => {
-            bail!(
-                "{} names other sources of packages; export the dependencies with their index or hashes",
-                file.display()
-            )
-        }
-        _ => Ok(()),
+    // Those that pip looks for on its index, and not at a URL or a path.
+    let lines = requirements.lines().map(|line| line.split(['#', ';']).next().unwrap_or_default().trim());
+    let wanted: Vec<_> = lines
+        .filter(|line| line.starts_with(char::is_alphanumeric) && !line.contains('/'))
+        .map(package_name)
+        .collect();
+    if wanted.is_empty() || requirements.split_whitespace().any(names_source) {
+        return Ok(());
     }
+    match find_other_sources(&folder.canonicalize()?, |settings| redirects(settings, &wanted))? {
+        Some(file) => bail!(
+            "{} names other sources of packages; export the dependencies with their index or hashes",
+            file.display()
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Whether a tool's settings would take any of these packages from elsewhere than pip does.
+fn redirects(settings: &toml::Table, wanted: &[String]) -> bool {
+    let is_wanted = |name: &str| wanted.contains(&package_name(name));
+    let is_elsewhere =
+        |index: &toml::Value| index.get("url").unwrap_or(index).as_str().is_some_and(|url| !is_pips(url));
+    settings.iter().any(|(key, value)| match (key.as_str(), value.as_table()) {
+        ("pip", Some(pip)) => redirects(pip, wanted),
+        ("sources", Some(packages)) => packages.keys().any(|name| is_wanted(name)),
+        ("dependencies", Some(packages)) => {
+            packages.iter().any(|(name, it)| is_wanted(name) && has_location(it))
+        }
+        ("index-strategy", _) => false,
+        _ => is_source(key) && one_or_many(value).iter().any(is_elsewhere),
+    })
+}
+
+fn package_name(requirement: &str) -> String {
+    let name = requirement.chars().take_while(|it| it.is_alphanumeric() || "-_.".contains(*it));
+    name.filter(char::is_ascii_alphanumeric).map(|it| it.to_ascii_lowercase()).collect()
 }
 
 /// The folder and those above it, as far as its repository goes and they have its owner. Anybody can write in `/tmp`.
@@ -145,13 +173,16 @@ fn is_member(folder: &Path, root: &Path) -> bool {
 }
 
 /// pip would look for a package from another source on its own index, where a stranger may have published the same name.
-fn find_other_sources(folder: &Path) -> Result<Option<PathBuf>> {
+fn find_other_sources(
+    folder: &Path,
+    names_sources: impl Fn(&toml::Table) -> bool,
+) -> Result<Option<PathBuf>> {
     for parent in own_folders(folder) {
         let Pyproject { tool, .. } = read(parent, FILE)?;
         let tools: &[&str] = if parent == folder { &["uv", "poetry", "pdm", "rye"] } else { &["uv"] };
         let in_hatch = tool.get("hatch").is_some_and(|hatch| hatch.to_string().contains("_INDEX"));
         let found = [
-            (FILE, in_hatch || tools.iter().filter_map(|it| tool.get(*it)?.as_table()).any(names_sources)),
+            (FILE, in_hatch || tools.iter().filter_map(|it| tool.get(*it)?.as_table()).any(&names_sources)),
             ("uv.toml", names_sources(&read(parent, "uv.toml")?)),
             ("pdm.toml", read::<toml::Table>(parent, "pdm.toml")?.contains_key("pypi")),
         ];
@@ -178,18 +209,25 @@ fn is_pips(index: &str) -> bool {
 
 /// Whether a tool's settings say where any package comes from.
 fn names_sources(settings: &toml::Table) -> bool {
-    let is_source = |key: &str| ["index", "source", "find-links"].iter().any(|word| key.contains(word));
-    let has_location = |package: &toml::Value| {
-        let alternatives = package.as_array().map_or(std::slice::from_ref(package), Vec::as_slice);
-        alternatives
-            .iter()
-            .any(|it| ["path", "file", "git", "url", "source"].iter().any(|key| it.get(key).is_some()))
-    };
     settings.iter().any(|(key, value)| match (key.as_str(), value.as_table()) {
         ("pip", Some(pip)) => names_sources(pip),
         ("dependencies", Some(packages)) => packages.values().any(has_location),
         _ => is_source(key),
     })
+}
+
+fn is_source(key: &str) -> bool {
+    ["index", "source", "find-links"].iter().any(|word| key.contains(word))
+}
+
+fn has_location(package: &toml::Value) -> bool {
+    one_or_many(package)
+        .iter()
+        .any(|it| ["path", "file", "git", "url", "source"].iter().any(|key| it.get(key).is_some()))
+}
+
+fn one_or_many(value: &toml::Value) -> &[toml::Value] {
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
 }
 
 impl LockedPackage {
