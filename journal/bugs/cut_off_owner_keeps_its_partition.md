@@ -12,3 +12,8 @@ reaches etcd and has at least the owner's links. A partition moves only towards 
 
 **Cost:** A new reason in the placement nodes' reports. An owner that is cut off from etcd hands over even while a host is
 silent, so functions with small limits can get 503 until that host's runs must have ended.
+
+**A bug in the fix:** An owner proposed because some node had more callers, but any node with as many could bid. With three placement
+nodes, of which the best connected could not bid, the other two passed the partition back and forth. Lacking a caller is now a reason of
+its own in the reports, which only a node with more callers accepts, and starvation ranks before it.
+`nodes_that_lack_a_caller_do_not_pass_a_partition_back_and_forth` in `crates/lease/tests/balance.rs` guards that.

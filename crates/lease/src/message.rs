@@ -510,8 +510,10 @@ pub enum HandOverReason {
     Starved { stalled_percent: u8 },
     /// The owner has at least two partitions more than another node.
     Surplus,
-    /// The owner can't reach etcd, or lacks a caller that another node has.
+    /// The owner can't reach etcd.
     CutOff,
+    /// Another node has more callers than the owner.
+    LacksCaller,
 }
 
 /// A change to an alias that is about to be committed.

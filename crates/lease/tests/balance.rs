@@ -258,3 +258,12 @@ fn a_starved_owner_hands_its_partition_over_although_a_host_is_silent() {
 
     assert!(region.run(60.0).owners() == [1], "it stays");
 }
+
+#[test]
+fn nodes_that_lack_a_caller_do_not_pass_a_partition_back_and_forth() {
+    let mut region = Region::new(3, &[0]);
+    region.nodes[..2].iter_mut().for_each(|node| node.links.callers -= 1);
+    region.nodes[2].balancer.note_etcd(false);
+
+    assert_eq!(region.run(600.0).bids, 0);
+}

@@ -83,7 +83,7 @@ impl Balancing {
                 let reason = match reason {
                     HandOverReason::Starved { .. } => "starved",
                     HandOverReason::Surplus => "surplus",
-                    HandOverReason::CutOff => "cut_off",
+                    HandOverReason::CutOff | HandOverReason::LacksCaller => "cut_off",
                 };
                 counter!("lanternfish_hand_over_bids_total", "reason" => reason).increment(1);
                 placement.take_over(partition, self.node.id, now, out);

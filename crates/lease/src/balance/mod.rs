@@ -123,10 +123,10 @@ impl Balancer {
         let (chosen, reason) = if self.is_cut_from_etcd {
             // Without etcd a silent host never leaves the roster, so waiting for that would be for ever.
             (owned.iter().filter(|it| it.is_settled).max_by_key(|it| it.running)?, HandOverReason::CutOff)
-        } else if self.peers.values().any(|(peer, _)| has_more_callers(peer.links)) {
-            (movable.max_by_key(|it| it.running)?, HandOverReason::CutOff)
         } else if let Some(stalled_percent) = self.starvation() {
             (movable.max_by_key(|it| it.running)?, HandOverReason::Starved { stalled_percent })
+        } else if self.peers.values().any(|(peer, _)| has_more_callers(peer.links)) {
+            (movable.max_by_key(|it| it.running)?, HandOverReason::LacksCaller)
         } else if self.peers.values().any(|(peer, _)| usize::from(peer.partitions) + 2 <= owned.len()) {
             (movable.min_by_key(|it| it.running)?, HandOverReason::Surplus)
         } else {
@@ -149,7 +149,7 @@ impl Balancer {
                 (Duration::ZERO, (stalled_percent / 3).max(STARVED_PERCENT / 2))
             }
             HandOverReason::Surplus => (REBALANCE_AFTER, STARVED_PERCENT - 1),
-            HandOverReason::CutOff => (CUT_OFF_AFTER, 100),
+            HandOverReason::CutOff | HandOverReason::LacksCaller => (CUT_OFF_AFTER, 100),
         };
         let Some(trial) = &mut self.trial else {
             let wait = wait + WAIT_PER_OWNED_PARTITION * self.owned.len() as u32;
@@ -182,7 +182,11 @@ impl Balancer {
                 .filter(|proposal| proposal.epoch == catalog.cell(proposal.partition).cell.epoch)?;
             let is_urgent = proposal.reason != HandOverReason::Surplus;
             let is_as_connected = links.hosts >= peer.links.hosts && links.callers >= peer.links.callers;
-            let helps = is_urgent || self.owned.len() + 2 <= usize::from(peer.partitions);
+            let helps = match proposal.reason {
+                HandOverReason::Starved { .. } | HandOverReason::CutOff => true,
+                HandOverReason::LacksCaller => links.callers > peer.links.callers,
+                HandOverReason::Surplus => self.owned.len() + 2 <= usize::from(peer.partitions),
+            };
             (is_as_connected && helps).then_some(((is_urgent, peer.partitions), proposal))
         });
         acceptable.max_by_key(|&(urgency, _)| urgency).map(|(_, proposal)| proposal)
