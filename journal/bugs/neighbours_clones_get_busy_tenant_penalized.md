@@ -1,16 +1,20 @@
 # Any tenant could bring the CPU penalty down on another
 
 **Showed:** On two cores, a tenant that only computed was held to 0.25 cores when a neighbour started bursts of clones, and its invokes
-timed out. The penalty probably also failed 7.2% of an honest sale's buyers.
+timed out.
 
 **Cause:** A clone that waited 20 ms for its cgroups penalized every borrower. That wait says nothing about the borrower, and the
 neighbour's own starts cause it.
 
-**Fix:** The penalty is removed. The kernel counts no cgroup's forks, so there is no evidence about one tenant to go by. The mild quota
-stays, and is never below a fair share.
+**Fix:** Only a borrower whose number of processes and threads keeps changing, in most rounds of 25 ms, can be penalized. [One that keeps
+starting them honestly still can](penalty_can_hit_honest_tenant.md).
 
 **Test:** `test_a_neighbours_clones_cost_a_busy_tenant_no_more_than_its_share` in `tests/test_cpu_shares.py`, and
-`no_quota_is_below_a_fair_share` in `cpu_shares.rs`.
+`a_borrower_that_does_not_fork_is_never_penalized` in `cpu_shares.rs`.
 
-**Cost:** A tenant that forks heavily on a full machine slows others' starts again, by holding up the kernel's cgroup lock.
-`docs/performance.md` has the hostile sale's figures.
+**Cost:** One more file is read for each tenant in each round while the machine is full, and a penalty begins about 100 ms later. [The
+hostile sale's figures](../../docs/performance.md#since-the-fixes-for-correctness).
+
+**Tried:** Removing the penalty (12debd4). Then 80 to 82% of the buyers failed in three hostile sales, against none at 7454c13, which is a
+worse bug. Next, counting forks by listing each sandbox's threads: the listing itself waited for seconds, and forks are few just when they
+hold the lock up, so 2 to 6% failed.

@@ -291,7 +291,11 @@ impl Cgroup {
 
     /// How many processes and threads it has, and its limit on them.
     pub fn pids(&self) -> anyhow::Result<(u64, u64)> {
-        Ok((read_number(&self.pids, "pids.current", "")?, read_number(&self.pids, "pids.max", "")?))
+        Ok((self.pids_in_use()?, read_number(&self.pids, "pids.max", "")?))
+    }
+
+    pub fn pids_in_use(&self) -> anyhow::Result<u64> {
+        read_number(&self.pids, "pids.current", "")
     }
 
     pub fn oom_kills(&self) -> anyhow::Result<u64> {

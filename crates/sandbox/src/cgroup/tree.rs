@@ -42,6 +42,8 @@ pub struct OwnedCgroup {
     pub is_throttled: AtomicBool,
     /// How many of the tenant's invokes are running. It is counted only on a tenant's own cgroup.
     pub runs: AtomicU32,
+    /// One of the tenant's clones has waited long for the kernel's cgroup lock. `cpu_shares` clears it.
+    pub has_stalled_clone: AtomicBool,
     /// What the worker holds in its own memory for this cgroup and its descendants.
     charged_bytes: AtomicU64,
     janitor: Arc<Janitor>,
@@ -154,6 +156,10 @@ impl OwnedCgroup {
         Running(self.clone())
     }
 
+    pub fn note_stalled_clone(&self) {
+        self.tenant().has_stalled_clone.store(true, Ordering::Relaxed);
+    }
+
     /// The tenant's cgroup that this one is in, which is a child of the worker's.
     pub fn tenant(&self) -> &Self {
         self.and_ancestors().filter(|cgroup| cgroup.parent.is_some()).last().unwrap_or(self)
@@ -207,6 +213,7 @@ impl OwnedCgroup {
             killed_for_kernel_memory: false.into(),
             is_throttled: false.into(),
             runs: 0.into(),
+            has_stalled_clone: false.into(),
             charged_bytes: 0.into(),
             janitor,
             parent,

@@ -18,8 +18,10 @@ mod working_set;
 
 use std::cell::{Cell, RefCell};
 use std::os::fd::OwnedFd;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
@@ -29,6 +31,7 @@ use handshake::{Checked, Destination};
 use model::{LogContent, Outcome, RunStatus, Version};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::timeout;
 pub(crate) use working_set::Recorder;
 use working_set::WorkingSet;
 
@@ -42,6 +45,8 @@ use crate::{LogWriter, Monitor, Sandbox, StartError, message};
 
 /// A template forks one clone at a time. Until a clone has moved out, it counts towards the template's limit on pids.
 const MAX_CONCURRENT_HANDSHAKES: usize = 16;
+/// Making a clone's cgroups takes under a millisecond, unless the kernel's cgroup lock is held up.
+const MAX_CGROUP_LOCK_WAIT: Duration = Duration::from_millis(20);
 
 /// Makes sandboxes of one function version. It is frozen while it is idle. Dropping it kills it, but not its clones.
 pub struct Template(Rc<Inner>);
@@ -283,7 +288,14 @@ impl Inner {
 
     async fn add_destination(&self) -> anyhow::Result<Destination> {
         let family = self.family.clone();
-        self.machine.build_cgroups(move || Destination::create(&family)).await
+        let mut creating = pin!(self.machine.build_cgroups(move || Destination::create(&family)));
+        // The handshake waits for the lock too, but it is not timed, because the template decides how long it takes.
+        loop {
+            match timeout(MAX_CGROUP_LOCK_WAIT, &mut creating).await {
+                Ok(destination) => return destination,
+                Err(_) => self.family.cgroups.family.note_stalled_clone(),
+            }
+        }
     }
 
     async fn begin_handshake(self: &Rc<Self>, destination: Destination) -> anyhow::Result<PendingClone> {
