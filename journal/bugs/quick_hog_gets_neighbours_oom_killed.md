@@ -17,7 +17,10 @@ fail](memory_is_overcommitted.md).
 tenants can't take the last 15% of that part, or more than 12% of it when less is available. A background thread reads and writes one file
 for each busy tenant at each reading, and for every tenant each second.
 
+It also made a regression, which is lessened and [not gone](memory_is_overcommitted.md): on a worker of 800 MB that was full of idle
+sandboxes, 4 of 12 honest bursts of 30 cold starts lost a run or two, against 0 of 9 at 7454c13.
+
 **Tried:** The first limit was a floor of 6.5% that only tenants under half of the largest could use. It killed honest bursts on a worker
 that was full of idle sandboxes, since eviction keeps only 10% free, and let a sleeping hog get a neighbour's runs killed.
-`test_a_new_tenant_is_not_killed_on_a_worker_that_is_full_of_idle_sandboxes` guards against that. It also read what was available before
+`test_a_new_tenant_is_not_killed_on_a_worker_that_is_full_of_idle_sandboxes` guards against that for one allocation, not for a burst. It also read what was available before
 what a tenant held, so a quick hog's growth between the two counted twice.

@@ -9,7 +9,8 @@ allowances are held. For the same reason a starved owner keeps its partition whi
 
 **Fix:** None is possible for runs that the host really had: freeing them sooner breaks the limit, unless runs are killed whenever their
 host loses its owner. It no longer happens for [a stopped worker](stopped_worker_blocks_next_owner.md) or [an unsent
-lease](unsent_lease_blocks_function.md). `worker retire` frees the slots at once.
+lease](unsent_lease_blocks_function.md). `worker retire` frees the slots at once. The allowances that are held after a takeover, and the
+starved owner, are not fixed, but not impossible to fix: a design for the first is below.
 
 **Test:** `a_vanished_host_does_not_hold_a_slot_for_a_whole_timeout` in `crates/proof/src/stories/known_issues.rs`, and
 `a_starved_owner_hands_its_partition_over_although_a_host_is_silent` in `crates/lease/tests/balance.rs`, both expected to fail.

@@ -1,0 +1,28 @@
+# Smaller defects that a review of the fixes found
+
+Open. No fix was tried for any of them. The scripts are in `tests/known_bugs/worker/`, and are expected to fail.
+
+**Reproduced, and new since 7454c13:**
+
+- **Beyond the quota of templates, a SnapStart version stays `Pending`** (`version_without_template_stays_pending`): the 34th with 4,096
+  open files, about the 250th with 20,000. Ordinary starts serve it, but waiters and `deploy` wait, since `failure_to_report` reports
+  nothing for `NoRoom`. Evicting the tenant's longest-unused template would fix it.
+- **A signal can interrupt a `flock` that does not wait** (`signal_interrupts_flock`): about 50 of 8,000 calls under a timer of 500 Hz.
+  The call [passes through init](file_locks_shared_between_sandboxes.md).
+- **`F_OFD_SETLK` on part of a file gets `ENOLCK`** (`partial_ofd_lock_is_refused`), since such locks
+  [can't be counted](byte_range_locks_escape_memory_limit.md).
+- **A folder on `NODE_PATH` hides all of a layer's package of the same name** (`node_path_hides_layers_package`). Appending the layers'
+  folder to a `NODE_PATH` that lacks it would fix it.
+
+**Without a test, and mostly found by reading:**
+
+- **Repair copies expired log lines back.** A copy expires seven days after it was copied, so once the originals expire, the next repair
+  spreads it again. Readers hide such lines, but they can stay on disk and in the quota. `repair::fill` should filter by age as `reader.rs` does.
+- **A late recount revokes every tenant's leases of over 250 ms on that host**, where others had 2 s, which costs a slow upload a retry.
+  `Recount` should keep its pools and filter by them.
+- **Deleting a function that has versions is slowed while its tenant is over a rate**, since it writes `used-numbers`. It is not refused.
+- **A node that has just lost a partition refuses even a cut-off owner's**, for 30 s to 10 min.
+- **If etcd dies of a disk that looks sound**, `trust-peer` refuses and advises `trust-disk`, which the gate ignores. Empty the disk first.
+- **`deploy` refuses a Yarn workspace that has no dependencies at all.** It deployed at 7454c13.
+- **`deploy` checks the sources only of packages that `requirements.txt` itself names.** What a listed package, URL or path depends on, and
+  what `-r` includes, comes from pip's index even if the project redirects it. Export the whole list, with its index or hashes.
