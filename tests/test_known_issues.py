@@ -2,10 +2,12 @@
 
 import os
 import random
+import re
 import time
 
 import pytest
 from harness import Caller, etcd, eventually, zip_of
+from harness.links import Nats
 from harness.wires import wire_to_etcd
 from test_monitoring import query  # noqa: F401
 
@@ -75,3 +77,31 @@ def test_a_damaged_etcd_member_that_is_not_being_scrubbed_raises_an_alert(cluste
 
     # An alert that is only pending counts, so this need not wait for its `for`.
     eventually(lambda: query(f'ALERTS{{node="{member}"}} or ALERTS{{alertname=~"Etcd.*"}}'), within=10)
+
+
+@known_issue("stolen_worker_fills_log_store")
+def test_a_worker_that_has_been_broken_into_leaves_room_for_anothers_lines(own_cluster):
+    cluster = own_cluster("--workers", 2, "--partitions", 1, "--set", "log_store_mb=2")
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    tenant.invoke(event={"print": "before"})
+    control = Nats(cluster, cluster.credentials("control"))
+    subjects = "$JS.API.STREAM.INFO.LOGS", b'{"subjects_filter":">"}'
+    log = eventually(lambda: re.search(rb"(\d+)\.sample", control.request(*subjects)))[1].decode()
+    stolen, honest = (cluster.dir / "credentials" / node["name"] for node in cluster.nodes("worker"))
+    batch = bytes(1 << 15)
+
+    def takes(worker):
+        return b'"error"' not in worker.request(f"log.{log}.sample.{len(batch)}", batch)
+
+    def has_room_after_a_flood(store):
+        thief, worker = Nats(cluster, stolen, store), Nats(cluster, honest, store)
+        assert takes(worker)
+        # All at once, since trimming makes room again every second.
+        command = f"PUB log.7.flood.{len(batch)} {thief.inbox} {len(batch)}\r\n".encode()
+        thief.send((command + batch + b"\r\n") * 100)
+        for _ in range(100):
+            thief.receive()
+        return takes(worker)
+
+    assert [has_room_after_a_flood(store) for store in range(3)] == [True] * 3
