@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import BINARY, ROOT, Caller, browse, events, eventually, returning, run, zip_of
+from pip._internal.models.index import PyPI
 
 
 @pytest.fixture
@@ -108,6 +109,7 @@ def test_deploy_takes_dependencies_from_pyproject_at_their_locked_versions(tenan
     [
         ("python", {"../pyproject.toml": "tool.uv.sources.other = { workspace = true }"}),
         ("python", {"pyproject.toml": 'tool.poetry.source = [{ name = "PyPI", priority = "primary" }]'}),
+        ("python", {"uv.toml": f'index-url = "{PyPI.simple_url}"'}),
         ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, ".gitignore": "a"}),
     ],
 )

@@ -3,6 +3,8 @@
 use std::env;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use ignore::overrides::OverrideBuilder;
@@ -14,7 +16,6 @@ use crate::files;
 pub const FILE: &str = "pyproject.toml";
 /// All list every package with its `name` and `version`.
 const LOCK_FILES: [&str; 3] = ["uv.lock", "poetry.lock", "pdm.lock"];
-const PYPI: &str = "https://pypi.org/simple";
 const EXPORT: &str =
     "which pip can't read; export the dependencies to requirements.txt, with their index or hashes";
 
@@ -204,8 +205,19 @@ fn user_names_sources() -> Result<bool> {
 
 fn is_pips(index: &str) -> bool {
     let pips = env::var("PIP_INDEX_URL").unwrap_or_default();
-    [PYPI, pips.trim_end_matches('/')].contains(&index.trim_end_matches('/'))
+    let index = index.trim_end_matches('/');
+    index == pips.trim_end_matches('/') || Some(index) == DEFAULT_INDEX.as_deref()
 }
+
+/// The one that pip uses when nothing is configured. If pip can't say, a project that names an index is refused.
+static DEFAULT_INDEX: LazyLock<Option<String>> = LazyLock::new(|| {
+    let mut pip = Command::new("python3");
+    // In the project's folder, a `pip.py` of its own would be run.
+    pip.args(["-m", "pip", "--isolated", "install", "--help"]).current_dir("/");
+    let help = pip.env("PIP_CONFIG_FILE", "/dev/null").env("COLUMNS", "400").output().ok()?.stdout;
+    let help = String::from_utf8_lossy(&help);
+    Some(help.split_once("Package Index (default ")?.1.split_once(')')?.0.to_owned())
+});
 
 /// Whether a tool's settings say where any package comes from.
 fn names_sources(settings: &toml::Table) -> bool {
