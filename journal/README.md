@@ -84,3 +84,214 @@ gone from the tree; where it was built, its file names the commit.
 - [fuzzing](fuzzing.md): each parser, what is asserted of it, and for how long it ran.
 - [security-review](security-review.md): what an independent reviewer broke, and what is still open.
 - [template-review](template-review.md): attacking templates and clones, and the lock that a tenant could hold.
+- [audit-results](audit-results.md): the audit's results up to 7454c13.
+
+## Bugs
+
+One file for each: how it showed, its cause, its fix, its test, and what the fix cost.
+
+**Open**
+
+- [device_locks_shared_between_sandboxes](bugs/device_locks_shared_between_sandboxes.md): Write locks on devices are shared between sandboxes
+- [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
+- [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
+- [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
+- [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
+- [no_alert_for_unrepaired_etcd](bugs/no_alert_for_unrepaired_etcd.md): No alert for an etcd member that stays damaged, or is not being scrubbed
+- [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
+- [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that has rejoined says that it is ready before it serves clients
+- [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
+- [revoked_operator_key_reads_status](bugs/revoked_operator_key_reads_status.md): An operator's revoked key reads the status through nodes that are cut off
+- [smaller_open_defects](bugs/smaller_open_defects.md): Smaller defects that a review of the fixes found
+- [stolen_worker_fills_log_store](bugs/stolen_worker_fills_log_store.md): A worker that has been broken into can keep the log store full
+- [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
+- [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Two tenants can take all of the pids that tenants share
+- [unread_pages_shut_public_urls](bugs/unread_pages_shut_public_urls.md): A dozen addresses could shut public URLs' larger pages
+- [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
+
+**Fixed, or found to be no bug**
+
+- [abandoned_acquire_causes_false_429](bugs/abandoned_acquire_causes_false_429.md): A lease whose invoke was gone caused a 429
+- [added_frontend_unknown_to_functions](bugs/added_frontend_unknown_to_functions.md): Functions could not call a front-end that was added later
+- [alerts_silent_while_owner_is_cut_from_etcd](bugs/alerts_silent_while_owner_is_cut_from_etcd.md): No alert fired while an owner was cut off from etcd
+- [answered_purge_lands_later](bugs/answered_purge_lands_later.md): A purge that had been answered deleted later dead letters
+- [api_connections_use_up_workers_descriptors](bugs/api_connections_use_up_workers_descriptors.md): Connections to the API used up a worker's descriptors
+- [backup_of_damaged_record_cannot_be_restored](bugs/backup_of_damaged_record_cannot_be_restored.md): A backup that was reported as saved could not be restored
+- [busy_sandboxes_starve_their_tenants_next](bugs/busy_sandboxes_starve_their_tenants_next.md): A tenant's busy sandboxes starved the building of its next
+- [byte_range_locks_escape_memory_limit](bugs/byte_range_locks_escape_memory_limit.md): Byte-range locks escaped the memory limit
+- [cached_files_wedge_limited_worker](bugs/cached_files_wedge_limited_worker.md): A worker under a memory limit counted cached files as used
+- [canary_makes_old_version_run_twice](bugs/canary_makes_old_version_run_twice.md): A canary made the old version run twice
+- [client_context_is_altered](bugs/client_context_is_altered.md): A client context was altered on its way
+- [clone_cannot_write_its_sqlite](bugs/clone_cannot_write_its_sqlite.md): A clone could not write to its SQLite database
+- [clone_differs_from_its_template](bugs/clone_differs_from_its_template.md): A clone had only an imitation of what its template had
+- [clone_hangs_on_restarted_thread](bugs/clone_hangs_on_restarted_thread.md): A clone hung on a thread that a fork handler had started again
+- [clones_die_and_never_fall_back](bugs/clones_die_and_never_fall_back.md): Clones died as they started, and their version never fell back
+- [clones_repeat_sqlite_random](bugs/clones_repeat_sqlite_random.md): Clones repeated SQLite's random values
+- [clones_repeat_unknown_draws](bugs/clones_repeat_unknown_draws.md): Clones repeated what unknown code drew at import
+- [clones_repeat_uuid_v1](bugs/clones_repeat_uuid_v1.md): Clones repeated `uuid`'s `v1` IDs
+- [clones_repeat_worker_random](bugs/clones_repeat_worker_random.md): A Node `Worker` was cloned, and repeated its random values
+- [clones_resend_redis_commands](bugs/clones_resend_redis_commands.md): Clones sent a Redis command again
+- [collection_and_restore_races](bugs/collection_and_restore_races.md): Three ways to lose code or a runtime, found by reading
+- [commands_hang_on_paused_frontend](bugs/commands_hang_on_paused_frontend.md): Commands waited for ever on a frozen front-end
+- [compile_cache_breaks_commented_import](bugs/compile_cache_breaks_commented_import.md): `import()` failed in a cached Node module if a comment came before its parenthesis
+- [core_limit_can_be_lowered](bugs/core_limit_can_be_lowered.md): A function could lower its limit on core dumps
+- [custom_runtime_reused_before_it_is_ready](bugs/custom_runtime_reused_before_it_is_ready.md): A custom runtime was given an event before it had asked for one
+- [cut_off_owner_keeps_its_partition](bugs/cut_off_owner_keeps_its_partition.md): An owner that was cut off from etcd or from a front-end stayed the owner
+- [damaged_store_confirms_what_it_cannot_read](bugs/damaged_store_confirms_what_it_cannot_read.md): A damaged store confirmed writes that it could not read back
+- [damaged_zip_is_never_repaired](bugs/damaged_zip_is_never_repaired.md): A zip with a zeroed sector was never repaired
+- [dead_sandboxes_keep_unsent_bytes](bugs/dead_sandboxes_keep_unsent_bytes.md): Dead sandboxes kept their unsent bytes
+- [deploy_drops_inherited_tsconfig](bugs/deploy_drops_inherited_tsconfig.md): `deploy` ignored the file that `tsconfig.json` extends
+- [deploy_ignores_locked_version](bugs/deploy_ignores_locked_version.md): `deploy` ignored locked versions
+- [deploy_installs_strangers_package](bugs/deploy_installs_strangers_package.md): `deploy` installed a stranger's package in place of a private one
+- [deploy_packs_what_git_ignores](bugs/deploy_packs_what_git_ignores.md): `deploy` packed files that git ignores
+- [deploy_puts_broken_code_live](bugs/deploy_puts_broken_code_live.md): `deploy` put code live whose import failed
+- [deploy_serves_private_code_publicly](bugs/deploy_serves_private_code_publicly.md): `deploy` served code that was meant for signed requests to anybody
+- [deploy_ships_stale_javascript](bugs/deploy_ships_stale_javascript.md): `deploy` shipped an old `index.js` in place of `index.ts`
+- [deploy_takes_code_from_shared_tmp](bugs/deploy_takes_code_from_shared_tmp.md): `deploy` took code from the shared temporary folder
+- [down_kills_runs_and_stops_nothing](bugs/down_kills_runs_and_stops_nothing.md): `down` killed runs, stopped nothing, and exited 0
+- [download_bodies_bloat_frontend](bugs/download_bodies_bloat_frontend.md): Bodies of waiting downloads were held uncharged
+- [drained_sick_worker_fails_others_cold_starts](bugs/drained_sick_worker_fails_others_cold_starts.md): A drained worker that reached no store failed other workers' cold starts
+- [eased_limits_on_refusals](bugs/eased_limits_on_refusals.md): Two tests had stopped bounding how long a refusal takes
+- [empty_partition_never_gets_owner](bugs/empty_partition_never_gets_owner.md): An emptied partition never got an owner again
+- [empty_store_hides_logs](bugs/empty_store_hides_logs.md): A store with a new disk hid lines from a read
+- [etcd_scrub_reads_the_cache](bugs/etcd_scrub_reads_the_cache.md): etcd's scrub did not see decay on the disk, or a deleted database
+- [event_checks_take_no_turns](bugs/event_checks_take_no_turns.md): A flood of events could queue without bound at an owner
+- [failed_grant_lands_after_its_removal](bugs/failed_grant_lands_after_its_removal.md): A grant that had failed opened a URL after its removal
+- [few_bytes_pin_megabytes](bugs/few_bytes_pin_megabytes.md): A few bytes kept megabytes in a front-end, uncharged
+- [file_locks_shared_between_sandboxes](bugs/file_locks_shared_between_sandboxes.md): File locks were shared between sandboxes
+- [flipped_key_deletes_code](bugs/flipped_key_deletes_code.md): One flipped bit in one etcd member deleted a function's code
+- [flipped_revision_splits_etcd](bugs/flipped_revision_splits_etcd.md): A flipped revision made one etcd member skip a tenant's changes
+- [flood_outruns_log_trim](bugs/flood_outruns_log_trim.md): Logs that outran trimming pushed out other tenants' lines
+- [forged_exit_outlives_timeout](bugs/forged_exit_outlives_timeout.md): A forged exit let code outlive its timeout
+- [frozen_frontend_blocks_uploads](bugs/frozen_frontend_blocks_uploads.md): A frozen front-end blocked uploads through the others
+- [frozen_gate_fills_etcd](bugs/frozen_gate_fills_etcd.md): A node that froze at etcd's gate stopped the two sound members
+- [frozen_worker_reported_as_timeout](bugs/frozen_worker_reported_as_timeout.md): A silent worker was reported as the function's timeout
+- [full_disk_on_one_worker_stops_cold_starts](bugs/full_disk_on_one_worker_stops_cold_starts.md): One full disk failed nearly every cold start
+- [full_disks_never_drain_with_destination](bugs/full_disks_never_drain_with_destination.md): Full stores never drained if the events had a destination
+- [guide_waits_for_alert_that_has_not_fired](bugs/guide_waits_for_alert_that_has_not_fired.md): The guide waited for an alert that had not fired yet
+- [half_read_store_leaves_event_in_doubt](bugs/half_read_store_leaves_event_in_doubt.md): An event did not run if the store that first showed it died half read
+- [hand_over_fails_invokes_while_worker_is_down](bugs/hand_over_fails_invokes_while_worker_is_down.md): `partition hand-over` failed invokes while a worker was down
+- [hand_over_ignores_silent_host](bugs/hand_over_ignores_silent_host.md): `partition hand-over` moved a partition while a host was dead
+- [held_invoke_lost_when_owner_returns](bugs/held_invoke_lost_when_owner_returns.md): A waiting invoke was lost when its partition left and came back
+- [hiccup_uses_up_second_run](bugs/hiccup_uses_up_second_run.md): A pause of the worker used up an invoke's second run
+- [hidden_dead_records_stop_the_queue](bugs/hidden_dead_records_stop_the_queue.md): Dead records that could not be listed or purged stopped a queue
+- [hog_on_one_worker_gets_siblings_runs_killed](bugs/hog_on_one_worker_gets_siblings_runs_killed.md): A hog on one worker got runs on the machine's other workers killed
+- [hog_on_one_worker_starves_its_siblings](bugs/hog_on_one_worker_starves_its_siblings.md): A hog on one worker got tenants on the machine's other workers refused
+- [huge_run_evicts_neighbours_templates](bugs/huge_run_evicts_neighbours_templates.md): One huge run evicted a neighbour's template for a minute
+- [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes
+- [idle_template_init_burns_cpu](bugs/idle_template_init_burns_cpu.md): An idle template kept its init busy
+- [invoke_json_alters_numbers](bugs/invoke_json_alters_numbers.md): `invoke --json` altered numbers
+- [invoke_starts_after_its_answer](bugs/invoke_starts_after_its_answer.md): An invoke began after its caller had been answered
+- [ioredis_fails_in_clones](bugs/ioredis_fails_in_clones.md): `ioredis` failed in clones
+- [java_bootstrap_alters_settings](bugs/java_bootstrap_alters_settings.md): Java's start script altered the function's settings
+- [java_deep_exception_is_lost](bugs/java_deep_exception_is_lost.md): A deep Java exception was reported as an exit
+- [key_rotate_locks_tenant_out](bugs/key_rotate_locks_tenant_out.md): `key rotate` revoked the old key without having shown the new one
+- [killed_template_build_fails_version](bugs/killed_template_build_fails_version.md): A killed build failed a sound version
+- [large_flood_fails_neighbours](bugs/large_flood_fails_neighbours.md): The promises page said that a large flood breaks promise 10
+- [large_refused_call_gets_500](bugs/large_refused_call_gets_500.md): A large call that was refused could get 500
+- [listed_name_finds_no_dead_letters](bugs/listed_name_finds_no_dead_letters.md): Dead letters were not found by the name under which they were listed
+- [log_trim_deletes_far_below_quota](bugs/log_trim_deletes_far_below_quota.md): Logs were trimmed far below their quota
+- [log_trim_deletes_most_of_the_quota](bugs/log_trim_deletes_most_of_the_quota.md): Passing the log quota deleted most of a log
+- [logs_follow_skips_late_lines](bugs/logs_follow_skips_late_lines.md): Following a log skipped lines that were delivered late
+- [logs_lost_when_stores_are_replaced](bugs/logs_lost_when_stores_are_replaced.md): Replacing the stores' disks one at a time lost all logs
+- [logs_skip_lines_when_clocks_differ](bugs/logs_skip_lines_when_clocks_differ.md): Reading logs skipped lines when clocks differed
+- [long_loop_is_never_stopped](bugs/long_loop_is_never_stopped.md): A loop through more than 24 functions was never stopped
+- [lost_page_passes_gate](bugs/lost_page_passes_gate.md): A write that one etcd disk dropped deleted a layer's code
+- [lowered_retries_still_retry](bugs/lowered_retries_still_retry.md): An event was retried after its retries had been turned off
+- [machines_oom_kill_is_blamed_on_function](bugs/machines_oom_kill_is_blamed_on_function.md): A kill by the machine was blamed on the function
+- [moved_node_leaves_its_secrets](bugs/moved_node_leaves_its_secrets.md): A node that was moved left its secrets behind
+- [moved_reservation_escapes_tenant_limit](bugs/moved_reservation_escapes_tenant_limit.md): An account's limit could be passed by moving a reservation
+- [neighbours_clones_get_busy_tenant_penalized](bugs/neighbours_clones_get_busy_tenant_penalized.md): Any tenant could bring the CPU penalty down on another
+- [new_destination_gets_no_record](bugs/new_destination_gets_no_record.md): A destination that had been acknowledged got no record
+- [new_tenant_put_in_empty_partition](bugs/new_tenant_put_in_empty_partition.md): New tenants were put into a partition without hosts
+- [no_content_breaks_http2](bugs/no_content_breaks_http2.md): A 204 with a body broke HTTP/2
+- [no_page_when_every_frontend_is_down](bugs/no_page_when_every_frontend_is_down.md): Nobody was paged when every front-end was down
+- [node_callback_error_reported_as_success](bugs/node_callback_error_reported_as_success.md): A Node handler's error was reported as a success
+- [node_ignores_versioned_layer](bugs/node_ignores_versioned_layer.md): Node ignored a layer's versioned folder
+- [node_internal_extension_hangs](bugs/node_internal_extension_hangs.md): An extension inside Node's own process hung every invoke
+- [node_invoke_starts_on_stale_state](bugs/node_invoke_starts_on_stale_state.md): A Node invoke began before its event loop had caught up
+- [node_output_given_to_next_invoke](bugs/node_output_given_to_next_invoke.md): A Node handler's output was given to the next invoke
+- [node_trace_has_runtime_frames](bugs/node_trace_has_runtime_frames.md): A Node error's trace had the bootstrap's frames
+- [old_disk_with_bootstrap_permit_votes](bugs/old_disk_with_bootstrap_permit_votes.md): An etcd disk from the day of installation voted
+- [old_machine_evicts_its_replacement](bugs/old_machine_evicts_its_replacement.md): A machine that had been replaced removed its replacement from etcd
+- [old_oom_kill_is_blamed_for_later_death](bugs/old_oom_kill_is_blamed_for_later_death.md): An old OOM kill was blamed for a later death
+- [one_tenant_erases_all_logs](bugs/one_tenant_erases_all_logs.md): One tenant's log pushed out everyone else's
+- [own_generator_repeats_unwarned](bugs/own_generator_repeats_unwarned.md): A generator of the function's own repeated in clones
+- [parallel_uploads_are_refused](bugs/parallel_uploads_are_refused.md): Uploads at the same moment were refused when the stores' disks fell behind
+- [paused_dispatcher_undoes_redrive](bugs/paused_dispatcher_undoes_redrive.md): A dispatcher that woke from a pause undid a redrive
+- [paused_frontend_runs_expired_invoke](bugs/paused_frontend_runs_expired_invoke.md): A front-end that woke ran invokes whose deadlines had long passed
+- [paused_worker_starts_replaced_runtime](bugs/paused_worker_starts_replaced_runtime.md): A worker that had been paused started a replaced runtime
+- [payloads_get_neighbours_run_killed](bugs/payloads_get_neighbours_run_killed.md): A tenant's payloads got a neighbour's run killed
+- [plain_clone_imports_wrong_module](bugs/plain_clone_imports_wrong_module.md): A clone without `SnapStart` imported the wrong module
+- [policy_changed_under_a_run](bugs/policy_changed_under_a_run.md): Event settings that changed during a run were ignored when it ended
+- [preloaded_code_repeats_ids](bugs/preloaded_code_repeats_ids.md): Code that Node preloaded repeated its IDs in clones
+- [priming_work_runs_in_clones](bugs/priming_work_runs_in_clones.md): Clones carried out work that priming had left
+- [provisioned_sandboxes_counted_twice](bugs/provisioned_sandboxes_counted_twice.md): Two configurations counted the same provisioned sandboxes
+- [purge_ignores_its_query](bugs/purge_ignores_its_query.md): A purge with a query string deleted every dead letter
+- [python314_clone_frees_live_values](bugs/python314_clone_frees_live_values.md): A Python 3.14 clone freed values that were still in use
+- [python_ignores_pth_files](bugs/python_ignores_pth_files.md): Python ignored `.pth` files and `sitecustomize`
+- [python_result_altered](bugs/python_result_altered.md): A Python result was altered on its way out
+- [quick_hog_gets_neighbours_oom_killed](bugs/quick_hog_gets_neighbours_oom_killed.md): A tenant that grew quickly got a neighbour's run killed
+- [rate_refuses_parallel_deletions](bugs/rate_refuses_parallel_deletions.md): Being over a rate made parallel deletions fail
+- [records_stuck_behind_direct_event](bugs/records_stuck_behind_direct_event.md): Records waited for ever behind an event that waited for them
+- [recreated_function_reuses_versions](bugs/recreated_function_reuses_versions.md): A function used the version numbers of its deleted namesake
+- [rejoin_leaves_one_etcd_disk](bugs/rejoin_leaves_one_etcd_disk.md): A crash during a rejoin, with one disk lost, stopped etcd for good
+- [repaired_code_is_not_kept](bugs/repaired_code_is_not_kept.md): Code that was copied to a damaged store was not kept
+- [repaired_log_is_cut_at_next_restart](bugs/repaired_log_is_cut_at_next_restart.md): A repaired event log was cut at the next restart
+- [repeated_request_for_an_event_is_refused](bugs/repeated_request_for_an_event_is_refused.md): A runtime that asked again for its next event was refused
+- [repeated_restore_undoes_changes](bugs/repeated_restore_undoes_changes.md): Repeating a restore undid acknowledged changes
+- [reservations_escape_account_limit](bugs/reservations_escape_account_limit.md): An account with a limit of 5 had 40 runs at once
+- [restore_revives_revoked_operator_key](bugs/restore_revives_revoked_operator_key.md): A restore brought back a revoked operator's key
+- [retired_worker_keeps_partition_flapping](bugs/retired_worker_keeps_partition_flapping.md): A retired worker that ran again deposed every owner
+- [retried_delete_gets_404_too_soon](bugs/retried_delete_gets_404_too_soon.md): A repeated deletion got 404 while the function still ran
+- [revoked_key_reads_through_cut_off_nodes](bugs/revoked_key_reads_through_cut_off_nodes.md): A revoked key could read logs and dead letters through nodes that were cut off
+- [revoked_operator_key_still_changes](bugs/revoked_operator_key_still_changes.md): A revoked operator's calls went on being saved
+- [rollback_retry_goes_back_twice](bugs/rollback_retry_goes_back_twice.md): `rollback` asked for another try, which went back twice
+- [rollback_to_latest_keeps_bad_code](bugs/rollback_to_latest_keeps_bad_code.md): A rollback to `$LATEST` kept the bad code live
+- [rolling_restart_spreads_etcd_damage](bugs/rolling_restart_spreads_etcd_damage.md): Restarting etcd's members in turn spread the leader's damage to all three
+- [rot_under_the_cache_is_never_mended](bugs/rot_under_the_cache_is_never_mended.md): Damage beneath the page cache was found for ever and never mended
+- [running_store_drops_events_unnoticed](bugs/running_store_drops_events_unnoticed.md): A running store dropped events, and nobody noticed
+- [saved_change_is_answered_429](bugs/saved_change_is_answered_429.md): A change that was saved could be answered with 429
+- [shared_folder_adopts_strangers_key](bugs/shared_folder_adopts_strangers_key.md): A key that a stranger planted became the operator's
+- [simulator_seeds](bugs/simulator_seeds.md): Six seeds of the simulator failed
+- [sleeping_runs_take_neighbours_cpu](bugs/sleeping_runs_take_neighbours_cpu.md): Runs that only slept took a neighbour's CPU
+- [slow_cgroup_lock_kills_every_sandbox](bugs/slow_cgroup_lock_kills_every_sandbox.md): One timeout behind a busy cgroup lock killed every sandbox
+- [slow_clock_expires_fresh_event](bugs/slow_clock_expires_fresh_event.md): A front-end's slow clock made a fresh event expire
+- [slow_restore_loses_code](bugs/slow_restore_loses_code.md): A slow restore reported success with code missing
+- [small_json_bloats_control](bugs/small_json_bloats_control.md): 4 MB of JSON took 622 MB on a control node
+- [small_limit_depends_on_one_worker](bugs/small_limit_depends_on_one_worker.md): A function with a small limit could depend on one worker
+- [small_sockets_pass_tcp_limit](bugs/small_sockets_pass_tcp_limit.md): Many small sockets passed the limit on TCP buffers
+- [small_tenants_growth_kills_large_run](bugs/small_tenants_growth_kills_large_run.md): A smaller tenant's growth got a large run killed
+- [socket_errors_escape_memory_limit](bugs/socket_errors_escape_memory_limit.md): Queued ICMP errors escaped the memory limit
+- [stale_revision_reopens_url](bugs/stale_revision_reopens_url.md): An outdated RevisionId reopened a URL
+- [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused
+- [status_and_doctor_report_health_falsely](bugs/status_and_doctor_report_health_falsely.md): `status` and `doctor` misreported nodes
+- [stolen_worker_erases_logs](bugs/stolen_worker_erases_logs.md): A worker that was broken into could erase everyone's logs
+- [stopped_worker_blocks_next_owner](bugs/stopped_worker_blocks_next_owner.md): A worker that was stopped in the ordinary way blocked functions after the next takeover
+- [stopped_worker_fails_a_finished_event](bugs/stopped_worker_fails_a_finished_event.md): A stopped worker failed an event that had finished
+- [stopped_worker_gives_up_unseen_event](bugs/stopped_worker_gives_up_unseen_event.md): A stopped worker gave up an event that no handler saw
+- [store_disk_grew_in_the_audit](bugs/store_disk_grew_in_the_audit.md): A store's disk grew all through the hour's audit
+- [stranger_chooses_urls_host](bugs/stranger_chooses_urls_host.md): A stranger could choose the host that a handler was told
+- [stranger_spends_url_owners_share](bugs/stranger_spends_url_owners_share.md): A caller of a public URL could use up its owner's memory
+- [stranger_without_key_refuses_everyone](bugs/stranger_without_key_refuses_everyone.md): A stranger with no key could make a front-end refuse every tenant
+- [streamed_body_is_read_as_a_response](bugs/streamed_body_is_read_as_a_response.md): Over HTTP/1.0 a streamed document was obeyed as a response
+- [survivor_of_restore_deletes_code](bugs/survivor_of_restore_deletes_code.md): A control node that slept through a restore deleted new code
+- [tcp_fragments_pin_uncharged_pages](bugs/tcp_fragments_pin_uncharged_pages.md): Unread TCP bytes pinned pages that nobody was charged for
+- [templates_use_up_workers_descriptors](bugs/templates_use_up_workers_descriptors.md): Templates used up a worker's descriptors
+- [tenants_threads_abort_worker_in_container](bugs/tenants_threads_abort_worker_in_container.md): A tenant's threads aborted a worker in a container
+- [trim_after_repair_deletes_newest](bugs/trim_after_repair_deletes_newest.md): After a repair, trimming deleted a log's newest lines and kept its oldest
+- [udp_buffers_escape_memory_limit](bugs/udp_buffers_escape_memory_limit.md): Unfinished UDP datagrams escaped the memory limit
+- [unaccepted_connections_escape_memory_limit](bugs/unaccepted_connections_escape_memory_limit.md): Unaccepted connections escaped the memory limit
+- [unfinished_uploads_refuse_everyone](bugs/unfinished_uploads_refuse_everyone.md): One address's small unfinished uploads made a front-end refuse every tenant
+- [unread_results_refuse_everyone](bugs/unread_results_refuse_everyone.md): One tenant's unread results made a front-end refuse every tenant
+- [unsent_lease_blocks_function](bugs/unsent_lease_blocks_function.md): A lease that was never sent blocked its function
+- [unsigned_headers_bloat_frontend](bugs/unsigned_headers_bloat_frontend.md): Unsigned headers took twenty times the memory that they were charged
+- [unused_trust_permit_starts_damaged_disk](bugs/unused_trust_permit_starts_damaged_disk.md): A forgotten `trust-disk` started a damaged disk
+- [up_deletes_users_credentials_folder](bugs/up_deletes_users_credentials_folder.md): `up` deleted a user's files
+- [up_takes_over_operators_folder](bugs/up_takes_over_operators_folder.md): `up` took over an operator's folder
+- [up_with_fewer_workers_never_serves](bugs/up_with_fewer_workers_never_serves.md): A cluster that was started with fewer workers never served
+- [upgrade_cannot_open_cluster_folder](bugs/upgrade_cannot_open_cluster_folder.md): A folder from 7415300 could not be opened
+- [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
+- [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
+- [watched_socket_stalls_worker](bugs/watched_socket_stalls_worker.md): A much-watched socket stalled the worker
+- [worker_without_stores_stops_cold_starts](bugs/worker_without_stores_stops_cold_starts.md): One worker that reached no store failed every cold start

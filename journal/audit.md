@@ -204,7 +204,7 @@ timing or seed of a fault test had been loosened. Rewritten tests had lost these
 
 ## Every earlier run
 
-The numbers in the last column are those of [the findings](../docs/promises.md#what-was-found). The first hour shared its machine
+The numbers in the last column are those of [the findings](audit-results.md#what-was-found). The first hour shared its machine
 with builds and up to two other audits, at load averages from 8 to 268.
 
 | Commit | Seed | Length | Calls | Faults | Broken |

@@ -71,7 +71,7 @@ These runs differ in scale and load, so they show only that the first second run
 
 ## Not on the same worker
 
-A second run used to be sent to the silent worker itself, if the owner chose it and it was answering again. On a busy machine [the audit](../docs/promises.md#results) found 16 of 1,344 second runs in the
+A second run used to be sent to the silent worker itself, if the owner chose it and it was answering again. On a busy machine [the audit](audit-results.md#results) found 16 of 1,344 second runs in the
 very sandbox of their first run, which had finished by then. Such a second run is now dropped. The invoke gets no other, even if its sandbox is killed later. If the first run has already ended
 without a result, the second may still go to the same worker.
 
