@@ -1,5 +1,9 @@
 # An invoke began after its caller had been answered
 
+**Open.** The fix below narrowed this, and did not close it. The script saw 0 late starts of 36 on a quiet machine, and 1 of 26 under load,
+probably in the gap that "Cost" names. Left to try: send `start_by` into the sandbox, so that its own process drops a late event.
+`tests/known_bugs/worker/invoke_starts_after_its_answer.py` shows it now and then.
+
 **Showed:** A worker was stopped with invokes on their way to it. Their callers got an error at the deadline, and the worker then woke and
 ran them all.
 
