@@ -1,5 +1,8 @@
 # A generator of the function's own repeated in clones
 
+**Open** in part. A generator that a library seeds from the clock by its own arithmetic, or that native code seeds, is still not noticed.
+`tests/test_snapstart.py` has a test of the first that is expected to fail. The rest is fixed, as follows.
+
 **Showed:** `random.Random(seed)` gave the same numbers in four of four clones when its seed came from the clock, `os.getrandom` or `ssl.RAND_bytes`. So did an open `/dev/urandom`.
 
 **Cause:** Any explicit seed was taken for a constant, and only `os.urandom` was watched.

@@ -1,5 +1,7 @@
 # A runtime that asked again for its next event was refused
 
+**Open** in part: see the end.
+
 **Showed:** Found by reading, and then shown by the test. If a runtime's `GET .../invocation/next` timed out on its side, its second got 403, and the next event went to the dead connection.
 
 **Cause:** Init let only the first request wait.
