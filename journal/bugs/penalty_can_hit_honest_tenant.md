@@ -12,3 +12,6 @@ of the buyers of the lab's hostile sale are refused in spite of the penalty.
 
 **Test:** `a_sale_that_starts_many_sandboxes_is_not_penalized` in `cpu_shares.rs`, expected to fail. The hostile sale needs a whole machine,
 so it is only in the lab.
+
+**Cost, measured alternately on one slow machine:** in three hostile sales 7454c13 failed 9.5%, 0 and 0 of the buyers (p99 unbounded, 403 and
+20 ms), and the present code 20.9%, 4.3% and 0 (unbounded, 1,486 and 503 ms).

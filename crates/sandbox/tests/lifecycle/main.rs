@@ -61,5 +61,8 @@ fn main() {
         hostile_templates::trials(),
     ];
     let trials = trials.into_iter().flatten().collect();
-    libtest_mimic::run(&Arguments::from_args(), trials).exit();
+    let mut arguments = Arguments::from_args();
+    // Each test is a whole worker, and all share one address space, so each one's forks stall the others' page faults.
+    arguments.test_threads.get_or_insert(8);
+    libtest_mimic::run(&arguments, trials).exit();
 }
