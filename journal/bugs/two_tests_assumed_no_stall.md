@@ -5,9 +5,10 @@ was held up") for a timeout, and one of `shutting_down_the_channel_is_the_functi
 
 **Cause:** Both are the right answers of a worker that has stood still, for 200 ms and for half a second. It showed again in a second run. The
 suite ran 32 tests at once, each a whole worker, in one process, and their threads were found waiting for its `mmap_lock` in page faults, on a
-mostly idle machine. The likely holder is the others' forks. A real worker has a process to itself.
+mostly idle machine. Who held the lock, and why only the clones' variants failed, was not found. A real worker has a process to itself.
 
-**Fix:** The suite runs eight tests at once, and is no slower. The two tests also watch their own thread during the invoke. If it stalled, they
-discard the outcome unseen and set the scene again, at most five times. Their limits and assertions are unchanged.
+**Fix:** So has each test now. The tests, and how many run at once, are unchanged. The suite took 38 s, where it had taken 131 to 224.
 
-**Cost:** They no longer notice a stall of the worker's own making, unless it happens every time.
+**Failed attempt:** Running eight at once, and setting the scene again after a stall. A review found that less strict, and it was undone.
+
+**Cost:** None.

@@ -166,32 +166,6 @@ pub fn error_type(outcome: &Outcome) -> String {
     serde_json::from_slice::<Value>(&outcome.payload).unwrap()["errorType"].as_str().unwrap().into()
 }
 
-/// Plays `scene` until it is not spoiled, which only [`unless_stalled`] may decide.
-pub async fn first_unspoiled<T>(scene: impl AsyncFn() -> Option<T>) -> T {
-    for _ in 0..5 {
-        if let Some(played) = scene().await {
-            return played;
-        }
-    }
-    panic!("the worker's thread stalled every time");
-}
-
-/// Nothing, whatever came of `run`, if this thread stood still meanwhile: a worker that was held up rightly answers otherwise.
-pub async fn unless_stalled<T>(run: impl Future<Output = T>) -> Option<T> {
-    const TICK: Duration = Duration::from_millis(10);
-    /// The least that the worker takes for a stall.
-    const STALL: Duration = Duration::from_millis(100);
-    let (mut run, mut has_stalled) = (std::pin::pin!(run), false);
-    loop {
-        let began = Instant::now();
-        let ended = tokio::time::timeout(TICK, &mut run).await;
-        has_stalled |= began.elapsed() >= STALL;
-        if let Ok(outcome) = ended {
-            return (!has_stalled).then_some(outcome);
-        }
-    }
-}
-
 pub async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     while !holds() {

@@ -12,7 +12,9 @@ mod runtimes;
 mod template_sockets;
 mod templates;
 
-use libtest_mimic::Arguments;
+use std::process::Command;
+
+use libtest_mimic::{Arguments, Trial};
 
 macro_rules! trials {
     // Each test runs again in both kinds of clone, for the runtimes that have them.
@@ -60,9 +62,20 @@ fn main() {
         exact_copies::trials(),
         hostile_templates::trials(),
     ];
-    let trials = trials.into_iter().flatten().collect();
-    let mut arguments = Arguments::from_args();
-    // Each test is a whole worker, and all share one address space, so each one's forks stall the others' page faults.
-    arguments.test_threads.get_or_insert(8);
+    let arguments = Arguments::from_args();
+    let trials = trials.into_iter().flatten();
+    let trials = trials.map(|trial| if arguments.exact { trial } else { in_own_process(&trial) }).collect();
     libtest_mimic::run(&arguments, trials).exit();
+}
+
+/// Each test is a whole worker. Dozens of them in one address space stall one another, for up to a second.
+fn in_own_process(trial: &Trial) -> Trial {
+    let name = trial.name().to_owned();
+    Trial::test(trial.name(), move || {
+        let ran =
+            Command::new(std::env::current_exe()?).args(["--include-ignored", "--exact", &name]).output()?;
+        let said = String::from_utf8_lossy(&[ran.stdout, ran.stderr].concat()).into_owned();
+        if ran.status.success() && said.contains(" 1 passed;") { Ok(()) } else { Err(said.into()) }
+    })
+    .with_ignored_flag(trial.has_ignored_flag())
 }

@@ -5,9 +5,7 @@ use std::time::Duration;
 use model::Invocation;
 use serde_json::json;
 
-use crate::bench::{
-    Bench, PATIENCE, error_type, eventually, first_unspoiled, invocation, invoke, result, unless_stalled,
-};
+use crate::bench::{Bench, PATIENCE, error_type, eventually, invocation, invoke, result};
 use crate::templates::{eval, evaluating};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
@@ -200,21 +198,13 @@ async fn a_failed_init_is_named_as_lambda_names_it(bench: &Bench) {
 }
 
 async fn a_run_is_stopped_at_its_end_and_never_begun_after_it(bench: &Bench) {
-    let (mut sandbox, spinning) = first_unspoiled(async || {
-        bench.printed.borrow_mut().clear();
-        let mut sandbox = bench.start("app.py", "def handler(e, c):\n print(e)\n while e: pass").await;
-        let late = sandbox.invoke(&invocation(json!("late")), sandbox::now()).await;
-        assert_eq!(error_type(&late), "Sandbox.Timedout");
-        result(&invoke(&mut sandbox, json!(0)).await);
-        assert!(bench.printed.borrow().iter().all(|(_, line)| line == "0"));
+    let mut sandbox = bench.start("app.py", "def handler(e, c):\n print(e)\n while e: pass").await;
+    let late = sandbox.invoke(&invocation(json!("late")), sandbox::now()).await;
+    assert_eq!(error_type(&late), "Sandbox.Timedout");
+    result(&invoke(&mut sandbox, json!(0)).await);
+    assert!(bench.printed.borrow().iter().all(|(_, line)| line == "0"));
 
-        let spin = async {
-            sandbox.invoke(&invocation(json!(1)), sandbox::now() + Duration::from_millis(300)).await
-        };
-        let spinning = unless_stalled(spin).await?;
-        Some((sandbox, spinning))
-    })
-    .await;
+    let spinning = sandbox.invoke(&invocation(json!(1)), sandbox::now() + Duration::from_millis(300)).await;
     assert_eq!(error_type(&spinning), "Sandbox.Timedout");
     assert!(!sandbox.is_usable());
 }
@@ -224,10 +214,7 @@ async fn shutting_down_the_channel_is_the_functions_error(bench: &Bench) {
         let source = format!(
             "import os, socket, time\ndef handler(e, c):\n socket.socket(fileno=os.dup(3)).shutdown(socket.SHUT_RDWR)\n {then}"
         );
-        let outcome = first_unspoiled(async || {
-            unless_stalled(invoke(&mut bench.start("app.py", &source).await, json!({}))).await
-        })
-        .await;
+        let outcome = invoke(&mut bench.start("app.py", &source).await, json!({})).await;
         assert_eq!(outcome.ending, model::Ending::FunctionError, "{then}");
         assert_eq!(error_type(&outcome), "Runtime.InvalidResponse", "{then}");
     }
