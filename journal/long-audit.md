@@ -20,3 +20,9 @@ were never affected, since they end when they are answered.
 with the recording, and only the saved file is judged. `test_a_later_stall_of_the_recorder_does_not_hide_a_false_timeout` holds this.
 
 A plant that finds no place in the record used to pass, and now fails the run. And the plant for an account's limit is now in the account whose reservation moves.
+
+## The scripts' names
+
+That script was `faults_under_load`. At 7454c13 it failed with every seed, for three bugs: an account's limit could be passed, functions were blamed for the
+platform's faults, and runs began late. [The list](README.md#bugs) has each. `make audit-calm` began as `unchecked_promises`, which tried the promises that
+no other check reached. Neither is a bug of its own. [Their runs](../docs/promises.md#results) are with the audit's.

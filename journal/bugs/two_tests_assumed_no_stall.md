@@ -11,4 +11,4 @@ mostly idle machine. Who held the lock, and why only the clones' variants failed
 
 **Failed attempt:** Running eight at once, and setting the scene again after a stall. A review found that less strict, and it was undone.
 
-**Cost:** None.
+**Cost:** The suite no longer meets such stalls by chance. Since their cause is not known, a real worker that clones heavily may have them too.
