@@ -95,7 +95,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [device_locks_shared_between_sandboxes](bugs/device_locks_shared_between_sandboxes.md): Write locks on devices are shared between sandboxes
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [idle_nats_holds_too_much_memory](bugs/idle_nats_holds_too_much_memory.md): An idle NATS server holds more memory than the audit allows
-- [invoke_starts_after_its_answer](bugs/invoke_starts_after_its_answer.md): An invoke began after its caller had been answered
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
@@ -185,6 +184,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes
 - [idle_template_init_burns_cpu](bugs/idle_template_init_burns_cpu.md): An idle template kept its init busy
 - [invoke_json_alters_numbers](bugs/invoke_json_alters_numbers.md): `invoke --json` altered numbers
+- [invoke_starts_after_its_answer](bugs/invoke_starts_after_its_answer.md): An invoke began after its caller had been answered
 - [ioredis_fails_in_clones](bugs/ioredis_fails_in_clones.md): `ioredis` failed in clones
 - [java_bootstrap_alters_settings](bugs/java_bootstrap_alters_settings.md): Java's start script altered the function's settings
 - [java_deep_exception_is_lost](bugs/java_deep_exception_is_lost.md): A deep Java exception was reported as an exit

@@ -122,6 +122,25 @@ def test_an_event_whose_worker_is_stopped_while_sending_it_still_runs(cluster):
     assert dead_letters(tenant) == []
 
 
+def test_an_invoke_that_is_still_on_its_way_when_its_caller_is_answered_never_begins(cluster):
+    """Stopping init holds the event up just after the worker's last look at the clock."""
+    tenant, hold = deploy(cluster.new_tenant(), Timeout=3), Hold()
+    init = init_of_idle_sandbox(tenant)
+    runs = cluster.metric("worker", "lanternfish_worker_runs_total")
+
+    with ThreadPoolExecutor() as pool, stopped(init):
+        answer = pool.submit(tenant.invoke, event=hold.event)
+        eventually(lambda: cluster.metric("worker", "lanternfish_worker_runs_total") > runs)
+        with stopped(worker(cluster)):
+            assert "FunctionError" in answer.result().response
+            # Until the guard kills the sandbox, for a run that has outlived its lease.
+            with suppress(OSError):
+                os.kill(init, SIGCONT)
+                while Path(f"/proc/{init}/root/tmp").exists():
+                    assert not Path(f"/proc/{init}/root/tmp", hold.event["hold"]).exists()
+                    time.sleep(0.01)
+
+
 @pytest.mark.parametrize("event", [{"heap_mb": 300}, {"child_mb": 300, "needs_child": True}])
 def test_a_kill_for_a_limit_that_is_not_the_functions_is_not_its_error(cluster, event):
     tenant = deploy(cluster.new_tenant(), MemorySize=512)

@@ -20,7 +20,6 @@ INTERMITTENT = {
     "burst_on_full_worker_loses_runs",
     "hog_that_grows_again_and_again_kills_neighbours_runs",
     "much_smaller_tenants_growth_kills_large_tenants_runs",
-    "invoke_starts_after_its_answer",
     "signal_interrupts_flock",
 }
 

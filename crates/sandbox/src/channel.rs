@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use model::{Invocation, Outcome, limits};
 
@@ -22,6 +22,36 @@ impl Token {
 
     pub fn random() -> Self {
         Self(rand::random())
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// Comes before each of the worker's messages. Init takes it off, so the runtime never sees it.
+pub(crate) struct Envelope {
+    /// Of the message.
+    pub length: u64,
+    /// By [`now`](crate::now).
+    pub start_by_us: u64,
+    /// Shows that a [`Kind::Late`] is init's. A tenant that could forge one would earn another run.
+    pub secret: Token,
+}
+
+impl Envelope {
+    /// Returns the envelope followed by `head`, to be written in one call. The body comes after that.
+    pub fn wrap(head: &[u8], body: &[u8], start_by: Option<Duration>, secret: Token) -> Vec<u8> {
+        let length = (head.len() + body.len()) as u64;
+        let start_by_us = start_by.map_or(u64::MAX, |time| time.as_micros() as u64);
+        [&length.to_le_bytes(), &start_by_us.to_le_bytes(), &secret.0, head].concat()
+    }
+
+    pub fn read(mut channel: impl Read) -> io::Result<Self> {
+        let mut bytes = [0; 24];
+        channel.read_exact(&mut bytes)?;
+        let [length, start_by_us] = [0, 8].map(|offset| u64::from_le_bytes(bytes_at(&bytes, offset)));
+        Ok(Self { length, start_by_us, secret: Token(bytes_at(&bytes, 16)) })
     }
 }
 
@@ -43,6 +73,8 @@ pub enum Kind {
     Chunk,
     /// A result from a runtime that can't take another event yet. `Ready` follows when it can, with the same token.
     EarlyResult,
+    /// Init has dropped the whole event, because its start-by time had passed. The body is its envelope's secret.
+    Late,
 }
 
 /// Where a reply lies in the bytes received.
@@ -77,6 +109,7 @@ impl Reply {
             Kind::ContentType,
             Kind::Chunk,
             Kind::EarlyResult,
+            Kind::Late,
         ];
         let kind = *kinds.get(number_at(header, 0)).ok_or(Garbled::UnknownKind)?;
         let body_bytes = number_at(header, 4);
@@ -85,7 +118,7 @@ impl Reply {
         }
         let body = REPLY_HEADER_BYTES..REPLY_HEADER_BYTES + body_bytes;
         let Some(trailer) = bytes.get(body.end..).and_then(<[u8]>::first_chunk) else { return Ok(None) };
-        if Token(*trailer) != if kind == Kind::Exited { Token::NONE } else { token } {
+        if Token(*trailer) != if matches!(kind, Kind::Exited | Kind::Late) { Token::NONE } else { token } {
             return Err(Garbled::OutOfTurn);
         }
         Ok(Some(Self { kind, length: body.end + trailer.len(), body }))

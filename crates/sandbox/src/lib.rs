@@ -56,7 +56,7 @@ pub use monitor::Monitor;
 pub use response_stream::ResponseSink;
 pub use runtime::InstalledRuntime;
 use rustix::time::{ClockId, clock_gettime};
-pub use sandbox::Sandbox;
+pub use sandbox::{Deadlines, Sandbox};
 pub use sys::{TcpAges, shorten_time_slice, tcp_ages};
 pub use template::{Template, TemplateError};
 pub use thread_share::ThreadShare;

@@ -63,6 +63,11 @@ impl LogWriter {
         self.unannounced_start_ms = self.reports_every_run.then(unix_ms);
     }
 
+    /// Takes back `begin_run`, for an event that the runtime never saw.
+    pub(crate) fn cancel_run(&mut self) {
+        self.unannounced_start_ms = None;
+    }
+
     /// Returns the run's tail, if it asked for one.
     pub(crate) fn end_run(&mut self, report: RunReport) -> Option<Bytes> {
         let has_start_entry = self.unannounced_start_ms.take().is_none();

@@ -18,7 +18,7 @@ use tokio::net::UnixStream;
 use tokio::time::timeout;
 
 use crate::account::OpenAccount;
-use crate::channel::{self, Garbled, Kind, Reply, Token};
+use crate::channel::{self, Envelope, Garbled, Kind, Reply, Token};
 use crate::compile_cache::{CompileCaches, KeptCache};
 use crate::machine::{Init, StartError};
 use crate::oom::{OomCounts, OomKill};
@@ -71,6 +71,20 @@ pub struct Sandbox {
     memory_mb: u32,
 }
 
+/// Both are by [`now`](crate::now).
+#[derive(Clone, Copy)]
+pub struct Deadlines {
+    /// The runtime is not given its event from then on.
+    pub start_by: Duration,
+    pub end: Duration,
+}
+
+impl From<Duration> for Deadlines {
+    fn from(end: Duration) -> Self {
+        Self { start_by: end, end }
+    }
+}
+
 /// Why there was no proper reply.
 pub(crate) enum Failure {
     TimedOut,
@@ -83,10 +97,16 @@ pub(crate) enum Failure {
 }
 
 impl Sandbox {
-    /// Runs the handler until `end`, by [`now`](crate::now), and never starts it later than that.
+    /// Runs the handler. If it was too late for that, the outcome is a timeout [after](Outcome::after) no time at all.
     /// Unless the sandbox [is usable](Self::is_usable) afterwards, its code may run until it is destroyed.
-    pub fn invoke(&mut self, invocation: &Invocation, end: Duration) -> impl Future<Output = Outcome> {
-        self.run(invocation, end, async |this, token| this.read_reply_after(Vec::new(), token).await)
+    pub fn invoke(
+        &mut self,
+        invocation: &Invocation,
+        deadlines: impl Into<Deadlines>,
+    ) -> impl Future<Output = Outcome> {
+        self.run(invocation, deadlines.into(), async |this, token| {
+            this.read_reply_after(Vec::new(), token).await
+        })
     }
 
     /// The same, for an invocation that [accepts a stream](Invocation::accepts_stream). If the sink has been
@@ -94,16 +114,16 @@ impl Sandbox {
     pub async fn invoke_streaming(
         &mut self,
         invocation: &Invocation,
-        end: Duration,
+        deadlines: Deadlines,
         sink: &impl ResponseSink,
     ) -> Outcome {
-        self.run(invocation, end, async |this, token| this.read_stream(token, sink).await).await
+        self.run(invocation, deadlines, async |this, token| this.read_stream(token, sink).await).await
     }
 
     async fn run(
         &mut self,
         invocation: &Invocation,
-        end: Duration,
+        Deadlines { start_by, end }: Deadlines,
         read_reply: impl AsyncFnOnce(&mut Self, Token) -> Result<(Kind, Bytes), Failure>,
     ) -> Outcome {
         let id = invocation.request_id;
@@ -111,7 +131,7 @@ impl Sandbox {
             return Outcome::unknown("The sandbox had already failed");
         }
         let began = crate::now();
-        let Some(allowed) = end.checked_sub(began) else {
+        let Some(allowed) = end.checked_sub(began).filter(|time| time.as_micros() > 0) else {
             return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
         };
         self.in_step = false;
@@ -125,8 +145,9 @@ impl Sandbox {
         let has_been_near_limit = self.peak_memory.bytes() > u64::from(self.memory_mb) << 19;
         self.oom_counts.begin_run(self.ward.cgroup(), has_been_near_limit, began);
 
-        let token = Token::random();
+        let (token, secret) = (Token::random(), Token::random());
         let event = channel::event_head(invocation, token, SystemTime::now() + allowed);
+        let event = Envelope::wrap(&event, &invocation.payload, Some(start_by.min(end)), secret);
         let read = async |this: &mut Self| read_reply(this, token).await;
         let mut outcome = match self.exchange(&event, &invocation.payload, began..end, read).await {
             Ok((Kind::Result, body)) => Outcome::success(body),
@@ -134,6 +155,11 @@ impl Sandbox {
                 let _charge = self.ward.cgroup().charge(body.len() as u64);
                 Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
                 Outcome::success(body)
+            }
+            Ok((Kind::Late, body)) if body == secret.as_bytes() => {
+                self.log.writer().cancel_run();
+                self.ward.rest();
+                return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
             }
             // The kernel may have taken only a child, for which the handler then failed, or waited in vain.
             Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut)
@@ -291,7 +317,8 @@ impl Sandbox {
         self.in_step = false;
         self.ward.wake();
         // If the write fails the sandbox is dead, and the next read will tell how it died.
-        let _ = self.channel.write_all(&channel::END_OF_PRIMING, &[]).await;
+        let message = Envelope::wrap(&channel::END_OF_PRIMING, &[], None, Token::NONE);
+        let _ = self.channel.write_all(&message, &[]).await;
     }
 
     /// A runtime that uses a compile cache is sent it first. If that is empty, this returns what it offers instead.
@@ -322,8 +349,9 @@ impl Sandbox {
     async fn read_first_reply(&mut self, cache: Option<Bytes>) -> Result<(Kind, Bytes), Failure> {
         let began = crate::now();
         let end = began + limits::init_timeout(self.timeout_s);
-        let head =
-            cache.as_ref().map(|bytes| (bytes.len() as u32).to_le_bytes().to_vec()).unwrap_or_default();
+        let wrap =
+            |bytes: &Bytes| Envelope::wrap(&(bytes.len() as u32).to_le_bytes(), bytes, None, Token::NONE);
+        let head = cache.as_ref().map(wrap).unwrap_or_default();
         let body = cache.unwrap_or_default();
         // The sandbox may never read it, and so keep it after its keepers have gone.
         let _charge = self.ward.cgroup().charge(body.len() as u64);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use lease::message::{Lease, Refusal, Reply, Run};
 use lease::{Failure, RunEnd, SandboxId, Seat, Time, Wait};
 use model::{Outcome, WorkerTiming};
+use sandbox::Deadlines;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
@@ -134,10 +135,11 @@ impl<B: Backend> Worker<B> {
             return Err(Failure::Refused(Refusal::Expired));
         }
         self.runs.increment(1);
+        let deadlines = Deadlines { start_by: run.start_by.into(), end: deadline.into() };
         let outcome = match outlet {
-            None => sandbox.invoke(&run.invocation, deadline).await,
+            None => sandbox.invoke(&run.invocation, deadlines).await,
             // Boxed, so as not to enlarge the future of every other run.
-            Some(outlet) => Box::pin(sandbox.invoke_streaming(&run.invocation, deadline, outlet)).await,
+            Some(outlet) => Box::pin(sandbox.invoke_streaming(&run.invocation, deadlines, outlet)).await,
         };
         let (worker, lease) = (self.clone(), run.lease);
         let finish = move |sandbox, end| {
@@ -157,6 +159,9 @@ impl<B: Backend> Worker<B> {
             let _ = timeout(deadline + MAX_WAIT_FOR_DEATH - now(), halted).await;
             now()
         };
+        if outcome.timed_out_after_ms == Some(0) {
+            return Err(Failure::Refused(Refusal::Expired));
+        }
 
         let Wait { for_code, in_queue, for_start } = wait.unwrap_or_default();
         let timing = WorkerTiming {

@@ -103,9 +103,9 @@ impl Backend for Fake {
 impl Sandbox for FakeSandbox {
     type Monitor = Self;
 
-    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: sandbox::Deadlines) -> Outcome {
         let takes = Duration::from_millis(str::from_utf8(&invocation.payload).unwrap().parse().unwrap());
-        let allowed = end - now();
+        let allowed = Time::from(deadlines.end) - now();
         self.has_timed_out = timeout(allowed, sleep(takes)).await.is_err();
         if self.has_timed_out {
             return Outcome::timed_out(invocation.request_id, 1).after(allowed);

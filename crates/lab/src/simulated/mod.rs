@@ -16,6 +16,7 @@ use lease::message::Refusal;
 use lease::{MemoryReading, StartError, Time};
 use model::probe::{self, Receipt, Witness};
 use model::{Invocation, Language, NodeConfig, Outcome, Runtime, Version};
+use sandbox::Deadlines;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -146,32 +147,32 @@ fn start_time(runtime: Runtime) -> Duration {
 impl Sandbox for Timer {
     type Monitor = NoProcess;
 
-    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Outcome {
         let request = serde_json::from_slice::<probe::Request>(&invocation.payload);
         let Some(request) = request.ok().filter(|request| request.token != 0) else {
             return Outcome::success(invocation.payload.clone());
         };
         let began = now();
-        let mut time = began;
+        let (mut time, start_by, end) = (began, Time::from(deadlines.start_by), Time::from(deadlines.end));
+        if time >= start_by.min(end) {
+            return Outcome::timed_out(invocation.request_id, self.timeout_s).after(Duration::ZERO);
+        }
+        let mut evidence = self.witness.begin(&request, time.0);
+        let wake = end.min(time + Duration::from_micros(request.sleep_us));
+        if time < wake {
+            self.alarms.sleep_until(wake).await;
+            time = now();
+        }
         if time < end {
-            let mut evidence = self.witness.begin(&request, time.0);
-            let wake = end.min(time + Duration::from_micros(request.sleep_us));
-            if time < wake {
-                self.alarms.sleep_until(wake).await;
-                time = now();
-            }
-            if time < end {
-                evidence.end_us = time.0;
-                if let Some(lab) = request.report_to {
-                    let fingerprint = probe::fingerprint(invocation.request_id, &request.pad);
-                    if let Err(error) =
-                        Box::pin(report(lab, Receipt { token: request.token, fingerprint })).await
-                    {
-                        return Outcome::function_error("Probe.NotReported", &error.to_string());
-                    }
+            evidence.end_us = time.0;
+            if let Some(lab) = request.report_to {
+                let fingerprint = probe::fingerprint(invocation.request_id, &request.pad);
+                if let Err(error) = Box::pin(report(lab, Receipt { token: request.token, fingerprint })).await
+                {
+                    return Outcome::function_error("Probe.NotReported", &error.to_string());
                 }
-                return Outcome::success(evidence.to_json().into());
             }
+            return Outcome::success(evidence.to_json().into());
         }
         self.timed_out = true;
         Outcome::timed_out(invocation.request_id, self.timeout_s).after(end - began)

@@ -11,6 +11,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use super::copier::{Copier, wait_for_any};
+use super::gate::{Gate, StartBy};
 use crate::output::Log;
 use crate::sys;
 
@@ -20,6 +21,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 pub struct Bridge {
     pub channel: UnixStream,
     pub output: UnixStream,
+    pub start_by: StartBy,
     /// `None` once the thread has them.
     sockets: Option<Sockets>,
     thread: Option<(Sender<()>, Receiver<()>)>,
@@ -43,14 +45,20 @@ impl Bridge {
         let (worker_channel, worker_output) =
             (worker_channel.try_clone()?, worker_output.try_clone_to_owned()?);
         let sockets = Some(Sockets { channel, output, worker_channel, worker_output });
-        Ok(Self { channel: far_channel, output: far_output, sockets, thread: None })
+        Ok(Self {
+            channel: far_channel,
+            output: far_output,
+            start_by: StartBy::default(),
+            sockets,
+            thread: None,
+        })
     }
 
     /// Starts the thread, which inherits the caller's filter and cgroups. It waits for [`open`](Self::open).
     pub fn spawn(&mut self) -> io::Result<()> {
-        let sockets = self.sockets.take().expect("it is spawned once");
+        let (sockets, start_by) = (self.sockets.take().expect("it is spawned once"), self.start_by.clone());
         let ((open, opened), (drain, drained)) = (mpsc::channel(), mpsc::channel());
-        std::thread::Builder::new().spawn(move || opened.recv().map(|()| sockets.copy(drain)))?;
+        std::thread::Builder::new().spawn(move || opened.recv().map(|()| sockets.copy(start_by, drain)))?;
         self.thread = Some((open, drained));
         Ok(())
     }
@@ -69,22 +77,23 @@ impl Bridge {
 
 impl Sockets {
     /// Drops `drain` when there can be no more replies.
-    fn copy(self, drain: Sender<()>) {
+    fn copy(self, start_by: StartBy, drain: Sender<()>) {
         let (channel, worker_channel) = (self.channel.as_fd(), self.worker_channel.as_fd());
         let (output, worker_output) = (self.output.as_fd(), self.worker_output.as_fd());
-        let [mut events, mut replies, mut printed] = [BUFFER_BYTES; 3].map(Copier::new);
+        let [events, mut replies, mut printed] = [BUFFER_BYTES; 3].map(Copier::new);
+        let mut events = Gate::new(events, start_by);
         let mut drain = Some(drain);
         // The worker takes what has been printed by the time of a reply for that run's. So a reply is held back until this
         // much of the output has been sent.
         let mut held_until = None;
         while drain.is_some() || !events.is_done() || !printed.is_done() {
             let ready = wait_for_any(&[
-                events.interest(worker_channel, channel),
+                events.interest(&self.worker_channel, &self.channel),
                 replies.interest(channel, worker_channel).filter(|_| held_until.is_none()),
                 printed.interest(output, worker_output),
             ]);
             if ready[0] {
-                events.copy(worker_channel, channel);
+                events.copy(&self.worker_channel, &self.channel);
             }
             if ready[2] {
                 printed.copy(output, worker_output);

@@ -59,6 +59,28 @@ impl Copier {
         self.is_done = !matches!(received, Ok((_, 1..)) | Err(Errno::AGAIN | Errno::INTR));
     }
 
+    /// The same, for a stream of which only so much more is to be copied.
+    pub fn receive_at_most(&mut self, from: BorrowedFd, limit: u64) {
+        if self.is_done || self.has_unsent() || limit == 0 {
+            return;
+        }
+        self.buffer.resize(self.buffer.capacity().min(limit as usize), 0);
+        self.sent = 0;
+        let received = net::recv(from, &mut self.buffer[..], RecvFlags::DONTWAIT);
+        self.buffer.truncate(received.map_or(0, |(count, _)| count));
+        self.is_done = !matches!(received, Ok((_, 1..)) | Err(Errno::AGAIN | Errno::INTR));
+    }
+
+    /// Counts the unsent bytes as sent.
+    pub fn discard(&mut self) {
+        (self.total_sent, self.sent) = (self.total_received(), self.buffer.len());
+    }
+
+    /// As if it had received the end of the stream.
+    pub fn end(&mut self) {
+        self.is_done = true;
+    }
+
     /// Passes on what was received, which may be the end of the stream.
     pub fn send(&mut self, from: BorrowedFd, to: BorrowedFd) {
         // A shutdown fails only if the connection has ended already.

@@ -10,6 +10,7 @@ mod egress;
 mod epoll;
 mod extensions;
 mod file_locks;
+mod gate;
 mod http;
 mod init;
 mod jail;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use model::Invocation;
+use sandbox::Deadlines;
 use serde_json::json;
 
 use crate::bench::{Bench, PATIENCE, error_type, eventually, invocation, invoke, result};
@@ -19,6 +20,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_run_that_does_not_finish_ends_the_sandbox,
         a_failed_init_is_named_as_lambda_names_it,
         a_run_is_stopped_at_its_end_and_never_begun_after_it,
+        init_drops_an_event_that_reaches_it_late,
+        a_function_cannot_claim_that_its_event_was_dropped,
         a_runtime_that_exits_after_its_error_is_not_used_again,
         shutting_down_the_channel_is_the_functions_error,
         an_event_waits_for_a_runtime_that_has_hung_up_to_ask_again,
@@ -207,6 +210,34 @@ async fn a_run_is_stopped_at_its_end_and_never_begun_after_it(bench: &Bench) {
     let spinning = sandbox.invoke(&invocation(json!(1)), sandbox::now() + Duration::from_millis(300)).await;
     assert_eq!(error_type(&spinning), "Sandbox.Timedout");
     assert!(!sandbox.is_usable());
+}
+
+async fn init_drops_an_event_that_reaches_it_late(bench: &Bench) {
+    let handlers = [
+        ("app.py", "seen = []\ndef handler(e, c): return seen.append(e) or seen".into()),
+        ("app.js", "const seen = []; exports.handler = async (e) => seen.push(e) && seen".into()),
+        ("bootstrap", custom_runtime("post(request + '/response', b'[%s]' % event)")),
+    ];
+    for (file, source) in handlers {
+        let mut sandbox = bench.start(file, &source).await;
+        for length in [1, 3_000_000] {
+            let deadlines = Deadlines { start_by: sandbox::now(), end: sandbox::now() + PATIENCE };
+            let late = sandbox.invoke(&invocation(json!("x".repeat(length))), deadlines).await;
+            assert_eq!(late.timed_out_after_ms, Some(0), "{file}");
+        }
+        assert_eq!(result(&invoke(&mut sandbox, json!("in time")).await), json!(["in time"]));
+    }
+}
+
+async fn a_function_cannot_claim_that_its_event_was_dropped(bench: &Bench) {
+    for guess in ["bytes(8)", "sys._getframe(1).f_locals['token']"] {
+        let source = format!(
+            "import os, struct, sys, time
+def handler(e, c): os.write(3, struct.pack('<II8s8x', 9, 8, {guess})); time.sleep(60)"
+        );
+        let outcome = invoke(&mut bench.start("app.py", &source).await, json!({})).await;
+        assert_eq!(error_type(&outcome), "Runtime.InvalidResponse");
+    }
 }
 
 async fn shutting_down_the_channel_is_the_functions_error(bench: &Bench) {

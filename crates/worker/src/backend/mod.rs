@@ -10,7 +10,7 @@ use lease::message::Refusal;
 use lease::{MemoryReading, StartError, Time};
 use model::{Invocation, Language, Outcome, RequestId, Version};
 pub use real::Real;
-use sandbox::ResponseSink;
+use sandbox::{Deadlines, ResponseSink};
 
 #[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
 pub trait Backend: 'static {
@@ -111,17 +111,18 @@ pub trait Sandbox: 'static {
 
     fn monitor(&self) -> Self::Monitor;
 
-    /// Returns by `end`, and never hands over the payload after it.
-    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome;
+    /// Returns by the end, and never hands over the payload after the start-by time. A timeout [after](Outcome::after) no
+    /// time at all is proof that the code never saw it.
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Outcome;
 
     /// The same, but the response may go to `sink` in chunks instead of being in the outcome.
     async fn invoke_streaming(
         &mut self,
         invocation: &Invocation,
-        end: Time,
+        deadlines: Deadlines,
         _sink: &impl ResponseSink,
     ) -> Outcome {
-        self.invoke(invocation, end).await
+        self.invoke(invocation, deadlines).await
     }
 
     /// Returns when none of its code can run again, which may be long before it is gone.

@@ -13,7 +13,7 @@ use lease::{MemoryReading, StartError, Time};
 use model::{
     Invocation, Language, LogContent, NodeConfig, Outcome, RequestId, Role, RunReport, RunStatus, Version,
 };
-use sandbox::{Folders, InstalledRuntime, LogWriter, Machine, ResponseSink, TemplateError};
+use sandbox::{Deadlines, Folders, InstalledRuntime, LogWriter, Machine, ResponseSink, TemplateError};
 use store::nats::{CodeStore, LogSink};
 
 use super::{Backend, Monitor, Sandbox, Template};
@@ -320,19 +320,19 @@ impl Code {
 impl Sandbox for Process {
     type Monitor = sandbox::Monitor;
 
-    async fn invoke(&mut self, invocation: &Invocation, end: Time) -> Outcome {
+    async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Outcome {
         self.code.parts().for_each(Unpacked::note_run);
-        self.sandbox.invoke(invocation, end.into()).await
+        self.sandbox.invoke(invocation, deadlines).await
     }
 
     async fn invoke_streaming(
         &mut self,
         invocation: &Invocation,
-        end: Time,
+        deadlines: Deadlines,
         sink: &impl ResponseSink,
     ) -> Outcome {
         self.code.parts().for_each(Unpacked::note_run);
-        self.sandbox.invoke_streaming(invocation, end.into(), sink).await
+        self.sandbox.invoke_streaming(invocation, deadlines, sink).await
     }
 
     fn is_usable(&mut self) -> bool {
