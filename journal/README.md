@@ -102,7 +102,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [own_generator_repeats_unwarned](bugs/own_generator_repeats_unwarned.md): A generator of the function's own repeated in clones
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that has rejoined says that it is ready before it serves clients
-- [repeated_request_for_an_event_is_refused](bugs/repeated_request_for_an_event_is_refused.md): A runtime that asked again for its next event was refused
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [revoked_operator_key_reads_status](bugs/revoked_operator_key_reads_status.md): An operator's revoked key reads the status through nodes that are cut off
 - [smaller_open_defects](bugs/smaller_open_defects.md): Smaller defects that a review of the fixes found
@@ -240,6 +239,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [rejoin_leaves_one_etcd_disk](bugs/rejoin_leaves_one_etcd_disk.md): A crash during a rejoin, with one disk lost, stopped etcd for good
 - [repaired_code_is_not_kept](bugs/repaired_code_is_not_kept.md): Code that was copied to a damaged store was not kept
 - [repaired_log_is_cut_at_next_restart](bugs/repaired_log_is_cut_at_next_restart.md): A repaired event log was cut at the next restart
+- [repeated_request_for_an_event_is_refused](bugs/repeated_request_for_an_event_is_refused.md): A runtime that asked again for its next event was refused
 - [repeated_restore_undoes_changes](bugs/repeated_restore_undoes_changes.md): Repeating a restore undid acknowledged changes
 - [reservations_escape_account_limit](bugs/reservations_escape_account_limit.md): An account with a limit of 5 had 40 runs at once
 - [restore_revives_revoked_operator_key](bugs/restore_revives_revoked_operator_key.md): A restore brought back a revoked operator's key

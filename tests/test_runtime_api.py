@@ -78,14 +78,28 @@ def test_a_runtime_written_in_shell(tenant):
         assert tenant.invoke(event=event).result == event
 
 
-@pytest.mark.xfail(
-    strict=True, reason="init can't tell this from a runtime that has read the event and run it"
-)
-def test_a_runtime_that_hangs_up_just_as_its_event_arrives_gets_it_again(tenant):
-    hangs_up = r"""#!/bin/bash
+HANGS_UP = r"""#!/bin/bash
 exec 5<>/dev/tcp/${AWS_LAMBDA_RUNTIME_API/:/\/}
 printf 'GET /2018-06-01/runtime/invocation/next HTTP/1.1\r\n\r\n' >&5
 read -N1 <&5; exec 5>&-
 """
-    tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": hangs_up + SHELL}), Timeout=2)
-    assert tenant.invoke(event={"seat": 14}).result == {"seat": 14}
+
+
+@pytest.mark.parametrize("event", [{"seat": 14}, {"pad": "x" * 6_000_000}], ids=["small", "large"])
+def test_a_runtime_that_hangs_up_just_as_its_event_arrives_gets_it_again(tenant, event):
+    tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": HANGS_UP + SHELL}), Timeout=10)
+    assert tenant.invoke(event=event).result == event
+
+
+def test_a_runtime_that_hangs_up_on_the_same_event_twice_is_told_so(tenant):
+    tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": HANGS_UP * 2 + SHELL}), Timeout=10)
+    assert "hung up twice" in tenant.invoke().error["errorMessage"]
+
+
+@pytest.mark.parametrize("flags", ["", "-H Connection:close", "--http1.0"])
+def test_a_runtime_that_has_read_its_event_and_hung_up_never_gets_it_again(tenant, flags):
+    again = f"""curl -sS {flags} -o /tmp/event -w %{{http_code}} "$api/next" >/tmp/status; curl -sS --data-binary @/tmp/status"""
+    bootstrap = SHELL.replace("curl -sS -D", f"curl -sS {flags} -D")
+    bootstrap = bootstrap.replace("curl -sS --data-binary @/tmp/event", again)
+    tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": bootstrap}), Timeout=10)
+    assert tenant.invoke().result == 403

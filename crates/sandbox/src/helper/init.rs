@@ -159,7 +159,12 @@ fn build(
     // With any runtime, an extension may answer the invokes itself.
     if launch.uses_runtime_api || relay.is_some() {
         let channel = relayed_channel.as_ref().unwrap_or(&bridge.channel).try_clone()?;
-        let served = RuntimeApi::with_extensions(channel, &launch.function_arn, Some(extensions));
+        let served = RuntimeApi::with_extensions(
+            channel,
+            &launch.function_arn,
+            Some(extensions),
+            bridge.start_by.clone(),
+        );
         api = Some((api_listener.into(), served));
     }
     // The second must come before any tenant code runs, which this message to the runtime's process starts.

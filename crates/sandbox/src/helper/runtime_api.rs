@@ -3,11 +3,11 @@
 
 use std::cell::Cell;
 use std::io::{self, BufRead, BufReader, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::thread::ThreadId;
 use std::{mem, thread};
 
@@ -16,6 +16,7 @@ use model::{Outcome, limits};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::extensions::Extensions;
+use super::gate::StartBy;
 use super::http::{self, Request};
 use crate::channel::{self, Event, Kind, Token};
 
@@ -33,6 +34,7 @@ pub struct RuntimeApi {
     state: Mutex<State>,
     /// The runtime has given up a request for an event before, so its client has a timeout.
     has_hung_up: AtomicBool,
+    start_by: StartBy,
 }
 
 enum State {
@@ -41,9 +43,9 @@ enum State {
     Waiting(ThreadId),
     Receiving,
     Running {
-        request_id: String,
-        token: Token,
+        event: Arc<Event>,
         stream: Stream,
+        delivery: Arc<Delivery>,
     },
     /// The runtime may tidy up or exit before it asks for another event, so the sandbox is still busy.
     Answered(Token),
@@ -55,6 +57,16 @@ enum State {
     },
     Finished,
 }
+
+/// One sending of an event to the runtime.
+struct Delivery {
+    is_second: bool,
+    socket: Weak<TcpStream>,
+    /// Set when the client next sends something or hangs up. The kernel resets a connection that is closed with bytes unread.
+    was_reset: OnceLock<bool>,
+}
+
+type Handover = (Arc<Event>, Arc<Delivery>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stream {
@@ -74,13 +86,14 @@ enum Refusal {
 
 impl RuntimeApi {
     pub fn new(channel: UnixStream, function_arn: &str) -> Arc<Self> {
-        Self::with_extensions(channel, function_arn, None)
+        Self::with_extensions(channel, function_arn, None, StartBy::default())
     }
 
     pub(super) fn with_extensions(
         channel: UnixStream,
         function_arn: &str,
         extensions: Option<Arc<Extensions>>,
+        start_by: StartBy,
     ) -> Arc<Self> {
         let state = Mutex::new(State::Initializing);
         Arc::new(Self {
@@ -89,6 +102,7 @@ impl RuntimeApi {
             extensions,
             state,
             has_hung_up: false.into(),
+            start_by,
         })
     }
 
@@ -98,8 +112,8 @@ impl RuntimeApi {
         let this = self.clone();
         let _ = thread::Builder::new().spawn(move || {
             connection.set_nodelay(true)?;
-            let client = Client { socket: connection, is_probed: false.into() };
-            this.serve_client(BufReader::new(&client.socket), &client, Some(&client))
+            let client = Client { socket: connection.into(), is_probed: false.into() };
+            this.serve_client(BufReader::new(&*client.socket), &client, Some(&client))
         });
     }
 
@@ -150,7 +164,13 @@ impl RuntimeApi {
                 _ => Err(Refusal::NotFound),
             };
             match handled {
-                Ok(Some(event)) => self.deliver(&event, &mut output)?,
+                Ok(Some((event, delivery))) => {
+                    let sent = self.deliver(event, &mut output);
+                    let was_reset =
+                        client.is_some_and(|client| sent.is_err() || client.resets(&mut input, is_last));
+                    delivery.was_reset.get_or_init(|| was_reset);
+                    sent?
+                }
                 Ok(None) => http::respond(&mut output, "202 Accepted", &[], br#"{"status":"OK"}"#)?,
                 Err(refusal) => refusal.respond(&mut output)?,
             }
@@ -160,14 +180,28 @@ impl RuntimeApi {
         }
     }
 
-    fn next(&self, client: Option<&Client>) -> io::Result<Result<Event, Refusal>> {
+    fn next(&self, client: Option<&Client>) -> io::Result<Result<Handover, Refusal>> {
         let mut state = self.state();
         match &*state {
             State::Initializing => self.reply(Kind::Ready, &[], Token::NONE)?,
             State::Failed { error, token } => self.reply(Kind::Error, error, *token)?,
             State::Answered(token) => self.reply(Kind::Ready, &[], *token)?,
             State::Waiting(_) => {}
-            // Lambda would hand out a running event again. That could charge a buyer twice.
+            State::Running { event, delivery, stream: Stream::None | Stream::Accepted }
+                if delivery.has_failed() =>
+            {
+                if delivery.is_second {
+                    let message = "The runtime hung up twice before it had read its whole event";
+                    let error = Outcome::function_error("Runtime.InvalidResponse", message);
+                    self.reply(Kind::Fatal, &error.payload, event.token)?;
+                    *state = State::Finished;
+                } else if !self.start_by.has_passed() {
+                    let event = event.clone();
+                    return Ok(Ok(state.begin_run(event, client, true)));
+                }
+                return Ok(Err(Refusal::WrongState));
+            }
+            // Lambda would hand out an event again even if the runtime had read it. That could charge a buyer twice.
             State::Receiving | State::Running { .. } | State::Finished => {
                 return Ok(Err(Refusal::WrongState));
             }
@@ -183,9 +217,11 @@ impl RuntimeApi {
             _ => return Ok(Err(Refusal::WrongState)),
         }
         let event = Event::read(&self.channel)?;
-        let stream = if event.accepts_stream { Stream::Accepted } else { Stream::None };
-        *self.state() = State::Running { request_id: event.request_id.clone(), token: event.token, stream };
-        Ok(Ok(event))
+        // It has waited for the runtime to ask again, and for too long. The worker will time the run out.
+        while self.has_hung_up.load(Relaxed) && self.start_by.has_passed() {
+            thread::park();
+        }
+        Ok(Ok(self.state().begin_run(event.into(), client, false)))
     }
 
     /// Fails if the client hangs up first, so that the event stays unread until it asks again.
@@ -204,7 +240,7 @@ impl RuntimeApi {
         Ok(())
     }
 
-    fn deliver(&self, event: &Event, output: impl Write) -> io::Result<()> {
+    fn deliver(&self, event: Arc<Event>, output: impl Write) -> io::Result<()> {
         let headers = [
             ("Lambda-Runtime-Aws-Request-Id", event.request_id.as_str()),
             ("Lambda-Runtime-Deadline-Ms", &event.deadline_ms.to_string()),
@@ -218,12 +254,13 @@ impl RuntimeApi {
     /// Any chunked response is streamed if the caller accepts that. Go's runtime sends no header to ask for it.
     fn start_stream(&self, id: &str, request: &Request) -> io::Result<Option<Token>> {
         match &mut *self.state() {
-            State::Running { request_id, token, stream: stream @ Stream::Accepted }
-                if request_id == id && request.length.is_none() =>
+            State::Running { event, stream: stream @ Stream::Accepted, .. }
+                if event.request_id == id && request.length.is_none() =>
             {
                 *stream = Stream::Open;
                 let content_type = request.content_type.as_deref().unwrap_or_default();
-                self.reply(Kind::ContentType, content_type.as_bytes(), *token).map(|()| Some(*token))
+                self.reply(Kind::ContentType, content_type.as_bytes(), event.token)
+                    .map(|()| Some(event.token))
             }
             _ => Ok(None),
         }
@@ -231,16 +268,14 @@ impl RuntimeApi {
 
     fn send_chunk(&self, chunk: &[u8], token: Token) -> io::Result<()> {
         match &*self.state() {
-            State::Running { token: running, .. } if *running == token => {
-                self.reply(Kind::Chunk, chunk, token)
-            }
+            State::Running { event, .. } if event.token == token => self.reply(Kind::Chunk, chunk, token),
             _ => Err(io::Error::other("the run has ended")),
         }
     }
 
     fn end_stream(&self, token: Token) {
-        if let State::Running { token: running, stream, .. } = &mut *self.state()
-            && *running == token
+        if let State::Running { event, stream, .. } = &mut *self.state()
+            && event.token == token
         {
             *stream = Stream::None;
         }
@@ -250,7 +285,7 @@ impl RuntimeApi {
         let mut state = self.state();
         let token = match &*state {
             State::Running { stream: Stream::Open, .. } if !is_error => return Ok(Err(Refusal::WrongState)),
-            State::Running { request_id, token, .. } if request_id == id => *token,
+            State::Running { event, .. } if event.request_id == id => event.token,
             State::Running { .. } => return Ok(Err(Refusal::WrongRequest)),
             _ => return Ok(Err(Refusal::WrongState)),
         };
@@ -288,8 +323,27 @@ impl RuntimeApi {
     }
 }
 
+impl State {
+    fn begin_run(&mut self, event: Arc<Event>, client: Option<&Client>, is_second: bool) -> Handover {
+        let stream = if event.accepts_stream { Stream::Accepted } else { Stream::None };
+        let socket = client.map(|client| Arc::downgrade(&client.socket)).unwrap_or_default();
+        let delivery = Arc::new(Delivery { is_second, socket, was_reset: OnceLock::new() });
+        *self = Self::Running { event: event.clone(), stream, delivery: delivery.clone() };
+        (event, delivery)
+    }
+}
+
+impl Delivery {
+    /// Whether the client has hung up, and is known not to have read the whole event.
+    fn has_failed(&self) -> bool {
+        let is_open = |socket| poll_one(socket, PollFlags::HUP, Some(Timespec::default())).ok() != Some(true);
+        // The thread of a connection that has ended is about to say how, and needs no lock for that.
+        !self.socket.upgrade().is_some_and(is_open) && *self.was_reset.wait()
+    }
+}
+
 struct Client {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
     /// The first byte of the next response, which is always the same, has been sent.
     is_probed: Cell<bool>,
 }
@@ -298,14 +352,27 @@ impl Client {
     /// Only a write tells a client that has closed its socket from one that has shut down its sending side.
     fn is_closed(&self) -> bool {
         self.is_probed.set(true);
-        (&self.socket).write_all(b"H").is_err()
+        (&*self.socket).write_all(b"H").is_err()
             || poll_one(&self.socket, PollFlags::HUP, Some(HANG_UP_WAIT)).unwrap_or(true)
+    }
+
+    /// Waits for whatever the client does after a response, and says whether that is to reset the connection.
+    fn resets(&self, input: &mut impl BufRead, is_last: bool) -> bool {
+        if is_last {
+            // This fails only after a reset, which the read reports.
+            let _ = self.socket.shutdown(Shutdown::Write);
+        }
+        match input.fill_buf() {
+            // It may have closed just before the response was written.
+            Ok([]) => self.socket.take_error().is_ok_and(|error| error.is_some()),
+            read => read.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionReset),
+        }
     }
 }
 
 impl Write for &Client {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.is_probed.take() { Ok(1) } else { (&self.socket).write(bytes) }
+        if self.is_probed.take() { Ok(1) } else { (&*self.socket).write(bytes) }
     }
 
     fn flush(&mut self) -> io::Result<()> {
