@@ -21,3 +21,7 @@ passed.
 
 **Tried:** At first that charge alone decided, so deleting a function that had never run could block others in a nearly empty account. An invoke
 is now also admitted if the account has room with every pool's whole charge counted.
+
+The judge at first excused any 429 while the account's limit of invokes was in flight, refused ones included, so a flood on one function
+would have hidden a false 429 on a reserved one. Now it counts only invokes that held a lease, and excuses nothing unless one of them has
+outlived its limit.

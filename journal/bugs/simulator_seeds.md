@@ -8,11 +8,14 @@ In the next three the test was wrong: `fill` expected a tenant beyond its share 
 that are kept as headroom, which `docs/limits.md` rules out. A second reader agreed, and wrote the correction. In the last, a prewarm took a
 small tenant's sandbox in use, because its tenant was not yet a borrower.
 
-**Fix:** A tenant whose provisioned sandboxes are evicted again waits 4 s, then 16 s, then a minute. `fill` still runs at once. Only if
-every failure is `OutOfCapacity` and the tenant had its share, it waits until others' sandboxes are no longer in use, and then requires the
-whole limit with no excuse. No prewarm evicts what a small tenant is using.
+**Fix:** A tenant whose provisioned sandboxes are evicted again waits 4 s, then 16 s, then a minute. `fill` still runs at once. It waits,
+and then requires the whole limit, only where the judge's own record shows that one more run would have taken a host's last seat or a
+sandbox that a tenant within its share was using. The adversary's neighbour is guaranteed both. No prewarm evicts what a small tenant is using.
 
 **Test:** `seeds_that_once_failed_break_no_promise` in `crates/proof`. Any change moves a seed's history, so
 `one_that_keeps_outgrowing_its_room_is_replaced_ever_less_often` in `crates/lease` shows the first fix by itself.
+
+**Tried:** At first `fill` excused any `OutOfCapacity` once an equal share had been served, which could round to none. That was weaker than
+the test that it replaced. `a_tenant_waits_for_its_whole_limit_only_if_small_tenants_are_using_the_seats` shows the one case that is left.
 
 **Cost:** Provisioned concurrency that hardly fits is short for longer.

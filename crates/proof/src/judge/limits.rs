@@ -1,5 +1,6 @@
 //! The concurrency limit, from both sides: no more runs than the limit, and no 429 with fewer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lease::Time;
@@ -64,19 +65,34 @@ impl Judge {
             let mut accounts = self.history.since(name.tenant, rival.floor);
             accounts.any(|account| matches!(pool_of(rival.name, account), Some((Pool::Shared(_), _))))
         };
-        let whole = |account| (Pool::Account(name.tenant), account_limit(account));
-        let accounts = self.history.since(name.tenant, floor);
-        let mut pools =
-            accounts.flat_map(|account| pool_of(name, account).into_iter().chain([whole(account)]));
+        let mut pools = self.history.since(name.tenant, floor).filter_map(|account| pool_of(name, account));
         let is_full = |(pool, limit)| {
             let contends = |rival: &&Record| match pool {
                 Pool::Reserved(_) => rival.name == name,
-                Pool::Shared(tenant) => rival.name.tenant == tenant && may_be_shared(rival),
-                Pool::Account(tenant) => rival.name.tenant == tenant,
+                _ => rival.name.tenant == name.tenant && may_be_shared(rival),
             };
             rivals.iter().map(|&rival| self.call(rival)).filter(contends).count() >= limit
         };
         pools.any(is_full)
+            || self.history.since(name.tenant, floor).any(|account| self.was_overdrawn(account, &rivals))
+    }
+
+    /// Pools' limits add up to the account's. So it is full while a pool has room only if runs have outlived their
+    /// limit: those count, and of the others no more than their pool's limit. An invoke that got no lease never counts.
+    fn was_overdrawn(&self, account: &Account, rivals: &[CallId]) -> bool {
+        let (mut outlived, mut by_pool) = (0, BTreeMap::new());
+        for rival in rivals.iter().map(|&it| self.call(it)).filter(|it| it.name.tenant == account.tenant.id) {
+            let Some(last) = rival.leases.last() else { continue };
+            let now = pool_of(rival.name, account).filter(|&(pool, _)| pool == last.lease.claim.pool());
+            let mut possible = self.history.between(rival.name.tenant, rival.floor, last.ceiling);
+            let was_higher = |then| pool_of(rival.name, then).map(|it| it.1) > now.map(|it| it.1);
+            match now {
+                Some(pool) if !possible.any(was_higher) => *by_pool.entry(pool).or_insert(0) += 1,
+                _ => outlived += 1,
+            }
+        }
+        let within: usize = by_pool.into_iter().map(|((_, limit), runs)| limit.min(runs)).sum();
+        outlived > 0 && outlived + within >= account_limit(account)
     }
 
     pub fn requested(&mut self, node: Node, request: &Request, now: Time) {

@@ -264,6 +264,13 @@ impl Judge {
         }
     }
 
+    /// The seats in which a run has lately finished, each with the tenant of its last.
+    pub fn seats_used_within(&self, span: Duration, now: Time) -> BTreeMap<(HostId, SeatNumber), TenantId> {
+        let recent = self.calls.iter().filter(|it| it.finished && now - (it.arrived + it.runs_for) < span);
+        let leases = recent.filter_map(|it| Some(it.run?.lease));
+        leases.map(|lease| ((lease.host, lease.seat), lease.claim.tenant)).collect()
+    }
+
     fn record(&mut self, call: CallId) -> &mut Record {
         &mut self.calls[call.0 as usize]
     }

@@ -1,15 +1,17 @@
 //! What must be true some time after the last fault. The only help is to take back operators' orders.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lease::budget::Shares;
 use lease::message::Condition;
-use lease::tuning::IN_USE_FOR;
+use lease::tuning::{IN_USE_FOR, MAX_HELD_PER_AVAILABLE};
 use model::{Account, HostOrder, InvokeError};
 
 use super::storm::LONGEST_FAULT;
 use super::{GREEDY, PATIENT};
-use crate::judge::Promise;
+use crate::judge::{CallId, Promise};
 use crate::world::{Change, Name, Node, Setup, Weather, World};
 
 /// Long enough for a link to be given up, or for a run's longest timeout and a takeover after it.
@@ -37,10 +39,7 @@ pub fn expect(world: &mut World) {
     GREEDY.into_iter().for_each(|name| world.change(Change::Provision(name, 0)));
     world.eventually(PATIENCE, Promise::ServiceResumes, World::outage);
     for name in [PATIENT].into_iter().chain(GREEDY) {
-        if fill(world, name, false) {
-            world.run_for(IN_USE_FOR + Duration::from_secs(1));
-            fill(world, name, true);
-        }
+        fill(world, name);
     }
 }
 
@@ -113,11 +112,10 @@ impl World {
     }
 }
 
-/// A function can use all of its limit, as far as one host has seats for it, and no more. Beyond its tenant's share
-/// it may have to wait until other tenants' sandboxes are no longer in use, and this returns whether it had to.
-fn fill(world: &mut World, name: Name, is_alone: bool) -> bool {
+/// A function can use all of its limit, as far as one host has seats for it, and no more.
+fn fill(world: &mut World, name: Name) {
     let account = world.etcd.catalog.accounts[&name.tenant].clone();
-    let (Some((function, _)), None) = (name.resolve(&account), &world.judge.verdict) else { return false };
+    let (Some((function, _)), None) = (name.resolve(&account), &world.judge.verdict) else { return };
     let limit = function.reserved_concurrency.unwrap_or(account.unreserved_concurrency());
     let fits = limit.min(world.setup.seats.into());
     let invoke = |world: &mut World| world.invoke_at(Node::Caller(0), name, Duration::from_millis(400));
@@ -126,17 +124,16 @@ fn fill(world: &mut World, name: Name, is_alone: bool) -> bool {
     let excess = (fits == limit && world.judge.verdict.is_none()).then(|| invoke(world));
     world.run_for(Duration::from_millis(800));
 
-    let (served, failed): (Vec<_>, Vec<_>) =
-        calls.iter().partition(|&&call| world.judge.call(call).succeeded());
-    let tenants = world.etcd.catalog.accounts.values().filter(|it| it.home() == account.home()).count();
-    let had_its_share = served.len() >= usize::from(world.setup.seats) / (tenants + 1);
-    let found_no_seat =
-        |&call: &_| matches!(world.judge.call(call).answer, Some(Err(InvokeError::OutOfCapacity)));
-    let must_wait = !failed.is_empty() && failed.iter().all(found_no_seat) && had_its_share && !is_alone;
-    if must_wait && excess.iter().all(found_no_seat) {
-        return true;
+    let mut failed = calls.iter().copied().filter(|&call| !world.judge.call(call).succeeded()).peekable();
+    let found_no_seat = |call| matches!(world.judge.call(call).answer, Some(Err(InvokeError::OutOfCapacity)));
+    if failed.peek().is_some()
+        && failed.clone().chain(excess).all(found_no_seat)
+        && has_all_that_others_leave(world, &account, &calls)
+    {
+        world.run_for(IN_USE_FOR + Duration::from_secs(1));
+        return fill(world, name);
     }
-    let failed = failed.first().copied();
+    let failed = failed.next();
     let let_through = excess.filter(|&call| {
         let answer = &world.judge.call(call).answer;
         !matches!(answer, Some(Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit)))
@@ -146,5 +143,55 @@ fn fill(world: &mut World, name: Name, is_alone: bool) -> bool {
             format!("{call} of {name}, whose limit is {limit}, got {:?}", world.judge.call(call).answer);
         world.judge.condemn(Promise::ServiceResumes, evidence);
     }
-    false
+}
+
+/// Whether one more run could only have had a host's last seat, or a sandbox that a tenant within its fair share is using.
+/// The adversary's neighbour is guaranteed both. Nobody else runs while `fill` waits, so this can't be true twice.
+fn has_all_that_others_leave(world: &World, account: &Account, calls: &[CallId]) -> bool {
+    let (seats, roster) =
+        (u64::from(world.setup.seats), &world.etcd.catalog.cell(account.home()).cell.roster);
+    let mut in_use = world.judge.seats_used_within(IN_USE_FOR, world.now);
+    in_use.retain(|(host, _), tenant| roster.contains(host) && *tenant != account.tenant.id);
+    let holds = |tenant| in_use.values().filter(|&&it| it == tenant).count() as u64;
+    let mut holdings: BTreeMap<_, _> = in_use.values().map(|&tenant| (tenant, holds(tenant))).collect();
+    holdings.insert(account.tenant.id, calls.len() as u64);
+    let fair = Shares::new(holdings.values().copied(), seats * roster.len() as u64).fair;
+    let is_full = |&host| {
+        let kept = in_use.iter().filter(|&(&(at, _), tenant)| at == host && holdings[tenant] <= fair).count();
+        let own = calls.iter().filter(|&&call| world.judge.call(call).host() == Some(host)).count();
+        kept > 0 && (own + kept + 1) as u64 >= seats
+    };
+    seats > MAX_HELD_PER_AVAILABLE && calls.len() as u64 > fair && roster.iter().all(is_full)
+}
+
+#[cfg(test)]
+mod tests {
+    use model::TenantId;
+
+    use super::*;
+    use crate::world::Luck;
+
+    /// Whether the last of these tenants had to wait, when each in turn fills its limit on one host of 16 seats.
+    fn waits(limits: [u32; 3]) -> bool {
+        let names = [1, 2, 3].map(|tenant| Name { tenant: TenantId(tenant), function: "f" });
+        let changes = names.iter().zip(limits).flat_map(|(&name, concurrency)| {
+            [Change::Tenant { id: name.tenant, concurrency }, Change::Deploy { name, timeout_s: 3 }]
+        });
+        let setup = Setup { workers: 1, seats: 16, changes: changes.collect(), ..Setup::default() };
+        let mut world = World::new(setup, Luck::seeded(1));
+        world.eventually(PATIENCE, Promise::ServiceResumes, World::outage);
+        let began = world.now;
+
+        names.into_iter().for_each(|name| fill(&mut world, name));
+
+        assert_eq!(world.judge.verdict, None);
+        world.now - began > IN_USE_FOR
+    }
+
+    #[test]
+    fn a_tenant_waits_for_its_whole_limit_only_if_small_tenants_are_using_the_seats() {
+        assert!(waits([4, 4, 9]));
+        assert!(!waits([3, 3, 9]));
+        assert!(!waits([1, 9, 9]));
+    }
 }
