@@ -99,7 +99,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [no_alert_for_unrepaired_etcd](bugs/no_alert_for_unrepaired_etcd.md): No alert for an etcd member that stays damaged, or is not being scrubbed
-- [own_generator_repeats_unwarned](bugs/own_generator_repeats_unwarned.md): A generator of the function's own repeated in clones
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that has rejoined says that it is ready before it serves clients
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
@@ -182,6 +181,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [huge_run_evicts_neighbours_templates](bugs/huge_run_evicts_neighbours_templates.md): One huge run evicted a neighbour's template for a minute
 - [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes
 - [idle_template_init_burns_cpu](bugs/idle_template_init_burns_cpu.md): An idle template kept its init busy
+- [idle_vanished_host_blocks_next_owner](bugs/idle_vanished_host_blocks_next_owner.md): A host that vanished without runs was charged by the next owner
 - [invoke_json_alters_numbers](bugs/invoke_json_alters_numbers.md): `invoke --json` altered numbers
 - [invoke_starts_after_its_answer](bugs/invoke_starts_after_its_answer.md): An invoke began after its caller had been answered
 - [ioredis_fails_in_clones](bugs/ioredis_fails_in_clones.md): `ioredis` failed in clones
@@ -218,6 +218,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [old_machine_evicts_its_replacement](bugs/old_machine_evicts_its_replacement.md): A machine that had been replaced removed its replacement from etcd
 - [old_oom_kill_is_blamed_for_later_death](bugs/old_oom_kill_is_blamed_for_later_death.md): An old OOM kill was blamed for a later death
 - [one_tenant_erases_all_logs](bugs/one_tenant_erases_all_logs.md): One tenant's log pushed out everyone else's
+- [own_generator_repeats_unwarned](bugs/own_generator_repeats_unwarned.md): A generator of the function's own repeated in clones
 - [parallel_uploads_are_refused](bugs/parallel_uploads_are_refused.md): Uploads at the same moment were refused when the stores' disks fell behind
 - [paused_dispatcher_undoes_redrive](bugs/paused_dispatcher_undoes_redrive.md): A dispatcher that woke from a pause undid a redrive
 - [paused_frontend_runs_expired_invoke](bugs/paused_frontend_runs_expired_invoke.md): A front-end that woke ran invokes whose deadlines had long passed
@@ -235,6 +236,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [quick_hog_gets_neighbours_oom_killed](bugs/quick_hog_gets_neighbours_oom_killed.md): A tenant that grew quickly got a neighbour's run killed
 - [rate_refuses_parallel_deletions](bugs/rate_refuses_parallel_deletions.md): Being over a rate made parallel deletions fail
 - [records_stuck_behind_direct_event](bugs/records_stuck_behind_direct_event.md): Records waited for ever behind an event that waited for them
+- [recount_revokes_neighbours_leases](bugs/recount_revokes_neighbours_leases.md): One tenant's recount revoked another's leases
 - [recreated_function_reuses_versions](bugs/recreated_function_reuses_versions.md): A function used the version numbers of its deleted namesake
 - [rejoin_leaves_one_etcd_disk](bugs/rejoin_leaves_one_etcd_disk.md): A crash during a rejoin, with one disk lost, stopped etcd for good
 - [repaired_code_is_not_kept](bugs/repaired_code_is_not_kept.md): Code that was copied to a damaged store was not kept
@@ -281,6 +283,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [templates_use_up_workers_descriptors](bugs/templates_use_up_workers_descriptors.md): Templates used up a worker's descriptors
 - [tenants_threads_abort_worker_in_container](bugs/tenants_threads_abort_worker_in_container.md): A tenant's threads aborted a worker in a container
 - [trim_after_repair_deletes_newest](bugs/trim_after_repair_deletes_newest.md): After a repair, trimming deleted a log's newest lines and kept its oldest
+- [two_tests_assumed_no_stall](bugs/two_tests_assumed_no_stall.md): Two tests of the sandbox assumed that their thread never stalls
 - [udp_buffers_escape_memory_limit](bugs/udp_buffers_escape_memory_limit.md): Unfinished UDP datagrams escaped the memory limit
 - [unaccepted_connections_escape_memory_limit](bugs/unaccepted_connections_escape_memory_limit.md): Unaccepted connections escaped the memory limit
 - [unfinished_uploads_refuse_everyone](bugs/unfinished_uploads_refuse_everyone.md): One address's small unfinished uploads made a front-end refuse every tenant
@@ -294,6 +297,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [upgrade_cannot_open_cluster_folder](bugs/upgrade_cannot_open_cluster_folder.md): A folder from 7415300 could not be opened
 - [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
 - [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
+- [waking_worker_deposes_owner](bugs/waking_worker_deposes_owner.md): A worker that woke from a pause deposed a healthy owner
 - [watched_socket_stalls_worker](bugs/watched_socket_stalls_worker.md): A much-watched socket stalled the worker
 - [worker_without_stores_stops_cold_starts](bugs/worker_without_stores_stops_cold_starts.md): One worker that reached no store failed every cold start
-- [two_tests_assumed_no_stall](bugs/two_tests_assumed_no_stall.md): Two tests of the sandbox assumed that their thread never stalls

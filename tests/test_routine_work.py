@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from harness import INVOKE, eventually
+from harness import INVOKE, Hold, eventually
 
 
 def test_a_worker_that_was_stopped_blocks_nothing_after_a_takeover(own_cluster):
@@ -16,15 +16,31 @@ def test_a_worker_that_was_stopped_blocks_nothing_after_a_takeover(own_cluster):
     assert tenant.invoke().result
 
 
-def test_a_partition_is_not_handed_over_while_a_host_is_silent(own_cluster):
+def test_a_partition_is_not_handed_over_while_a_silent_host_may_have_runs(own_cluster):
     cluster = own_cluster("--partitions", 1)
-    tenant = with_a_limit_of_one(cluster)
-    cluster.signal(cluster.node("worker-3"), SIGKILL)
+    tenant, busy = with_a_limit_of_one(cluster), with_a_limit_of_one(cluster)
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        pool.submit(busy.invoke, event=hold.event)
+        eventually(lambda: hold.runs)
+        (host,) = eventually(lambda: [host for host in cluster.status()["hosts"] if host["running"]])
+        cluster.signal(cluster.node(host["worker"]), SIGKILL)
     eventually(lambda: "silent" in conditions(cluster))
 
     assert "is silent" in cluster.cli("partition", "hand-over", 0, check=False).stderr
     assert tenant.invoke().result
     cluster.cli("partition", "hand-over", 0, "--force")
+
+
+def test_a_host_that_vanished_without_runs_neither_keeps_its_partition_nor_blocks_a_function(own_cluster):
+    cluster = own_cluster("--partitions", 1)
+    tenant = with_a_limit_of_one(cluster)
+    cluster.signal(cluster.node("worker-3"), SIGKILL)
+    eventually(lambda: "silent" in conditions(cluster))
+
+    eventually(lambda: cluster.cli("partition", "hand-over", 0, check=False).returncode == 0)
+
+    assert "silent" in conditions(cluster), "it had to leave the roster first"
+    assert tenant.invoke().result
 
 
 def test_no_small_function_depends_on_one_worker(own_cluster):

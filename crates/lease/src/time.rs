@@ -57,7 +57,7 @@ pub fn surely_over(remaining: Duration) -> Duration {
 /// node that was paused or starved doesn't blame them (rule 7).
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct AwakeClock {
-    last_tick: Time,
+    pub last_tick: Time,
     pub now: Time,
 }
 

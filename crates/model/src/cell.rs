@@ -19,7 +19,7 @@ pub struct Cell {
     /// Drawn by the owner for each bid, so that it can tell its own bid from one made before a restart.
     pub bid: u64,
     pub roster: BTreeSet<HostId>,
-    /// Hosts on the roster that stopped in the ordinary way. They have no runs, and get none until they are taken out of this.
+    /// Hosts on the roster that stopped in the ordinary way, or vanished. They have no runs, and get none until they are taken out of this.
     #[serde(default)]
     pub stopped: BTreeSet<HostId>,
     /// The roster in the order that allowances refer to. It is `None` if an older release wrote the cell, and the past

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::time::{AwakeClock, COMPLAIN_AFTER, Time};
+use crate::time::{AwakeClock, COMPLAIN_AFTER, PLACEMENT_LINK_SILENCE, Time};
 
 /// Takeovers closer together than this look like flapping, and each one doubles the host's patience.
 const FLAPPING: Duration = Duration::from_secs(5);
@@ -15,6 +15,8 @@ pub struct Contact {
     awake: AwakeClock,
     heard_at: Time,
     link_lost: bool,
+    /// After a long pause of our own, a live owner has closed the link too. So until this time that is no evidence.
+    trusts_link_from: Time,
     last_takeover: Option<Time>,
     doublings: u32,
     /// The owner's latest stamp. Sending it back proves that we still followed that owner afterwards.
@@ -26,6 +28,7 @@ impl Contact {
         let awake = AwakeClock::new(now);
         Self {
             heard_at: awake.now,
+            trusts_link_from: awake.now,
             awake,
             link_lost: false,
             last_takeover: None,
@@ -35,11 +38,16 @@ impl Contact {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.link_lost || self.awake.now - self.heard_at >= COMPLAIN_AFTER * (1 << self.doublings)
+        self.link_lost && self.awake.now >= self.trusts_link_from
+            || self.awake.now - self.heard_at >= COMPLAIN_AFTER * (1 << self.doublings)
     }
 
     pub fn tick(&mut self, now: Time) {
+        let paused_for = now - self.awake.last_tick;
         self.awake.tick(now);
+        if paused_for >= PLACEMENT_LINK_SILENCE / 2 {
+            self.trusts_link_from = self.awake.now + COMPLAIN_AFTER;
+        }
         if self.last_takeover.is_some_and(|at| self.awake.now - at > CALM) {
             (self.last_takeover, self.doublings) = (None, 0);
         }

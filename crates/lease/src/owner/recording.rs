@@ -18,6 +18,8 @@ const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const SETTLE_EVERY: Duration = Duration::from_millis(500);
 /// A host that is silent this long leaves the roster, so that it stops counting against majorities.
 const ABSENT_AFTER: Duration = Duration::from_secs(30);
+/// One that is silent this long is recorded as stopped once it can have no runs, so that no successor charges it.
+const VANISHED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Hash)]
 pub struct Recorder {
@@ -141,10 +143,14 @@ impl Owner {
     /// A stopped host stays on the roster, since a smaller one would rest on fewer hosts and give each a larger allowance.
     fn revise_stopped(&mut self, cell: &mut Cell, turn: &Turn) {
         let is_alone = self.authority.alone_for(turn.now).is_some();
+        // Only etcd can take that record back. So if most hosts are silent the fault may be ours, and none is given up.
+        let serving = self.ring.iter().filter(|&&index| self.members[index].takes_leases()).count();
+        let can_spare = 2 * serving > self.ring.len();
         for &index in &self.ring {
             let member = &mut self.members[index];
+            let has_vanished = can_spare && turn.awake - member.heard_at >= VANISHED_AFTER;
             let is_idle = self.seats.load(index).leased == 0 && !self.inheritance.is_charged(member.host);
-            if member.stopping && is_alone && is_idle {
+            if (member.stopping || has_vanished) && is_alone && is_idle {
                 cell.stopped.insert(member.host);
                 member.is_recorded_as_stopped = true;
             } else if member.is_heard() && !member.stopping {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::Owner;
 use super::grant::Place;
 use super::member::MemberIndex;
-use super::seats::{Seat, State};
+use super::seats::{Run, Seat, State};
 use crate::message::*;
 use crate::placement::Turn;
 use crate::table::Table;
@@ -45,6 +45,8 @@ struct Recount {
     not_before: Time,
     /// When the leases that hosts may be waiting for are strays.
     revokes_at: Option<Time>,
+    /// The pools that this round's runs were granted in. A function that has changed pool has runs in more than one.
+    granted_in: Vec<Pool>,
 }
 
 impl Recounts {
@@ -95,15 +97,15 @@ impl Owner {
     }
 
     pub(super) fn advance_recounts(&mut self, turn: &mut Turn) {
-        let (now, mut late) = (turn.now, BTreeSet::new());
+        let mut late = Vec::new();
         for recount in self.recounts.pools.values_mut() {
             recount.awaited.retain(|&index| self.members[index].is_heard_in(recount.round));
-            if recount.revokes_at.take_if(|at| now >= *at).is_some() {
-                late.extend(&recount.awaited);
+            if recount.revokes_at.take_if(|at| turn.now >= *at).is_some() {
+                late.push((recount.awaited.clone(), recount.granted_in.clone()));
             }
         }
-        for index in late {
-            self.revoke_where(index, |run| now - run.granted_at >= STRAY_AFTER, turn);
+        for (hosts, pools) in late {
+            self.revoke_strays(&hosts, &pools, turn);
         }
         for pool in self.recounts.pools.keys().copied().collect::<Vec<_>>() {
             self.serve_waiters(pool, turn);
@@ -142,22 +144,31 @@ impl Owner {
         self.recounts.rounds += 1;
         (recount.round, recount.covered) = (self.recounts.rounds, recount.waiters.len());
         (recount.overdue, recount.revokes_at) = (0, Some(now + STRAY_AFTER));
-        // A function that has changed pool has runs in more than one.
-        let mut pools = Vec::new();
+        recount.granted_in.clear();
         if let Ok(wish) = self.resolve(&recount.waiters[0].1) {
             let hosts = self.hosts_of(&wish, pool).map(|(index, _)| index);
             recount.awaited = hosts.filter(|&index| self.members[index].is_heard()).collect();
-            pools.extend(self.pools_of(&wish, pool));
+            recount.granted_in.extend(self.pools_of(&wish, pool));
         }
         recount.not_before =
             now + PAUSE_PER_HOST * recount.awaited.len().saturating_sub(UNPACED_HOSTS) as u32;
-        let counts = |claim: Claim| pools.contains(&claim.pool()) || pool == claim.account();
+        self.revoke_strays(&recount.awaited, &recount.granted_in, turn);
         for &index in &recount.awaited {
-            self.revoke_where(index, |run| counts(run.claim) && now - run.granted_at >= STRAY_AFTER, turn);
-            let is_recent = |seat: &Seat| matches!(seat.state, State::Leased(run) if run.holder.is_some() && counts(run.claim));
+            let is_recent = |seat: &Seat| matches!(seat.state, State::Leased(run) if run.holder.is_some() && is_in(&recount.granted_in, &run));
             let seats = (0..=SeatNumber::MAX).zip(self.seats.of(index)).filter(|(_, seat)| is_recent(seat));
             let recent = seats.map(|(number, seat)| (number, seat.serial)).collect();
             self.order(index, Order::Recount { pool, round: recount.round, recent }, turn);
         }
     }
+
+    fn revoke_strays(&mut self, hosts: &BTreeSet<MemberIndex>, pools: &[Pool], turn: &mut Turn) {
+        let now = turn.now;
+        for &index in hosts {
+            self.revoke_where(index, |run| is_in(pools, run) && now - run.granted_at >= STRAY_AFTER, turn);
+        }
+    }
+}
+
+fn is_in(pools: &[Pool], run: &Run) -> bool {
+    pools.contains(&run.claim.pool()) || pools.contains(&run.claim.account())
 }

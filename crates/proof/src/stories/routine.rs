@@ -118,3 +118,57 @@ fn a_waiting_invoke_is_answered_when_its_partition_leaves_and_comes_back() {
     world.wait(secs(5));
     assert!(world.judge.call(waiting).answer.is_some());
 }
+
+#[test]
+fn a_host_that_vanished_without_runs_is_not_charged_by_the_next_owner() {
+    let mut world = World::selling(workers(4), 1, 900);
+    world.inflict(Fault::PowerOff(D, FOR_GOOD));
+    world.wait(secs(4));
+
+    world.fail_over_without(D);
+
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
+fn hosts_that_were_all_out_of_reach_serve_again_without_etcd() {
+    let mut world = World::selling(workers(4), 1, 3);
+    [A, B, C, D].into_iter().for_each(|worker| world.inflict(Fault::Pause(worker, secs(6))));
+    world.wait(secs(5));
+
+    world.inflict(Fault::Pause(Node::Etcd, FOR_GOOD));
+
+    world.wait(secs(3));
+    assert_eq!(world.try_to_buy(), Ok(Success));
+}
+
+#[test]
+fn one_tenants_recount_revokes_no_lease_of_anothers() {
+    const OTHER: Name = Name { tenant: TenantId(3), function: "upload" };
+    let mut world = World::selling(workers(1), 1, 10);
+    world.change(Change::Tenant { id: OTHER.tenant, concurrency: 1 });
+    world.change(Change::Deploy { name: OTHER, timeout_s: 10 });
+    world.wait(secs(3));
+    world.lag(FIRST, CALLER, ms(500));
+    world.buy(ms(1));
+    let slow = world.invoke_at(CALLER, OTHER, ms(1));
+    world.wait(ms(1));
+
+    world.buy_at(OTHER_CALLER, ms(1));
+
+    world.wait(ms(700));
+    assert!(world.judge.call(slow).succeeded());
+}
+
+#[test]
+fn a_worker_that_wakes_to_a_closed_link_deposes_nobody() {
+    let mut world = World::selling(workers(2), 1, 3);
+    world.wait(secs(2));
+
+    world.inflict(Fault::Pause(A, secs(3)));
+    // Its new link takes a while.
+    world.lag(A, FIRST, ms(60));
+
+    world.wait(secs(5));
+    assert_eq!((world.try_to_buy(), world.epoch()), (Ok(Success), 1));
+}
