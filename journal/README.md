@@ -96,7 +96,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [idle_nats_holds_too_much_memory](bugs/idle_nats_holds_too_much_memory.md): An idle NATS server holds more memory than the audit allows
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
-- [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
+- [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a run that grows can be killed
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [no_alert_for_unrepaired_etcd](bugs/no_alert_for_unrepaired_etcd.md): No alert for an etcd member that stays damaged, or is not being scrubbed
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
@@ -118,6 +118,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [answered_purge_lands_later](bugs/answered_purge_lands_later.md): A purge that had been answered deleted later dead letters
 - [api_connections_use_up_workers_descriptors](bugs/api_connections_use_up_workers_descriptors.md): Connections to the API used up a worker's descriptors
 - [backup_of_damaged_record_cannot_be_restored](bugs/backup_of_damaged_record_cannot_be_restored.md): A backup that was reported as saved could not be restored
+- [burst_on_full_worker_loses_runs](bugs/burst_on_full_worker_loses_runs.md): A burst of cold starts lost runs on a worker that was full of idle sandboxes
 - [busy_sandboxes_starve_their_tenants_next](bugs/busy_sandboxes_starve_their_tenants_next.md): A tenant's busy sandboxes starved the building of its next
 - [byte_range_locks_escape_memory_limit](bugs/byte_range_locks_escape_memory_limit.md): Byte-range locks escaped the memory limit
 - [cached_files_wedge_limited_worker](bugs/cached_files_wedge_limited_worker.md): A worker under a memory limit counted cached files as used
@@ -178,6 +179,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [hidden_dead_records_stop_the_queue](bugs/hidden_dead_records_stop_the_queue.md): Dead records that could not be listed or purged stopped a queue
 - [hog_on_one_worker_gets_siblings_runs_killed](bugs/hog_on_one_worker_gets_siblings_runs_killed.md): A hog on one worker got runs on the machine's other workers killed
 - [hog_on_one_worker_starves_its_siblings](bugs/hog_on_one_worker_starves_its_siblings.md): A hog on one worker got tenants on the machine's other workers refused
+- [hog_that_grows_again_and_again_kills_neighbours_runs](bugs/hog_that_grows_again_and_again_kills_neighbours_runs.md): A tenant that grew again and again got a neighbour's runs killed
 - [huge_run_evicts_neighbours_templates](bugs/huge_run_evicts_neighbours_templates.md): One huge run evicted a neighbour's template for a minute
 - [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes
 - [idle_template_init_burns_cpu](bugs/idle_template_init_burns_cpu.md): An idle template kept its init busy
@@ -203,6 +205,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [machines_oom_kill_is_blamed_on_function](bugs/machines_oom_kill_is_blamed_on_function.md): A kill by the machine was blamed on the function
 - [moved_node_leaves_its_secrets](bugs/moved_node_leaves_its_secrets.md): A node that was moved left its secrets behind
 - [moved_reservation_escapes_tenant_limit](bugs/moved_reservation_escapes_tenant_limit.md): An account's limit could be passed by moving a reservation
+- [much_smaller_tenants_growth_kills_large_tenants_runs](bugs/much_smaller_tenants_growth_kills_large_tenants_runs.md): A much smaller tenant's growth got a sale's runs killed
 - [neighbours_clones_get_busy_tenant_penalized](bugs/neighbours_clones_get_busy_tenant_penalized.md): Any tenant could bring the CPU penalty down on another
 - [new_destination_gets_no_record](bugs/new_destination_gets_no_record.md): A destination that had been acknowledged got no record
 - [new_tenant_put_in_empty_partition](bugs/new_tenant_put_in_empty_partition.md): New tenants were put into a partition without hosts

@@ -1,14 +1,16 @@
 """On a machine that runs out of memory, the tenant that grows is the one that fails."""
 
+import itertools
 import os
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import Hold, eventually, zip_of
+from harness import Hold, at_once, eventually, zip_of
 
 SOURCE = """
 import mmap, os, time
@@ -29,6 +31,11 @@ def handler(event, context):
             os._exit(0)
     for _ in range(event.get("children", 0)):
         os.wait()
+    for _ in range(event.get("sleepers", 0)):
+        if not os.fork():
+            held = take(20)
+            time.sleep(100)
+        time.sleep(0.1)
     for _ in range(event.get("reads", 0)):
         with open("/var/task/data", "rb", buffering=0) as data:
             while data.read(1 << 20):
@@ -38,7 +45,8 @@ def handler(event, context):
         os.mknod(file := "/tmp/" + event["hold"])
         while os.path.exists(file):
             time.sleep(0.02)
-    return "finished"
+    time.sleep(event.get("sleep", 0))
+    return handler(event["then"], context) if "then" in event else "finished"
 """
 
 
@@ -99,6 +107,53 @@ def test_a_steady_run_outlives_a_tenant_that_grows(small_machine, workers, stead
     assert run.result().result == "finished"
 
 
+def test_a_quick_run_outlives_a_tenant_that_has_filled_the_worker_with_small_processes(small_machine):
+    cluster = small_machine(800)
+    hog, shop = tenant_in(cluster), tenant_in(cluster)
+    (worker,) = cluster.nodes("worker")
+
+    with ThreadPoolExecutor() as pool, Hold() as asleep, Hold() as before, Hold() as after:
+        pool.submit(shop.invoke, event=before.event | {"then": after.event | {"mb": 250}})
+        pool.submit(hog.invoke, event=asleep.event | {"sleepers": 28})
+        eventually(lambda: asleep.runs and before.runs)
+        (pid,) = before.pids
+        # However slow the machine is, the growth is then too quick for the worker.
+        cluster.signal(worker, SIGSTOP)
+        try:
+            before.release()
+            eventually(lambda: after.runs or not Path(f"/proc/{pid}/root").exists())
+            assert after.runs
+        finally:
+            cluster.signal(worker, SIGCONT)
+
+
+def test_many_small_runs_outlive_a_smaller_tenants_large_one(small_machine):
+    cluster = small_machine(800)
+    sale, grower = tenant_in(cluster), tenant_in(cluster)
+
+    with ThreadPoolExecutor(12) as pool, Hold() as hold:
+        runs = []
+        for count in range(12):
+            runs.append(pool.submit(sale.invoke, event=hold.event | {"mb": 40}))
+            eventually(lambda count=count: hold.runs > count)
+        grower.invoke(event={"mb": 320, "pause": 0.05})
+
+    assert [run.result().result for run in runs] == ["finished"] * 12
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):
+    cluster = small_machine(800)
+    hog, shop = tenant_in(cluster), tenant_in(cluster)
+
+    with ThreadPoolExecutor(12) as pool, Hold() as hold:
+        for count in range(12):
+            pool.submit(hog.invoke, event=hold.event | {"mb": 40})
+            eventually(lambda count=count: hold.runs > count)
+
+        assert shop.invoke(event={"mb": 320, "pause": 0.05}).result == "finished"
+
+
 def test_a_hog_on_one_worker_takes_nothing_from_another(small_machine):
     cluster = small_machine(900, workers=2)
     hog, neighbour = tenant_in(cluster), tenant_in(cluster, 1)
@@ -123,6 +178,32 @@ def test_a_new_tenant_is_not_killed_on_a_worker_that_is_full_of_idle_sandboxes(s
             break
 
     assert shop.invoke(event={"mb": 55}).result == "finished"
+
+
+def test_bursts_of_cold_starts_lose_no_run_on_a_worker_that_is_full_of_idle_sandboxes(small_machine):
+    cluster = small_machine(800)
+    idle, shop, numbers = cluster.new_tenant(), cluster.new_tenant(), itertools.count()
+    keeps = zip_of({"index.py": "kept = b'x' * (24 << 20)\nhandler = lambda *_: 1"})
+
+    def evictions():
+        return cluster.metric("worker", "lanternfish_sandboxes_evicted_for_memory_total")
+
+    def is_lost(name):
+        # One that is refused has not run.
+        with suppress(shop.client.exceptions.ClientError):
+            return shop.invoke(name, {"mb": 10, "sleep": 0.4}).result != "finished"
+
+    for name in "first", "second", "third":
+        shop.deploy(name, code=zip_of({"index.py": SOURCE}), Timeout=100)
+        before = evictions()
+        while evictions() == before:
+            for tenant in idle, shop:
+                tenant.deploy(function := f"f{next(numbers)}", code=keeps, Timeout=100)
+                tenant.invoke(function)
+
+        lost = at_once(30, lambda _, name=name: is_lost(name))
+
+        assert False in lost and True not in lost
 
 
 def test_cached_files_leave_room_for_sandboxes(small_machine):

@@ -17,9 +17,6 @@ HERE = Path(__file__).parent
 # These depend on a race or on the machine's speed, and now and then miss their bug.
 INTERMITTENT = {
     "rejoined_etcd_is_ready_too_early",
-    "burst_on_full_worker_loses_runs",
-    "hog_that_grows_again_and_again_kills_neighbours_runs",
-    "much_smaller_tenants_growth_kills_large_tenants_runs",
     "signal_interrupts_flock",
 }
 

@@ -1,9 +1,9 @@
 //! Has the kernel stop a tenant's growth before its worker runs out of memory, so that the tenant that grows is the one
 //! that fails. The worker's readings are too slow for that, and the machine's OOM killer knows nothing of tenants.
 //!
-//! After each reading, a tenant's cgroup is limited to what it holds plus most of what is available. So slow growth goes on
+//! After each reading, a tenant's cgroup is limited to what it holds plus a part of what is available. So slow growth goes on
 //! until the worker acts on it. A tenant that is clearly smaller than the largest is not held back, since the worker would
-//! take memory from the largest for it.
+//! take memory from the largest for it. If it is too quick for the worker, the kernel [does so](crate::oom_victim).
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,20 +14,24 @@ use model::TenantId;
 
 use crate::cgroup::{Memory, OwnedCgroup};
 use crate::cpu_shares::TenantCgroups;
+use crate::oom_victim::OomVictim;
 
-/// Of the worker's memory, what one burst must leave to others.
-const FLOOR_PERCENT: u64 = 15;
-/// A tenant may always grow by this much, if it is available. A worker that is full of idle sandboxes has little more.
+/// A tenant may always grow by this much of the worker's memory, if it is available. A worker that is full of idle sandboxes has little more.
 const MIN_STEP_PERCENT: u64 = 12;
 /// A tenant is small if it holds less than this, or than [`PEER_PERCENT`] of what the largest does.
 const ALWAYS_SMALL_PERCENT: u64 = 6;
 const PEER_PERCENT: u64 = 75;
+/// Beyond this it is small only while its growth would cost the largest one run at most, or one run could cost a sale many.
+const MAX_SMALL_PERCENT: u64 = 15;
+/// The machine's OOM killer is pointed at the largest tenant if that holds more than this.
+const VICTIM_PERCENT: u64 = 33;
 /// Tenants that are at rest are looked at this often, or when what is available has changed by a quarter.
 const FULL_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct GrowthLimits {
     for_new_tenant: AtomicU64,
     state: Mutex<State>,
+    victim: OomVictim,
 }
 
 #[derive(Default)]
@@ -45,7 +49,7 @@ struct Tenant {
 
 impl Default for GrowthLimits {
     fn default() -> Self {
-        Self { for_new_tenant: u64::MAX.into(), state: Mutex::default() }
+        Self { for_new_tenant: u64::MAX.into(), state: Mutex::default(), victim: OomVictim::default() }
     }
 }
 
@@ -76,7 +80,7 @@ impl GrowthLimits {
         let is_due = |tenant: &Tenant, cgroup: &OwnedCgroup| {
             is_full_round || tenant.is_growing || cgroup.runs.load(Ordering::Relaxed) > 0
         };
-        let (mut measured, mut largest) = (Vec::new(), 0);
+        let (mut measured, mut largest, mut largest_cgroup) = (Vec::new(), 0, Weak::new());
         for tenant in state.tenants.values_mut() {
             let cgroup = tenant.cgroup.upgrade().filter(|cgroup| is_due(tenant, cgroup));
             let used = cgroup.and_then(|cgroup| Some((cgroup.memory_bytes().ok()?, cgroup)));
@@ -86,49 +90,61 @@ impl GrowthLimits {
                 let held = used.saturating_sub(if is_large { cgroup.cached_file_bytes() } else { 0 });
                 (tenant.is_growing, tenant.held) = (held > tenant.held, held);
             }
-            largest = largest.max(tenant.held);
+            if tenant.held > largest {
+                (largest, largest_cgroup) = (tenant.held, tenant.cgroup.clone());
+            }
             measured.extend(used.map(|(_, cgroup)| (tenant, cgroup)));
         }
         // Nor must what a tenant has taken since the reading.
         let memory = read_again();
-        self.for_new_tenant.store(next_limit(0, largest, memory), Ordering::Relaxed);
+        let victim = largest_cgroup.upgrade().filter(|_| largest > memory.total / 100 * VICTIM_PERCENT);
+        let is_at_rest = victim.as_ref().is_some_and(|victim| victim.runs.load(Ordering::Relaxed) == 0);
+        let expendable = if is_at_rest { largest } else { self.victim.largest_sandbox_bytes() };
+        let small = small_limit(largest, expendable, memory);
+        let next_limit = |held: u64| held.saturating_add(step(memory)).max(small);
+        self.for_new_tenant.store(next_limit(0), Ordering::Relaxed);
         for (tenant, cgroup) in measured {
-            tenant.is_growing |= cgroup.limit_total_memory(next_limit(tenant.held, largest, memory)).is_err();
+            tenant.is_growing |= cgroup.limit_total_memory(next_limit(tenant.held)).is_err();
         }
+        // That can be slow, and must not hold up the next round.
+        drop(state);
+        self.victim.choose(victim);
     }
 }
 
-/// It is less than what is available, so that the tenant's own limit is reached before the machine's.
+/// It is less than what is available, so that the tenant's own limit is reached before the machine's. While there is plenty,
+/// that holds even if two tenants grow at once.
 fn step(Memory { total, available, .. }: Memory) -> u64 {
-    let above_floor = available.saturating_sub(total / 100 * FLOOR_PERCENT);
-    above_floor.max((total / 100 * MIN_STEP_PERCENT).min(available / 10 * 9))
+    (available / 2).max((total / 100 * MIN_STEP_PERCENT).min(available / 10 * 9))
 }
 
-fn next_limit(held: u64, largest: u64, memory: Memory) -> u64 {
-    let while_small = (largest / 100 * PEER_PERCENT).max(memory.total / 100 * ALWAYS_SMALL_PERCENT);
-    held.saturating_add(step(memory)).max(while_small)
+/// What any tenant may hold, however little is available. `expendable` is what the largest can lose with one run at most.
+fn small_limit(largest: u64, expendable: u64, Memory { total, .. }: Memory) -> u64 {
+    let most = expendable.max(total / 100 * MAX_SMALL_PERCENT);
+    (largest / 100 * PEER_PERCENT).clamp(total / 100 * ALWAYS_SMALL_PERCENT, most)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn limit(held: u64, largest: u64, available: u64) -> u64 {
-        next_limit(
-            held,
-            largest,
-            Memory { total: 1000, available, sandboxes: 1000 - available, leftovers: 0 },
-        )
+    fn with(available: u64) -> Memory {
+        Memory { total: 1000, available, sandboxes: 1000 - available, leftovers: 0 }
     }
 
     #[test]
     fn one_burst_leaves_room_for_others_and_the_largest_never_takes_the_last() {
-        assert_eq!(limit(0, 100, 900), 750);
-        assert_eq!(limit(900, 900, 100), 990);
+        assert_eq!(step(with(900)), 450);
+        assert_eq!(step(with(100)), 90);
     }
 
     #[test]
     fn a_large_tenant_that_fills_the_worker_does_not_hold_a_small_one_back() {
-        assert_eq!(limit(100, 800, 60), 600);
+        assert_eq!(small_limit(800, 800, with(60)), 600);
+    }
+
+    #[test]
+    fn one_of_many_small_sandboxes_gives_up_only_a_part() {
+        assert_eq!(small_limit(800, 20, with(60)), 150);
     }
 }

@@ -180,6 +180,7 @@ impl Scheduler {
         while let Some((id, job)) = self.next_job() {
             let pool = self.pools.get_mut(&id).expect("a job comes from a pool");
             let (id, version) = (self.ledger.open(&pool.version, job, now), pool.version.clone());
+            self.memory.note_start(version.tenant);
             match job {
                 Job::Template => {
                     pool.template.begin_building(id);
@@ -264,7 +265,9 @@ impl Scheduler {
 
     /// Memory is checked when a start is queued, and here again because a queue can be long.
     fn may_begin(&self, tenant: TenantId) -> bool {
-        self.ledger.has_permit_for(tenant) && self.memory.admits(tenant)
+        self.ledger.has_permit_for(tenant)
+            && self.memory.admits(tenant)
+            && self.memory.has_room_for_start(tenant)
     }
 
     fn next_job_of(&self, pool: &SandboxPool) -> Option<Job> {

@@ -184,7 +184,8 @@ impl Rig {
     pub fn read_memory(&mut self, free_mb: i64, critical_shortfall: u64) {
         let free = free_mb * MB as i64;
         let capacity = self.scheduler.measured_bytes().saturating_add_signed(free);
-        let reading = MemoryReading { budget: 1000 * MB, capacity, free, critical_shortfall };
+        let reading =
+            MemoryReading { budget: 1000 * MB, capacity, free, critical_shortfall, max_starts: None };
         self.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
     }
 

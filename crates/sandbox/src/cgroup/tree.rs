@@ -4,8 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -46,6 +46,8 @@ pub struct OwnedCgroup {
     pub has_stalled_clone: AtomicBool,
     /// What the worker holds in its own memory for this cgroup and its descendants.
     charged_bytes: AtomicU64,
+    /// Those at any depth. Only a tenant's own cgroup has the list.
+    sandboxes: Mutex<Vec<Weak<OwnedCgroup>>>,
     janitor: Arc<Janitor>,
     parent: Option<Arc<OwnedCgroup>>,
 }
@@ -138,7 +140,21 @@ impl OwnedCgroup {
     }
 
     pub fn add_sandbox(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
-        self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)
+        let sandbox = self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)?;
+        let mut listed = self.tenant().sandboxes.lock().expect("nothing panics while holding it");
+        listed.retain(|other| other.strong_count() > 0);
+        listed.push(Arc::downgrade(&sandbox));
+        Ok(sandbox)
+    }
+
+    /// A tenant's, with its templates and their helpers. It waits for no lock of the kernel's.
+    pub fn sandboxes(&self) -> Vec<Arc<Self>> {
+        self.sandboxes
+            .lock()
+            .expect("nothing panics while holding it")
+            .iter()
+            .filter_map(Weak::upgrade)
+            .collect()
     }
 
     /// All the memory that exists because of it: what the kernel counts, and what the worker has charged to it.
@@ -215,6 +231,7 @@ impl OwnedCgroup {
             runs: 0.into(),
             has_stalled_clone: false.into(),
             charged_bytes: 0.into(),
+            sandboxes: Mutex::default(),
             janitor,
             parent,
         })

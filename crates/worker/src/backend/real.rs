@@ -24,6 +24,8 @@ use crate::runtimes::Runtimes;
 
 const SPARES: usize = 8;
 const SPARE_EVERY: Duration = Duration::from_millis(100);
+/// About what a sandbox that is starting allocates between two readings of memory.
+const START_BYTES: u64 = 16 << 20;
 
 pub struct Real {
     machine: Machine,
@@ -273,6 +275,8 @@ impl Backend for Real {
             capacity: sandboxes.saturating_add_signed(free).clamp(budget / 8, budget),
             free,
             critical_shortfall: if is_to_blame { (reserve / 2).saturating_sub(available) } else { 0 },
+            // The other half is for runs.
+            max_starts: Some((available / 2 / START_BYTES).clamp(1, u32::MAX.into()) as u32),
         };
         self.machine_memory.set(Some(MemoryReading {
             budget: share,
