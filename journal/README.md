@@ -100,7 +100,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [no_alert_for_unrepaired_etcd](bugs/no_alert_for_unrepaired_etcd.md): No alert for an etcd member that stays damaged, or is not being scrubbed
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
-- [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that has rejoined says that it is ready before it serves clients
+- [repeated_request_for_an_event_is_refused](bugs/repeated_request_for_an_event_is_refused.md): A runtime that asked again for its next event was refused
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [revoked_operator_key_reads_status](bugs/revoked_operator_key_reads_status.md): An operator's revoked key reads the status through nodes that are cut off
 - [smaller_open_defects](bugs/smaller_open_defects.md): Smaller defects that a review of the fixes found
@@ -123,6 +123,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [byte_range_locks_escape_memory_limit](bugs/byte_range_locks_escape_memory_limit.md): Byte-range locks escaped the memory limit
 - [cached_files_wedge_limited_worker](bugs/cached_files_wedge_limited_worker.md): A worker under a memory limit counted cached files as used
 - [canary_makes_old_version_run_twice](bugs/canary_makes_old_version_run_twice.md): A canary made the old version run twice
+- [change_fails_while_etcd_makes_room](bugs/change_fails_while_etcd_makes_room.md): A change failed while a full etcd was being recovered
 - [client_context_is_altered](bugs/client_context_is_altered.md): A client context was altered on its way
 - [clone_cannot_write_its_sqlite](bugs/clone_cannot_write_its_sqlite.md): A clone could not write to its SQLite database
 - [clone_differs_from_its_template](bugs/clone_differs_from_its_template.md): A clone had only an imitation of what its template had
@@ -242,6 +243,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [recount_revokes_neighbours_leases](bugs/recount_revokes_neighbours_leases.md): One tenant's recount revoked another's leases
 - [recreated_function_reuses_versions](bugs/recreated_function_reuses_versions.md): A function used the version numbers of its deleted namesake
 - [rejoin_leaves_one_etcd_disk](bugs/rejoin_leaves_one_etcd_disk.md): A crash during a rejoin, with one disk lost, stopped etcd for good
+- [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that had rejoined said that it was ready before it served clients
 - [repaired_code_is_not_kept](bugs/repaired_code_is_not_kept.md): Code that was copied to a damaged store was not kept
 - [repaired_log_is_cut_at_next_restart](bugs/repaired_log_is_cut_at_next_restart.md): A repaired event log was cut at the next restart
 - [repeated_request_for_an_event_is_refused](bugs/repeated_request_for_an_event_is_refused.md): A runtime that asked again for its next event was refused

@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from contextlib import suppress
 
 import pytest
@@ -101,22 +102,61 @@ def test_a_join_that_was_cut_short_goes_on_when_another_disk_is_lost(own_cluster
     assert tenant.client.get_function(**SAMPLE)
 
 
-def remove_member(cluster, name):
-    """The first step of a rejoin, as a gRPC call."""
+def call(cluster, method, request):
+    """A gRPC call to etcd-0. Gives the answer with its headers."""
     address = next(node for node in topology(cluster) if node["name"] == "etcd-0")["address"]
     identity = cluster.credentials("etcd")
+    command = ["curl", "-skiZ", "--http2", "--cert", identity / "node.pem", "--key", identity / "node.key"]
+    command += ["-H", "content-type: application/grpc", "--data-binary", "@-"]
+    command += [f"https://{address}/etcdserverpb.{method}"]
+    message = len(request).to_bytes(5, "big") + request
+    return subprocess.run(command, input=message, capture_output=True).stdout
+
+
+def start_slowly(cluster, member):
+    """Lets a new member run only in brief spells until it has a database, so that the leader's comes late."""
+    said = start(cluster, member)
+    node, deadline = cluster.node(member), time.monotonic() + 15
+    while "simple token" not in said() and time.monotonic() < deadline:
+        time.sleep(0.001)
+    while "peer became inactive" not in said() and time.monotonic() < deadline:
+        cluster.signal(node, signal.SIGSTOP)
+        time.sleep(0.03)
+        cluster.signal(node, signal.SIGCONT)
+        time.sleep(0.0005)
+
+
+def test_a_member_that_has_rejoined_is_ready_only_once_it_serves(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    arn = tenant.deploy()["FunctionArn"]
+    # A new member is then sent a snapshot, which may hide its own first proposal from it. After one of over
+    # 5,000 entries, it makes no other until the log grows. Asking for the alarms adds an entry.
+    entries = "etcd_server_proposals_applied_total"
+    while etcd.gauge(cluster, "etcd-0", entries) < 5200:
+        call(cluster, "Maintenance/Alarm#[1-1000]", b"")
+    member = etcd.follower(cluster)
+    other = min(set(MEMBERS) - {member, etcd.leader(cluster)})
+    cluster.cli("node", "stop", member)
+
+    start_slowly(cluster, member)
+    cluster.until_ready(member)
+    cluster.signal(cluster.node(other), signal.SIGKILL)
+
+    tenant.client.tag_resource(Resource=arn, Tags={"number": "last"})
+    # The listener that answers for it has no authentication.
+    data = cluster.node(member)["metrics"].replace("/metrics", "/v3/kv/range")
+    assert urllib3.request("POST", data, json={"key": "AA==", "range_end": "AA=="}).status == 404
+
+
+def remove_member(cluster, name):
+    """The first step of a rejoin, as a gRPC call."""
     page = urllib3.request("GET", cluster.node(name)["metrics"]).data.decode()
     member = int(re.search(r'^etcd_server_id{server_id="(\w+)"', page, re.M)[1], 16)
     cluster.cli("node", "stop", name)
     etcd.leader(cluster)
     request = bytes([8, *(member >> shift & 0x7F | 0x80 for shift in range(0, 63, 7)), member >> 63])
-    command = ["curl", "-ski", "--http2", "--cert", identity / "node.pem", "--key", identity / "node.key"]
-    command += ["-H", "content-type: application/grpc", "--data-binary", "@-"]
-    command += [f"https://{address}/etcdserverpb.Cluster/MemberRemove"]
-    message = len(request).to_bytes(5, "big") + request
-    eventually(
-        lambda: b"grpc-status: 0" in subprocess.run(command, input=message, capture_output=True).stdout
-    )
+    eventually(lambda: b"grpc-status: 0" in call(cluster, "Cluster/MemberRemove", request))
 
 
 @pytest.mark.parametrize("other", ["has lost its disk too", "had left and not yet rejoined"])

@@ -1,26 +1,23 @@
-# An etcd member that has rejoined says that it is ready before it serves clients
-
-Open
+# An etcd member that had rejoined said that it was ready before it served clients
 
 **Showed:** In the audit with seed 58313, a member came back on an empty disk, `/readyz` said 200, and another member was
 killed 0.7 s later. Changes got 503 for 5 s, a killed owner was not replaced for 4.4 s, and meanwhile its events were
-refused. Nothing was lost. It is a race: the script showed it in 2 of 11 tries, and later, with etcd logging at `info`,
-in 0 of 20. It showed again at the usual level.
-7454c13 gave 0 of 12, but the trigger never occurred there, so a regression is likely and not shown.
+refused. Nothing was lost. In the tests' logs, 3 of 70 members that joined were late in this way, and none of 975 that founded a cluster.
 
-**Cause:** etcd serves no client until it has published its own attributes through the log. A new member's first proposal
-is sometimes lost (`failed to publish local member to cluster through raft`), for a reason that is not known, and etcd
-repeats it only after 5.8 s. Meanwhile the member votes, and `/readyz` on the metrics port passes. Since 68c2487 a second
-member must confirm a revision, so one that serves is not enough.
+**Cause:** etcd serves no client until it has seen its own attributes applied from the log. Once the log has a hundred entries, a new
+member is sent a snapshot. If its proposal is committed before that is made, the member never applies the entry, and repeats it only
+after 5.8 s. Meanwhile it votes, and `/readyz` on the metrics listener passes. Since 68c2487 a second member must confirm a
+revision, so one that serves is not enough.
 
-**Fix:** None yet. What is left to try: a `ready` URL on a port of its own that opens with the clients' port, which
-changes the topology's format; and having `node restart` and `machine wait` ask the clients' port too, which would
-leave `/readyz` as it is.
+If the snapshot has over 5,000 entries, the repeat is refused too (`too many requests`), because etcd does not count a snapshot as applied
+until another entry follows. In an idle cluster such a member never served, and logged 1.5 MB a second.
 
-**Tried:** Serving the metrics port by `--listen-client-http-urls`, which should open only after the publish. It was
-withdrawn before it was run: the start gate reads `/metrics` of members that have no leader (`committed_entries`), both
-to found a cluster and to go by one peer's disk.
+**Fix:** A member that joins serves its metrics port by `--listen-client-http-urls`, which opens together with the clients' port. That
+listener has no gRPC and no gateway. Members that found a cluster or start from their own disk are as before, since the others' gates
+read their metrics while they have no leader. And while a member does not answer, its companion has the others add an empty entry to the log.
 
-**Test:** `tests/known_bugs/control/rejoined_etcd_is_ready_too_early.py`, an expected failure that is not strict.
+**Test:** `test_a_member_that_has_rejoined_is_ready_only_once_it_serves` in `tests/test_etcd_gate.py`. It slows the new member, so that
+the snapshot comes late, and failed four times of four without the fix.
 
-**Cost:** None.
+**Cost:** Such a member still takes 6 s longer, and now says so: it answers nothing on its metrics port until it serves. That port
+also has etcd's `/version` and `/debug/vars`.

@@ -16,7 +16,6 @@ from harness import BINARY, skip_unless
 HERE = Path(__file__).parent
 # These depend on a race or on the machine's speed, and now and then miss their bug.
 INTERMITTENT = {
-    "rejoined_etcd_is_ready_too_early",
     "signal_interrupts_flock",
 }
 

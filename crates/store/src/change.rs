@@ -2,14 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
-use etcd_client::{Compare, CompareOp, DeleteOptions, Txn, TxnOp};
+use etcd_client::{Compare, CompareOp, DeleteOptions, KvClient, Txn, TxnOp, TxnResponse};
 use model::*;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::etcd::{Etcd, revision_of};
+use crate::etcd_space::is_full;
 use crate::layout::{self, Key};
+
+/// Outlasts a recovery that must wait for a new member to serve, or that fails once.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(15);
 
 /// One transaction. It commits only if what it guards is still as its author saw it.
 pub struct Change {
@@ -178,28 +185,47 @@ impl Etcd {
         }));
         let transaction = Txn::new().when(also_if).and_then(operations);
 
-        let transaction = &transaction;
-        let answer =
-            self.ask_one(|mut member| async move { Ok(member.txn(transaction.clone()).await?) }).await?;
+        let answer = self.send(&transaction).await?;
         // The transaction is in every member's log now, but only two members together can say what came of it.
         let claimed = revision_of(answer.header());
         if answer.succeeded()
-            && let Some(write) = self.get(&guard, claimed).await?.filter(|write| write.value() == value)
+            && let Ok(Some(write)) = self.get(&guard, claimed).await?
+            && write.value() == value
         {
             return Ok(Some(Revision(write.mod_revision())));
         }
         self.find_write(&guard, &value, before).await
     }
 
+    /// One member's answer. An etcd that is full is waited for, since control nodes are then making room.
+    async fn send(&self, transaction: &Txn) -> Result<TxnResponse> {
+        let (deadline, was_full) = (Instant::now() + WAIT_FOR_ROOM, &AtomicBool::new(false));
+        let send = |mut member: KvClient| async move {
+            let answer = member.txn(transaction.clone()).await;
+            was_full.fetch_or(answer.as_ref().is_err_and(is_full), Ordering::Relaxed);
+            Ok(answer?)
+        };
+        loop {
+            let answer = self.ask_one(send).await;
+            if answer.is_ok() || !was_full.load(Ordering::Relaxed) || Instant::now() > deadline {
+                return answer;
+            }
+        }
+    }
+
     /// A transaction that is said to have failed may have lost the race to a copy of itself, or have failed on a damaged
     /// member alone. Sealing makes each value unique, so the guard's history tells.
     async fn find_write(&self, key: &str, value: &[u8], after: Revision) -> Result<Option<Revision>> {
-        let mut revision = self.revision().await?;
+        let mut found = loop {
+            if let Ok(newest) = self.get(key, self.revision().await?).await? {
+                break newest;
+            }
+        };
         loop {
-            match self.get(key, revision).await? {
+            match found {
                 Some(write) if write.value() == value => return Ok(Some(Revision(write.mod_revision()))),
                 Some(write) if write.mod_revision() - 1 > after.0 && write.version() > 1 => {
-                    revision = Revision(write.mod_revision() - 1);
+                    found = self.get(key, Revision(write.mod_revision() - 1)).await??;
                 }
                 _ => return Ok(None),
             }
@@ -223,7 +249,7 @@ impl Etcd {
     /// The partition's epoch at some moment during this call.
     pub async fn read_epoch(&self, partition: PartitionId) -> Result<Epoch> {
         let key = &Key::Cell(partition).to_string();
-        let read = |mut member: etcd_client::KvClient| async move {
+        let read = |mut member: KvClient| async move {
             match member.get(&**key, None).await?.kvs().first() {
                 Some(record) => Ok(layout::decode::<Cell>(&self.seal.open(key, record.value())?)?.epoch),
                 None => Ok(Epoch(0)),

@@ -19,6 +19,7 @@ use model::{NodeConfig, Revision, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::etcd_space::is_compacted;
 use crate::layout::Key;
 use crate::nats::report_failure;
 use crate::seal::Seal;
@@ -37,6 +38,10 @@ pub(crate) const STALL: Duration = Duration::from_secs(1);
 #[derive(Debug, thiserror::Error)]
 #[error("etcd has been restored or set back since this node started; start the node again")]
 pub(crate) struct Superseded;
+
+#[derive(Debug, thiserror::Error)]
+#[error("etcd has compacted that part of its history")]
+pub(crate) struct Compacted;
 
 /// The configuration store. Cheap to clone; its connections live on the runtime that made it.
 #[derive(Clone)]
@@ -78,12 +83,23 @@ impl Etcd {
     }
 
     /// A key's record as it was at `revision`.
-    pub(crate) async fn get(&self, key: &str, revision: Revision) -> Result<Option<KeyValue>> {
+    pub(crate) async fn get(
+        &self,
+        key: &str,
+        revision: Revision,
+    ) -> Result<Result<Option<KeyValue>, Compacted>> {
         let read = |mut member: KvClient| async move {
-            Ok(member.get(key, Some(GetOptions::new().with_revision(revision.0))).await?.take_kvs())
+            match member.get(key, Some(GetOptions::new().with_revision(revision.0))).await {
+                Err(error) if is_compacted(&error) => Ok(None),
+                answer => Ok(Some(answer?.take_kvs())),
+            }
         };
-        let [mut records, _] = self.ask_two(read, |one, other| are_same(one, other)).await?;
-        Ok(records.pop())
+        let agree = |one: &Option<Vec<_>>, other: &Option<Vec<_>>| match (one, other) {
+            (Some(one), Some(other)) => are_same(one, other),
+            _ => one.is_none() && other.is_none(),
+        };
+        let [records, _] = self.ask_two(read, agree).await?;
+        Ok(records.map(|mut records| records.pop()).ok_or(Compacted))
     }
 
     /// Every record, as of one recent revision. The answers are large, so a third is asked for only if it is needed.

@@ -81,9 +81,7 @@ impl Etcd {
         let mut client = self.kv(member.index);
         let compaction = client.compact(revision.0, Some(CompactionOptions::new().with_physical()));
         match timeout(MAINTENANCE_TIMEOUT, compaction).await.context("compacting")? {
-            Err(error) if !error.to_string().contains("has been compacted") => {
-                Err(error).context("compacting")
-            }
+            Err(error) if !is_compacted(&error) => Err(error).context("compacting"),
             _ => Ok(()),
         }
     }
@@ -140,4 +138,12 @@ async fn disarm(client: &mut MaintenanceClient) -> Result<()> {
         client.alarm(AlarmAction::Deactivate, AlarmType::Nospace, Some(options)).await?;
     }
     Ok(())
+}
+
+pub(crate) fn is_full(error: &etcd_client::Error) -> bool {
+    error.to_string().contains("database space exceeded")
+}
+
+pub(crate) fn is_compacted(error: &etcd_client::Error) -> bool {
+    error.to_string().contains("has been compacted")
 }

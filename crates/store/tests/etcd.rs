@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
+use etcd_client::{AlarmAction, AlarmType, Certificate, ConnectOptions, Identity, TlsOptions};
 use model::*;
 use rustix::process::{Pid, Signal, kill_process};
 use store::{Change, Etcd, Mirror, gate};
@@ -96,6 +96,40 @@ async fn a_mirror_that_was_cut_off_during_a_compaction_loads_again() {
 
     let mut catalog = mirror.subscribe();
     tokio::select! { _ = catalog.wait_for(|catalog| catalog.accounts.len() == 3) => {}, _ = relay() => {} }
+}
+
+#[tokio::test]
+async fn a_change_waits_while_a_full_etcd_is_recovered() {
+    let (cluster, etcd, _) = Cluster::start().await;
+    let mut client = cluster.client().await;
+    client.alarm(AlarmAction::Activate, AlarmType::Nospace, None).await.unwrap();
+    let recovery = async {
+        // Longer than a request waits for an answer.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        client.alarm(AlarmAction::Deactivate, AlarmType::Nospace, None).await.unwrap();
+    };
+
+    tokio::join!(new_tenant(&etcd, 1), recovery);
+}
+
+#[tokio::test]
+async fn a_compaction_right_after_a_change_leaves_no_doubt_about_it() {
+    let (cluster, etcd, _) = Cluster::start().await;
+    let mut client = cluster.client().await;
+    let compact_all = async {
+        loop {
+            if let Ok(newest) = client.get("nothing", None).await {
+                _ = client.compact(newest.header().unwrap().revision(), None).await;
+            }
+        }
+    };
+    let changes = futures::future::join_all((0..10).map(async |lane| {
+        for id in lane * 30..(lane + 1) * 30 {
+            new_tenant(&etcd, id).await;
+        }
+    }));
+
+    tokio::select! { _ = changes => {}, () = compact_all => {} }
 }
 
 #[tokio::test]

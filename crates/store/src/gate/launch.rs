@@ -19,6 +19,16 @@ impl Launch {
         let configured =
             config.topology.with_role(Role::Etcd).map(|node| format!("{}={}", node.name, peer_url(node)));
         let configured = configured.collect::<Vec<_>>().join(",");
+        let metrics_url = format!("http://{}", node.metrics);
+        let (metrics_urls, client_http_url) = match self {
+            // A member serves no client until it has seen its own first proposal applied. A new one's can arrive inside
+            // the leader's snapshot, unseen, and is repeated only after 6 s. `/readyz` passes meanwhile, so it is served
+            // by the listener that opens together with the clients' port. That one has no gRPC, and no access to data.
+            Self::Join { .. } => (String::new(), metrics_url),
+            // The others' gates read the metrics of such a member before it has a leader. Nobody uses the second URL, but
+            // on a port that also serves HTTP, gRPC is slower and watches can starve.
+            Self::NewCluster | Self::OwnDisk => (metrics_url, "https://127.0.0.1:0".into()),
+        };
         let (state, members) = match self {
             Self::NewCluster => ("new", configured),
             Self::OwnDisk => ("existing", configured),
@@ -34,9 +44,8 @@ impl Launch {
             ("advertise-client-urls", client_url.into()),
             ("listen-peer-urls", peer_url(node).into()),
             ("initial-advertise-peer-urls", peer_url(node).into()),
-            ("listen-metrics-urls", format!("http://{}", node.metrics).into()),
-            // Nobody uses this, but on a port that also serves HTTP, gRPC is slower and watches can starve.
-            ("listen-client-http-urls", "https://127.0.0.1:0".into()),
+            ("listen-metrics-urls", metrics_urls.into()),
+            ("listen-client-http-urls", client_http_url.into()),
             ("enable-grpc-gateway", "false".into()),
             ("trusted-ca-file", credentials_dir.join(wire::AUTHORITY_FILE).into()),
             ("cert-file", credentials_dir.join(wire::CERTIFICATE_FILE).into()),

@@ -187,11 +187,14 @@ impl<'a> Gate<'a> {
             // By then the others have been heard, if they commit.
             sleep(2 * PEER_PATIENCE).await;
             let progress = join_all(self.peers().map(committed_entries)).await;
-            if let Some((peer, _)) = self.peers().zip(progress).max_by_key(|(_, entries)| *entries)
-                && let Ok(Ok(members)) =
+            let furthest = progress.iter().max().copied().flatten();
+            // One that is still joining shows no metrics.
+            for (peer, _) in self.peers().zip(progress).filter(|(_, entries)| *entries == furthest) {
+                if let Ok(Ok(members)) =
                     timeout(PEER_PATIENCE, members_known_to(peer, self.config, &self.identity)).await
-            {
-                return (peer, members);
+                {
+                    return (peer, members);
+                }
             }
         }
     }

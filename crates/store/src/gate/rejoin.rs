@@ -1,7 +1,7 @@
 //! Trading a membership for a new one. A new member has promised nothing, so it can't have forgotten.
 
 use anyhow::{Context, Result, bail, ensure};
-use etcd_client::{Client, Member};
+use etcd_client::{AlarmAction, AlarmType, Client, Member};
 use futures::future::join_all;
 use model::{Node, NodeConfig, Role};
 use serde::Deserialize;
@@ -114,6 +114,15 @@ impl<'a> Others<'a> {
             format!("{name}={}", member.peer_urls().concat())
         };
         Ok((id, after.member_list().iter().map(entry).collect::<Vec<_>>().join(",")))
+    }
+
+    /// Adds an entry that changes nothing. A member that has been sent a snapshot takes itself to be far behind until it has
+    /// applied one more, and proposes nothing meanwhile. So in an idle cluster a new one might never serve.
+    pub async fn extend_log(&self) {
+        let list_alarms = async |member: &Client| {
+            timeout(PEER_PATIENCE, member.clone().alarm(AlarmAction::Get, AlarmType::None, None)).await
+        };
+        join_all(self.members.iter().map(list_alarms)).await;
     }
 
     /// etcd exits if the member that it asks at start-up hasn't applied its joining yet. A read waits for that.

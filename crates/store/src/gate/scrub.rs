@@ -31,6 +31,7 @@ pub async fn until_repair_is_due(config: &NodeConfig) -> Result<()> {
     loop {
         sleep(POLL_INTERVAL).await;
         if audit::revision_of(&me).await.is_none() {
+            others.extend_log().await;
             continue;
         }
         _ = disk::forget_join(&config.data_dir);
