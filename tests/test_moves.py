@@ -1,6 +1,7 @@
 """Tenants and hosts change partition under load, and every promise holds meanwhile."""
 
 from concurrent.futures import ThreadPoolExecutor
+from signal import SIGCONT, SIGSTOP
 
 from harness import INVOKE, Hold, Load, eventually
 
@@ -62,6 +63,22 @@ def test_hosts_move_under_load_and_stay_moved_when_their_worker_restarts(own_clu
     for host in set(hosts_in(cluster, 1)) - {mover}:
         cluster.cli("partition", "take", 0, "--host", host)
     assert hosts_in(cluster, 1) == [mover] and joined.invoke().result
+
+
+def test_a_move_waits_for_hosts_that_have_stalled(own_cluster):
+    cluster = own_cluster("--workers", 1)
+    tenant, worker = tenant_in(cluster, 0, limit=1), cluster.node("worker-0")
+    cluster.signal(worker, SIGSTOP)
+    eventually(lambda: all(host["condition"] == "silent" for host in cluster.status()["hosts"]))
+
+    with ThreadPoolExecutor() as pool:
+        move = pool.submit(cluster.cli, "partition", "take", 1, "--tenant", tenant.name)
+        # Each look waits for the stopped worker, as the move's first does.
+        cluster.status(), cluster.status()
+        cluster.signal(worker, SIGCONT)
+        move.result()
+
+    assert tenant.invoke().result
 
 
 def tenant_in(cluster, partition, limit):

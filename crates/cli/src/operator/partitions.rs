@@ -1,7 +1,7 @@
 //! `lanternfish partition`
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Subcommand};
@@ -95,11 +95,22 @@ async fn take_hosts(dir: &Path, partition: PartitionId, hosts: &[HostId]) -> Res
     Ok(())
 }
 
+const PATIENCE_FOR_A_HOST: Duration = Duration::from_secs(10);
+
 async fn take_tenants(dir: &Path, partition: PartitionId, tenants: &[String]) -> Result<()> {
-    let (status, operator) = (Status::gather(dir).await?.complete()?, Api::operator(dir)?);
-    let serves = status.hosts.iter().any(|host| host.partition == partition && host.is_serving());
+    let operator = Api::operator(dir)?;
+    // A host that stalls for 100 ms is out of service for as long, so one look is not enough.
+    let serves =
+        |status: &Status| status.hosts.iter().any(|host| host.partition == partition && host.is_serving());
+    let deadline = Instant::now() + PATIENCE_FOR_A_HOST;
     for name in tenants {
-        ensure!(serves, "no host serves partition {partition}; see `lanternfish status`");
+        while !serves(&Status::gather(dir).await?.complete()?) {
+            ensure!(
+                Instant::now() < deadline,
+                "no host serves partition {partition}; see `lanternfish status`"
+            );
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
         let path = format!("/lanternfish/v1/tenants/{name}/partition");
         let _: TenantSummary = operator.call(Method::PUT, &path, &json!({ "partition": partition })).await?;
     }

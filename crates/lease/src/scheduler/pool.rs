@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::Version;
 
@@ -15,6 +16,8 @@ use super::waiters::{ServiceRate, Waiter};
 use super::{SandboxId, WorkerEffect};
 use crate::Time;
 use crate::message::SeatState;
+
+const MOST_PASSED_OVER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Hash)]
 pub struct SandboxPool {
@@ -67,7 +70,14 @@ impl SandboxPool {
 
     /// A lease has arrived for one of the pool's free seats.
     pub fn lease_seat(&mut self, seat: Seat) {
-        remove(&mut self.ready_seats, seat).or_else(|| remove(&mut self.starting_seats, seat));
+        let Some(own) = remove(&mut self.ready_seats, seat) else {
+            remove(&mut self.starting_seats, seat);
+            return;
+        };
+        // If a much fresher sandbox ran in its place, this one would inherit that seat's keep-alive, again and again.
+        if self.idle[self.idle.len() - 1].1 - self.idle[own].1 > MOST_PASSED_OVER {
+            self.idle[own..].rotate_left(1);
+        }
     }
 
     pub fn take_idle(&mut self) -> Option<SandboxId> {

@@ -1,5 +1,6 @@
 //! When an idle sandbox's keep-alive begins, and so when it is stopped.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use model::{TenantId, VersionId};
@@ -58,6 +59,27 @@ fn a_sandbox_that_was_started_ahead_is_kept_from_when_it_is_ready() {
     rig.end_hanging_inits();
 
     assert_keep_alive_begins_now(&mut rig);
+}
+
+#[test]
+fn no_sandbox_stays_idle_for_ever_in_seats_that_are_leased_by_turns() {
+    let mut rig = Rig::with_hosts(1, 2, KEEP_ALIVE);
+    rig.add_tenant(TenantId(1), 10).add_functions(TenantId(1), 1);
+    let runs = [(); 2].map(|()| rig.begin_run(CHECKOUT).unwrap());
+    runs.into_iter().for_each(|(lease, sandbox)| rig.finish(lease, sandbox));
+
+    let mut used = BTreeSet::new();
+    for _ in 0..6 {
+        rig.wait(KEEP_ALIVE / 3);
+        // The owner leases two seats, but the runs do not overlap.
+        for grant in [(); 2].map(|()| rig.acquire(CHECKOUT).unwrap()) {
+            let (lease, sandbox) = rig.present(grant);
+            used.insert(sandbox);
+            rig.finish(lease, sandbox);
+        }
+    }
+
+    assert_eq!(rig.seats_of(CHECKOUT), used.len(), "it outlived its keep-alive");
 }
 
 fn one_seat() -> Rig {

@@ -147,18 +147,27 @@ impl Rig {
     }
 
     pub fn begin_run(&mut self, version: VersionId) -> Result<(Lease, SandboxId), Denial> {
-        let run = run_of(self.acquire(version)?);
+        let grant = self.acquire(version)?;
+        Ok(self.present(grant))
+    }
+
+    pub fn present(&mut self, grant: Grant) -> (Lease, SandboxId) {
+        let run = run_of(grant);
         let mut idle = None;
         self.at_host(run.lease.host, |worker, now, out| {
             idle = worker.admit(&run, now, out).expect("the lease is sound")
         });
         self.end_starts();
-        Ok((run.lease, self.assigned.take().or(idle).expect("it has a sandbox")))
+        (run.lease, self.assigned.take().or(idle).expect("it has a sandbox"))
     }
 
     #[track_caller]
     pub fn invoke(&mut self, version: VersionId) {
         let (lease, sandbox) = self.begin_run(version).expect("a lease is granted");
+        self.finish(lease, sandbox);
+    }
+
+    pub fn finish(&mut self, lease: Lease, sandbox: SandboxId) {
         self.at_host(lease.host, |worker, now, out| {
             worker.finish(&lease, sandbox, RunEnd::Reusable, now, out)
         });
