@@ -70,3 +70,19 @@ passed at the first try with `--stalls`, at a load average near 100.
 
 That reader changed one test, in `lab/cpu.rs`, which had not failed. It took the difference of two readings of its own process while
 other tests ran there. It now reads a process at rest, whose grandchild has spun until the kernel charged it the same 0.8 s.
+
+## What was left
+
+| Test | What became of it |
+|---|---|
+| Hosts move | Fixed in the system. `partition take` looked once for a host that serves. It now waits ten seconds for one (`test_a_move_waits_for_hosts_that_have_stalled`) |
+| A closed URL; exactly the limit runs | Their limits of 5 and 6 s are back |
+| Exactly the limit runs; provisioned sandboxes | Unchanged, and still in need of a worker that does not stall for a second, or for 80 ms in a burst. Passing a silent worker over is what keeps other promises |
+| No small function depends on one worker | Failed once, by [a bug](bugs/waking_worker_deposes_owner.md) that is now fixed |
+| The stuck write | 3cd1766 changed only how the hostile function gets ready: at `nice 19` beside 30 spinners on one core, each of its own steps took a slow machine up to a minute |
+| `test_failover`, `test_stale_host` | Unchanged. See below |
+
+Those two were run four times at load averages of 130 to 275, on 32 cores. `test_failover` failed once, with failed invokes. `test_stale_host` failed twice: its
+front-ends, of one thread each, were so starved that they shed thousands of invokes, also before any fault, and 14 and 8 of 79,000 succeeded 1 to 2 s after
+their timeouts. No other promise was broken. The late ones probably waited for an HTTP/2 window, and so had not yet arrived, but that was not traced. The lab sends at a fixed rate,
+so these tests need the cores for it.
