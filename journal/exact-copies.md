@@ -17,6 +17,7 @@ wrong: clones repeated UUIDs, charged a priming order 120 times, sent Redis comm
 | OpenBLAS's threads | They are gone after the handlers of `pthread_atfork` have run | numpy, in `test_snapstart.py` |
 | A `random.Random()` that has no seed, such as aiohttp makes | Each clone seeds it again | `exact_copies.rs` |
 | The AWS SDKs' request IDs, the keys of Fastify, core-js, `rich` and OpenTelemetry, `cuid2`'s fingerprint, `bson`'s counter and five bytes | By the source around the draw | `test_repeated_ids.py`, `test_applications.py` |
+| Readings of the clock by SDKs, HTTP clients, frameworks and loggers | By the source around them, or because each priming call makes them again | `test_repeated_ids.py`, `test_client_libraries.py`, `test_snapstart.py` |
 | The seeds of Rust's hash tables, such as pydantic's | `GRND_INSECURE`, or 64 bytes for a library that contains `ahash` | `test_applications.py` |
 
 The pools of `uuid`, `nanoid` and their like are still refilled, but no longer excuse a draw. They hand out IDs, and `hyperid` keeps one as the prefix of all of its own.
@@ -43,9 +44,7 @@ or that starts a thread, as FastAPI's synchronous routes do, is cloned without p
 
 ## What it does not catch
 
-- A value or a seed that was taken from the clock, unless it went into `random.Random`, C's `srand` or a generator of numpy's. Nearly every
-  program reads the clock as it starts, so that can't cause a fallback. A test that is expected to fail shows it.
+- A seed that came neither from a generator nor straight from the clock. [That bug's page](bugs/own_generator_repeats_unwarned.md) has the routes, and a test that is expected to fail.
 - Work in a list of the function's own, or in a scheduler other than asyncio's and Node's.
-- Native code that draws from OpenSSL, or that has its own instruction for the processor's generator or the system call.
 - A draw among over 2,000 accepted ones of its size from one function of Node's, of which only a sample is traced.
 - Whatever follows from a draw that the tenant has accepted.

@@ -126,7 +126,7 @@ async function initialize() {
 
   if (template && !isBeforeImport) {
     const snapshot = template.emulateStartupSnapshot();
-    template.recordInit();
+    template.recordInit(() => current.requestId);
     const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
     if (templateMode === "after-priming") await prime(template, handler);
     await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");

@@ -38,7 +38,7 @@ def main():
     name = os.environ["_HANDLER"]
     try:
         if template_mode in ("after-import", "after-priming"):
-            template.record_init()
+            template.record_init(running)
             handler = load_handler(name)
             if template_mode == "after-priming":
                 template.begin_priming()

@@ -1,12 +1,14 @@
 """Notes which code draws random values during a template's init, because every clone would inherit what that code keeps.
 
-Any draw prevents cloning, unless it is one of `HARMLESS_DRAWS` or the tenant has accepted it.
+Any draw prevents cloning, unless it is one of `HARMLESS_DRAWS` or the tenant has accepted it. So does a reading of
+the clock, which may have become a seed.
 """
 
 import _random
 import gc
 import os
 import sys
+import time
 from _weakref import ref
 
 import _lanternfish_template as native
@@ -15,32 +17,74 @@ SETTING = "LANTERNFISH_ACCEPTED_DRAWS"
 # By module, the lines whose value need not differ between sandboxes. A test runs a pinned release of each.
 HARMLESS_DRAWS = {
     # The ID and the idempotency token of one request.
-    "botocore.endpoint": b"retries_context['invocation-id'] = str(uuid.uuid4())",
-    "botocore.handlers": b"params[name] = str(uuid.uuid4())",
+    "botocore.endpoint": [b"retries_context['invocation-id'] = str(uuid.uuid4())"],
+    "botocore.handlers": [b"params[name] = str(uuid.uuid4())"],
     # A key in the process's own dictionaries. FastAPI makes some as it is imported.
-    "opentelemetry.context": b'return keyname + "-" + str(uuid4())',
+    "opentelemetry.context": [b'return keyname + "-" + str(uuid4())'],
     # The first ID of a link in a terminal. httpx imports this if it is installed.
-    "rich.style": b"_id_generator = count(getrandbits(24))",
+    "rich.style": [b"_id_generator = count(getrandbits(24))"],
 }
+# The same for lines that read the clock, and use it only as a time.
+HARMLESS_READINGS = {
+    "aws_xray_sdk.core.sampling.local.reservoir": [b"self.this_sec = int(time.time())"],
+    "botocore.compat": [b"datetime_now = datetime.datetime.now(datetime.timezone.utc)"],
+    "httpcore._sync.http11": [b"now = time.monotonic()"],
+    "httpx._client": [b"start = time.perf_counter()", b"elapsed = time.perf_counter() - self._start"],
+    "requests.sessions": [b"start = preferred_clock()", b"elapsed = preferred_clock() - start"],
+    "urllib3.connection": [b"is_time_off = datetime.date.today() < RECENT_DATE"],
+    "urllib3.util.timeout": [b"self._start_connect = time.monotonic()"],
+}
+# By the prefix of the names that the tenant may accept. Accepting a name without a prefix accepts all three.
+REASONS = {
+    "": "it drew random values during init ({}). Draw them",
+    "clock:": "it read the clock during init ({}), which may have seeded a generator. Read it",
+    "native:": "it loaded native code that can draw random values unseen ({}). Load it",
+}
+OPENSSL_FAMILIES = ("RAND_", "BN_", "DH_", "DSA_", "EC_", "EVP_", "RSA_")
 STANDARD_FOLDER = os.path.dirname(os.__file__) + "/"
+OWN_FOLDER = os.path.dirname(__file__) + "/"
 MAX_NAMES = 4
 
 # `(module, file, line)` of each draw. It is None except between `record` and `finish`.
 draws = None
+# By the same, the priming calls in which that line read the clock. The import has an empty ID.
+readings = {}
 # Weak references to the instances of `random.Random` that were given no seed. Each clone seeds them again.
 unseeded = []
 NativeRandom = _random.Random
 
 
-def record():
+def record(running):
     """This must come before `random` is imported, which takes its base class and `urandom` as it loads."""
     global draws
     draws = set()
     _random.Random, os.urandom = WatchedRandom, Watched(os.urandom)
     if hasattr(os, "getrandom"):
         os.getrandom = Watched(os.getrandom)
-    sys.meta_path.insert(0, SslWatcher)
+    sys.meta_path.insert(0, ImportWatcher)
     native.record_draws()
+    watch_clocks(running)
+
+
+def watch_clocks(running):
+    from _datetime import datetime
+
+    def note_reading():
+        # The standard library reads the clock for its locks, timers and logs, and keeps no seed.
+        frame = sys._getframe().f_back
+        if (
+            frame
+            and not is_standard(frame)
+            and not str(frame.f_globals.get("__file__")).startswith(OWN_FOLDER)
+        ):
+            calls = readings.setdefault(place_of(frame), set())
+            # Work that priming left is neither a call nor the import.
+            if running.request_id or "LANTERNFISH_PRIMING" not in os.environ:
+                calls.add(running.request_id)
+
+    names = "time", "monotonic", "perf_counter", "clock_gettime"
+    clocks = [getattr(time, name + unit) for name in names for unit in ("", "_ns")]
+    native.watch_clocks((note_reading, *clocks, datetime.now, datetime.utcnow))
 
 
 def review():
@@ -48,26 +92,44 @@ def review():
     if draws is None:
         return None
     # By the name that the tenant may accept, where the draw was made.
-    found = {name: name for name in native.native_draws().decode(errors="replace").split()}
-    for module, file, line in sorted(finish(), reverse=True):
-        if not is_harmless(module, file, line):
-            found[module.partition(".")[0]] = f"{file.removeprefix('/var/task/')}:{line}"
-    found |= numpy_draws()
+    found = {prefix: {} for prefix in REASONS}
+    for entry in native.native_draws().decode(errors="replace").split():
+        prefix = next((prefix for prefix in REASONS if prefix and entry.startswith(prefix)), "")
+        found[prefix][entry.removeprefix(prefix)] = entry.removeprefix(prefix)
+    found[""] |= unrecognized(finish(), HARMLESS_DRAWS) | numpy_draws()
+    # A seed is taken once. A line that read the clock afresh in several calls does so in each clone too.
+    once = [place for place, calls in readings.items() if "" in calls or len(calls) < 2]
+    found["clock:"] |= unrecognized(once, HARMLESS_READINGS)
+
     accepted = os.environ.get(SETTING, "").replace(",", " ").split()
-    names = [] if "*" in accepted else sorted(found.keys() - accepted)[:MAX_NAMES]
-    return names and (
-        f"it drew random values during init ({', '.join(map(found.get, names))}). Draw them in the handler or in an"
-        f" after-restore hook. Or, if all clones may share them, add {','.join(names)} to the variable {SETTING}"
-    )
+    for prefix, places in found.items():
+        names = [
+            name for name in sorted(places) if {"*", prefix + "*", name, prefix + name}.isdisjoint(accepted)
+        ]
+        if names := names[:MAX_NAMES]:
+            return REASONS[prefix].format(", ".join(map(places.get, names))) + (
+                " in the handler or in an after-restore hook. Or, if all clones may share the result, add"
+                f" {','.join(prefix + name for name in names)} to the variable {SETTING}"
+            )
+    return None
+
+
+def unrecognized(places, harmless):
+    return {
+        module.partition(".")[0]: f"{file.removeprefix('/var/task/')}:{line}"
+        for module, file, line in sorted(places, reverse=True)
+        if module not in harmless or source_line(file, line) not in harmless[module]
+    }
 
 
 def finish():
     """Clones get the native functions back, except in modules that imported them by name."""
     global draws
     found, draws = draws, None
+    native.unwatch_clocks()
     del WatchedRandom.seed, WatchedRandom.setstate, WatchedRandom.random, WatchedRandom.getrandbits
     _random.Random = NativeRandom
-    sys.meta_path[:] = [finder for finder in sys.meta_path if finder is not SslWatcher]
+    sys.meta_path[:] = [finder for finder in sys.meta_path if finder is not ImportWatcher]
     for module, name in ("os", "urandom"), ("os", "getrandom"), ("random", "_urandom"), ("ssl", "RAND_bytes"):
         if isinstance(watched := getattr(sys.modules.get(module), name, None), Watched):
             setattr(sys.modules[module], name, watched.function)
@@ -78,14 +140,12 @@ def finish():
     return found
 
 
-def is_harmless(module, file, line):
-    if module not in HARMLESS_DRAWS:
-        return False
+def source_line(file, line):
     try:
         with open(file, "rb") as source:
-            return source.readlines()[line - 1].strip() == HARMLESS_DRAWS[module]
+            return source.readlines()[line - 1].strip()
     except (OSError, IndexError):
-        return False
+        return None
 
 
 def numpy_draws():
@@ -134,7 +194,11 @@ def note_draw():
             # That is the generator which `reseed` renews.
             return name == "numpy.random.mtrand" or draws.add((name, name, 1))
         frame = frame.f_back
-    draws.add((str(frame.f_globals.get("__name__")), frame.f_code.co_filename, frame.f_lineno or 0))
+    draws.add(place_of(frame))
+
+
+def place_of(frame):
+    return str(frame.f_globals.get("__name__")), frame.f_code.co_filename, frame.f_lineno or 0
 
 
 def is_standard(frame):
@@ -154,12 +218,12 @@ class Watched:
         return self.function(*arguments, **keywords)
 
 
-class SslWatcher:
-    """Watches `ssl.RAND_bytes`. Importing `ssl` early would start OpenSSL before the function could configure it."""
+class ImportWatcher:
+    """Watches two ways to OpenSSL's generator. Importing `ssl` early would start OpenSSL before the function could configure it."""
 
     @classmethod
     def find_spec(cls, name, path, target=None):
-        if name != "ssl":
+        if name not in ("ssl", "ctypes"):
             return None
         specs = (other.find_spec(name, path) for other in sys.meta_path if other is not cls)
         if spec := next(filter(None, specs), None):
@@ -168,9 +232,19 @@ class SslWatcher:
         return spec
 
     @staticmethod
-    def watch(ssl):
-        if hasattr(ssl, "RAND_bytes"):
-            ssl.RAND_bytes = Watched(ssl.RAND_bytes)
+    def watch(module):
+        if hasattr(module, "RAND_bytes"):
+            module.RAND_bytes = Watched(module.RAND_bytes)
+        elif hasattr(module, "CDLL"):
+            look_up = module.CDLL.__getitem__
+
+            def watched(library, name):
+                # A function that is looked up in the C library itself bypasses the preloaded one.
+                if str(name).startswith((*OPENSSL_FAMILIES, "getrandom", "getentropy", "arc4random")):
+                    note_draw()
+                return look_up(library, name)
+
+            module.CDLL.__getitem__ = watched
 
 
 class WatchedRandom(NativeRandom):

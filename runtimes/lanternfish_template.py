@@ -20,9 +20,9 @@ must_reseed = False
 begin_priming = priming.begin
 
 
-def record_init():
+def record_init(running):
     """Starts to note what the function's code does that matters to clones."""
-    randomness.record()
+    randomness.record(running)
     connections.record()
 
 

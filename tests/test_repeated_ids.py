@@ -75,7 +75,17 @@ def code(is_bundled, is_primed):
     return zip_of(files | {"index.mjs": without_hooks, "priming-event.json": '{"priming": true}'})
 
 
-def deploy(tenant, runtime, modules, is_primed=False, accepted_draws=""):
+@functools.cache
+def clock_readers():
+    require("npm")
+    install = "npm ci --ignore-scripts --no-audit --no-fund"
+    bundle = "npx esbuild harmless.mjs --bundle --minify --platform=node --outdir=bundled"
+    files = build("clocks", "clocks", install.split(), bundle.split())
+    files = {path: files[path] for path in files if not path.endswith((".map", ".ts", ".md", "/esbuild"))}
+    return zip_of(files | {"index.mjs": HANDLER})
+
+
+def deploy(tenant, runtime, modules, is_primed=False, accepted_draws="", package=None):
     """Returns the version's configuration once its template has been built, or has fallen back."""
     variables = {
         "MODULES": modules,
@@ -84,7 +94,7 @@ def deploy(tenant, runtime, modules, is_primed=False, accepted_draws=""):
         "DD_INSTRUMENTATION_TELEMETRY_ENABLED": "false",
     }
     settings = {"MemorySize": 512, "Timeout": 60, "Environment": {"Variables": variables}}
-    package = code(modules.startswith("bundled/"), is_primed)
+    package = package or code(modules.startswith("bundled/"), is_primed)
     tenant.deploy_with_snap_start(runtime=runtime, code=package, **settings)
     return tenant.client.get_function_configuration(**SAMPLE, Qualifier="1")
 
@@ -144,6 +154,34 @@ def test_priming_that_leaves_state_which_cannot_be_renewed_is_left_out(tenant, l
 
     assert kinds_of_sandboxes_with_distinct_ids(tenant) == {"snap-start"}
     assert "priming would have prevented cloning: it drew random values" in version["StateReason"]
+
+
+@pytest.mark.parametrize("module", ["harmless.mjs", "bundled/harmless.js"])
+def test_libraries_that_use_the_clock_only_as_a_time_are_cloned(tenant, module):
+    assert deploy(tenant, NODES[-1], module, package=clock_readers()).get("StateReason") is None
+
+
+def test_a_library_that_seeds_itself_from_the_clock_is_not_cloned_and_is_named(tenant):
+    version = deploy(tenant, NODES[-1], "twister.mjs", package=clock_readers())
+
+    assert "it read the clock during init (mersenne-twister)" in version["StateReason"]
+    assert tenant.invoke(Qualifier="1").result["kind"] == "on-demand"
+
+
+@pytest.mark.parametrize(
+    "runtime, file, call",
+    [
+        ("python3.13", "index.py", "handler({}, None)"),
+        ("nodejs22.x", "index.mjs", 'await handler(); new (await import("@aws-sdk/client-s3")).S3Client();'),
+    ],
+)
+def test_an_import_that_calls_through_the_aws_sdk_is_cloned(tenant, runtime, file, call):
+    tenant.deploy("receipts")
+    tenant.deploy_with_snap_start(
+        runtime=runtime, code=zip_of({file: SDK_CALLERS[file] + call}), MemorySize=512
+    )
+
+    assert tenant.client.get_function_configuration(**SAMPLE, Qualifier="1").get("StateReason") is None
 
 
 @pytest.mark.parametrize("runtime, file", [("python3.13", "index.py"), ("nodejs22.x", "index.mjs")])

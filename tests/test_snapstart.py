@@ -5,12 +5,14 @@ their connections.
 """
 
 import base64
+import json
 import re
 import sys
 import textwrap
 
 import pytest
 from harness import SAMPLE, at_once, eventually, exclusively, run, zip_of
+from harness.code import NODES, PYTHONS
 from harness.support import ROOT
 
 pytestmark = pytest.mark.xdist_group("snapstart")
@@ -62,7 +64,7 @@ class Function:
         self.tenant, self.version = tenant, "1" if snap_start else "$LATEST"
         code = zip_of({self.FILE: textwrap.dedent(setup) + self.HANDLER} | (files or {}))
         deploy = tenant.deploy_with_snap_start if snap_start else tenant.deploy
-        deploy(code=code, runtime=self.RUNTIME, **settings)
+        deploy(code=code, **{"runtime": self.RUNTIME} | settings)
 
     def invoke(self, expression="0", nap=0, qualifier=None):
         event = {"expression": expression, "nap": nap}
@@ -231,11 +233,132 @@ def test_a_packages_draw_prevents_cloning_unless_it_is_known_to_be_harmless(
     assert f"drew random values during init ({culprit})" in str(reason) if culprit else reason is None
 
 
-@pytest.mark.xfail(strict=True, reason="a template can't tell a seed from any other use of the clock")
 def test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_in_clones(tenant):
     function = NodeFunction(tenant, "let seed = Date.now() % 2147483647")
     values = [it["value"] for it in function.first_answers(3, "seed = (seed * 48271) % 2147483647")]
     assert len(set(values)) == len(values)
+    assert "read the clock during init (index.js:1)" in function.configuration()["StateReason"]
+
+
+@pytest.mark.parametrize(
+    "runtime, reading",
+    [
+        *((runtime, "datetime.datetime.now(tz=datetime.UTC).microsecond") for runtime in PYTHONS),
+        *zip(PYTHONS, ["time.time()", "time.perf_counter_ns()", "time.clock_gettime(1)"], strict=True),
+        *((runtime, "+new Date()") for runtime in NODES),
+        *zip(NODES, ["performance.now()", "process.hrtime()[1]", "process.hrtime.bigint()"], strict=True),
+    ],
+)
+def test_a_reading_of_the_clock_at_import_prevents_cloning_until_it_is_accepted(tenant, runtime, reading):
+    kind, prelude = (Function, "import datetime, time; ") if runtime in PYTHONS else (NodeFunction, "const ")
+    name = "clock:index" if runtime in PYTHONS else "clock:index.js"
+    function = kind(tenant, f"{prelude}seed = {reading}", runtime=runtime)
+    assert f"add {name} to the variable" in function.configuration()["StateReason"]
+
+    accepts = {"Variables": {"LANTERNFISH_ACCEPTED_DRAWS": name}}
+    tenant.client.update_function_configuration(**SAMPLE, Environment=accepts)
+    function.version = tenant.client.publish_version(**SAMPLE)["Version"]
+
+    eventually(lambda: function.configuration()["State"] != "Pending")
+    assert function.configuration().get("StateReason") is None
+    assert function.invoke(f"{reading} > 0").result | {"sandbox": 0} == {
+        "kind": "snap-start",
+        "sandbox": 0,
+        "value": True,
+    }
+
+
+@pytest.mark.parametrize(
+    "kind, setup, expression, is_primed",
+    [
+        (Function, "seeds = []", "seeds.append(time.time_ns())", True),
+        (Function, "seeds = []", "seeds or seeds.append(time.time_ns())", False),
+        (NodeFunction, "let seed; const read = () => Date.now()", "seed = read()", True),
+        (NodeFunction, "let seed; const read = () => Date.now()", "seed ??= read()", False),
+    ],
+)
+def test_priming_may_read_the_clock_in_each_call_but_not_in_just_one(
+    tenant, kind, setup, expression, is_primed
+):
+    event = json.dumps({"nap": 0, "expression": expression})
+    function = kind(tenant, setup, {"priming-event.json": event})
+
+    reason = function.configuration().get("StateReason")
+    assert (
+        reason is None if is_primed else "priming would have prevented cloning: it read the clock" in reason
+    )
+    assert function.invoke().result["kind"] == "snap-start"
+
+
+def test_a_date_in_a_node_clone_is_an_ordinary_one(tenant):
+    function = NodeFunction(tenant, "const Early = Date, epoch = new Date(0); class Day extends Date {}")
+    checks = """[Early === Date, epoch.constructor === Date, require("fs").statSync("/").mtime instanceof Date,
+        new Day() instanceof Day, require("util").isDeepStrictEqual(structuredClone(epoch), new Date(0)),
+        require("util").inspect(epoch) === epoch.toISOString(), Date.name === "Date", typeof Date() === "string"]"""
+
+    answer = function.invoke(checks).result
+
+    assert (answer["kind"], answer["value"]) == ("snap-start", [True] * 8)
+
+
+def library(tmp_path, statement):
+    """A library that takes a seed as it is loaded. It leaves OpenSSL's function to the runtime's copy."""
+    source = f"""#include <time.h>
+        long seed; int RAND_bytes(void *, int);
+        __attribute__((constructor)) static void begin(void) {{ {statement}; }}"""
+    (tmp_path / "dice.c").write_text(source)
+    run("cc", "-O2", "-shared", "-fPIC", "-o", "dice.so", "dice.c", cwd=tmp_path)
+    return {"dice.so": (tmp_path / "dice.so").read_bytes()}
+
+
+LOADS_LIBRARY = {
+    Function: """import ctypes
+ctypes.CDLL("libcrypto.so.3", ctypes.RTLD_GLOBAL)
+seed = ctypes.c_long.in_dll(ctypes.CDLL("/var/task/dice.so"), "seed").value""",
+    # Node unloads a library that is no addon, unless it is told RTLD_NODELETE.
+    NodeFunction: "try { process.dlopen({ exports: {} }, '/var/task/dice.so', 0x1001) } catch {}",
+}
+
+
+@pytest.mark.parametrize(
+    "kind, statement, name",
+    [
+        (Function, "RAND_bytes(&seed, 8)", "native:dice"),
+        (NodeFunction, "RAND_bytes(&seed, 8)", "native:dice"),
+        (Function, 'asm volatile("rdrand %0" : "=r"(seed))', "native:dice"),
+        (Function, "seed = __builtin_ia32_rdtsc()", "native:dice"),
+        (
+            Function,
+            'long n = 318; asm volatile("syscall" : "+a"(n) : "D"(&seed), "S"(8), "d"(0) : "rcx", "r11", "memory")',
+            "native:dice",
+        ),
+        (Function, "seed = time(0)", "clock:dice"),
+        (NodeFunction, "struct timespec now; clock_gettime(1, &now); seed = now.tv_nsec", "clock:dice"),
+        (Function, "seed = 7", None),
+    ],
+)
+def test_native_code_that_can_take_a_seed_unseen_prevents_cloning(tenant, tmp_path, kind, statement, name):
+    reason = (
+        kind(tenant, LOADS_LIBRARY[kind], library(tmp_path, statement)).configuration().get("StateReason")
+    )
+    assert f"add {name} to the variable" in str(reason) if name else reason is None
+
+
+def test_a_draw_from_openssl_through_ctypes_prevents_cloning(tenant):
+    setup = "import ctypes; ctypes.CDLL('libcrypto.so.3').RAND_bytes(ctypes.create_string_buffer(8), 8)"
+    assert (
+        "drew random values during init (index.py:1)"
+        in Function(tenant, setup).configuration()["StateReason"]
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="the clock is watched only where it is read directly")
+def test_a_seed_that_is_taken_from_the_time_of_a_new_file_differs_in_clones(tenant):
+    function = Function(
+        tenant, "import os; open('/tmp/a', 'w').close(); seed = os.stat('/tmp/a').st_mtime_ns"
+    )
+    answers = function.first_answers(3, "seed")
+    assert {answer["kind"] for answer in answers} == {"on-demand"}
 
 
 def test_a_version_whose_clones_die_as_they_start_falls_back_and_fails_no_invoke(tenant):

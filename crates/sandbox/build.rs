@@ -10,6 +10,8 @@ const TEMPLATE: &[&str] = &[
     "native/descriptors.c",
     "native/draws.h",
     "native/draws.c",
+    "native/libraries.h",
+    "native/libraries.c",
     "native/sockets.c",
     "native/tmp.c",
 ];

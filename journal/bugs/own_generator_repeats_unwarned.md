@@ -1,7 +1,7 @@
 # A generator of the function's own repeated in clones
 
-**Open** in part. A generator that a library seeds from the clock by its own arithmetic, or that native code seeds, is still not noticed.
-`tests/test_snapstart.py` has a test of the first that is expected to fail. The rest is fixed, as follows.
+**Open** in part. A seed that comes neither from a generator nor [straight from the clock](clock_and_native_seeds_repeat.md) is not noticed.
+`test_a_seed_that_is_taken_from_the_time_of_a_new_file_differs_in_clones` is expected to fail. The rest is fixed, as follows.
 
 **Showed:** `random.Random(seed)` gave the same numbers in four of four clones when its seed came from the clock, `os.getrandom` or `ssl.RAND_bytes`. So did an open `/dev/urandom`.
 
@@ -12,3 +12,7 @@
 **Test:** `a_python_draw_prevents_cloning_until_it_is_accepted` and `a_generator_that_was_given_no_seed_differs_in_each_clone`, in the sandbox crate.
 
 **Cost:** A constant seed also causes a fallback, until it is accepted.
+
+**Tried:** Each direct source is now watched. What remains is a seed from a file's time, `time.strftime`, an address, WebAssembly, `cffi`, another process or a server, or from a function that also serves timestamps, such as
+botocore's clock. Single routes could be added, but no rule closes them all. An import that fetches a seed and one that fetches a setting make the same calls, and differ only in what their author means by the number. To refuse both
+is to refuse every import that reads a file or calls a service, which is what `SnapStart` is for. That is why the tenant must choose it.

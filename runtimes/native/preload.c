@@ -4,7 +4,7 @@
 // - Standard output is a socket, which the kernel won't open by name, so /dev/stdout and its like are duplicated.
 // - /proc has only processes, so meminfo, cpuinfo and stat are written here, from the function's own limits.
 // - The counts of processors and pages are the function's, not the machine's.
-// - A template is told of each request for random bytes, which its clones would share.
+// - A template is told of each request for random bytes or for the time, since its clones would share what was made from them.
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -18,6 +18,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/times.h>
 #include <time.h>
 #include <unistd.h>
@@ -104,6 +105,36 @@ ALIAS("arc4random") uint32_t _ZNSt13random_device9_M_getvalEv(void);
 WATCH_SEED(srand, unsigned)
 WATCH_SEED(srandom, unsigned)
 WATCH_SEED(srand48, long)
+
+static int ask_kernel_the_time(clockid_t clock, struct timespec *now) {
+  return call_kernel(SYS_clock_gettime, clock, (long)now, 0, 0, 0, 0);
+}
+
+// Allocators read the clock as they start, before `dlsym` may be called. glibc's function needs no system call.
+static int (*read_clock)(clockid_t, struct timespec *) = ask_kernel_the_time;
+static int (*read_time_of_day)(struct timeval *, void *);
+
+__attribute__((constructor)) static void find_clocks(void) {
+  read_clock = dlsym(RTLD_NEXT, "clock_gettime");
+  read_time_of_day = dlsym(RTLD_NEXT, "gettimeofday");
+}
+
+EXPORT int clock_gettime(clockid_t clock, struct timespec *now) {
+  NOTE_DRAW(DRAW_FROM_CLOCK, 0);
+  return read_clock(clock, now);
+}
+
+EXPORT int gettimeofday(struct timeval *now, void *zone) {
+  NOTE_DRAW(DRAW_FROM_CLOCK, 0);
+  return read_time_of_day ? read_time_of_day(now, zone) : call_kernel(SYS_gettimeofday, (long)now, (long)zone, 0, 0, 0, 0);
+}
+
+EXPORT time_t time(time_t *copy) {
+  struct timespec now;
+  NOTE_DRAW(DRAW_FROM_CLOCK, 0);
+  read_clock(CLOCK_REALTIME_COARSE, &now);
+  return copy ? *copy = now.tv_sec : now.tv_sec;
+}
 
 static void note_opened(const void *caller, const char *path) {
   if (lanternfish_draw_observer && (!strcmp(path, "/dev/urandom") || !strcmp(path, "/dev/random")))

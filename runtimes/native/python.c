@@ -13,6 +13,11 @@ typedef struct {
 } PyMethodDef;
 typedef struct {
   ssize_t references;
+  void *type;
+  PyMethodDef *definition;
+} PyCFunctionObject;
+typedef struct {
+  ssize_t references;
   void *type, *init;
   ssize_t index;
   void *copy;
@@ -25,7 +30,10 @@ typedef struct {
 #define METH_O 8
 #define PYTHON_ABI_VERSION 3
 PyObject *PyModule_Create2(PyModuleDef *, int), *Py_BuildValue(const char *, ...);
+PyObject *PyObject_CallNoArgs(PyObject *), *PyTuple_GetItem(PyObject *, ssize_t);
+ssize_t PyTuple_Size(PyObject *);
 long PyLong_AsLong(PyObject *);
+void Py_IncRef(PyObject *), Py_DecRef(PyObject *);
 void PyOS_BeforeFork(void), PyOS_AfterFork_Child(void);
 
 // Takes the descriptor of a connection that clones may find closed.
@@ -49,6 +57,43 @@ static PyObject *record_draws(PyObject *self, PyObject *unused) {
 }
 
 static PyObject *native_draws(PyObject *self, PyObject *unused) { return Py_BuildValue("y", template_native_draws()); }
+
+// Clocks are watched in the tables from which Python calls them. Wrappers could be told from the real functions, would
+// stay in clones wherever they had been imported by name, and can't be put in a built-in type such as `datetime`.
+static PyObject *clock_observer;
+static struct {
+  PyMethodDef *definition;
+  PyObject *(*function)(void *, void *, void *, void *);
+} clocks[10];
+static int clock_count;
+
+// Python passes at most four arguments, all in registers.
+#define WATCHED_CLOCK(index)                                                             \
+  static PyObject *clock_##index(void *first, void *second, void *third, void *fourth) { \
+    PyObject *result = PyObject_CallNoArgs(clock_observer);                              \
+    Py_DecRef(result);                                                                   \
+    return result ? clocks[index].function(first, second, third, fourth) : NULL;         \
+  }
+WATCHED_CLOCK(0) WATCHED_CLOCK(1) WATCHED_CLOCK(2) WATCHED_CLOCK(3) WATCHED_CLOCK(4)
+WATCHED_CLOCK(5) WATCHED_CLOCK(6) WATCHED_CLOCK(7) WATCHED_CLOCK(8) WATCHED_CLOCK(9)
+
+// Takes a tuple: a function to call before each reading, and then up to ten built-in functions that read a clock.
+static PyObject *watch_clocks(PyObject *self, PyObject *functions) {
+  void *watched[] = {clock_0, clock_1, clock_2, clock_3, clock_4, clock_5, clock_6, clock_7, clock_8, clock_9};
+  Py_IncRef(clock_observer = PyTuple_GetItem(functions, 0));
+  for (; clock_count < PyTuple_Size(functions) - 1; clock_count++) {
+    PyMethodDef *definition = ((PyCFunctionObject *)PyTuple_GetItem(functions, clock_count + 1))->definition;
+    clocks[clock_count].definition = definition;
+    clocks[clock_count].function = (void *)definition->function;
+    definition->function = watched[clock_count];
+  }
+  return Py_BuildValue("");
+}
+
+static PyObject *unwatch_clocks(PyObject *self, PyObject *unused) {
+  for (int index = 0; index < clock_count; index++) clocks[index].definition->function = (void *)clocks[index].function;
+  return Py_BuildValue("");
+}
 
 // Runs the handlers of `pthread_atfork`, and not Python's, by a fork whose child ends at once.
 static PyObject *run_fork_handlers(PyObject *self, PyObject *unused) {
@@ -77,6 +122,8 @@ static PyMethodDef methods[] = {
     {"before_fork", before_fork, METH_NOARGS, NULL},
     {"record_draws", record_draws, METH_NOARGS, NULL},
     {"native_draws", native_draws, METH_NOARGS, NULL},
+    {"watch_clocks", watch_clocks, METH_O, NULL},
+    {"unwatch_clocks", unwatch_clocks, METH_NOARGS, NULL},
     {"run_fork_handlers", run_fork_handlers, METH_NOARGS, NULL},
     {"serve", serve, METH_NOARGS, NULL},
     {0},

@@ -6,9 +6,10 @@
 #include <sys/types.h>
 #include <unistd.h>
 
-// Starts to note the native libraries that ask the kernel for random bytes, until `template_serve`.
+// Starts to note the native libraries that ask for random bytes or for the time, until `template_serve`.
 void template_record_draws(void);
-// The names of those whose draws are not known to be harmless, with spaces between them.
+// The names of those whose draws are not known to be harmless, with spaces between them. A name begins with
+// `clock:` if the library read the clock, and with `native:` if it can draw in a way that is not watched.
 const char *template_native_draws(void);
 
 // Lets the next `template_inspect` accept this TCP connection, which clones will find closed. It refuses any other.

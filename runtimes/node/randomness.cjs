@@ -8,6 +8,7 @@
 const crypto = require("node:crypto");
 const vm = require("node:vm");
 const { framesBelow, lineOf, matcher, packageOf } = require("./callers.cjs");
+const clock = require("./clock.cjs");
 const native = require("./cloning.node");
 
 // These are taken before they are wrapped, here or by the function's code.
@@ -21,6 +22,12 @@ const SAMPLING_INTERVAL = 1009;
 const MAX_FRAMES = 6;
 const MAX_NAMES = 4;
 const SETTING = "LANTERNFISH_ACCEPTED_DRAWS";
+// By the prefix of the names that the tenant may accept. Accepting a name without a prefix accepts all three.
+const REASONS = {
+  "": (places) => `it drew random values during init (${places}). Draw them`,
+  "clock:": (places) => `it read the clock during init (${places}), which may have seeded a generator. Read it`,
+  "native:": (places) => `it loaded native code that can draw random values unseen (${places}). Load it`,
+};
 
 // Code is recognized by the source `before` and `after` one of the calls that led to a draw, in a way that survives
 // bundling and minifying. `size` is that of the buffer which was drawn.
@@ -133,21 +140,30 @@ function callersOf(callee) {
 /** Returns a reason if clones would share something random. */
 exports.review = function () {
   // By the name that the tenant may accept, where the draw was made.
-  const found = new Map((native.nativeDraws().match(/\S+/g) ?? []).map((name) => [name, name]));
+  const found = Object.fromEntries(Object.keys(REASONS).map((prefix) => [prefix, new Map()]));
+  for (const [, prefix = "", name] of native.nativeDraws().matchAll(/(clock:|native:)?(\S+)/g)) found[prefix].set(name, name);
+  function add(prefix, frame) {
+    const name = packageOf(frame) ?? lineOf({ file: frame.file });
+    if (!found[prefix].has(name)) found[prefix].set(name, packageOf(frame) ?? lineOf(frame));
+  }
   for (const { frames, pool } of draws.values()) {
     const matches = (code) => frames.slice(0, 1 + (code.depth ?? 0)).some(matcher(code));
     if (Object.values(BSON_POOLS).includes(pool) || Object.values(HARMLESS_DRAWS).some(matches)) continue;
-    const name = packageOf(frames[0]) ?? lineOf({ file: frames[0].file });
-    if (!found.has(name)) found.set(name, packageOf(frames[0]) ?? lineOf(frames[0]));
+    add("", frames[0]);
   }
-  if (contextState[3] !== contextStateAtFirst) found.set("vm", "a vm context");
+  if (contextState[3] !== contextStateAtFirst) found[""].set("vm", "a vm context");
+  for (const frame of clock.suspects()) add("clock:", frame);
+
   const accepted = process.env[SETTING]?.split(/[\s,]+/) ?? [];
-  const names = [...found.keys()].filter((name) => !accepted.includes(name)).slice(0, MAX_NAMES);
-  if (names.length === 0 || accepted.includes("*")) return;
-  return (
-    `it drew random values during init (${names.map((name) => found.get(name)).join(", ")}). Draw them in the handler` +
-    ` or in an after-restore hook. Or, if all clones may share them, add ${names} to the variable ${SETTING}`
-  );
+  for (const [prefix, places] of Object.entries(found)) {
+    const isAccepted = (name) => ["*", `${prefix}*`, name, prefix + name].some((it) => accepted.includes(it));
+    const names = [...places.keys()].filter((name) => !isAccepted(name)).slice(0, MAX_NAMES);
+    if (names.length === 0) continue;
+    return (
+      `${REASONS[prefix](names.map((name) => places.get(name)).join(", "))} in the handler or in an after-restore hook.` +
+      ` Or, if all clones may share the result, add ${names.map((name) => prefix + name)} to the variable ${SETTING}`
+    );
+  }
 };
 
 exports.stopRecording = () => (isRecording = false);

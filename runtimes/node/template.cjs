@@ -9,6 +9,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { uptime } = process;
 const { setV8Flags } = require("./addon.node");
 const callers = require("./callers.cjs");
+const clock = require("./clock.cjs");
 const native = require("./cloning.node");
 const connections = require("./connections.cjs");
 const priming = require("./priming.cjs");
@@ -47,9 +48,10 @@ exports.checkPlatform = function () {
   return native.init();
 };
 
-/** Starts to note what the function's code does that matters to clones. */
-exports.recordInit = function () {
+/** Starts to note what the function's code does that matters to clones. `currentCall` returns the ID of a priming call. */
+exports.recordInit = function (currentCall) {
   randomness.record();
+  clock.record(currentCall);
   connections.record();
   subscribe("worker_threads", noteWorker);
 };
@@ -175,6 +177,7 @@ exports.serve = async function (isBeforeImport) {
   }
 
   randomness.stopRecording();
+  clock.stopRecording();
   connections.stopRecording();
   priming.end();
   unsubscribe("worker_threads", noteWorker);

@@ -16,6 +16,8 @@ GROWTH_MB = 32
 MAX_GROWN_MB = 128
 
 grown = []
+# The import reads the clock, which would otherwise prevent cloning.
+os.environ["LANTERNFISH_ACCEPTED_DRAWS"] = "clock:*"
 
 
 def spin(until):

@@ -40,6 +40,7 @@ const PYTHON_FILES: &[(&str, &[u8])] = &[
 const NODE_FILES: &[(&str, &[u8])] = &[
     source!("bootstrap.cjs"),
     source!("node/callers.cjs"),
+    source!("node/clock.cjs"),
     source!("node/compile-cache.cjs"),
     source!("node/connections.cjs"),
     source!("node/priming.cjs"),
