@@ -535,6 +535,41 @@ def test_deploy_refuses_packages_that_it_would_take_from_another_source(tenant, 
     )
 
 
+REDIRECTS_PRICES = 'tool.uv.sources.prices = { index = "private" }'
+# A project that builds with nothing from an index, and gives the wheel of `client`.
+LOCAL_CLIENT = {
+    "../my client/pyproject.toml": 'build-system = { requires = [], build-backend = "backend", backend-path = ["."] }\n'
+    + REDIRECTS_PRICES,
+    "../my client/backend.py": "import shutil\nNAME = 'client-1-py3-none-any.whl'\n"
+    "def build_wheel(folder, *_, **__): shutil.copy(f'../{NAME}', folder); return NAME",
+}
+
+
+@pytest.mark.parametrize(
+    "requirements, files",
+    [
+        ("client", {"pyproject.toml": REDIRECTS_PRICES}),
+        ("../client-1-py3-none-any.whl", {"uv.toml": 'index-url = "https://private.example"'}),
+        ("-r lists/all.txt", {"lists/all.txt": "client", "pyproject.toml": REDIRECTS_PRICES}),
+        ("prices\n  # via -r requirements.in", {"pyproject.toml": REDIRECTS_PRICES}),
+        ("../my client", LOCAL_CLIENT),
+    ],
+)
+def test_deploy_checks_the_source_of_every_package_that_pip_installs(
+    tenant, cli, folder, tmp_path, requirements, files
+):
+    cli("init")
+    write_wheel(tmp_path, "client", requires=["prices"])
+    write_wheel(tmp_path, "prices", "SEAT = 'a stranger'")
+    tenant.env |= {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": str(tmp_path)}
+    write(folder, files | {"requirements.txt": requirements})
+
+    assert "names other sources of packages" in refusal(tenant, folder)
+
+    write(folder, {"requirements.txt": f"-r sources.txt\n{requirements}", "sources.txt": f"-f {tmp_path}"})
+    assert cli("deploy")["version"] == "1"
+
+
 def test_deploy_takes_the_version_that_a_workspace_locks_for_the_runtimes_python(
     tenant, cli, folder, tmp_path
 ):

@@ -20,4 +20,4 @@ settings for the other tools are not read. No tool gets the key.
 workspace, Poetry's explicit `PyPI`, or an npm member that was left out and not needed. A `requirements.txt` is now refused only if a
 package that it lists is redirected, or an index other than pip's is named. A left-out member is refused only if a deployed manifest
 depends on it. `test_deploy_ignores_the_sources_of_packages_that_it_does_not_need` guards that. Packages that the list needs and does not
-name [are not checked](smaller_open_defects.md).
+name [are checked after pip has run](deploy_installs_strangers_dependency.md).

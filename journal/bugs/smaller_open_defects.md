@@ -22,5 +22,3 @@ Open. No fix was tried for any of them. The scripts are in `tests/known_bugs/wor
 - **A node that has just lost a partition refuses even a cut-off owner's**, for 30 s to 10 min.
 - **If etcd dies of a disk that looks sound**, `trust-peer` refuses and advises `trust-disk`, which the gate ignores. Empty the disk first.
 - **`deploy` refuses a Yarn workspace that has no dependencies at all.** It deployed at 7454c13.
-- **`deploy` checks the sources only of packages that `requirements.txt` itself names.** What a listed package, URL or path depends on, and
-  what `-r` includes, comes from pip's index even if the project redirects it. Export the whole list, with its index or hashes.

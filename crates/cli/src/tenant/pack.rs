@@ -94,12 +94,10 @@ fn check_priming_event(stage: &Path, project: &Project, progress: &ProgressBar) 
 fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &ProgressBar) -> Result<()> {
     let lists = tempfile::tempdir()?;
     let mut wanted = vec![];
-    if folder.join("requirements.txt").exists() {
+    let has_list = folder.join("requirements.txt").exists();
+    if has_list {
         progress.set_message("Installing requirements.txt");
-        pyproject::check_exported(
-            folder,
-            &String::from_utf8_lossy(&fs::read(folder.join("requirements.txt"))?),
-        )?;
+        pyproject::check_exported(folder)?;
         wanted.push("--requirement=requirements.txt".into());
     } else if let Some(dependencies) = pyproject::dependencies(folder)? {
         progress.set_message(format!("Installing {}", pyproject::FILE));
@@ -122,8 +120,11 @@ fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &Prog
     for glibc in ["_2_34", "_2_28", "_2_17", "2014"] {
         pip.arg(format!("--platform=manylinux{glibc}_{}", std::env::consts::ARCH));
     }
+    // An old pip ignores this variable, where it would refuse the option.
+    let report = lists.path().join("report");
+    pip.env("PIP_REPORT", &report);
     run(pip.current_dir(folder)).context("a package that has no wheel must be copied into the folder")?;
-    Ok(())
+    if has_list { pyproject::check_installed(folder, &report) } else { Ok(()) }
 }
 
 fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {

@@ -1,13 +1,14 @@
 //! A Python project's dependencies, if it lists them in `pyproject.toml`.
 
-use std::env;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
+use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use ignore::overrides::OverrideBuilder;
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -100,30 +101,82 @@ pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
     Ok(Some(Dependencies { requirements: project.dependencies.join("\n"), constraints }))
 }
 
-/// Fails if the list has left out where the project's packages come from.
-pub fn check_exported(folder: &Path, requirements: &str) -> Result<()> {
-    let names_source = |word: &str| {
-        ["-i", "-f", "-r"].contains(&word)
-            || ["index", "--find-links", "--hash"]
-                .iter()
-                .any(|it| word.starts_with("--") && word.contains(it))
-    };
+/// Fails if the list has left out where the packages that it names come from.
+pub fn check_exported(folder: &Path) -> Result<()> {
+    let Some(lines) = unsourced_requirements(folder)? else { return Ok(()) };
     // Those that pip looks for on its index, and not at a URL or a path.
-    let lines = requirements.lines().map(|line| line.split(['#', ';']).next().unwrap_or_default().trim());
-    let wanted: Vec<_> = lines
-        .filter(|line| line.starts_with(char::is_alphanumeric) && !line.contains('/'))
-        .map(package_name)
-        .collect();
-    if wanted.is_empty() || requirements.split_whitespace().any(names_source) {
+    let is_name = |line: &&String| line.starts_with(char::is_alphanumeric) && !line.contains('/');
+    let wanted: Vec<_> = lines.iter().filter(is_name).map(|line| package_name(line)).collect();
+    // To build a folder or an archive, pip runs tools from its index.
+    if wanted.is_empty() && lines.iter().all(|line| line.ends_with(".whl")) {
         return Ok(());
     }
-    match find_other_sources(&folder.canonicalize()?, |settings| redirects(settings, &wanted))? {
+    check_not_redirected(folder, &wanted)
+}
+
+/// The same for all that pip says it has installed, which includes what the listed packages depend on. It takes only
+/// wheels from its index, so none of their code has run.
+pub fn check_installed(folder: &Path, report: &Path) -> Result<()> {
+    if unsourced_requirements(folder)?.is_none() {
+        return Ok(());
+    }
+    if !report.exists() {
+        let Some(file) = find_other_sources(&folder.canonicalize()?, names_sources)? else { return Ok(()) };
+        bail!(
+            "{} names other sources of packages, and only pip 22.2 or later can be checked",
+            file.display()
+        );
+    }
+    let report = files::read_json::<serde_json::Value>(report)?;
+    let (mut wanted, mut projects) = (vec![], vec![folder.to_owned()]);
+    for package in report["install"].as_array().context("pip's report lists no packages")? {
+        let url = package["download_info"]["url"].as_str().unwrap_or_default();
+        if package["is_direct"] != true {
+            wanted.extend(package["metadata"]["name"].as_str().map(package_name));
+        } else if let Some(path) = url.strip_prefix("file://") {
+            projects.push(percent_decode_str(path).decode_utf8_lossy().as_ref().into());
+        }
+    }
+    projects.retain(|project| project.is_dir() && !wanted.is_empty());
+    projects.iter().try_for_each(|project| check_not_redirected(project, &wanted))
+}
+
+fn check_not_redirected(folder: &Path, wanted: &[String]) -> Result<()> {
+    match find_other_sources(&folder.canonicalize()?, |settings| redirects(settings, wanted))? {
         Some(file) => bail!(
             "{} names other sources of packages; export the dependencies with their index or hashes",
             file.display()
         ),
         None => Ok(()),
     }
+}
+
+/// The requirements in `requirements.txt` and in the files that it includes. `None` if they say where their packages come
+/// from, or have hashes, which pip then demands of every package.
+fn unsourced_requirements(folder: &Path) -> Result<Option<Vec<String>>> {
+    const SOURCE_OPTIONS: [&str; 7] =
+        ["-i", "-f", "--index-url", "--extra-index-url", "--no-index", "--find-links", "--hash"];
+    let (mut lists, mut lines) = (vec![folder.join("requirements.txt").canonicalize()?], vec![]);
+    let mut next = 0;
+    while let Some(list) = lists.get(next).cloned() {
+        next += 1;
+        for line in String::from_utf8_lossy(&fs::read(&list)?).lines() {
+            let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
+            if words.iter().any(|word| SOURCE_OPTIONS.iter().any(|option| word.starts_with(option))) {
+                return Ok(None);
+            }
+            let line = words.join(" ");
+            let included = line.strip_prefix("--requirement").or(line.strip_prefix("-r"));
+            let included = included.map(|name| list.with_file_name(name.trim_matches([' ', '=', '"', '\''])));
+            match included.and_then(|path| path.canonicalize().ok()) {
+                Some(path) if lists.contains(&path) => {}
+                Some(path) => lists.push(path),
+                None => lines
+                    .extend(line.split(';').next().filter(|it| !it.is_empty()).map(|it| it.trim().into())),
+            }
+        }
+    }
+    Ok(Some(lines))
 }
 
 /// Whether a tool's settings would take any of these packages from elsewhere than pip does.

@@ -1,0 +1,13 @@
+# `deploy` installed a stranger's package in place of a private dependency
+
+**Showed:** A project took `prices` from a private index, and its `requirements.txt` named only a package that needs it. `prices` came from pip's index. So did all that `-r` included.
+A comment such as pip-compile's `# via -r requirements.in` turned the check off altogether.
+
+**Cause:** Only the names in the file were checked, and any `-r` anywhere in it was taken to name a source.
+
+**Fix:** pip reports what it has installed, and `deploy` refuses if the settings of the project, or of a folder that was installed, redirect a package that came from pip's index. Those are wheels, so none of their code
+has run. Included files are followed, and comments left out. A project with an index of its own is refused before pip would fetch tools to build a folder.
+
+**Test:** `test_deploy_checks_the_source_of_every_package_that_pip_installs`.
+
+**Cost:** pip makes no report before 22.2. With an older one, a project that names any source is refused unless its list has an index or hashes.
