@@ -111,6 +111,7 @@ def test_deploy_takes_dependencies_from_pyproject_at_their_locked_versions(tenan
         ("python", {"pyproject.toml": 'tool.poetry.source = [{ name = "PyPI", priority = "primary" }]'}),
         ("python", {"uv.toml": f'index-url = "{PyPI.simple_url}"'}),
         ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, ".gitignore": "a"}),
+        ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, "yarn.lock": ""}),
     ],
 )
 def test_deploy_ignores_the_sources_of_packages_that_it_does_not_need(
@@ -498,7 +499,14 @@ def test_deploy_gives_npm_the_projects_settings_and_neither_the_key_nor_a_shared
     [
         ("node", {"../package.json": {"workspaces": ["shop"]}}),
         ("node", {".yarnrc.yml": "npmRegistryServer: https://private.example"}),
-        ("node", {"package.json": {"workspaces": ["a"]}, "a/package.json": {"name": "a"}, "yarn.lock": ""}),
+        (
+            "node",
+            {
+                "package.json": {"workspaces": ["a"]},
+                "a/package.json": {"name": "a", "dependencies": {"prices": "1"}},
+                "yarn.lock": "",
+            },
+        ),
         (
             "node",
             {

@@ -21,4 +21,3 @@ Open. No fix was tried for any of them. The scripts are in `tests/known_bugs/wor
 - **Deleting a function that has versions is slowed while its tenant is over a rate**, since it writes `used-numbers`. It is not refused.
 - **A node that has just lost a partition refuses even a cut-off owner's**, for 30 s to 10 min.
 - **If etcd dies of a disk that looks sound**, `trust-peer` refuses and advises `trust-disk`, which the gate ignores. Empty the disk first.
-- **`deploy` refuses a Yarn workspace that has no dependencies at all.** It deployed at 7454c13.

@@ -54,7 +54,7 @@ pub fn install(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()
     if has_members {
         check_no_member_is_left_out(&folder, stage)?;
     }
-    if !is_locked && (has_members || !wanted.is_empty()) {
+    if !is_locked && (!wanted.is_empty() || has_members && any_manifest_has_dependencies(stage)?) {
         check_npm_alone_decides(&folder, root)?;
     }
 
@@ -76,6 +76,15 @@ pub fn install(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()
     // It names the stage, which differs every time.
     _ = fs::remove_file(stage.join("node_modules/.package-lock.json"));
     remove_bin_links(stage)
+}
+
+/// Not only the members', since other tools may count other folders among those than npm does.
+fn any_manifest_has_dependencies(stage: &Path) -> Result<bool> {
+    let entries = WalkBuilder::new(stage).standard_filters(false).build().collect::<Result<Vec<_>, _>>()?;
+    let manifests = entries.iter().filter(|entry| entry.file_name() == MANIFEST);
+    Ok(manifests.filter_map(|entry| files::read_json::<Value>(entry.path()).ok()).any(|manifest| {
+        LISTS.iter().any(|list| manifest[list].as_object().is_some_and(|packages| !packages.is_empty()))
+    }))
 }
 
 fn leaves_folder(source: &str) -> bool {
