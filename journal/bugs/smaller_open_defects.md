@@ -11,8 +11,6 @@ Open. No fix was tried for any of them. The scripts are in `tests/known_bugs/wor
   The call [passes through init](file_locks_shared_between_sandboxes.md).
 - **`F_OFD_SETLK` on part of a file gets `ENOLCK`** (`partial_ofd_lock_is_refused`), since such locks
   [can't be counted](byte_range_locks_escape_memory_limit.md).
-- **A folder on `NODE_PATH` hides all of a layer's package of the same name** (`node_path_hides_layers_package`). Appending the layers'
-  folder to a `NODE_PATH` that lacks it would fix it.
 
 **Without a test, and mostly found by reading:**
 
