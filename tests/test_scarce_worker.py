@@ -140,3 +140,20 @@ def test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next(own_clu
         tenant.invoke("next")
 
     assert "can't start a sandbox" not in (cluster.dir / "logs/worker-0.log").read_text()
+
+
+def test_a_version_beyond_its_tenants_share_of_templates_falls_back_until_there_is_room(with_1024_files):
+    tenant = with_1024_files.new_tenant()
+
+    def reason(name):
+        return tenant.client.get_function_configuration(FunctionName=name, Qualifier="1").get("StateReason")
+
+    for count in range(20):
+        tenant.deploy_with_snap_start(name := f"shop-{count}", code=returning(1))
+        if reason(name):
+            break
+
+    assert "no worker has room for its template" in str(reason(name))
+    assert tenant.invoke(name, Qualifier="1").result == 1
+    tenant.client.delete_function(FunctionName="shop-0")
+    eventually(lambda: reason(name) is None, within=120)

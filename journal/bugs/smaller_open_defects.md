@@ -4,9 +4,6 @@ Open. No fix was tried for any of them. The scripts are in `tests/known_bugs/wor
 
 **Reproduced, and new since 7454c13:**
 
-- **Beyond the quota of templates, a SnapStart version stays `Pending`** (`version_without_template_stays_pending`): the 34th with 4,096
-  open files, about the 250th with 20,000. Ordinary starts serve it, but waiters and `deploy` wait, since `failure_to_report` reports
-  nothing for `NoRoom`. Evicting the tenant's longest-unused template would fix it.
 - **A signal can interrupt a `flock` that does not wait** (`signal_interrupts_flock`): about 50 of 8,000 calls under a timer of 500 Hz.
   The call [passes through init](file_locks_shared_between_sandboxes.md).
 - **`F_OFD_SETLK` on part of a file gets `ENOLCK`** (`partial_ofd_lock_is_refused`), since such locks

@@ -284,6 +284,8 @@ pub enum TemplateState {
         warning: Option<String>,
     },
     Failed(TemplateFailure),
+    /// There is none, because the worker's share of templates or of disk for this tenant is used up.
+    NoRoom,
 }
 
 /// Either way, the version's sandboxes are started the ordinary way instead.

@@ -130,6 +130,9 @@ fn next_state(state: &VersionState, template: Option<&TemplateState>) -> Option<
                 (false, _) => VersionState::FellBack(reason.to_owned()),
             }
         }
+        (Some(TemplateState::NoRoom), VersionState::Pending { .. }) => VersionState::FellBack(
+            "no worker has room for its template. It gets one when there is, as when old versions are deleted".into(),
+        ),
         (Some(TemplateState::Absent), VersionState::Pending { until_unix_ms })
             if unix_ms() >= *until_unix_ms =>
         {

@@ -45,6 +45,8 @@ struct Copies {
     backoff: Option<(Time, Duration)>,
     /// Why the last build failed, unless one has succeeded since.
     failure: Option<TemplateFailure>,
+    /// Whether the last copy that was lost had been refused for want of room. Unlike a failure, that delays no retry.
+    had_no_room: bool,
     /// From the copy that was last reported ready.
     warning: Option<String>,
 }
@@ -134,6 +136,7 @@ impl Owner {
             (TemplateState::Building | TemplateState::Ready { .. }, None) => entry.copies.push(copy),
             (gone, _) => {
                 entry.copies.retain(|copy| copy.member != member);
+                entry.had_no_room = gone == TemplateState::NoRoom;
                 if let TemplateState::Failed(failure) = gone {
                     entry.failure = Some(TemplateFailure::new(failure.is_init_error, &failure.reason));
                 }
@@ -222,6 +225,8 @@ impl Owner {
             TemplateState::Failed(failure)
         } else if self.template_is_expected(version) || self.accounts.newly_templated.contains(&version) {
             TemplateState::Building
+        } else if self.templates.versions.get(&version).is_some_and(|entry| entry.had_no_room) {
+            TemplateState::NoRoom
         } else {
             TemplateState::Absent
         }

@@ -10,7 +10,7 @@ use model::{Ending, HostId, Version, VersionId};
 
 use super::{SandboxId, Scheduler, StartError, StopReason, WorkerEffect};
 use crate::Time;
-use crate::message::{News, TemplateFailure, TemplateState};
+use crate::message::{News, Refusal, TemplateFailure, TemplateState};
 use crate::tuning::{IN_USE_FOR, SANDBOXES_BEFORE_TEMPLATE, TEMPLATE_IDLE_TIMEOUT};
 
 /// `host` is the one through which the owner hears of it. It serves all of the worker's hosts.
@@ -116,7 +116,7 @@ impl Scheduler {
         pool.last_used = pool.last_used.max(now.earlier_by(IN_USE_FOR));
         match result {
             Ok(()) => self.set_template(version, Template::Ready { host, id }, out),
-            Err(error) => self.give_up_template(version, failure_to_report(error), now, out),
+            Err(error) => self.give_up_template(version, state_to_report(error), now, out),
         }
     }
 
@@ -130,7 +130,7 @@ impl Scheduler {
     ) {
         if let Some(id) = self.pool(version).template.ready() {
             self.destroy(id, StopReason::Broken, out);
-            self.give_up_template(version, failure_to_report(error), now, out);
+            self.give_up_template(version, state_to_report(error), now, out);
         }
     }
 
@@ -149,7 +149,7 @@ impl Scheduler {
             (None, _) => {}
             // A template that does not fit would otherwise be built and evicted again for every start.
             (Some(host), StopReason::EvictedForMemory) => {
-                self.give_up_template(version, None, now, out);
+                self.give_up_template(version, TemplateState::Absent, now, out);
                 self.hosts.tell_owner(host, News::TemplateEvicted(version), out);
             }
             _ => self.set_template(version, Template::Absent, out),
@@ -179,13 +179,12 @@ impl Scheduler {
     fn give_up_template(
         &mut self,
         version: VersionId,
-        failure: Option<TemplateFailure>,
+        state: TemplateState,
         now: Time,
         out: &mut Vec<WorkerEffect>,
     ) {
         let failed = Template::Failed { retry_at: now + TEMPLATE_IDLE_TIMEOUT };
         if let Some(host) = std::mem::replace(&mut self.pool(version).template, failed).host() {
-            let state = failure.map_or(TemplateState::Absent, TemplateState::Failed);
             self.hosts.tell_owner(host, News::Template(version, state), out);
         }
     }
@@ -203,13 +202,14 @@ impl Scheduler {
 }
 
 /// Only what the tenant can do something about.
-fn failure_to_report(error: StartError) -> Option<TemplateFailure> {
+fn state_to_report(error: StartError) -> TemplateState {
     match error {
-        StartError::Init(outcome) if outcome.ending == Ending::PlatformError => None,
+        StartError::Init(outcome) if outcome.ending == Ending::PlatformError => TemplateState::Absent,
         StartError::Init(outcome) => {
-            Some(TemplateFailure::new(true, &String::from_utf8_lossy(&outcome.payload)))
+            TemplateState::Failed(TemplateFailure::new(true, &String::from_utf8_lossy(&outcome.payload)))
         }
-        StartError::NotCloneable(reason) => Some(TemplateFailure::new(false, &reason)),
-        StartError::Platform(_) | StartError::TemplateLost => None,
+        StartError::NotCloneable(reason) => TemplateState::Failed(TemplateFailure::new(false, &reason)),
+        StartError::Platform(Refusal::NoRoom) => TemplateState::NoRoom,
+        StartError::Platform(_) | StartError::TemplateLost => TemplateState::Absent,
     }
 }
