@@ -335,6 +335,12 @@ def test_rollback_ends_a_canary_and_passes_over_what_was_rolled_back_before(tena
     assert cli("invoke", "shop:live")["result"] == "better"
 
 
+def test_deploy_refuses_a_pipe_in_the_folder(tenant, folder):
+    os.mkfifo(folder / "pipe")
+
+    assert "not a plain file" in deploy_with(tenant, folder, 1).stderr
+
+
 def deploy_with(tenant, folder, result, *flags, **settings):
     """Gives the finished command, whether or not it succeeded."""
     usual = {"name": "shop", "runtime": "python3.11", "handler": "handler.handler", "alias": "live"}

@@ -64,7 +64,10 @@ impl KeyCommand {
                 let rows = listed["keys"].as_array().into_iter().flatten().map(text);
                 holder.output.print(&listed["keys"], || table(["KEY", "CREATED"], rows))
             }
-            Self::Create(holder) => holder.show(&holder.create(&holder.api()?).await?),
+            Self::Create(holder) => {
+                let api = holder.api()?;
+                holder.show(&api, &holder.create(&api).await?).await
+            }
             Self::Revoke { access_key_id: id, holder } => {
                 holder.api()?.delete(&holder.path(&format!("/{id}"))).await?;
                 holder.output.print(&json!({ "revoked": id }), || say!("Revoked {id}."))
@@ -86,13 +89,7 @@ impl Holder {
                 self.output
                     .print(&json!({ "access_key_id": id }), || say!("{} now holds {id}.", file.display()))?;
             }
-            None => {
-                if let Err(error) = self.show(&new) {
-                    // Nobody has its secret, and it would take up one of the holder's places.
-                    _ = api.delete(&self.path(&format!("/{}", new.access_key_id))).await;
-                    return Err(error.context(format!("{old} was not revoked")));
-                }
-            }
+            None => self.show(&api, &new).await.with_context(|| format!("{old} was not revoked"))?,
         }
         let revoked = api.delete(&self.path(&format!("/{old}"))).await;
         revoked.with_context(|| format!("the old key may still work; run `lanternfish key revoke {old}`"))?;
@@ -104,9 +101,16 @@ impl Holder {
         api.call(Method::POST, &self.path(""), &json!({})).await
     }
 
-    fn show(&self, key: &KeyPair) -> Result<()> {
+    async fn show(&self, api: &Api, key: &KeyPair) -> Result<()> {
         let (id, secret) = (&key.access_key_id, &key.secret_access_key.0);
-        self.output.print_secret(key, format!("export AWS_ACCESS_KEY_ID={id} AWS_SECRET_ACCESS_KEY={secret}"))
+        let exports = format!("export AWS_ACCESS_KEY_ID={id} AWS_SECRET_ACCESS_KEY={secret}");
+        let shown = self.output.print_secret(key, exports);
+        if shown.is_err() {
+            // Nobody has its secret, and it would take up one of the holder's places.
+            let revoked = api.delete(&self.path(&format!("/{id}"))).await;
+            revoked.with_context(|| format!("can't print the new key; run `lanternfish key revoke {id}`"))?;
+        }
+        shown
     }
 
     fn api(&self) -> Result<Api> {

@@ -62,8 +62,11 @@ macro_rules! note {
 pub(crate) use note;
 
 pub fn line(text: fmt::Arguments) {
-    if let Err(error) = try_line(text) {
-        assert!(error.kind() == ErrorKind::BrokenPipe, "can't print: {error}");
+    if let Err(error) = try_line(text)
+        && error.kind() != ErrorKind::BrokenPipe
+    {
+        eprintln!("error: can't print the outcome: {error}. What has been done so far stands.");
+        std::process::exit(1);
     }
 }
 

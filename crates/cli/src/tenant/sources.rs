@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use ignore::WalkBuilder;
 use model::Language;
 
@@ -37,6 +37,12 @@ pub fn copy(folder: &Path, project: &Project, stage: &Path) -> Result<Vec<PathBu
 
     for path in candidates.intersection(&unignored) {
         let (source, copy) = (folder.join(path), stage.join(path));
+        // Reading a pipe or a device may never end.
+        ensure!(
+            source.is_dir() || source.is_file(),
+            "{} is not a plain file; list it in {IGNORE_FILE}",
+            source.display()
+        );
         let copied =
             if source.is_dir() { fs::create_dir_all(copy) } else { fs::copy(&source, copy).map(drop) };
         copied.with_context(|| format!("reading {}", source.display()))?;
