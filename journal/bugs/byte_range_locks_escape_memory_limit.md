@@ -4,11 +4,11 @@
 
 **Cause:** Linux charges locks to nobody.
 
-**Fix:** Whenever the kernel's uncharged memory has grown by 48 MB, the worker counts the locks of the sandboxes that have run since their last count, busiest first (`locks.rs`). One with over 10,000 is killed as `Runtime.OutOfMemory`. So that none can hide, a process must have exactly one table of descriptors, and a sandbox that takes over a second to count is killed too. An open file's own locks can be hidden by mapping the file and closing it, so init sets those itself, and only on a whole file. `/proc/locks` is not used: reading it takes quadratic time, and decoys can fill its beginning.
+**Fix:** Whenever the kernel's uncharged memory has grown by 48 MB, the worker counts the locks of the sandboxes that have run since their last count, busiest first (`locks.rs`). One with over 10,000 is killed as `Runtime.OutOfMemory`. So that none can hide, a process must have exactly one table of descriptors, and a sandbox that takes over a second to count is killed too. An open file's own locks can be hidden by mapping the file and closing it, so init sets those itself, and [counts them as it does](partial_ofd_lock_is_refused.md). `/proc/locks` is not used: reading it takes quadratic time, and decoys can fill its beginning.
 
-**Test:** `test_a_sandbox_with_a_million_byte_range_locks_is_killed`, `test_a_process_has_exactly_one_table_of_descriptors`, `test_an_open_file_can_have_a_lock_of_its_own_only_on_the_whole`, and `test_a_signal_interrupts_no_call_that_never_waits_on_linux`.
+**Test:** `test_a_sandbox_with_a_million_byte_range_locks_is_killed`, `test_a_process_has_exactly_one_table_of_descriptors`, `test_locks_that_are_hidden_behind_mappings_are_bounded`, and `test_a_signal_interrupts_no_call_that_never_waits_on_linux`.
 
-**Cost:** None for SQLite. `F_OFD_SETLK` on part of a file fails with `ENOLCK`, `CLONE_FILES` without `CLONE_THREAD` with `EPERM`, and `CLOSE_RANGE_UNSHARE` with `EINVAL`.
+**Cost:** None for SQLite. `CLONE_FILES` without `CLONE_THREAD` fails with `EPERM`, and `CLOSE_RANGE_UNSHARE` with `EINVAL`.
 
 **Tried:** Having init see the calls, which stops the excess at once. But a call that waits for init can be interrupted by a signal, so SQLite, `socket` and `setsockopt` now and then failed with `EINTR`.
 

@@ -1,13 +1,6 @@
 # Smaller defects that a review of the fixes found
 
-Open. No fix was tried for any of them. The scripts are in `tests/known_bugs/worker/`, and are expected to fail.
-
-**Reproduced, and new since 7454c13:**
-
-- **A signal can interrupt a `flock` that does not wait** (`signal_interrupts_flock`): about 50 of 8,000 calls under a timer of 500 Hz.
-  The call [passes through init](file_locks_shared_between_sandboxes.md).
-- **`F_OFD_SETLK` on part of a file gets `ENOLCK`** (`partial_ofd_lock_is_refused`), since such locks
-  [can't be counted](byte_range_locks_escape_memory_limit.md).
+Open. No fix was tried for any of them.
 
 **Without a test, and mostly found by reading:**
 

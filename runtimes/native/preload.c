@@ -4,6 +4,7 @@
 // - Standard output is a socket, which the kernel won't open by name, so /dev/stdout and its like are duplicated.
 // - /proc has only processes, so meminfo, cpuinfo and stat are written here, from the function's own limits.
 // - The counts of processors and pages are the function's, not the machine's.
+// - A call that is passed to init can be interrupted by a signal until init takes it up, so it is then made again.
 // - A template is told of each request for random bytes or for the time, since its clones would share what was made from them.
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
@@ -16,7 +17,9 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/times.h>
@@ -32,6 +35,8 @@
 // glibc's other names for what is replaced here. `dlsym` may allocate, and allocators call these as they start.
 FILE *_IO_fopen(const char *, const char *);
 long __sysconf(int);
+int __fcntl(int, int, ...);
+int __connect(int, __CONST_SOCKADDR_ARG, socklen_t);
 
 EXPORT draw_observer lanternfish_draw_observer;
 
@@ -258,6 +263,37 @@ ALIAS("open") int open64(const char *, int, ...);
 ALIAS("openat") int openat64(int, const char *, int, ...);
 ALIAS("__open_2") int __open64_2(const char *, int);
 ALIAS("fopen") FILE *fopen64(const char *, const char *);
+
+// Init never fails these with EINTR, so that error means that the call has not begun.
+EXPORT int connect(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {
+  return TEMP_FAILURE_RETRY(__connect(fd, address, length));
+}
+
+EXPORT int bind(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {
+  return TEMP_FAILURE_RETRY(syscall(SYS_bind, fd, address.__sockaddr__, length));
+}
+
+EXPORT int listen(int fd, int backlog) { return TEMP_FAILURE_RETRY(syscall(SYS_listen, fd, backlog)); }
+
+// As on Linux, a signal interrupts only a call that has to wait for a lock.
+EXPORT int flock(int fd, int operation) {
+  int result = TEMP_FAILURE_RETRY(syscall(SYS_flock, fd, operation | LOCK_NB));
+  return result < 0 && errno == EWOULDBLOCK && !(operation & LOCK_NB) ? syscall(SYS_flock, fd, operation) : result;
+}
+
+EXPORT int fcntl(int fd, int command, ...) {
+  va_list rest;
+  va_start(rest, command);
+  void *argument = va_arg(rest, void *);
+  va_end(rest);
+  if (command == F_OFD_SETLK || command == F_OFD_SETLKW) {
+    int result = TEMP_FAILURE_RETRY(__fcntl(fd, F_OFD_SETLK, argument));
+    if (result == 0 || errno != EAGAIN || command == F_OFD_SETLK) return result;
+  }
+  return __fcntl(fd, command, argument);
+}
+
+ALIAS("fcntl") int fcntl64(int, int, ...);
 
 // _SC_NPROCESSORS_CONF stays the machine's, because programs use it to size arrays that `sched_getcpu` indexes.
 EXPORT long sysconf(int name) {

@@ -51,8 +51,24 @@ def test_a_process_has_exactly_one_table_of_descriptors(ask):
     assert ask("part_descriptors_from_process").result == [-1, -1]
 
 
-def test_an_open_file_can_have_a_lock_of_its_own_only_on_the_whole(ask):
-    assert ask("lock_open_files").result == ["ENOLCK", None, "EAGAIN"]
+def test_an_open_file_can_have_locks_of_its_own(ask):
+    assert ask("lock_open_files").result == [None, None, None, "EAGAIN", "EAGAIN", None]
+
+
+def test_locks_that_are_hidden_behind_mappings_are_bounded(ask):
+    taken, refusal, after_unlocking = ask("hide_locks_behind_mappings").result
+    assert refusal == "ENOLCK" and 10_000 < taken < 10_600
+    assert after_unlocking == [None] * 3
+
+
+def test_a_signal_interrupts_no_call_on_its_way_to_init(ask):
+    assert ask("call_init_under_signals", 500, None).result == []
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/signal_interrupts_static_programs.md")
+def test_a_signal_interrupts_no_call_of_a_static_program_either(ask):
+    """Naming the C library passes by the preloaded one, as a static program does."""
+    assert ask("call_init_under_signals", 500, "libc.so.6").result == []
 
 
 def test_a_signal_interrupts_no_call_that_never_waits_on_linux(ask):

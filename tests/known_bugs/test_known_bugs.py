@@ -14,10 +14,6 @@ import pytest
 from harness import BINARY, skip_unless
 
 HERE = Path(__file__).parent
-# These depend on a race or on the machine's speed, and now and then miss their bug.
-INTERMITTENT = {
-    "signal_interrupts_flock",
-}
 
 
 class BugSeen(Exception):
@@ -25,7 +21,7 @@ class BugSeen(Exception):
 
 
 def expected_failure(script):
-    mark = pytest.mark.xfail(raises=BugSeen, strict=script.stem not in INTERMITTENT, reason="a known issue")
+    mark = pytest.mark.xfail(raises=BugSeen, strict=True, reason="a known issue")
     return pytest.param(script, id=script.stem, marks=mark)
 
 

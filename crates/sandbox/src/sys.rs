@@ -339,11 +339,10 @@ pub fn call_with_address(call: libc::c_long, socket: impl AsFd, address: &[u8]) 
         .map(drop)
 }
 
-/// `fcntl` with a `flock` structure as the tenant wrote it.
-pub fn set_lock(file: impl AsFd, command: i32, lock: &[u8; size_of::<libc::flock>()]) -> io::Result<()> {
-    assert!(command == libc::F_OFD_SETLK || command == libc::F_OFD_SETLKW);
-    // SAFETY: both commands only read that many bytes.
-    check(unsafe { libc::fcntl(file.as_fd().as_raw_fd(), command, lock.as_ptr()) }).map(drop)
+/// `F_OFD_SETLK`, with a `flock` structure as the tenant wrote it.
+pub fn set_lock(file: impl AsFd, lock: &[u8; size_of::<libc::flock>()]) -> io::Result<()> {
+    // SAFETY: the command only reads that many bytes.
+    check(unsafe { libc::fcntl(file.as_fd().as_raw_fd(), libc::F_OFD_SETLK, lock.as_ptr()) }).map(drop)
 }
 
 /// At most `length` bytes of it.

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import fcntl
+import mmap
 import os
 import platform
 import resource
@@ -10,6 +11,7 @@ import signal
 import socket
 import sqlite3
 import struct
+import threading
 import time
 
 kept = []
@@ -103,8 +105,44 @@ def split_a_lock(holes):
 
 def lock_open_files():
     first, second = (os.open("/tmp/locked", os.O_RDWR | os.O_CREAT) for _ in range(2))
-    tries = [(first, 10, 1), (first, 0, 0), (second, 0, 0)]
-    return [lock(fd, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, start, length) for fd, start, length in tries]
+    tries = [(first, 10, 1), (first, 20, 1), (second, 11, 1), (second, 20, 1), (second, 0, 0)]
+    results = [lock(fd, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, start, length) for fd, start, length in tries]
+    threading.Timer(0.05, os.close, [first]).start()
+    return [*results, lock(second, fcntl.F_OFD_SETLKW, fcntl.F_WRLCK, 0, 0)]
+
+
+def hide_locks_behind_mappings():
+    """Takes twenty on each file. Gives their number, the refusal, and what comes of trying again after an unlock."""
+    libc = ctypes.CDLL(None)
+    for taken in range(11_000):
+        if taken % 20 == 0:
+            fd = os.open(f"/tmp/hidden-{taken}", os.O_RDWR | os.O_CREAT)
+            libc.mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0))
+        if refusal := lock(fd, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 2 * taken, 1):
+            break
+        if taken % 20 == 19:
+            os.close(fd)
+    tries = [(fcntl.F_UNLCK, 0, 0), (fcntl.F_WRLCK, 0, 1), (fcntl.F_WRLCK, 2, 1)]
+    return taken, refusal, [lock(fd, fcntl.F_OFD_SETLK, *each) for each in tries]
+
+
+def call_init_under_signals(times, library):
+    """Gives the calls that failed. Python's own forms would try again."""
+    libc, failed = ctypes.CDLL(library), set()
+    fd = os.open("/tmp/signalled", os.O_RDWR | os.O_CREAT)
+    whole_file = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
+    address = struct.pack("H14x", socket.AF_INET)
+    listener, datagrams = socket.create_server(("127.0.0.1", 0)), socket.socket(type=socket.SOCK_DGRAM)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+    for _ in range(times):
+        with socket.socket() as unbound:
+            calls = [("flock", fd, operation) for operation in (fcntl.LOCK_EX, fcntl.LOCK_UN)]
+            calls += [("fcntl", fd, fcntl.F_OFD_SETLK, whole_file), ("bind", unbound.fileno(), address, 16)]
+            calls += [("listen", listener.fileno(), 1), ("connect", datagrams.fileno(), address, 16)]
+            failed |= {name for name, *arguments in calls if getattr(libc, name)(*arguments)}
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    return sorted(failed)
 
 
 def use_sqlite_and_sockets_under_signals(times):

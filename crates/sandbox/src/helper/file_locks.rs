@@ -1,7 +1,10 @@
-//! `flock` on the files that sandboxes share: the code, the runtime's image and the devices, which are all mounted read-only.
+//! The locks that init takes for its sandbox.
 //!
-//! The kernel's lock would be refused to every other sandbox, of any tenant. So init keeps these locks for its own alone.
+//! - `flock` on the files that sandboxes share: the code, the runtime's image and the devices, which are all mounted read-only.
+//!   The kernel's lock would be refused to every other sandbox, of any tenant. So init keeps these locks for its own alone.
+//! - An open file's own byte-range locks. They outlast its descriptors, so [the worker](crate::locks) could not count them later.
 
+use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -16,11 +19,17 @@ use crate::sys;
 
 /// Each takes one of init's descriptors.
 const MAX_LOCKS: usize = 128;
+/// Beyond one for each open file, which takes less memory than the sandbox is charged for that file.
+const MAX_EXTRA_RANGES: usize = 10_000;
 /// Init is not told when a file is closed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub struct FileLocks(Mutex<Vec<Lock>>);
+pub struct FileLocks {
+    shared: Mutex<Vec<Lock>>,
+    /// Those of files that were closed without being unlocked still count, since a mapping may be keeping them open.
+    extra_ranges: Mutex<usize>,
+}
 
 struct Lock {
     /// The open file that holds it, for as long as the tenant has a descriptor of that.
@@ -47,12 +56,12 @@ impl FileLocks {
             let mut whole_file = [0; size_of::<libc::flock>()];
             whole_file[..2].copy_from_slice(&(kind as i16).to_ne_bytes());
             if FileType::from_raw_mode(status.st_mode) != FileType::CharacterDevice {
-                let _ = sys::set_lock(file, libc::F_OFD_SETLK, &whole_file);
+                let _ = sys::set_lock(file, &whole_file);
             }
         };
         show(&file, libc::F_UNLCK);
         loop {
-            let mut locks = self.0.lock().expect("nothing here panics");
+            let mut locks = self.shared.lock().expect("nothing here panics");
             // As in the kernel, converting a lock first gives it up.
             locks.retain(|lock| !sys::is_same_open_file(&lock.file, Pid::INIT, file.as_raw_fd()));
             if operation & LOCK_UN != 0 {
@@ -72,13 +81,51 @@ impl FileLocks {
             if operation & LOCK_NB != 0 {
                 return Err(Errno::WOULDBLOCK.into());
             }
-            thread::sleep(POLL_INTERVAL);
-            // That is how programs limit their wait, and the kernel does not interrupt a call that init has taken up.
-            if has_signal_pending(caller)? {
-                return Err(Errno::INTR.into());
+            pause(caller)?;
+        }
+    }
+
+    /// Does what `F_OFD_SETLK` or `F_OFD_SETLKW` would for the thread `caller`.
+    pub fn lock_range(
+        &self,
+        caller: Pid,
+        file: &OwnedFd,
+        lock: &[u8; size_of::<libc::flock>()],
+        waits: bool,
+    ) -> io::Result<()> {
+        loop {
+            match self.try_lock_range(file, lock) {
+                Err(error) if waits && error.kind() == io::ErrorKind::WouldBlock => pause(caller)?,
+                result => return result,
             }
         }
     }
+
+    fn try_lock_range(&self, file: &OwnedFd, lock: &[u8; size_of::<libc::flock>()]) -> io::Result<()> {
+        let mut extra = self.extra_ranges.lock().expect("nothing here panics");
+        let count = || {
+            let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()))?;
+            io::Result::Ok(info.matches(" OFDLCK ").count())
+        };
+        let before = count()?;
+        // Even an unlock can add a range, by splitting one. It can't if it goes on to the end of the file.
+        let length = &lock[offset_of!(libc::flock, l_len)..][..8];
+        let only_frees = lock[..2] == (libc::F_UNLCK as i16).to_ne_bytes() && length == [0; 8];
+        if *extra >= MAX_EXTRA_RANGES && before > 0 && !only_frees {
+            return Err(Errno::NOLCK.into());
+        }
+        sys::set_lock(file, lock)?;
+        // One call adds two at most.
+        let after = count().unwrap_or(before + 2);
+        *extra = (*extra + after.saturating_sub(1)).saturating_sub(before.saturating_sub(1));
+        Ok(())
+    }
+}
+
+/// Programs limit their wait with a signal, and the kernel does not interrupt a call that init has taken up.
+fn pause(caller: Pid) -> io::Result<()> {
+    thread::sleep(POLL_INTERVAL);
+    if has_signal_pending(caller)? { Err(Errno::INTR.into()) } else { Ok(()) }
 }
 
 fn is_open_in_sandbox(file: &OwnedFd) -> bool {

@@ -8,7 +8,6 @@
 //! If it let the kernel go on after a check, another of the tenant's threads could change either in between.
 
 use std::io::{Read, Write};
-use std::mem::offset_of;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
@@ -107,7 +106,7 @@ impl Network {
 
     pub fn start_call(self: &Arc<Self>, call: libc::seccomp_notif) {
         let make = match call.data.nr.into() {
-            libc::SYS_fcntl => |_: &Self, call: &_| lock_whole_file(call),
+            libc::SYS_fcntl => Self::lock_open_file,
             libc::SYS_flock
                 if first_descriptor(&call).is_ok_and(|(_, file)| !file_locks::is_shared(file)) =>
             {
@@ -127,6 +126,13 @@ impl Network {
     fn lock_shared_file(&self, call: &libc::seccomp_notif) -> io::Result<()> {
         let (Caller(caller), file) = first_descriptor(call)?;
         self.file_locks.flock(caller, file, call.data.args[1] as i32)
+    }
+
+    fn lock_open_file(&self, call: &libc::seccomp_notif) -> io::Result<()> {
+        let (Caller(caller), file) = first_descriptor(call)?;
+        let ([_, command, pointer, ..], mut lock) = (call.data.args, [0; size_of::<libc::flock>()]);
+        sys::read_memory(caller, pointer, &mut lock)?;
+        self.file_locks.lock_range(caller, &file, &lock, command as i32 == libc::F_OFD_SETLKW)
     }
 
     /// A query that can't be served is lost, as on any network.
@@ -293,18 +299,6 @@ impl Caller {
 fn first_descriptor(call: &libc::seccomp_notif) -> io::Result<(Caller, OwnedFd)> {
     let caller = Caller::of(call)?;
     caller.descriptor(call.data.args[0] as RawFd).map(|file| (caller, file))
-}
-
-/// An open file's own locks outlast its descriptors, so they can't be counted. It may have one, on all of the file.
-fn lock_whole_file(call: &libc::seccomp_notif) -> io::Result<()> {
-    let (caller, [fd, command, pointer, ..]) = (Caller::of(call)?, call.data.args);
-    let mut lock = [0; size_of::<libc::flock>()];
-    sys::read_memory(caller.0, pointer, &mut lock)?;
-    let (whence, start) = (offset_of!(libc::flock, l_whence), offset_of!(libc::flock, l_start));
-    if lock[whence..whence + 2] != [0; 2] || lock[start..offset_of!(libc::flock, l_pid)] != [0; 16] {
-        return Err(Errno::NOLCK.into());
-    }
-    sys::set_lock(caller.descriptor(fd as RawFd)?, command as i32, &lock)
 }
 
 /// Makes a socket in the machine's network behave like the tenant's.
