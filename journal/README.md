@@ -107,7 +107,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stolen_worker_fills_log_store](bugs/stolen_worker_fills_log_store.md): A worker that has been broken into can keep the log store full
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Two tenants can take all of the pids that tenants share
-- [unread_pages_shut_public_urls](bugs/unread_pages_shut_public_urls.md): A dozen addresses could shut public URLs' larger pages
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
 
 **Fixed, or found to be no bug**
@@ -302,6 +301,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [udp_buffers_escape_memory_limit](bugs/udp_buffers_escape_memory_limit.md): Unfinished UDP datagrams escaped the memory limit
 - [unaccepted_connections_escape_memory_limit](bugs/unaccepted_connections_escape_memory_limit.md): Unaccepted connections escaped the memory limit
 - [unfinished_uploads_refuse_everyone](bugs/unfinished_uploads_refuse_everyone.md): One address's small unfinished uploads made a front-end refuse every tenant
+- [unread_pages_shut_public_urls](bugs/unread_pages_shut_public_urls.md): A dozen addresses could shut public URLs' larger pages
 - [unread_results_refuse_everyone](bugs/unread_results_refuse_everyone.md): One tenant's unread results made a front-end refuse every tenant
 - [unsent_lease_blocks_function](bugs/unsent_lease_blocks_function.md): A lease that was never sent blocked its function
 - [unsigned_headers_bloat_frontend](bugs/unsigned_headers_bloat_frontend.md): Unsigned headers took twenty times the memory that they were charged

@@ -209,7 +209,6 @@ def test_pages_that_many_addresses_leave_unread_give_way(connect, tenant, mode):
     eventually(lambda: browse("GET", url).status == 200, within=10)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unread_pages_shut_public_urls.md")
 def test_pages_that_are_left_unread_through_a_proxys_http2_give_way(own_cluster):
     settings = [
         "frontend_threads=1",
@@ -228,6 +227,30 @@ def test_pages_that_are_left_unread_through_a_proxys_http2_give_way(own_cluster)
                 head_of(proxy, proxy.start(AWSRequest("GET", url, {"X-Forwarded-For": f"192.0.2.{host}"})))
 
         eventually(lambda: browse("GET", url).status == 200, within=3)
+
+
+@pytest.mark.parametrize("mode", ["BUFFERED", "RESPONSE_STREAM"])
+def test_a_proxys_hoarders_lose_their_own_streams_and_no_others(connect, tenant, mode):
+    """With a window of one byte, the server is handed each page's end at once."""
+    handler = "awslambda.streamifyResponse(async (_, stream) => { stream.write('x'.repeat(60_000)); stream.end(); })"
+    tenant.deploy(runtime="nodejs20.x", code=zip_of({"index.js": f"exports.handler = {handler}"}))
+    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", InvokeMode=mode)["FunctionUrl"]
+    proxy = never_reading(connect(PROXY))
+    proxy.takes_bodies = False
+    proxy.h2.update_settings({SettingCodes.INITIAL_WINDOW_SIZE: 1})
+
+    def get(host):
+        return head_of(proxy, proxy.start(AWSRequest("GET", url, {"X-Forwarded-For": f"192.0.2.{host}"})))
+
+    modest = get(100)
+    hoarded = [get(host) for host in range(12) for _ in range(max(2, 32 >> host))]
+    eventually(lambda: proxy.sync() or any(it.ended and it.status == 200 for it in hoarded))
+
+    assert not modest.ended
+    [stream] = (number for number, exchange in proxy.streams.items() if exchange is modest)
+    proxy.h2.increment_flow_control_window(MB)
+    proxy.h2.increment_flow_control_window(MB, stream)
+    assert proxy.finish(modest).body == b"x" * 60_000
 
 
 def test_stalled_uploads_through_a_proxy_leave_room_for_its_other_clients(connect, neighbour):

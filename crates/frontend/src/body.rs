@@ -8,16 +8,18 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
+use futures::future::AbortHandle;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use model::ApiError;
 use sigv4::BodyHash;
+use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 use tokio::time::timeout;
 
 use crate::admission::Holder;
 use crate::admission::arrival::{Arrival, Stalls};
-use crate::admission::connections::{Connection, Running};
+use crate::admission::connections::{Connection, Running, SharedPage};
 use crate::admission::memory::Reservation;
 use crate::admission::requests::over_budget;
 use crate::admission::tuning::MEMORY_CHECK_INTERVAL;
@@ -141,11 +143,22 @@ pub struct Download {
     connection: Rc<Connection>,
     memory: Option<Reservation>,
     pause: Option<JoinHandle<()>>,
+    /// Has the reservation meanwhile.
+    shared: Option<Box<Shared>>,
+}
+
+/// The server can't reset a stream once it has been handed its end. So a [`SharedPage`] ends with an empty piece,
+/// and only when all the others have been written.
+struct Shared {
+    page: Rc<SharedPage>,
+    /// Each piece has a copy. Nothing is ever sent.
+    unwritten: Option<mpsc::Sender<()>>,
+    all_written: mpsc::Receiver<()>,
 }
 
 impl Download {
     pub fn new(body: Bytes, connection: Rc<Connection>, memory: Reservation) -> Self {
-        Self { rest: body, stream: None, connection, memory: Some(memory), pause: None }
+        Self { rest: body, stream: None, connection, memory: Some(memory), pause: None, shared: None }
     }
 
     /// The connection counts as awaiting an answer until the run ends. From then on its client must keep reading.
@@ -169,10 +182,19 @@ impl Download {
         Self { stream: Some(stream), ..Self::new(start, connection, memory) }
     }
 
+    /// Lets a public URL's answer be given up by aborting `task`, if its client hoards such answers.
+    pub fn give_way_by(&mut self, task: AbortHandle) {
+        if let Some(memory) = self.memory.take_if(|memory| memory.is_page()) {
+            let (page, (unwritten, all_written)) = (Rc::new(SharedPage { memory, task }), mpsc::channel(1));
+            self.connection.add_page(&page);
+            self.shared = Some(Box::new(Shared { page, unwritten: Some(unwritten), all_written }));
+        }
+    }
+
     /// HTTP/2 queues the answers of a client that does not read. One that ends without bytes still holds its headers
     /// there, so an empty frame carries its reservation.
     fn needs_empty_piece(&self) -> bool {
-        self.memory.is_some() && self.connection.is_http2.get()
+        self.shared.is_some() || self.memory.is_some() && self.connection.is_http2.get()
     }
 }
 
@@ -180,6 +202,7 @@ impl Download {
 pub struct Piece {
     bytes: Bytes,
     _memory: Option<Reservation>,
+    _unwritten: Option<mpsc::Sender<()>>,
 }
 
 impl Buf for Piece {
@@ -209,13 +232,20 @@ impl Body for Download {
         if let Some(pause) = &mut self.pause {
             let _ = ready!(Pin::new(pause).poll(context));
         }
+        let is_at_end = self.rest.is_empty();
+        if let Some(shared) = self.shared.as_mut().filter(|_| is_at_end) {
+            shared.unwritten = None;
+            ready!(shared.all_written.poll_recv(context));
+            self.memory = self.shared.take().and_then(|it| Rc::into_inner(it.page)).map(|page| page.memory);
+        }
+        let _unwritten = self.shared.as_ref().and_then(|shared| shared.unwritten.clone());
         let piece = match self.rest.len() {
             0 if !self.needs_empty_piece() => return Poll::Ready(None),
             length if length == 0 || length <= PIECE_BYTES && self.stream.is_none() => {
                 self.stream = None;
-                Piece { bytes: std::mem::take(&mut self.rest), _memory: self.memory.take() }
+                Piece { bytes: std::mem::take(&mut self.rest), _memory: self.memory.take(), _unwritten }
             }
-            length => Piece { bytes: self.rest.split_to(length.min(PIECE_BYTES)), _memory: None },
+            length => Piece { bytes: self.rest.split_to(length.min(PIECE_BYTES)), _memory: None, _unwritten },
         };
         self.pause = (!self.rest.is_empty()).then(let_others_run);
         self.connection.moved(piece.remaining());

@@ -1,5 +1,6 @@
 //! One thread's connections, from their first byte to their close.
 
+use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::TryFutureExt;
+use futures::future::{AbortHandle, AbortRegistration, Abortable};
 use http::StatusCode;
 use http::header::{CONNECTION, HeaderValue};
 use hyper::service::service_fn;
@@ -154,10 +156,15 @@ async fn converse(
     let service = service_fn(|request: http::Request<_>| {
         let (is_http1, connection) = (request.version() < http::Version::HTTP_2, connection.clone());
         let guard = RequestGuard::new(connection.clone(), request.version());
+        let (task, registration) = connection.is_shared().then(AbortHandle::new_pair).unzip();
+        NEXT_STREAM.set(registration);
         gateway.clone().serve(connection.clone(), request).map_ok(move |mut response| {
             // A handler's own 4xx is the result of an invoke that ran, and not a refusal.
             let is_from_handler = response.extensions().get::<FromHandler>().is_some();
             guard.answered(if is_from_handler { StatusCode::OK } else { response.status() });
+            if let Some(task) = task {
+                response.body_mut().give_way_by(task);
+            }
             if is_http1 && connection.is_leaving.get() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -179,12 +186,20 @@ async fn converse(
     }
 }
 
+thread_local! {
+    /// Makes the next stream's task abortable. The server starts that task straight after it has called the service.
+    static NEXT_STREAM: Cell<Option<AbortRegistration>> = const { Cell::new(None) };
+}
+
 /// Runs HTTP/2's streams on their connection's thread.
 #[derive(Clone, Default)]
 struct ThisThread(wire::Tasks);
 
 impl<F: Future + 'static> hyper::rt::Executor<F> for ThisThread {
     fn execute(&self, stream: F) {
-        self.0.spawn(stream);
+        match NEXT_STREAM.take() {
+            Some(registration) => self.0.spawn(Abortable::new(stream, registration)),
+            None => self.0.spawn(stream),
+        }
     }
 }

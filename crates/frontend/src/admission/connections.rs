@@ -3,14 +3,15 @@
 //! One timer for each connection bounds every kind of slowness: in headers, in a body, or in reading the
 //! answer. Requests have no timers of their own. No rule here closes a connection that awaits an answer.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::cmp::Reverse;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::AbortHandle;
 use model::CallingFunction;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::arrival::Socket;
 use super::busy::{BusyConnections, RunningRequests};
-use super::memory::{Allowance, Memory};
+use super::memory::{Allowance, Memory, Reservation};
 use super::reads::{ReadLimits, ReadState};
 use super::timers::sleep_and_read;
 use super::tuning::*;
@@ -31,6 +32,8 @@ pub struct Connection {
     pub socket: Cell<Option<Socket>>,
     pub(super) last_http1_answer: Cell<Option<std::time::Instant>>,
     pub allowance: Rc<Allowance>,
+    /// Only [a shared connection](Self::is_shared) has these, oldest first.
+    pages: RefCell<Vec<Weak<SharedPage>>>,
     pub is_http2: Cell<bool>,
     /// HTTP/1.1 only: the current request, or the last if there is none, has had no turn.
     pub(super) owes_turn: Cell<bool>,
@@ -56,7 +59,29 @@ pub struct Connection {
     close_request: Notify,
 }
 
+/// A public URL's answer on a shared connection. It can be given up alone.
+pub struct SharedPage {
+    pub memory: Reservation,
+    /// Ends the server's task for its stream, which resets that.
+    pub task: AbortHandle,
+}
+
 impl Connection {
+    /// A load balancer's HTTP/2 connection carries the requests of many clients at once.
+    pub fn is_shared(&self) -> bool {
+        self.is_trusted_proxy.get() && self.is_http2.get()
+    }
+
+    pub fn add_page(&self, page: &Rc<SharedPage>) {
+        let mut pages = self.pages.borrow_mut();
+        if pages.len() == pages.capacity() {
+            pages.retain(|page| page.strong_count() > 0);
+            let live = pages.len();
+            pages.reserve(live);
+        }
+        pages.push(Rc::downgrade(page));
+    }
+
     /// Whether its bytes are encrypted, or never leave this machine.
     pub fn is_private(&self) -> bool {
         self.uses_tls.get() || self.is_local.get()
@@ -197,6 +222,7 @@ impl Connections {
             socket: Cell::new(None),
             last_http1_answer: Cell::new(None),
             allowance: Allowance::new(Holder::stranger(peer)),
+            pages: RefCell::default(),
             is_http2: Cell::new(false),
             owes_turn: Cell::new(false),
             uses_tls: Cell::new(false),
@@ -249,22 +275,28 @@ impl Connections {
         self.sweep_at = (2 * self.all.len() + 64).min(self.capacity);
     }
 
-    /// Closes connections until their addresses have given back the pages that they hoard. Nothing less takes an answer
-    /// away from the HTTP server. A load balancer's HTTP/2 connections carry other clients' requests too.
+    /// Closes connections, or resets streams of shared ones, until their addresses have given back the pages that they hoard.
     pub fn evict_hoarders(&self, memory: &Memory) {
         let mut hoarded = memory.hoarded_pages();
         if hoarded.is_empty() {
             return;
         }
-        let is_shared = |it: &Connection| it.is_trusted_proxy.get() && it.is_http2.get();
-        for connection in self.all.iter().filter(|it| !it.closed.get() && !is_shared(it)) {
-            let unread = connection.allowance.unread_page_bytes.get();
-            if let Some(excess) = hoarded.get_mut(&connection.allowance.last_reader.get())
-                && *excess > 0
-                && unread > 0
-            {
-                *excess = excess.saturating_sub(unread);
-                count_shed("unread_pages");
+        let mut must_give_back = |holder, unread| {
+            let excess = hoarded.get_mut(&holder).filter(|excess| **excess > 0 && unread > 0);
+            let Some(excess) = excess else { return false };
+            *excess = excess.saturating_sub(unread);
+            count_shed("unread_pages");
+            true
+        };
+        for connection in self.all.iter().filter(|it| !it.closed.get()) {
+            let Allowance { last_reader, unread_page_bytes, .. } = &*connection.allowance;
+            if connection.is_shared() {
+                for page in connection.pages.borrow().iter().filter_map(Weak::upgrade) {
+                    if must_give_back(page.memory.holder(), page.memory.unread_bytes()) {
+                        page.task.abort();
+                    }
+                }
+            } else if must_give_back(last_reader.get(), unread_page_bytes.get()) {
                 connection.close();
                 connection.eviction.notify_one();
             }

@@ -122,14 +122,23 @@ pub struct Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let unread = self.unread_page_bytes + self.unread_stream_bytes.as_deref().map_or(0, Cell::get);
-        self.allowance.unread_page_bytes.update(|bytes| bytes - unread);
+        self.allowance.unread_page_bytes.update(|bytes| bytes - self.unread_bytes());
     }
 }
 
 impl Reservation {
     pub fn holder(&self) -> Holder {
         self.holder
+    }
+
+    /// Whether it counts against an address's share of the memory for public URLs.
+    pub fn is_page(&self) -> bool {
+        Rc::ptr_eq(&self.charge.budget, &self.memory.public)
+    }
+
+    /// What it holds of that, if only the client can free it.
+    pub fn unread_bytes(&self) -> usize {
+        self.unread_page_bytes + self.unread_stream_bytes.as_deref().map_or(0, Cell::get)
     }
 
     #[must_use]
@@ -177,7 +186,7 @@ impl Reservation {
 
     /// Notes that only the client can free this from now on.
     fn await_reader(&mut self) {
-        if Rc::ptr_eq(&self.charge.budget, &self.memory.public) {
+        if self.is_page() {
             let before = std::mem::replace(&mut self.unread_page_bytes, self.charge.bytes);
             self.allowance.unread_page_bytes.update(|unread| unread - before + self.charge.bytes);
             self.allowance.last_reader.set(self.holder);
@@ -186,7 +195,7 @@ impl Reservation {
 
     /// The same for a stream, from when the returned function is called. Until its run ends, it is no unread page.
     pub fn await_reader_later(&mut self) -> impl FnOnce() + use<> {
-        let bytes = if Rc::ptr_eq(&self.charge.budget, &self.memory.public) { self.charge.bytes } else { 0 };
+        let bytes = if self.is_page() { self.charge.bytes } else { 0 };
         let unread = Rc::downgrade(self.unread_stream_bytes.insert(Rc::default()));
         let (allowance, holder) = (self.allowance.clone(), self.holder);
         move || {
