@@ -160,8 +160,15 @@ impl Lines {
         self.report_dropped();
         for piece in bytes.split_inclusive(|byte| *byte == b'\n') {
             self.unfinished.extend(piece);
-            if piece.ends_with(b"\n") || self.unfinished.len() >= CHUNK_BYTES {
+            if piece.ends_with(b"\n") {
                 self.finish_line();
+            } else if self.unfinished.len() >= CHUNK_BYTES {
+                // The rest of its last character, or the letter after a record's mark, may not have been read yet.
+                let last_start = self.unfinished.iter().rev().take(3).position(|byte| *byte >= 0xc0);
+                let tail =
+                    self.unfinished.split_off(self.unfinished.len() - last_start.map_or(0, |back| back + 1));
+                self.finish_line();
+                self.unfinished.extend(tail);
             }
         }
     }
@@ -257,6 +264,17 @@ mod tests {
         }
         assert_eq!(kept + dropped, 1000 * chunk.len());
         assert!((kept as f64) < BURST_BYTES + BYTES_PER_SECOND);
+    }
+
+    #[test]
+    fn a_long_line_is_split_between_characters() {
+        let line = "é€🎟x".repeat(70_000);
+        for read_bytes in [1, 1001, TURN_BYTES] {
+            let written =
+                read(|lines| line.as_bytes().chunks(read_bytes).for_each(|bytes| lines.take(bytes)));
+
+            assert!(written.into_iter().map(|line| line.message).collect::<String>() == line, "{read_bytes}");
+        }
     }
 
     #[test]
