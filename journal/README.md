@@ -92,7 +92,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 **Open**
 
-- [device_locks_shared_between_sandboxes](bugs/device_locks_shared_between_sandboxes.md): Write locks on devices are shared between sandboxes
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [idle_nats_holds_too_much_memory](bugs/idle_nats_holds_too_much_memory.md): An idle NATS server holds more memory than the audit allows
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
@@ -100,6 +99,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [no_alert_for_unrepaired_etcd](bugs/no_alert_for_unrepaired_etcd.md): No alert for an etcd member that stays damaged, or is not being scrubbed
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
+- [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [revoked_operator_key_reads_status](bugs/revoked_operator_key_reads_status.md): An operator's revoked key reads the status through nodes that are cut off
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
@@ -157,6 +157,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_serves_private_code_publicly](bugs/deploy_serves_private_code_publicly.md): `deploy` served code that was meant for signed requests to anybody
 - [deploy_ships_stale_javascript](bugs/deploy_ships_stale_javascript.md): `deploy` shipped an old `index.js` in place of `index.ts`
 - [deploy_takes_code_from_shared_tmp](bugs/deploy_takes_code_from_shared_tmp.md): `deploy` took code from the shared temporary folder
+- [device_locks_shared_between_sandboxes](bugs/device_locks_shared_between_sandboxes.md): Write locks on devices were shared between sandboxes
 - [down_kills_runs_and_stops_nothing](bugs/down_kills_runs_and_stops_nothing.md): `down` killed runs, stopped nothing, and exited 0
 - [download_bodies_bloat_frontend](bugs/download_bodies_bloat_frontend.md): Bodies of waiting downloads were held uncharged
 - [drained_sick_worker_fails_others_cold_starts](bugs/drained_sick_worker_fails_others_cold_starts.md): A drained worker that reached no store failed other workers' cold starts

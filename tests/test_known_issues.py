@@ -1,29 +1,16 @@
 """Open bugs, each of which has a file in journal/bugs/. A test here says what should happen, and fails."""
 
 import os
-import random
 import re
 import time
 
 import pytest
-from harness import Caller, etcd, eventually, zip_of
+from harness import Caller, etcd, eventually
 from harness.links import Nats
 from harness.wires import wire_to_etcd
 from test_monitoring import query  # noqa: F401
 
 KEYS, STATUS = "/lanternfish/v1/keys", "/lanternfish/v1/status"
-LOCKER = """
-import fcntl
-
-device = open("/dev/null", "w")
-
-def handler(event, context):
-    try:
-        fcntl.lockf(device, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, event["byte"])
-        return "locked"
-    except BlockingIOError:
-        return "held by another"
-"""
 
 
 def known_issue(name):
@@ -34,18 +21,6 @@ def known_issue(name):
 @pytest.fixture
 def cluster(own_cluster):
     return own_cluster(*etcd.SMALL)
-
-
-@known_issue("device_locks_shared_between_sandboxes")
-def test_a_lock_on_a_device_reaches_no_other_tenants_sandbox(cluster, tenant):
-    neighbour = cluster.new_tenant()
-    for each in tenant, neighbour:
-        each.deploy(code=zip_of({"index.py": LOCKER}))
-    # The device is the machine's, so this takes one byte that nothing else wants.
-    event = {"byte": random.randrange(1 << 40)}
-    assert tenant.invoke(event=event).result == "locked"
-
-    assert neighbour.invoke(event=event).result == "locked"
 
 
 @known_issue("revoked_operator_key_reads_status")

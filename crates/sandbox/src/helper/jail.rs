@@ -17,7 +17,7 @@ use rustix::process::{self, DumpableBehavior, Pid, PidfdFlags, Resource, Rlimit}
 use rustix::thread::{self, CapabilitySet, CapabilitySets, LinkNameSpaceType, UnshareFlags};
 
 use super::network::{NAME_SERVER, PLATFORM_API};
-use super::root::{CODE_DIR, HOST_NAME, LAYERS_DIR, USER};
+use super::root::{self, CODE_DIR, HOST_NAME, LAYERS_DIR, USER};
 use super::{Mould, RUNTIME_API, socket_budget};
 use crate::cgroup::Cgroup;
 use crate::channel::{self, Kind, Token};
@@ -98,6 +98,11 @@ fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd;
     let namespaces = UnshareFlags::NEWNS | UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS;
     sys::unshare(namespaces | UnshareFlags::NEWCGROUP).context("making namespaces")?;
     mount_proc()?;
+    if !mould.setup.rootless {
+        root::replace_devices().context("making devices")?;
+    }
+    // Init's is the machine's own, which could be opened again through /proc, and locked.
+    rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
     rustix::system::sethostname(HOST_NAME.as_bytes())?;
     sys::bring_up_loopback().context("bringing up the loopback interface")?;
     let name_server = UdpSocket::bind(NAME_SERVER)?;

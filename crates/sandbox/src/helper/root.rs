@@ -3,12 +3,13 @@
 
 use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use image::{BUNDLED_CA_CERTIFICATES, MACHINE_FILES_DIR};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{WaitOptions, chdir, pivot_root, waitpid};
 use rustix::thread::UnshareFlags;
@@ -88,6 +89,31 @@ fn fill_and_enter(setup: &Setup) -> anyhow::Result<File> {
     mount::unmount(".", UnmountFlags::DETACH)?;
     sys::restrict_mounts(File::open("/")?, libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID)?;
     Ok(File::open("/proc/self/ns/mnt")?)
+}
+
+/// Gives this mount namespace new inodes for its devices, because a lock on one is seen by all who share it. That takes root.
+pub fn replace_devices() -> anyhow::Result<()> {
+    // Nothing is mounted there yet.
+    let draft = Path::new("/tmp");
+    let fill = || {
+        for device in DEVICES {
+            let node = draft.join(device.trim_start_matches("/dev/"));
+            mknodat(CWD, &node, FileType::CharacterDevice, Mode::from(0o666), fs::metadata(device)?.rdev())?;
+        }
+        let mut links = LINKS.iter().filter_map(|(path, target)| Some((path.strip_prefix("/dev/")?, target)));
+        links.try_for_each(|(name, target)| symlink(target, draft.join(name)))
+    };
+    mount::mount("dev", draft, "tmpfs", MountFlags::NOSUID | MountFlags::NOEXEC, c"mode=755")?;
+    match fill() {
+        Ok(()) => {
+            sys::restrict_mounts(File::open(draft)?, libc::MOUNT_ATTR_RDONLY)?;
+            Ok(mount::mount_move(draft, "/dev")?)
+        }
+        Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
+            Ok(mount::unmount(draft, UnmountFlags::DETACH)?)
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Writes the files to which every image has links.

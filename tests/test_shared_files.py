@@ -1,0 +1,59 @@
+"""One tenant's locks on the files that every sandbox has do not reach another."""
+
+import os
+import random
+
+import pytest
+from harness import skip_unless, zip_of
+
+LOCKER = """
+import os, struct
+from fcntl import *
+
+def byte(kind, offset):
+    return struct.pack("hhqqi4x", kind, 0, offset, 1, 0)
+
+def handler(expression, context):
+    try:
+        result = eval(expression)
+        return "locked" if result is None else result
+    except BlockingIOError:
+        return "held by another"
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(module_cluster):
+    return module_cluster("--workers", 1, "--partitions", 1)
+
+
+@pytest.fixture(params=[False, True], ids=["ordinary", "clone"])
+def tenants(request, cluster):
+    def deploy(tenant):
+        (tenant.deploy_with_snap_start if request.param else tenant.deploy)(code=zip_of({"index.py": LOCKER}))
+        version = "1" if request.param else "$LATEST"
+        return lambda expression: tenant.invoke(event=expression, Qualifier=version).result
+
+    return deploy(cluster.new_tenant()), deploy(cluster.new_tenant())
+
+
+def test_a_lock_on_a_device_reaches_no_other_tenants_sandbox(tenants):
+    skip_unless(os.geteuid() == 0, "only root can make devices")
+    # Were the device the machine's, this would take one byte that nothing else wants.
+    offset = random.randrange(1 << 40)
+    for path in ["null", "zero", "random", "urandom", "stdin"]:
+        lock = f"lockf(os.open('/dev/{path}', os.O_WRONLY), LOCK_EX | LOCK_NB, 1, {offset})"
+        assert [ask(lock) for ask in tenants] == ["locked"] * 2, path
+
+
+def test_a_lock_on_standard_input_reaches_no_other_tenants_sandbox(tenants):
+    assert [ask("flock(0, LOCK_EX | LOCK_NB)") for ask in tenants] == ["locked"] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/read_locks_are_seen_by_other_tenants.md")
+def test_a_read_lock_on_the_interpreter_is_not_seen_by_another_tenant(tenants):
+    (signals, listens), offset = tenants, random.randrange(1 << 40)
+    interpreter = "os.open('/proc/self/exe', os.O_RDONLY)"
+    assert signals(f"lockf({interpreter}, LOCK_SH, 1, {offset})") == "locked"
+
+    assert listens(f"fcntl({interpreter}, F_GETLK, byte(F_WRLCK, {offset}))[0] == F_UNLCK") is True
