@@ -353,6 +353,8 @@ async fn a_start_takes_the_spare_clone_unless_that_has_died(bench: &Bench) {
     };
     eventually("the helpers, the template, the clone and a spare run", || occupied().len() == 4).await;
     let before = occupied();
+    // A freeze that was still on its way when the next handshake began would be taken for that handshake's end.
+    eventually("the template is at rest", || before.iter().any(|cgroup| is_frozen_template(cgroup))).await;
 
     clones.push(bench.clone_of(&template).await);
     let name = unique_name();
@@ -365,11 +367,22 @@ async fn a_start_takes_the_spare_clone_unless_that_has_died(bench: &Bench) {
     // Until it has forked, the template may still be frozen from before.
     let members = || std::fs::read_to_string(spare.join("cgroup.procs")).unwrap().lines().count();
     eventually("the template has forked", || members() == 2).await;
-    let is_idle_template = |cgroup: &PathBuf| ![&first, &second].contains(&cgroup) && is_frozen(cgroup);
-    eventually("its handshake has ended", || before.iter().any(is_idle_template)).await;
+    eventually("its handshake has ended", || before.iter().any(|cgroup| is_frozen_template(cgroup))).await;
+    let pids = std::fs::read_to_string(spare.join("cgroup.procs")).unwrap();
     std::fs::write(spare.join("cgroup.kill"), "1").unwrap();
-    eventually("the spare is dead", || !occupied().contains(&spare)).await;
+    // Older kernels take a process off the cgroup's list as soon as it begins to exit.
+    eventually("the spare is dead", || pids.lines().all(|pid| !Path::new("/proc").join(pid).exists())).await;
     assert_eq!(eval(&mut bench.clone_of(&template).await, "1").await, 1);
+}
+
+/// A template is the second process of its pid namespace, and a clone never is.
+fn is_frozen_template(cgroup: &Path) -> bool {
+    let is_template = |pid| {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        status.lines().any(|line| line.starts_with("NSpid:") && line.ends_with("\t2"))
+    };
+    is_frozen(cgroup)
+        && std::fs::read_to_string(cgroup.join("cgroup.procs")).unwrap().lines().any(is_template)
 }
 
 async fn a_start_that_is_abandoned_does_no_harm(bench: &Bench) {
