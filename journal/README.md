@@ -277,6 +277,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [slow_cgroup_lock_kills_every_sandbox](bugs/slow_cgroup_lock_kills_every_sandbox.md): One timeout behind a busy cgroup lock killed every sandbox
 - [slow_clock_expires_fresh_event](bugs/slow_clock_expires_fresh_event.md): A front-end's slow clock made a fresh event expire
 - [slow_restore_loses_code](bugs/slow_restore_loses_code.md): A slow restore reported success with code missing
+- [slow_trim_deletes_newer_lines](bugs/slow_trim_deletes_newer_lines.md): On a slow store, trimming deleted a log's newer lines and kept older ones
 - [small_json_bloats_control](bugs/small_json_bloats_control.md): 4 MB of JSON took 622 MB on a control node
 - [small_limit_depends_on_one_worker](bugs/small_limit_depends_on_one_worker.md): A function with a small limit could depend on one worker
 - [small_sockets_pass_tcp_limit](bugs/small_sockets_pass_tcp_limit.md): Many small sockets passed the limit on TCP buffers

@@ -1,15 +1,19 @@
 """Stored lines go only when their own tenant's quota says so, and a read gives all that are stored."""
 
+import json
 import re
 import shutil
+import socket
 import subprocess
 import time
+from contextlib import contextmanager, suppress
+from threading import Thread
 
 import pytest
 from harness import eventually, zip_of
 from harness.clocks import restart_with_clock
 from harness.events import json_lines
-from harness.links import Nats
+from harness.links import Nats, dial
 from harness.stores import STORES, Scene
 
 SMALL = ("--workers", 1, "--partitions", 1)
@@ -50,6 +54,24 @@ def kept(tenant):
 
 def was_trimmed(tenant):
     return any("oldest lines were deleted" in line for line in printed(tenant))
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
+
+
+def store_copy(store, function, batch_id, sent_s, size=1024):
+    """A batch of one line, as a repair stores it."""
+    sent = varint(int(sent_s * 1000))
+    batch = sent + varint(batch_id) + b"\x01" + sent + b"\x00" + varint(size) + b"x" * size
+    assert b'"seq"' in store.request(f"log.late.7.{function}.{size}", batch)
+
+
+def copies(cluster, function, index=0):
+    """Not counting a trim's notices, which are smaller."""
+    store = Nats(cluster, cluster.credentials("control"), index)
+    info = store.request("$JS.API.STREAM.INFO.LOGS", b'{"subjects_filter":"log.late.>"}')
+    return sum(map(int, re.findall(rf'\.{function}\.\d{{4,}}":(\d+)', info.decode())))
 
 
 def test_a_log_is_trimmed_by_size_and_only_beyond_its_quota(own_cluster):
@@ -133,6 +155,51 @@ def test_the_oldest_lines_go_first_in_whatever_order_a_repair_stored_them(own_cl
     assert "recent" in printed(tenant)
 
 
+@contextmanager
+def slow_relay(cluster, bytes_per_s):
+    """An address that leads to the first store."""
+
+    def pump(source, target):
+        with suppress(OSError), source:
+            while data := source.recv(1 << 16):
+                target.sendall(data)
+                time.sleep(len(data) / bytes_per_s)
+
+    def serve():
+        with suppress(OSError):
+            while True:
+                ends = listener.accept()[0], dial(cluster, "nats")
+                for pair in ends, ends[::-1]:
+                    Thread(target=pump, args=pair, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        Thread(target=serve, daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_and_however_slow_the_store_is(own_cluster):
+    cluster, now = own_cluster(*SMALL, "--set", "log_quota_mb=8"), time.time()
+    # With the other stores up, a repair would share the slow link.
+    for name in [node["name"] for node in cluster.nodes("control")] + STORES[1:]:
+        cluster.cli("node", "stop", name)
+    store = Nats(cluster, cluster.credentials("control"))
+    for number in range(33):
+        function, sent = ("recent", now) if number < 25 else ("old", now - 3600)
+        store_copy(store, function, number, sent, size=1 << 18)
+
+    with slow_relay(cluster, bytes_per_s=600_000) as address:
+        file = cluster.dir / "machine.json"
+        machine = json.loads(file.read_text())
+        next(node for node in machine["topology"]["nodes"] if node["name"] == STORES[0])["address"] = address
+        file.write_text(json.dumps(machine))
+        cluster.cli("node", "start", "control-0")
+
+        eventually(lambda: copies(cluster, "old") + copies(cluster, "recent") < 33, within=120)
+
+    assert copies(cluster, "recent") == 25
+
+
 def test_every_page_is_read_though_a_workers_clock_is_ahead(own_cluster):
     cluster = own_cluster(*SMALL)
     restart_with_clock(cluster, "worker-0", 30)
@@ -156,10 +223,6 @@ def test_lines_of_a_worker_whose_clock_is_right_can_be_searched_by_time(cluster)
         )
 
     eventually(is_on_time)
-
-
-def varint(number):
-    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
 
 
 def test_following_shows_lines_that_a_worker_delivers_late(own_cluster, tmp_path):

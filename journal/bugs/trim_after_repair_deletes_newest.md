@@ -10,4 +10,4 @@ their 42 current bursts to keep what the repair brought back.
 
 **Test:** `test_the_oldest_lines_go_first_in_whatever_order_a_repair_stored_them` in `tests/test_log_store.py`.
 
-**Cost:** That reading, for 10 s at most. Batches that it does not reach by then can still outlive newer ones.
+**Cost:** That reading, which [has no time limit](slow_trim_deletes_newer_lines.md).

@@ -24,8 +24,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(30);
 /// One round reads one log, or searches for forgeries, for no longer than this. The next goes on from there.
 const MAX_SCAN_TIME: Duration = Duration::from_secs(2);
-/// Late batches are stored in any order, so only reading all of them shows which are the oldest.
-const MAX_LATE_SCAN_TIME: Duration = Duration::from_secs(10);
 const DELETIONS_AT_ONCE: usize = 32;
 
 /// In bytes.
@@ -129,7 +127,11 @@ impl Trimmer<'_> {
         over.sort_unstable_by_key(|(_, usage, _)| std::cmp::Reverse(usage.bytes));
         for &(account, usage, share) in &over {
             // One tenant's failure must not leave the others untrimmed.
-            if let Err(error) = within(TIMEOUT, self.delete_oldest(account, usage, share)).await {
+            let trim = async {
+                let late = self.late(account).await?;
+                within(TIMEOUT, self.delete_oldest(account, late, usage, share)).await
+            };
+            if let Err(error) = trim.await {
                 report_failure("trim_logs", &self.server.name, &error);
             }
         }
@@ -140,18 +142,22 @@ impl Trimmer<'_> {
         Ok(has_forgeries || !over.is_empty())
     }
 
-    async fn delete_oldest(&self, account: Account, usage: &Usage<'_>, share: u64) -> Result<()> {
+    async fn delete_oldest(
+        &self,
+        account: Account,
+        late: Vec<Candidate>,
+        usage: &Usage<'_>,
+        share: u64,
+    ) -> Result<()> {
         let limit = self.limits.per_tenant.min(share);
         // A little under, so that there is room for the notice and the next lines.
         let goal = limit / 8 * 7;
-        let late = self.late(account).await?;
         let oldest = self.oldest(account, late.clone(), usage.bytes - goal).await?;
         // Counted again only now, since another control node may have trimmed this log in the meantime.
-        let mut left = 0;
-        for order in Order::BOTH {
-            let subjects = self.session.subjects("LOGS", &filter(account, order)).await?;
-            left += usage_by_account(&subjects).get(&account).map_or(0, |usage| usage.bytes);
-        }
+        let subjects = self.session.subjects("LOGS", &filter(account, Order::OnTime)).await?;
+        let mut left = usage_by_account(&subjects).get(&account).map_or(0, |usage| usage.bytes);
+        // Late batches that have arrived since may be older than any, so nothing is deleted to make room for them.
+        left += late.iter().map(|batch| batch.weight).sum::<u64>();
         let (mut last_to_go, mut late_to_go) = (BTreeMap::new(), BTreeSet::new());
         for batch in oldest {
             // The newest batch stays, however large, unless the store needs its room.
@@ -191,9 +197,9 @@ impl Trimmer<'_> {
         messages.try_filter_map(|message| std::future::ready(Ok(Candidate::of(&message))))
     }
 
-    /// In the order in which they were stored.
+    /// In the order in which they were stored. Any of them may be the oldest, so all are read, however long that takes.
     async fn late(&self, account: Account) -> Result<Vec<Candidate>> {
-        self.candidates(account, Order::Late).take_until(sleep(MAX_LATE_SCAN_TIME)).try_collect().await
+        self.candidates(account, Order::Late).try_collect().await
     }
 
     /// An account's oldest batches, up to this weight. Only reading them tells their sizes.

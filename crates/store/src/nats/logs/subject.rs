@@ -29,8 +29,6 @@ pub enum Order {
 }
 
 impl Order {
-    pub const BOTH: [Self; 2] = [Self::OnTime, Self::Late];
-
     /// The start of the subjects of one log.
     pub fn prefix(self, log: LogId) -> String {
         match self {
