@@ -253,6 +253,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [recreated_function_reuses_versions](bugs/recreated_function_reuses_versions.md): A function used the version numbers of its deleted namesake
 - [rejoin_leaves_one_etcd_disk](bugs/rejoin_leaves_one_etcd_disk.md): A crash during a rejoin, with one disk lost, stopped etcd for good
 - [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that had rejoined said that it was ready before it served clients
+- [repair_copies_expired_lines](bugs/repair_copies_expired_lines.md): Repair copied expired log lines back
 - [repaired_code_is_not_kept](bugs/repaired_code_is_not_kept.md): Code that was copied to a damaged store was not kept
 - [repaired_log_is_cut_at_next_restart](bugs/repaired_log_is_cut_at_next_restart.md): A repaired event log was cut at the next restart
 - [repeated_request_for_an_event_is_refused](bugs/repeated_request_for_an_event_is_refused.md): A runtime that asked again for its next event was refused

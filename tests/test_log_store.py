@@ -137,6 +137,19 @@ def test_lines_outlive_the_replacement_of_every_disk_in_turn(own_cluster):
     assert printed(tenant) == ["on all", "on two"]
 
 
+def test_a_repair_does_not_bring_expired_lines_back(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    store = Nats(scene.cluster, scene.cluster.credentials("control"))
+
+    with scene.down(STORES[1]):
+        store_copy(store, "expired", 1, time.time() - 8 * 24 * 3600)
+        store_copy(store, "current", 2, time.time() - 6 * 24 * 3600)
+    scene.until_copies(3)
+
+    eventually(lambda: copies(scene.cluster, "current", index=1))
+    assert copies(scene.cluster, "expired", index=1) == 0
+
+
 def test_the_oldest_lines_go_first_in_whatever_order_a_repair_stored_them(own_cluster):
     scene = Scene(own_cluster(*SMALL, "--set", "log_quota_mb=4"))
     tenant = printer(scene.cluster)

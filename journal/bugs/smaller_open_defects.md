@@ -4,8 +4,6 @@ Open. No fix was tried for any of them.
 
 **Without a test, and mostly found by reading:**
 
-- **Repair copies expired log lines back.** A copy expires seven days after it was copied, so once the originals expire, the next repair
-  spreads it again. Readers hide such lines, but they can stay on disk and in the quota. `repair::fill` should filter by age as `reader.rs` does.
 - **Deleting a function that has versions is slowed while its tenant is over a rate**, since it writes `used-numbers`. It is not refused.
 - **A node that has just lost a partition refuses even a cut-off owner's**, for 30 s to 10 min.
 - **If etcd dies of a disk that looks sound**, `trust-peer` refuses and advises `trust-disk`, which the gate ignores. Empty the disk first.

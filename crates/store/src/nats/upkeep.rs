@@ -14,7 +14,7 @@ use crate::Mirror;
 /// Runs in the background from now on, and tells the reader which servers have been repaired.
 pub fn start_upkeep(config: &NodeConfig, mirror: Mirror, reader: &LogReader) -> Result<()> {
     let servers = Servers::connect(config)?;
-    let wholeness = reader.wholeness.clone();
+    let (wholeness, log_retention) = (reader.wholeness.clone(), reader.retention);
     let log_limits = logs::quota::LogLimits::new(&config.settings);
     let retention = Duration::from_secs(config.settings.unused_code_retention_s);
     spawn(async move {
@@ -24,7 +24,8 @@ pub fn start_upkeep(config: &NodeConfig, mirror: Mirror, reader: &LogReader) -> 
             futures::future::join3(code.run(), logs::quota::enforce(server, &mirror, log_limits), runtimes)
         };
         let each_server = join_all(servers.iter().zip(&*wholeness).map(look_after));
-        futures::future::join(each_server, logs::repair::keep_whole(&servers, &wholeness)).await;
+        futures::future::join(each_server, logs::repair::keep_whole(&servers, &wholeness, log_retention))
+            .await;
     });
     Ok(())
 }

@@ -1,7 +1,9 @@
 //! The unit in which a function's log is stored.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use model::{LogContent, LogEntry, LogId, RequestId};
+use model::{LogContent, LogEntry, LogId, MAX_CLOCK_SKEW_MS, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::subject::{Order, Subject, size_class};
@@ -24,6 +26,11 @@ impl Batch {
         let is_reports = self.entries.first().is_some_and(LogEntry::is_routine_report);
         let size = size_class(payload.len());
         (Subject { order: Order::OnTime, log, function, size, is_reports }, payload.into())
+    }
+
+    /// A server counts a copy's age from when it was copied, so it can hold a batch that has expired.
+    pub fn has_expired(&self, retention: Duration) -> bool {
+        self.sent_ms < wire::unix_ms().saturating_sub(retention.as_millis() as u64 + MAX_CLOCK_SKEW_MS)
     }
 
     pub fn decode(payload: &[u8]) -> Option<Self> {

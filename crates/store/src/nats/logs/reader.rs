@@ -7,7 +7,6 @@ use anyhow::{Result, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use model::{LogContent, LogEntry, LogId, LogLine, MAX_CLOCK_SKEW_MS, NodeConfig, RequestId, stream_name};
-use wire::unix_ms;
 
 use super::batch::Batch;
 use super::page::PageBuilder;
@@ -30,7 +29,7 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct LogReader {
     servers: Servers,
-    retention_ms: u64,
+    pub(in crate::nats) retention: Duration,
     /// By server.
     pub(in crate::nats) wholeness: Arc<[Wholeness]>,
 }
@@ -78,7 +77,7 @@ impl LogReader {
         let servers = Servers::connect(config)?;
         Ok(Self {
             wholeness: servers.iter().map(|server| Wholeness::new(&server.name)).collect(),
-            retention_ms: u64::from(config.settings.log_retention_hours) * 3_600_000,
+            retention: Duration::from_hours(config.settings.log_retention_hours.into()),
             servers,
         })
     }
@@ -155,7 +154,6 @@ impl LogReader {
             };
         }
         let from_ms = query.from_ms.max(query.after.map(|cursor| cursor.sent_ms)).unwrap_or(0);
-        let expired_before = unix_ms().saturating_sub(self.retention_ms + MAX_CLOCK_SKEW_MS);
         let mut page = C::new(query);
         // The server holds batches in order of arrival. For those that are on time that is near to the order of
         // `sent_ms`, so the scan starts a little early and ends a little late. The others may be anywhere further on.
@@ -172,8 +170,7 @@ impl LogReader {
                 if order == Order::OnTime && page.is_complete_at(sent_since) {
                     break;
                 }
-                // A server counts a copy's age from when it was copied.
-                let is_kept = |batch: &Batch| order == Order::OnTime || batch.sent_ms >= expired_before;
+                let is_kept = |batch: &Batch| order == Order::OnTime || !batch.has_expired(self.retention);
                 if let Some(batch) = Batch::decode(&message.payload).filter(is_kept) {
                     query.lines_in(batch).for_each(|(cursor, line)| page.insert(cursor, line));
                 }

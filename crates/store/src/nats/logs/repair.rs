@@ -22,7 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const COPIES_AT_ONCE: usize = 32;
 
-pub async fn keep_whole(servers: &Servers, wholeness: &[Wholeness]) {
+pub async fn keep_whole(servers: &Servers, wholeness: &[Wholeness], retention: Duration) {
     loop {
         wholeness.iter().for_each(|it| it.set_logs(false));
         let sessions: Vec<_> = servers.iter().map(Server::current).collect();
@@ -37,7 +37,7 @@ pub async fn keep_whole(servers: &Servers, wholeness: &[Wholeness]) {
         let repair = async {
             loop {
                 let started = tokio::time::Instant::now();
-                if repair_all(servers, wholeness).await {
+                if repair_all(servers, wholeness, retention).await {
                     std::future::pending::<()>().await;
                 }
                 sleep(MIN_RETRY_DELAY + started.elapsed()).await;
@@ -62,7 +62,7 @@ struct Peer<'a> {
 }
 
 /// Returns whether all connected servers are whole.
-async fn repair_all(servers: &Servers, wholeness: &[Wholeness]) -> bool {
+async fn repair_all(servers: &Servers, wholeness: &[Wholeness], retention: Duration) -> bool {
     let connected =
         servers.iter().zip(wholeness).filter_map(|(server, it)| Some((server, it, server.current()?)));
     let peers = connected.map(|(server, wholeness, session)| async move {
@@ -84,7 +84,7 @@ async fn repair_all(servers: &Servers, wholeness: &[Wholeness]) -> bool {
     let (logs, peers) = (&logs, &peers);
     let fill = async |target: &Peer<'_>| {
         for &log in logs {
-            if let Err(error) = fill(target, peers, log).await {
+            if let Err(error) = fill(target, peers, log, retention).await {
                 report_failure("repair_logs", target.name, &error);
                 return false;
             }
@@ -110,8 +110,8 @@ fn logs_that_differ(peers: &[Peer]) -> BTreeSet<LogId> {
     differ.map(|(subject, _)| subject.log).collect()
 }
 
-async fn fill(target: &Peer<'_>, peers: &[Peer<'_>], log: LogId) -> Result<()> {
-    // Older copies first, since a log is trimmed in the order in which it was stored.
+async fn fill(target: &Peer<'_>, peers: &[Peer<'_>], log: LogId, retention: Duration) -> Result<()> {
+    // Older copies first, since batches that are stored in order of age are the cheapest to trim.
     let scans = |peer: &Peer| {
         [Order::Late, Order::OnTime]
             .map(|order| peer.session.scan("LOGS", format!("{}.>", order.prefix(log)), Start::Sequence(1)))
@@ -128,8 +128,8 @@ async fn fill(target: &Peer<'_>, peers: &[Peer<'_>], log: LogId) -> Result<()> {
                 messages.try_take_while(|message| std::future::ready(Ok(message.sequence <= source.last)));
             let missing = earlier.try_filter_map(|message| {
                 let subject = Subject::parse(&message.subject).filter(|it| it.covers(&message.payload));
-                let copy =
-                    subject.zip(Batch::decode(&message.payload)).filter(|(_, batch)| held.insert(batch.id));
+                let batch = Batch::decode(&message.payload).filter(|batch| !batch.has_expired(retention));
+                let copy = subject.zip(batch).filter(|(_, batch)| held.insert(batch.id));
                 let copy = copy.map(|(subject, batch)| {
                     (
                         Subject { order: Order::Late, ..subject }.to_string(),
