@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use lease::message::Denial;
 use lease::{Call, CallEvent, Step, Time};
 use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Tally, Target};
-use owners::Owners;
+use owners::{Owners, Query};
 use retry_budget::RetryBudgets;
 pub use shared::{LinkThread, SharedInvoker};
 pub use stream::{Credit, Part, ResponseStream, StreamSender, response_stream};
@@ -166,7 +166,7 @@ impl Invoker {
         target: &Target,
         pass: &Pass,
     ) -> Result<FunctionId, InvokeError> {
-        ask_owner(partition, |partition| self.owners.vet(partition, target, pass)).await
+        ask_owner(partition, |partition| self.owners.vet(partition, Query { target, pass, dice: 0 })).await
     }
 
     /// The owner's word on an event's terms. Waits in the same way.
@@ -177,7 +177,8 @@ impl Invoker {
         pass: &Pass,
         dice: u32,
     ) -> Result<model::EventTerms, InvokeError> {
-        ask_owner(partition, |partition| self.owners.event_terms(partition, target, pass, dice)).await
+        ask_owner(partition, |partition| self.owners.event_terms(partition, Query { target, pass, dice }))
+            .await
     }
 }
 

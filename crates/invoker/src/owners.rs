@@ -10,7 +10,7 @@ use lease::time::PLACEMENT_LINK_SILENCE;
 use lease::tuning::ACQUIRE_WINDOW;
 use lease::{AcquireWindow, Admission, Call, CallEvent, Reach, Warnings};
 use metrics::Histogram;
-use model::{Epoch, FunctionId, InvokeError, PartitionId, Pass, Role, Target, Topology};
+use model::{Epoch, EventTerms, FunctionId, InvokeError, PartitionId, Pass, Role, Target, Topology};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -64,6 +64,21 @@ enum Slot {
     Awaited,
     Taken,
     NotNeeded,
+}
+
+/// What an owner is asked about, when no lease is wanted.
+#[derive(Clone, Copy)]
+pub struct Query<'a> {
+    pub target: &'a Target,
+    pub pass: &'a Pass,
+    pub dice: u32,
+}
+
+impl Query<'_> {
+    fn with_ticket(self, ticket: Ticket) -> Acquire {
+        let Self { target, pass, dice } = self;
+        Acquire { ticket, target: target.clone(), pass: pass.clone(), dice, refused_by: Vec::new() }
+    }
 }
 
 impl Owners {
@@ -121,41 +136,18 @@ impl Owners {
     }
 
     /// Waits in the same way.
-    pub async fn vet(
-        &self,
-        partition: PartitionId,
-        target: &Target,
-        pass: &Pass,
-    ) -> Result<FunctionId, Denial> {
-        let acquire = |ticket| Acquire {
-            ticket,
-            target: target.clone(),
-            pass: pass.clone(),
-            dice: 0,
-            refused_by: Vec::new(),
-        };
-        match self.ask(partition, |ticket| Request::Vet(partition, acquire(ticket)), Duration::MAX).await {
+    pub async fn vet(&self, partition: PartitionId, query: Query<'_>) -> Result<FunctionId, Denial> {
+        let request = |ticket| Request::Vet(partition, query.with_ticket(ticket));
+        match self.ask(partition, request, Duration::MAX).await {
             Response::Vetted(_, function) => Ok(function),
             other => Err(denial(other)),
         }
     }
 
     /// Waits in the same way.
-    pub async fn event_terms(
-        &self,
-        partition: PartitionId,
-        target: &Target,
-        pass: &Pass,
-        dice: u32,
-    ) -> Result<model::EventTerms, Denial> {
-        let acquire = |ticket| Acquire {
-            ticket,
-            target: target.clone(),
-            pass: pass.clone(),
-            dice,
-            refused_by: Vec::new(),
-        };
-        match self.ask(partition, |ticket| Request::Terms(partition, acquire(ticket)), Duration::MAX).await {
+    pub async fn event_terms(&self, partition: PartitionId, query: Query<'_>) -> Result<EventTerms, Denial> {
+        let request = |ticket| Request::Terms(partition, query.with_ticket(ticket));
+        match self.ask(partition, request, Duration::MAX).await {
             Response::Terms(_, terms) => Ok(*terms),
             other => Err(denial(other)),
         }
