@@ -106,6 +106,24 @@ def test_a_flood_that_outruns_trimming_pushes_out_nobody_elses_lines(own_cluster
     assert "before" in printed(quiet)
 
 
+def test_no_log_is_cut_below_its_floor_however_many_tenants_there_are(own_cluster):
+    cluster = own_cluster(*SMALL, "--set", "log_store_mb=2")
+    *modest, loud = [printer(cluster) for _ in range(8)]
+    for tenant in modest:
+        print_bursts(tenant, 2, kilobytes=200)
+        say(tenant, "stored")
+    for node in cluster.nodes("control"):
+        cluster.cli("node", "restart", node["name"])
+        cluster.until_ready(node["name"])
+
+    print_bursts(loud, 4, kilobytes=200)
+    say(loud, "stored")
+
+    eventually(lambda: was_trimmed(loud))
+    assert kept(loud) >= 256 << 10
+    assert [kept(tenant) for tenant in modest] == [400_000] * len(modest)
+
+
 @pytest.mark.parametrize("subject", ["log.{n}.made-up.262144", "log.7.understated.16", "log.malformed"])
 def test_nor_does_a_flood_from_a_worker_that_has_been_broken_into(own_cluster, subject):
     cluster = own_cluster(*SMALL, "--set", "log_store_mb=8")

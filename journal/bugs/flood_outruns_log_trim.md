@@ -6,7 +6,7 @@ lines vanished with no notice.
 **Cause:** A stream at `max_bytes` deleted its oldest messages.
 
 **Fix:** The stream refuses new messages instead. Workers hold them, as when the stores are down, and drop the loudest tenant's
-first, with a notice. The fair share lost its floor of 256 KiB, with which 12,000 tenants could have kept the default store full.
+first, with a notice. The fair share lost its floor of 256 KiB by this, and [has it again](many_logs_are_cut_below_their_floor.md).
 
 **Test:** `test_a_flood_that_outruns_trimming_pushes_out_nobody_elses_lines` in `tests/test_log_store.py`.
 

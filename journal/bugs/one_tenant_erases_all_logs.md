@@ -12,5 +12,4 @@ just before, so two control nodes don't both take the excess. And a full stream 
 **Test:** `test_a_log_is_trimmed_by_size_and_only_beyond_its_quota` in `tests/test_log_store.py`, and
 `test_a_flood_that_outruns_trimming_pushes_out_nobody_elses_lines` there.
 
-**Cost:** Each control node reads what it deletes, from each store. No log is cut below 256 KiB only while that much
-for each fits in the store: up to 5,000 tenants by default (calculated, not run). The floor used to be promised without that condition.
+**Cost:** Each control node reads what it deletes, from each store.

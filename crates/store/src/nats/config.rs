@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{Node, NodeConfig, Role, Topology};
+use model::{Node, NodeConfig, Role, Settings, Topology};
 use serde_json::{Value, json};
 
 use super::events::{MAX_MESSAGE_BYTES, Shard};
@@ -137,27 +137,29 @@ pub(super) fn stream_names() -> impl Iterator<Item = String> {
 
 /// The streams that a role makes sure of whenever it connects, which is how an empty disk gets them.
 pub(super) fn streams(config: &NodeConfig) -> Vec<Value> {
-    let settings = &config.settings;
     let code = json!({
         "name": "CODE",
         "subjects": ["code.>"],
         "max_msgs_per_subject": 1,
         "allow_direct": true,
     });
-    let logs = json!({
+    match config.node.role {
+        Role::Control => vec![code, log_stream(&config.settings, 0)],
+        Role::Frontend | Role::Dispatcher => Shard::all().map(Shard::stream_config).collect(),
+        _ => Vec::new(),
+    }
+}
+
+pub(super) fn log_stream(settings: &Settings, extra_bytes: u64) -> Value {
+    json!({
         "name": "LOGS",
         "subjects": ["log.>"],
         "allow_direct": true,
         "max_age": Duration::from_secs(u64::from(settings.log_retention_hours) * 3600).as_nanos() as u64,
-        "max_bytes": settings.log_store_mb << 20,
+        "max_bytes": (settings.log_store_mb << 20) + extra_bytes,
         // A full stream would otherwise delete its oldest lines, whoever printed them. Workers hold new ones until a trim.
         "discard": "new",
         // Two copies outlive any one failure without a sync, and syncs would hold up events.
         "persist_mode": "async",
-    });
-    match config.node.role {
-        Role::Control => vec![code, logs],
-        Role::Frontend | Role::Dispatcher => Shard::all().map(Shard::stream_config).collect(),
-        _ => Vec::new(),
-    }
+    })
 }

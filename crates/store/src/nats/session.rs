@@ -166,10 +166,21 @@ impl Session {
         let name = stream["name"].as_str().context("a stream needs a name")?;
         match self.api::<Value>(&format!("STREAM.CREATE.{name}"), stream).await {
             Err(error) if error.downcast_ref().is_some_and(|r: &Refusal| r.err_code == STREAM_DIFFERS) => {
-                self.api::<Value>(&format!("STREAM.UPDATE.{name}"), stream).await.map(drop)
+                self.update_stream(name, stream.clone()).await
             }
             result => result.map(drop),
         }
+    }
+
+    /// A server deletes the oldest messages to meet a lower limit on size, so that waits until the stream is well within it.
+    async fn update_stream(&self, name: &str, mut stream: Value) -> Result<()> {
+        if let Some(limit) = stream["max_bytes"].as_u64() {
+            let info = self.api::<Value>(&format!("STREAM.INFO.{name}"), &json!({})).await?;
+            if info["state"]["bytes"].as_u64() > Some(limit / 8 * 7) {
+                stream["max_bytes"] = info["config"]["max_bytes"].as_u64().max(Some(limit)).into();
+            }
+        }
+        self.api::<Value>(&format!("STREAM.UPDATE.{name}"), &stream).await.map(drop)
     }
 
     pub async fn extent(&self, stream: &str) -> Result<Extent> {

@@ -15,13 +15,13 @@ use crate::Mirror;
 pub fn start_upkeep(config: &NodeConfig, mirror: Mirror, reader: &LogReader) -> Result<()> {
     let servers = Servers::connect(config)?;
     let (wholeness, log_retention) = (reader.wholeness.clone(), reader.retention);
-    let log_limits = logs::quota::LogLimits::new(&config.settings);
+    let settings = config.settings.clone();
     let retention = Duration::from_secs(config.settings.unused_code_retention_s);
     spawn(async move {
         let look_after = |(server, wholeness)| {
             let code = CodeUpkeep { servers: &servers, mirror: &mirror, server, wholeness, retention };
             let runtimes = runtime_list::keep_published(server, &mirror);
-            futures::future::join3(code.run(), logs::quota::enforce(server, &mirror, log_limits), runtimes)
+            futures::future::join3(code.run(), logs::quota::enforce(server, &mirror, &settings), runtimes)
         };
         let each_server = join_all(servers.iter().zip(&*wholeness).map(look_after));
         futures::future::join(each_server, logs::repair::keep_whole(&servers, &wholeness, log_retention))

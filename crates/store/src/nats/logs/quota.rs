@@ -15,9 +15,9 @@ use wire::unix_ms;
 use super::batch::{BATCH_BYTES, Batch};
 use super::subject::{Order, Subject};
 use crate::Mirror;
-use crate::nats::report_failure;
 use crate::nats::servers::{Server, within};
 use crate::nats::session::{Extent, Session, Start, Stored};
+use crate::nats::{config, report_failure};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,17 +25,19 @@ const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(30);
 /// One round reads one log, or searches for forgeries, for no longer than this. The next goes on from there.
 const MAX_SCAN_TIME: Duration = Duration::from_secs(2);
 const DELETIONS_AT_ONCE: usize = 32;
+/// A tenant's share is never less. A trim goes to seven eighths of it and up to one batch further, which leaves 256 KiB.
+const MIN_SHARE: u64 = 600 << 10;
 
 /// In bytes.
 #[derive(Clone, Copy)]
-pub struct LogLimits {
+struct LogLimits {
     per_tenant: u64,
     /// What the stream is trimmed to. The rest of it takes what arrives between two rounds.
     all_tenants: u64,
 }
 
 impl LogLimits {
-    pub fn new(settings: &Settings) -> Self {
+    fn new(settings: &Settings) -> Self {
         Self { per_tenant: settings.log_quota_mb << 20, all_tenants: (settings.log_store_mb << 20) / 4 * 3 }
     }
 
@@ -44,10 +46,11 @@ impl LogLimits {
     }
 }
 
-pub async fn enforce(server: &Server, mirror: &Mirror, limits: LogLimits) {
+pub async fn enforce(server: &Server, mirror: &Mirror, settings: &Settings) {
+    let limits = LogLimits::new(settings);
     loop {
         let session = server.session().await;
-        let mut trimmer = Trimmer { server, session: &session, mirror, limits, searched_to: 1 };
+        let mut trimmer = Trimmer { server, session: &session, mirror, settings, limits, searched_to: 1 };
         tokio::select! {
             () = session.closed() => {}
             () = trimmer.run() => {}
@@ -59,6 +62,7 @@ struct Trimmer<'a> {
     server: &'a Server,
     session: &'a Session,
     mirror: &'a Mirror,
+    settings: &'a Settings,
     limits: LogLimits,
     /// No message before this one is a forgery.
     searched_to: u64,
@@ -122,6 +126,14 @@ impl Trimmer<'_> {
         let with_share = usages.iter().map(|(account, usage)| {
             (*account, usage, if known.contains(&account.0) { tenants_share } else { strangers_share })
         });
+        // The least shares of very many tenants may not fit. The stream then grows by the difference, or it would stay full.
+        let kept =
+            with_share.clone().map(|(_, usage, share)| usage.bytes.min(share).min(self.limits.per_tenant));
+        let excess = kept.sum::<u64>().saturating_sub(room);
+        let stream = config::log_stream(self.settings, excess + excess / 8);
+        if let Err(error) = within(TIMEOUT, self.session.ensure_stream(&stream)).await {
+            report_failure("trim_logs", &self.server.name, &error);
+        }
         let mut over: Vec<_> =
             with_share.filter(|(_, usage, share)| usage.bytes > self.limits.per_tenant.min(*share)).collect();
         over.sort_unstable_by_key(|(_, usage, _)| std::cmp::Reverse(usage.bytes));
@@ -280,7 +292,7 @@ fn usage_by_account(subjects: &BTreeMap<String, u64>) -> BTreeMap<Account, Usage
 fn shares(tenants: Vec<u64>, strangers: Vec<u64>, room: u64) -> (u64, u64) {
     let for_tenants = room - strangers.iter().sum::<u64>().min(room / 16);
     let for_strangers = room - tenants.iter().sum::<u64>().min(for_tenants);
-    (fair_share(tenants, for_tenants), fair_share(strangers, for_strangers))
+    (fair_share(tenants, for_tenants).max(MIN_SHARE), fair_share(strangers, for_strangers))
 }
 
 /// The max-min fair share: the size to which the largest must be cut for all to fit the room.
