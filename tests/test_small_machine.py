@@ -11,6 +11,7 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 from harness import Hold, at_once, eventually, zip_of
+from harness.events import dead_letters, send
 
 SOURCE = """
 import mmap, os, time
@@ -204,6 +205,18 @@ def test_bursts_of_cold_starts_lose_no_run_on_a_worker_that_is_full_of_idle_sand
         lost = at_once(30, lambda _, name=name: is_lost(name))
 
         assert False in lost and True not in lost
+
+
+@pytest.mark.parametrize("pause", [0, 0.05], ids=["quickly", "slowly"])
+def test_an_event_that_outgrows_its_worker_uses_an_attempt(small_machine, pause):
+    tenant = tenant_in(small_machine(400))
+    tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
+
+    send(tenant, {"mb": 640, "pause": pause}, "sample")
+
+    [letter] = eventually(lambda: dead_letters(tenant))
+    assert (letter["cause"], letter["attempts"]) == ("RetriesExhausted", 1)
+    assert "more memory than its worker could give" in letter["error"]
 
 
 def test_cached_files_leave_room_for_sandboxes(small_machine):

@@ -4,8 +4,6 @@ Open.
 
 **Showed:** On 800 MB, one tenant's twelve runs hold 40 MB each. Another tenant's run is killed on its way to 320 MB, which it would have had
 alone. Runs are also killed if together they take more within 100 ms than is available, unless their tenant is far smaller than another.
-`event_that_outgrows_its_worker_runs_again`: an event with no retries, whose `MemorySize` is more than its worker has, runs ten times, because
-each kill is the platform's.
 
 **Cause:** Declared memory reserves nothing. When runs together want more than there is, one must be killed, and the worker knows only what
 each holds.
@@ -14,7 +12,7 @@ each holds.
 runs](much_smaller_tenants_growth_kills_large_tenants_runs.md), and the worker can't tell a sale from a hog of the same shape. It kills the one
 run and not the several. Reserving every run's `MemorySize` would fix it, and would leave room for a small part of the sandboxes that the main job needs.
 
-**Test:** `test_a_large_run_outlives_a_larger_tenants_many_small_ones` in `tests/test_small_machine.py`, and that script, expected to fail.
+**Test:** `test_a_large_run_outlives_a_larger_tenants_many_small_ones` in `tests/test_small_machine.py`, expected to fail.
 
 **Tried:** Both choices of victim. Stopping every large tenant at a floor [made worse bugs](quick_hog_gets_neighbours_oom_killed.md). Making the
 run wait was not built: it would time out beside a hog that stays, cgroup v1 has no `memory.high`, and its `oom_kill_disable` stalls only page

@@ -112,7 +112,7 @@ pub fn reason_not_to_run(event: &Event, progress: &Progress, terms: &Terms, now_
 /// Why a try did not succeed. Each kind has a count and a bound of its own.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Failed {
-    /// The function threw, exited, failed its init, or used up its time. Only this counts as an attempt.
+    /// The function threw, exited, failed its init, used up its time, or outgrew a whole worker. Only this counts as an attempt.
     Function,
     /// The handler began, or may have, but the platform cut it short or lost sight of it.
     Interrupted,
@@ -129,6 +129,7 @@ impl Failed {
             |ms: u32| Duration::from_millis(ms.into()) + cold_start + TIMEOUT_TOLERANCE < timeout;
         match (outcome.ending, outcome.timed_out_after_ms) {
             (Ending::Success, _) => None,
+            _ if outcome.has_outgrown_worker() => Some(Self::Function),
             (Ending::PlatformError, _) => Some(Self::Interrupted),
             (Ending::FunctionError, Some(0)) => Some(Self::InitTimedOut),
             (Ending::FunctionError, Some(ms)) if was_cut_short(ms) => Some(Self::Interrupted),

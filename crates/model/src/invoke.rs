@@ -121,6 +121,16 @@ impl Outcome {
         Self::error(Ending::PlatformError, "Lanternfish.OutcomeUnknown", &message)
     }
 
+    /// The run was within its function's limit, but was killed as it alone was too large for its worker.
+    pub fn outgrew_worker() -> Self {
+        Self::unknown("The function took more memory than its worker could give it")
+    }
+
+    /// Such a run would end in the same way again.
+    pub fn has_outgrown_worker(&self) -> bool {
+        self.ending == Ending::PlatformError && self.payload == Self::outgrew_worker().payload
+    }
+
     /// A worker reports a timeout before the deadline, so its silence says nothing about the function.
     pub fn unanswered() -> Self {
         Self::unknown("Its worker had not answered by the deadline")

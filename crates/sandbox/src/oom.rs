@@ -43,6 +43,17 @@ impl OomCounts {
     }
 }
 
+/// Whether a sandbox has held over a quarter of its worker's memory, while all others together hold under an eighth. Sudden
+/// [growth](crate::growth) is stopped at half of what is available.
+pub(crate) fn has_filled_worker_alone(sandbox: &OwnedCgroup, peak_bytes: u64) -> bool {
+    let all = sandbox.and_ancestors().last().unwrap_or(sandbox);
+    let (total, _) = all.memory_around(0, 1);
+    // The sandbox's own figure is falling, so it is read last.
+    let others =
+        || all.total_memory_bytes().saturating_sub(all.cached_file_bytes() + sandbox.total_memory_bytes());
+    peak_bytes > total / 4 && others() < total / 8
+}
+
 /// A clone's family has a limit too, which is as much the function's own.
 fn limit_hits(cgroup: &OwnedCgroup) -> u64 {
     cgroup.within_tenant().map(|cgroup| cgroup.memory_limit_hits()).sum()

@@ -21,7 +21,7 @@ use crate::account::OpenAccount;
 use crate::channel::{self, Envelope, Garbled, Kind, Reply, Token};
 use crate::compile_cache::{CompileCaches, KeptCache};
 use crate::machine::{Init, StartError};
-use crate::oom::{OomCounts, OomKill};
+use crate::oom::{self, OomCounts, OomKill};
 use crate::output::Log;
 use crate::peak_memory::PeakMemory;
 use crate::socket::Socket;
@@ -178,6 +178,9 @@ impl Sandbox {
             }
             Err(failure) => self.explain(failure, Some(id)).await,
         };
+        if outcome.ending == Ending::PlatformError && self.has_outgrown_worker() {
+            outcome = Outcome::outgrew_worker();
+        }
         if self.in_step {
             self.ward.rest();
         } else {
@@ -464,6 +467,19 @@ impl Sandbox {
         };
         let prefix = request.map(|id| format!("RequestId: {id} Error: ")).unwrap_or_default();
         Outcome::function_error(error_type, &(prefix + &message))
+    }
+
+    /// Whether it was killed for want of memory, though it had the worker nearly to itself.
+    fn has_outgrown_worker(&mut self) -> bool {
+        let cgroup = self.ward.cgroup();
+        let was_killed = cgroup.killed_by_platform.load(Ordering::SeqCst)
+            || matches!(self.oom_counts.kill_in_this_run(cgroup), Some(OomKill::ByMachine));
+        was_killed && {
+            // Version 2 can't reset the high-water mark, which would hide the next sandbox's.
+            cgroup.set_reusable(false);
+            self.peak_memory.after_run(cgroup, Duration::ZERO, true, crate::now());
+            oom::has_filled_worker_alone(cgroup, self.peak_memory.bytes())
+        }
     }
 
     /// A tenant can make its sandbox's end look like anything, so only the platform's own records count as evidence.
