@@ -93,7 +93,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 **Open**
 
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
-- [idle_nats_holds_too_much_memory](bugs/idle_nats_holds_too_much_memory.md): An idle NATS server holds more memory than the audit allows
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a run that grows can be killed
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
@@ -190,6 +189,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [hog_on_one_worker_starves_its_siblings](bugs/hog_on_one_worker_starves_its_siblings.md): A hog on one worker got tenants on the machine's other workers refused
 - [hog_that_grows_again_and_again_kills_neighbours_runs](bugs/hog_that_grows_again_and_again_kills_neighbours_runs.md): A tenant that grew again and again got a neighbour's runs killed
 - [huge_run_evicts_neighbours_templates](bugs/huge_run_evicts_neighbours_templates.md): One huge run evicted a neighbour's template for a minute
+- [idle_nats_holds_too_much_memory](bugs/idle_nats_holds_too_much_memory.md): An idle NATS server held more memory than the audit allows
 - [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes
 - [idle_template_init_burns_cpu](bugs/idle_template_init_burns_cpu.md): An idle template kept its init busy
 - [idle_vanished_host_blocks_next_owner](bugs/idle_vanished_host_blocks_next_owner.md): A host that vanished without runs was charged by the next owner

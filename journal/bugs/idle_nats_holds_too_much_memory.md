@@ -1,15 +1,20 @@
-# An idle NATS server holds more memory than the audit allows
-
-Open
+# An idle NATS server held more memory than the audit allows
 
 **Showed:** At e9f0d96 the audit's `nothing_leaks` failed with seed 7 (720 s) and seed 58313 (600 s). A minute after the load, three of their
-six NATS servers had grown by 132 to 138 MB, where 128 are allowed. The others had grown by under 100. Seed 58313 passed this check at
-7454c13 and at db9b594. Nothing was lost, and no answer was wrong.
+six NATS servers had grown by 132 to 138 MB, where 128 are allowed. After 144 MB of events and a repair, all three servers of a small
+cluster held about 210 MB, and still did 70 s later.
 
-**Cause:** Not shown. All three servers had been repaired or restarted in the two minutes before, and another fell from 153 to 38 MB while
-idle. So it is probably cached blocks that Go has not yet given back, and no steady leak. A repair now copies logs too, and is read back,
-which may have raised it.
+**Cause:** No leak. A server reads and writes through buffers of 8 MB, which it keeps in pools, and a repair reads every block. Go frees
+such a buffer only after three garbage collections. By `/debug/vars`, an idle server allocated 0.2 MB a second, and was 50 MB short of its next
+collection, so it got only the one that Go starts every two minutes. What it held when the load ended stayed for minutes.
 
-**Fix:** None was tried. Take a heap profile after a repair first. [A lower `GOGC`](../audit.md) helped before.
+**Fix:** When a server that was busy becomes idle with a heap of over 32 MB, its warden sends it messages that nobody listens to, enough
+to start a collection every two seconds, and ten at most. The 210 MB now fall to between 11 and 14 within 15 s.
 
-**Test:** Only the audit, as above, which is too long for `make test`. Its bound is unchanged.
+**Test:** `test_stores_give_back_the_memory_of_a_repair_once_they_are_idle` in `tests/test_damaged_stores.py`. The audit's bound is unchanged.
+
+**Cost:** About 300 MB over the loopback, and under a second of the server's CPU, after a busy time such as that one. A server whose
+indexes alone are over 32 MB gets all ten collections each time.
+
+**Tried:** `GOGC=10` in place of 30: two of the three servers still held 169 and 181 MB after 70 s. A fixed limit
+[had failed before](../audit.md). The profiler can start a collection directly, but listens on the server's public address, with no login.

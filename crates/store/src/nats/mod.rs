@@ -12,6 +12,7 @@ mod code_upkeep;
 mod config;
 pub mod events;
 mod failures;
+mod garbage;
 mod logs;
 mod room;
 mod runtime_list;

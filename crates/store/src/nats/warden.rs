@@ -8,6 +8,7 @@
 //! [mended](blocks::mend), and with no client connected, so that all clients find out afresh what the server holds.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::config::{Admits, server_config};
 use super::room::Publisher;
-use super::{blocks, report_failure, scrub};
+use super::{blocks, garbage, report_failure, scrub};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -56,6 +57,7 @@ impl Warden {
 
     pub async fn watch(mut self, server: Pid) {
         let publisher = Publisher::connect(&self.config).expect("it is given one server");
+        tokio::spawn(garbage::collect_when_idle(self.config.node.metrics, publisher.0.clone()));
         loop {
             let scrub = tokio::spawn(scrub::until_damaged(self.config.data_dir.clone(), publisher.0.clone()));
             self.until_failure(server, &publisher, &scrub).await;
@@ -192,14 +194,18 @@ impl Warden {
         Ok(())
     }
 
-    /// One of the server's monitoring pages.
     async fn ask(&self, page: &str) -> Option<String> {
-        let ask = async {
-            let mut stream = TcpStream::connect(self.config.node.metrics).await?;
-            stream.write_all(format!("GET /{page} HTTP/1.0\r\n\r\n").as_bytes()).await?;
-            let mut answer = String::new();
-            stream.read_to_string(&mut answer).await.map(|_| answer)
-        };
-        timeout(Duration::from_secs(2), ask).await.ok()?.ok()
+        ask_monitor(self.config.node.metrics, page).await
     }
+}
+
+/// One of the server's monitoring pages, with its HTTP head.
+pub(super) async fn ask_monitor(monitor: SocketAddr, page: &str) -> Option<String> {
+    let ask = async {
+        let mut stream = TcpStream::connect(monitor).await?;
+        stream.write_all(format!("GET /{page} HTTP/1.0\r\n\r\n").as_bytes()).await?;
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.map(|_| answer)
+    };
+    timeout(Duration::from_secs(2), ask).await.ok()?.ok()
 }
