@@ -7,6 +7,8 @@ const PAGE = 300;
 const MOST_LINES = 2000;
 /** Each store delivers a line of its own accord, so lines are remembered for this long, by their workers' clocks. */
 const REMEMBERED_MS = 180_000;
+/** None is forgotten until there are this many, since a batch that was being sent when its worker was cut off keeps its time. */
+const REMEMBERED_LINES = 250_000;
 const FOLLOW_FROM_MS = 600_000;
 const RANGES = { Live: 0, "From an hour ago": 3_600_000, "From a day ago": 86_400_000, "From a week ago": 604_800_000 };
 
@@ -57,8 +59,10 @@ function follow(list, read, line, signal) {
       list.append(h("p.amber", "Too many lines to follow, so some are skipped. Filter them, or choose a range."));
     for (const { id, sent_ms } of lines) seen.set(id, sent_ms);
     query.arrived_since = arrived;
-    query.sent_since = Math.max(query.sent_since, ...lines.map(({ sent_ms }) => sent_ms - REMEMBERED_MS));
-    for (const [id, sent_ms] of seen) if (sent_ms < query.sent_since) seen.delete(id);
+    if (seen.size > REMEMBERED_LINES) {
+      query.sent_since = Math.max(query.sent_since, ...lines.map(({ sent_ms }) => sent_ms - REMEMBERED_MS));
+      for (const [id, sent_ms] of seen) if (sent_ms < query.sent_since) seen.delete(id);
+    }
     while (list.children.length > MOST_LINES) list.firstChild.remove();
     if (wasAtEnd) list.scrollTop = list.scrollHeight;
   });

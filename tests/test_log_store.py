@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -242,6 +243,24 @@ def test_every_page_is_read_though_a_workers_clock_is_ahead(own_cluster):
     eventually(lambda: kept(tenant) == 3 * MB)
 
 
+def test_pages_have_each_line_once_though_all_stores_stalled(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = printer(cluster)
+    say(tenant, "before")
+    for node in cluster.nodes("nats"):
+        cluster.signal(node, signal.SIGSTOP)
+    tenant.invoke(event={"text": "during"})
+    time.sleep(1.5)  # Longer than a worker waits for a store's answer.
+    for node in cluster.nodes("nats"):
+        cluster.signal(node, signal.SIGCONT)
+    say(tenant, "after")
+
+    pages = tenant.connect("logs").get_paginator("filter_log_events")
+    found = pages.paginate(logGroupName="/aws/lambda/sample", filterPattern="during", limit=1)
+
+    assert len(found.build_full_result()["events"]) == 1
+
+
 def test_lines_of_a_worker_whose_clock_is_right_can_be_searched_by_time(cluster):
     """All others are stored as late, and every read goes through all of those."""
     tenant, store = cluster.new_tenant(), Nats(cluster, cluster.credentials("control"))
@@ -256,7 +275,8 @@ def test_lines_of_a_worker_whose_clock_is_right_can_be_searched_by_time(cluster)
     eventually(is_on_time)
 
 
-def test_following_shows_lines_that_a_worker_delivers_late(own_cluster, tmp_path):
+@pytest.mark.parametrize("prefix, sent_ago_ms", [("log", 0), ("log.late", 300_000)], ids=["waited", "resent"])
+def test_following_shows_lines_that_a_worker_delivers_late(own_cluster, tmp_path, prefix, sent_ago_ms):
     cluster = own_cluster(*SMALL)
     tenant = printer(cluster)
     say(tenant, "on time")
@@ -273,9 +293,9 @@ def test_following_shows_lines_that_a_worker_delivers_late(own_cluster, tmp_path
             eventually(lambda: "on time" in output.read_text())
             # One line that was printed five minutes ago, as a worker that was cut off sends it.
             now = int(time.time() * 1000)
-            batch = varint(now) + b"\x01\x01" + varint(now - 300_000) + b"\x00\x07belated"
+            batch = varint(now - sent_ago_ms) + b"\x01\x01" + varint(now - 300_000) + b"\x00\x07belated"
             for store in stores:
-                store.request(f"log.{log}.sample.32", batch)
+                store.request(f"{prefix}.{log}.sample.32", batch)
             eventually(lambda: "belated" in output.read_text())
             say(tenant, "last")
             eventually(lambda: "last" in output.read_text())

@@ -18,6 +18,8 @@ const POLL_EVERY: Duration = Duration::from_secs(1);
 /// Each store delivers a line of its own accord, so following remembers what it has printed for this long, by the clocks
 /// of the workers that sent the lines. It asks for nothing older.
 const REMEMBERED_MS: u64 = 3 * MAX_CLOCK_SKEW_MS;
+/// It forgets nothing until it has this many, since a batch that was being sent when its worker was cut off keeps its time.
+const REMEMBERED_LINES: usize = 250_000;
 
 #[derive(Args)]
 pub struct Logs {
@@ -101,9 +103,11 @@ impl Logs {
                 Err(error) if exit::is_temporary(&error) => note!("still following: {error:#}"),
                 outcome => {
                     query.arrived_since = outcome?;
-                    query.sent_since =
-                        printed.values().max().map(|newest| newest.saturating_sub(REMEMBERED_MS));
-                    printed.retain(|_, sent_ms| Some(*sent_ms) >= query.sent_since);
+                    if printed.len() > REMEMBERED_LINES {
+                        query.sent_since =
+                            printed.values().max().map(|newest| newest.saturating_sub(REMEMBERED_MS));
+                        printed.retain(|_, sent_ms| Some(*sent_ms) >= query.sent_since);
+                    }
                 }
             }
             tokio::time::sleep(POLL_EVERY).await;

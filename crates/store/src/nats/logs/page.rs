@@ -84,7 +84,7 @@ impl Collector for PageBuilder {
 impl PageBuilder {
     pub fn finish(self) -> LogPage {
         let next = self.left_out.and(self.farthest());
-        // A batch that was sent again is here twice, with two times.
+        // A trim's notice may be here with several times, and so may a batch that an older release sent again.
         let mut seen = HashSet::new();
         let once = self.lines.into_iter().filter(|(cursor, _)| seen.insert((cursor.batch, cursor.index)));
         let id = |cursor: LogCursor| format!("{:016x}{:04x}", cursor.batch, cursor.index);

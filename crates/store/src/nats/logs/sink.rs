@@ -222,8 +222,10 @@ async fn flush_forever(
         let pause = policy.flush_interval.max(policy.time_per_batch * batches.len() as u32);
         let store_in_order = |((log, function), batches): ((LogId, String), Vec<_>)| async move {
             for entries in batches {
+                // A batch that waits here, and has no time yet, will not be late.
+                servers.majority_up().await;
                 let id = ids.fetch_add(1, Ordering::Relaxed);
-                store(servers, clocks, log, &function, Batch { sent_ms: 0, id, entries }).await;
+                store(servers, clocks, log, &function, Batch { sent_ms: unix_ms(), id, entries }).await;
             }
         };
         stream::iter(batches).for_each_concurrent(policy.max_batches_in_flight, store_in_order).await;
@@ -233,14 +235,11 @@ async fn flush_forever(
 }
 
 /// Goes on until a majority has the batch. New lines pile up meanwhile, to their bound.
-async fn store(servers: &Servers, clocks: &[ServerClock], log: LogId, function: &str, mut batch: Batch) {
+async fn store(servers: &Servers, clocks: &[ServerClock], log: LogId, function: &str, batch: Batch) {
     let mut lacking: Vec<_> = (0..servers.len()).collect();
+    // A write that is not answered may land all the same, and readers need all copies alike.
+    let (subject, payload) = batch.message(log, function);
     loop {
-        // Readers need all copies alike.
-        if lacking.len() == servers.len() {
-            batch.sent_ms = unix_ms();
-        }
-        let (subject, payload) = batch.message(log, function);
         let write = |&index: &usize| {
             let (session, payload) = (servers[index].current()?, payload.clone());
             let subject = Subject { order: clocks[index].order_of(batch.sent_ms), ..subject }.to_string();
