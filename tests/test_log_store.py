@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from threading import Thread
 
 import pytest
+import urllib3
 from harness import eventually, zip_of
 from harness.clocks import restart_with_clock
 from harness.events import json_lines
@@ -154,6 +155,30 @@ def test_lines_outlive_the_replacement_of_every_disk_in_turn(own_cluster):
 
     scene.kill(STORES[1])
     assert printed(tenant) == ["on all", "on two"]
+
+
+def test_a_repair_reads_a_log_once_from_each_store_and_once_more_to_copy_it(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    tenant = printer(scene.cluster)
+    print_bursts(tenant, 10, kilobytes=200)
+    say(tenant, "last")
+
+    def bytes_sent():
+        nodes = json.loads((scene.cluster.dir / "topology.json").read_text())["nodes"]
+        # A server's monitoring port follows its main one.
+        ports = (int(node["address"].split(":")[1]) + 1 for node in nodes if node["name"] in STORES[1:])
+        return sum(
+            urllib3.request("GET", f"http://127.0.0.1:{port}/varz").json()["out_bytes"] for port in ports
+        )
+
+    with scene.down(STORES[0]):
+        scene.until_copies(2)
+        shutil.rmtree(scene.disk(STORES[0]))
+        before = bytes_sent()
+    scene.until_copies(3)
+
+    readings = (bytes_sent() - before) / (2 * MB) / len(scene.cluster.nodes("control"))
+    assert readings < 5
 
 
 def test_a_repair_does_not_bring_expired_lines_back(own_cluster):

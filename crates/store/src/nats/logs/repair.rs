@@ -2,11 +2,12 @@
 //! not connected, so the servers are compared whenever one connects.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::future::ready;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::TryStreamExt;
 use futures::future::{join_all, select_all, try_join_all};
+use futures::{Stream, TryFutureExt, TryStreamExt};
 use model::LogId;
 use tokio::time::sleep;
 
@@ -15,12 +16,15 @@ use super::sink::WRITE_PATIENCE;
 use super::subject::{Order, Subject};
 use crate::nats::report_failure;
 use crate::nats::servers::{Server, Servers, within};
-use crate::nats::session::{Session, Start};
+use crate::nats::session::{Session, Start, Stored};
 use crate::nats::wholeness::Wholeness;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-const COPIES_AT_ONCE: usize = 32;
+/// And no more than one step of a scan gives, which is about a megabyte.
+const COPIES_AT_ONCE: usize = 1024;
+/// Older copies first, since batches that are stored in order of age are the cheapest to trim.
+const ORDERS: [Order; 2] = [Order::Late, Order::OnTime];
 
 pub async fn keep_whole(servers: &Servers, wholeness: &[Wholeness], retention: Duration) {
     loop {
@@ -81,18 +85,25 @@ async fn repair_all(servers: &Servers, wholeness: &[Wholeness], retention: Durat
     if !logs.is_empty() {
         sleep(WRITE_PATIENCE).await;
     }
-    let (logs, peers) = (&logs, &peers);
-    let fill = async |target: &Peer<'_>| {
-        for &log in logs {
-            if let Err(error) = fill(target, peers, log, retention).await {
-                report_failure("repair_logs", target.name, &error);
-                return false;
-            }
+    let mut targets: Vec<_> = (0..peers.len()).filter(|&index| !peers[index].wholeness.has_logs()).collect();
+    for log in logs {
+        let contents = peers.iter().map(async |peer| {
+            peer.contents(log, retention)
+                .await
+                .map_err(|error| report_failure("repair_logs", peer.name, &error))
+        });
+        let Ok(contents) = try_join_all(contents).await else { return false };
+        let fills = targets.iter().map(async |&target| {
+            let filled = fill(target, &peers, &contents, log).await;
+            filled.map(|()| target).map_err(|error| report_failure("repair_logs", peers[target].name, &error))
+        });
+        targets = join_all(fills).await.into_iter().flatten().collect();
+        if targets.is_empty() {
+            break;
         }
-        target.wholeness.set_logs(true);
-        true
-    };
-    join_all(peers.iter().filter(|peer| !peer.wholeness.has_logs()).map(fill)).await.into_iter().all(|it| it)
+    }
+    targets.iter().for_each(|&target| peers[target].wholeness.set_logs(true));
+    peers.iter().all(|peer| peer.wholeness.has_logs())
 }
 
 /// A log is taken to be alike on all servers if they all have as many batches of each function and size.
@@ -110,40 +121,60 @@ fn logs_that_differ(peers: &[Peer]) -> BTreeSet<LogId> {
     differ.map(|(subject, _)| subject.log).collect()
 }
 
-async fn fill(target: &Peer<'_>, peers: &[Peer<'_>], log: LogId, retention: Duration) -> Result<()> {
-    // Older copies first, since batches that are stored in order of age are the cheapest to trim.
-    let scans = |peer: &Peer| {
-        [Order::Late, Order::OnTime]
-            .map(|order| peer.session.scan("LOGS", format!("{}.>", order.prefix(log)), Start::Sequence(1)))
-    };
-    let mut held = HashSet::new();
-    for mut messages in scans(target) {
-        while let Some(message) = messages.try_next().await? {
-            held.extend(Batch::decode(&message.payload).map(|batch| batch.id));
-        }
+/// What a server has of one log.
+#[derive(Default)]
+struct Contents {
+    ids: HashSet<u64>,
+    /// The IDs of the batches that the others should have too, by order and sequence number.
+    to_share: BTreeMap<Order, BTreeMap<u64, u64>>,
+}
+
+impl Peer<'_> {
+    fn scan(&self, log: LogId, order: Order, from: u64) -> impl Stream<Item = Result<Stored>> + Unpin {
+        self.session.scan("LOGS", format!("{}.>", order.prefix(log)), Start::Sequence(from))
     }
-    for source in peers.iter().filter(|peer| peer.name != target.name) {
-        for messages in scans(source) {
-            let earlier =
-                messages.try_take_while(|message| std::future::ready(Ok(message.sequence <= source.last)));
-            let missing = earlier.try_filter_map(|message| {
-                let subject = Subject::parse(&message.subject).filter(|it| it.covers(&message.payload));
-                let batch = Batch::decode(&message.payload).filter(|batch| !batch.has_expired(retention));
-                let copy = subject.zip(batch).filter(|(_, batch)| held.insert(batch.id));
-                let copy = copy.map(|(subject, batch)| {
-                    (
-                        Subject { order: Order::Late, ..subject }.to_string(),
-                        batch.id ^ log.0,
-                        message.payload.clone(),
-                    )
-                });
-                std::future::ready(Ok(copy))
+
+    async fn contents(&self, log: LogId, retention: Duration) -> Result<Contents> {
+        let mut contents = Contents::default();
+        for order in ORDERS {
+            let mut messages = self.scan(log, order, 1);
+            while let Some(message) = messages.try_next().await? {
+                let Some(batch) = Batch::decode(&message.payload) else { continue };
+                contents.ids.insert(batch.id);
+                let is_genuine =
+                    Subject::parse(&message.subject).is_some_and(|it| it.covers(&message.payload));
+                if is_genuine && message.sequence <= self.last && !batch.has_expired(retention) {
+                    contents.to_share.entry(order).or_default().insert(message.sequence, batch.id);
+                }
+            }
+        }
+        Ok(contents)
+    }
+}
+
+/// Reads again only the part of a source that has batches which the target lacks.
+async fn fill(target: usize, peers: &[Peer<'_>], contents: &[Contents], log: LogId) -> Result<()> {
+    let (session, mut held) = (&peers[target].session, contents[target].ids.clone());
+    for (source, contents) in peers.iter().zip(contents) {
+        for order in ORDERS {
+            let Some(ids) = contents.to_share.get(&order) else { continue };
+            let mut missing = ids.iter().filter(|(_, id)| !held.contains(id)).map(|(&sequence, _)| sequence);
+            let Some(first) = missing.next() else { continue };
+            let last = missing.next_back().unwrap_or(first);
+            let messages = source.scan(log, order, first).try_take_while(|it| ready(Ok(it.sequence <= last)));
+            let copies = messages.try_filter_map(|message| {
+                let id = ids.get(&message.sequence).filter(|&&id| held.insert(id));
+                let subject = Subject::parse(&message.subject)
+                    .map(|it| Subject { order: Order::Late, ..it }.to_string());
+                ready(Ok(subject.zip(id).map(|(subject, id)| (subject, id ^ log.0, message.payload))))
             });
             // Every control node does this at the same time.
             let store = |(subject, id, payload)| async move {
-                within(TIMEOUT, target.session.append_once(subject, id, payload)).await.map(drop)
+                within(TIMEOUT, session.append_once(subject, id, payload)).await.map(drop)
             };
-            let copied = missing.try_for_each_concurrent(COPIES_AT_ONCE, store).await;
+            let pages = copies.try_ready_chunks(COPIES_AT_ONCE).map_err(|error| error.1);
+            let copied =
+                pages.try_for_each(|page| try_join_all(page.into_iter().map(store)).map_ok(drop)).await;
             copied.with_context(|| format!("copying from {}", source.name))?;
         }
     }
