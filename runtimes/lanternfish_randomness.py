@@ -38,7 +38,7 @@ HARMLESS_READINGS = {
 REASONS = {
     "": "it drew random values during init ({}). Draw them",
     "clock:": "it read the clock during init ({}), which may have seeded a generator. Read it",
-    "native:": "it loaded native code that can draw random values unseen ({}). Load it",
+    "unseen:": "it ran code during init that can draw random values unseen ({}). Run it",
 }
 OPENSSL_FAMILIES = ("RAND_", "BN_", "DH_", "DSA_", "EC_", "EVP_", "RSA_")
 STANDARD_FOLDER = os.path.dirname(os.__file__) + "/"
@@ -127,6 +127,7 @@ def finish():
     global draws
     found, draws = draws, None
     native.unwatch_clocks()
+    del WatchedRandom.__init__
     del WatchedRandom.seed, WatchedRandom.setstate, WatchedRandom.random, WatchedRandom.getrandbits
     _random.Random = NativeRandom
     sys.meta_path[:] = [finder for finder in sys.meta_path if finder is not ImportWatcher]
@@ -249,6 +250,9 @@ class ImportWatcher:
 
 class WatchedRandom(NativeRandom):
     """The base of `random.Random`. A seed counts as a draw, because it may have come from the clock."""
+
+    def __init__(self, seed=None):
+        self.seed(seed)
 
     def seed(self, seed=None):
         if seed is None:

@@ -323,14 +323,14 @@ seed = ctypes.c_long.in_dll(ctypes.CDLL("/var/task/dice.so"), "seed").value""",
 @pytest.mark.parametrize(
     "kind, statement, name",
     [
-        (Function, "RAND_bytes(&seed, 8)", "native:dice"),
-        (NodeFunction, "RAND_bytes(&seed, 8)", "native:dice"),
-        (Function, 'asm volatile("rdrand %0" : "=r"(seed))', "native:dice"),
-        (Function, "seed = __builtin_ia32_rdtsc()", "native:dice"),
+        (Function, "RAND_bytes(&seed, 8)", "unseen:dice"),
+        (NodeFunction, "RAND_bytes(&seed, 8)", "unseen:dice"),
+        (Function, 'asm volatile("rdrand %0" : "=r"(seed))', "unseen:dice"),
+        (Function, "seed = __builtin_ia32_rdtsc()", "unseen:dice"),
         (
             Function,
             'long n = 318; asm volatile("syscall" : "+a"(n) : "D"(&seed), "S"(8), "d"(0) : "rcx", "r11", "memory")',
-            "native:dice",
+            "unseen:dice",
         ),
         (Function, "seed = time(0)", "clock:dice"),
         (NodeFunction, "struct timespec now; clock_gettime(1, &now); seed = now.tv_nsec", "clock:dice"),
@@ -342,6 +342,31 @@ def test_native_code_that_can_take_a_seed_unseen_prevents_cloning(tenant, tmp_pa
         kind(tenant, LOADS_LIBRARY[kind], library(tmp_path, statement)).configuration().get("StateReason")
     )
     assert f"add {name} to the variable" in str(reason) if name else reason is None
+
+
+@pytest.mark.parametrize(
+    "kind, setup, name",
+    [
+        (Function, "import subprocess; KEY = subprocess.check_output(['openssl', 'rand', '8'])", "processes"),
+        (NodeFunction, "const KEY = require('child_process').execSync('openssl rand 8')", "processes"),
+        (
+            NodeFunction,
+            "const worker = new (require('worker_threads').Worker)('Math.random()', { eval: true });"
+            "const ended = require('events').once(worker, 'exit');"
+            "globalThis.lanternfish.registerBeforeSnapshot(() => ended)",
+            "workers",
+        ),
+    ],
+)
+def test_a_child_or_a_worker_that_has_ended_prevents_cloning(tenant, kind, setup, name):
+    assert f"add unseen:{name} to the variable" in kind(tenant, setup).configuration()["StateReason"]
+
+
+def test_pythons_bare_generator_differs_in_clones(tenant):
+    answers = Function(tenant, "import _random; dice = _random.Random()").first_answers(3, "dice.random()")
+
+    assert {answer["kind"] for answer in answers} == {"snap-start"}
+    assert len({answer["value"] for answer in answers}) == len(answers)
 
 
 def test_a_draw_from_openssl_through_ctypes_prevents_cloning(tenant):

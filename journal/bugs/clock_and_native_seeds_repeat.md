@@ -8,7 +8,7 @@ During priming many do, but every one of those lines read it in each call.
 **Fix:** A reading of the clock prevents cloning, unless it is the standard library's, is recognized by its source, or is made afresh in several priming calls. So priming now makes two calls at least.
 Python's clocks are watched in their method tables, Node's by proxies, and native code's in the preloaded library. Each native library of the function's is also read for imports from the runtime's OpenSSL, and
 for `RDRAND`, `RDSEED`, `RDTSC` and a `getrandom` of its own. A copy of OpenSSL that the function has brought now draws when it seeds itself, and so does a lookup of OpenSSL through `ctypes`.
-`LANTERNFISH_ACCEPTED_DRAWS` takes `clock:NAME` and `native:NAME`, so that accepting a timestamp accepts no draw.
+`LANTERNFISH_ACCEPTED_DRAWS` takes `clock:NAME` and `unseen:NAME`, so that accepting a timestamp accepts no draw.
 
 **Test:** In `test_snapstart.py`, from `test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_in_clones` on. `test_repeated_ids.py` has the real libraries.
 

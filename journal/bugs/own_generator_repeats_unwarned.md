@@ -13,6 +13,6 @@
 
 **Cost:** A constant seed also causes a fallback, until it is accepted.
 
-**Tried:** Each direct source is now watched. What remains is a seed from a file's time, `time.strftime`, an address, WebAssembly, `cffi`, another process or a server, or from a function that also serves timestamps, such as
+**Tried:** Each direct source is now watched. What remains is a seed from a file's time, `time.strftime`, an address, WebAssembly, `cffi`, or a server, or from a function that also serves timestamps, such as
 botocore's clock. Single routes could be added, but no rule closes them all. An import that fetches a seed and one that fetches a setting make the same calls, and differ only in what their author means by the number. To refuse both
 is to refuse every import that reads a file or calls a service, which is what `SnapStart` is for. That is why the tenant must choose it.

@@ -7,6 +7,8 @@
 #include <string.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
 
 #include "draws.h"
 #include "internal.h"
@@ -21,6 +23,9 @@ static char names[1024];
 static pthread_mutex_t names_lock = PTHREAD_MUTEX_INITIALIZER;
 // The addresses from which a clock was read. They are looked up later, because that is slow and takes a lock.
 static const void *_Atomic clock_readers[MAX_CLOCK_READERS];
+
+// The page faults of children that were not the function's. Every child has some, so any more show that it ran one.
+static long faults_of_own_children;
 
 static bool file_contains(const char *path, const char *text) {
   int fd = open(path, O_RDONLY | O_CLOEXEC);
@@ -87,11 +92,26 @@ static void review_clock_readers(void) {
 static int review_library(struct dl_phdr_info *library, size_t size, void *unused) {
   const char *path = library->dlpi_name;
   bool is_kernels = library->dlpi_addr == getauxval(AT_SYSINFO_EHDR);
-  if (!is_kernels && !is_runtimes_library(path) && can_draw_unseen(path)) add_name("native:", basename(path));
+  if (!is_kernels && !is_runtimes_library(path) && can_draw_unseen(path)) add_name("unseen:", basename(path));
   return 0;
 }
 
+static long faults_of_children(void) {
+  struct rusage used;
+  MUST(!getrusage(RUSAGE_CHILDREN, &used));
+  return used.ru_minflt;
+}
+
+void template_run_fork_handlers(void) {
+  long before = faults_of_children();
+  pid_t child = fork();
+  if (!child) _exit(0);
+  if (child > 0) waitpid(child, NULL, 0);
+  faults_of_own_children += faults_of_children() - before;
+}
+
 void template_record_draws(void) {
+  faults_of_own_children = faults_of_children();
   if ((observer = dlsym(RTLD_DEFAULT, "lanternfish_draw_observer")))
     *observer = note_draw;
   else
@@ -102,6 +122,7 @@ const char *template_native_draws(void) {
   if (observer) {
     review_clock_readers();
     dl_iterate_phdr(review_library, NULL);
+    if (faults_of_children() > faults_of_own_children) add_name("unseen:", "processes");
   }
   return names;
 }

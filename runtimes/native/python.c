@@ -1,6 +1,4 @@
 // The template library as a Python module, `_lanternfish_template`.
-#include <sys/wait.h>
-
 #include "immortal.h"
 #include "template.h"
 
@@ -95,11 +93,9 @@ static PyObject *unwatch_clocks(PyObject *self, PyObject *unused) {
   return Py_BuildValue("");
 }
 
-// Runs the handlers of `pthread_atfork`, and not Python's, by a fork whose child ends at once.
+// Python's own are not run.
 static PyObject *run_fork_handlers(PyObject *self, PyObject *unused) {
-  pid_t child = fork();
-  if (!child) _exit(0);
-  if (child > 0) waitpid(child, NULL, 0);
+  template_run_fork_handlers();
   return Py_BuildValue("");
 }
 

@@ -9,8 +9,12 @@
 // Starts to note the native libraries that ask for random bytes or for the time, until `template_serve`.
 void template_record_draws(void);
 // The names of those whose draws are not known to be harmless, with spaces between them. A name begins with
-// `clock:` if the library read the clock, and with `native:` if it can draw in a way that is not watched.
+// `clock:` if the library read the clock, and with `unseen:` if it can draw in a way that is not watched. A child
+// process that has ended is `unseen:processes`.
 const char *template_native_draws(void);
+
+// Runs the handlers of `pthread_atfork`, by a fork whose child ends at once.
+void template_run_fork_handlers(void);
 
 // Lets the next `template_inspect` accept this TCP connection, which clones will find closed. It refuses any other.
 void template_allow_closing(int fd);

@@ -26,7 +26,7 @@ const SETTING = "LANTERNFISH_ACCEPTED_DRAWS";
 const REASONS = {
   "": (places) => `it drew random values during init (${places}). Draw them`,
   "clock:": (places) => `it read the clock during init (${places}), which may have seeded a generator. Read it`,
-  "native:": (places) => `it loaded native code that can draw random values unseen (${places}). Load it`,
+  "unseen:": (places) => `it ran code during init that can draw random values unseen (${places}). Run it`,
 };
 
 // Code is recognized by the source `before` and `after` one of the calls that led to a draw, in a way that survives
@@ -80,6 +80,7 @@ const draws = new Map();
 const pools = [];
 const kindOfPool = new WeakMap();
 let isRecording = false;
+let hasRunWorker = false;
 
 /** Starts to record draws. This must come before the function's code, which may keep references to these functions. */
 exports.record = function () {
@@ -137,11 +138,14 @@ function callersOf(callee) {
   return callers.length || frames[0]?.file.startsWith("node:internal/deps/") ? callers : [{ file: "callbacks", site: "" }];
 }
 
+/** A Worker has generators of its own, which are not watched. */
+exports.noteWorker = () => (hasRunWorker = true);
+
 /** Returns a reason if clones would share something random. */
 exports.review = function () {
   // By the name that the tenant may accept, where the draw was made.
   const found = Object.fromEntries(Object.keys(REASONS).map((prefix) => [prefix, new Map()]));
-  for (const [, prefix = "", name] of native.nativeDraws().matchAll(/(clock:|native:)?(\S+)/g)) found[prefix].set(name, name);
+  for (const [, prefix = "", name] of native.nativeDraws().matchAll(/(clock:|unseen:)?(\S+)/g)) found[prefix].set(name, name);
   function add(prefix, frame) {
     const name = packageOf(frame) ?? lineOf({ file: frame.file });
     if (!found[prefix].has(name)) found[prefix].set(name, packageOf(frame) ?? lineOf(frame));
@@ -152,6 +156,7 @@ exports.review = function () {
     add("", frames[0]);
   }
   if (contextState[3] !== contextStateAtFirst) found[""].set("vm", "a vm context");
+  if (hasRunWorker) found["unseen:"].set("workers", "workers");
   for (const frame of clock.suspects()) add("clock:", frame);
 
   const accepted = process.env[SETTING]?.split(/[\s,]+/) ?? [];

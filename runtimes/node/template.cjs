@@ -59,6 +59,7 @@ exports.recordInit = function (currentCall) {
 exports.beginPriming = priming.begin;
 
 function noteWorker({ worker }) {
+  randomness.noteWorker();
   const frames = callers.framesBelow(noteWorker, 24);
   const starters = frames.filter(({ isBuiltIn }) => !isBuiltIn);
   // The package that the function called means more to its author than the one that made the Worker.
