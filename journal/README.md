@@ -152,6 +152,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [refill_reads_every_log_nine_times](bugs/refill_reads_every_log_nine_times.md): Refilling a store took longer and longer, and over a minute on a starved machine
 - [version_without_template_stays_pending](bugs/version_without_template_stays_pending.md): Beyond its tenant's share of templates, a SnapStart version stayed `Pending`
 - [clones_repeat_a_childs_draw](bugs/clones_repeat_a_childs_draw.md): Clones repeated what a child process or a `Worker` drew at import
+- [answers_differ_from_lambdas_clients](bugs/answers_differ_from_lambdas_clients.md): Three handlers answered otherwise than on Lambda's own clients
 - [deploy_installs_strangers_package](bugs/deploy_installs_strangers_package.md): `deploy` installed a stranger's package in place of a private one
 - [deploy_packs_what_git_ignores](bugs/deploy_packs_what_git_ignores.md): `deploy` packed files that git ignores
 - [deploy_puts_broken_code_live](bugs/deploy_puts_broken_code_live.md): `deploy` put code live whose import failed

@@ -17,7 +17,7 @@ for (const flag of process.execArgv) {
 
 const fs = require("node:fs");
 const path = require("node:path");
-const { format } = require("node:util");
+const { format, types } = require("node:util");
 
 const CHANNEL = 3;
 const [READY, RESULT, ERROR, FATAL, NOT_CLONEABLE, CONTENT_TYPE, CHUNK] = [0, 1, 2, 3, 5, 6, 7];
@@ -195,12 +195,14 @@ function invoke(handler, event, done) {
   const succeed = (result) =>
     finish(RESULT, () => (handler.returnsBytes ? Buffer.from(result) : (JSON.stringify(result) ?? "null")));
   const fail = (error) => finish(ERROR, () => report(error));
-  const settle = (error, result) => (error == null ? succeed(result) : fail(error));
+  const settle = (error, result) => (error == null ? succeedNow(result) : fail(error));
   // As in Lambda, a result that waits for the loop to empty is not replaced by a later one.
   let calledBack = false;
+  let waitingResult;
+  const succeedNow = (result) => succeed(calledBack ? waitingResult : result);
   const callback = (error, result) => {
     if (finished || calledBack) return;
-    calledBack = true;
+    [calledBack, waitingResult] = [true, result];
     if (error == null && context.callbackWaitsForEmptyEventLoop) whenLoopEmpties = () => succeed(result);
     else settle(error, result);
   };
@@ -216,7 +218,7 @@ function invoke(handler, event, done) {
     callbackWaitsForEmptyEventLoop: true,
     getRemainingTimeInMillis: () => Math.max(0, event.deadlineMs - Date.now()),
     done: settle,
-    succeed,
+    succeed: succeedNow,
     fail,
   };
   whenLoopEmpties = () => succeed(null);
@@ -306,7 +308,7 @@ function fault(name, message, stack = `Runtime.${name}: ${message}`) {
 /** Logs an error, and returns it in Lambda's form. */
 function report(error) {
   const body =
-    error instanceof Error
+    error instanceof Error || types.isNativeError(error)
       ? { errorType: error.name, errorMessage: error.message, trace: ownStackLines(error) }
       : { errorType: typeof error, errorMessage: format(error), trace: [] };
   log("ERROR", [LOGS_JSON ? error : body.trace.join("\n") || body.errorMessage]);

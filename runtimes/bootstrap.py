@@ -80,7 +80,7 @@ class LambdaContext:
     memory_limit_in_mb = os.environ["AWS_LAMBDA_FUNCTION_MEMORY_SIZE"]
     log_group_name = os.environ["AWS_LAMBDA_LOG_GROUP_NAME"]
     log_stream_name = os.environ["AWS_LAMBDA_LOG_STREAM_NAME"]
-    client_context = None
+    client_context = tenant_id = None
     identity = SimpleNamespace(cognito_identity_id=None, cognito_identity_pool_id=None)
     _exported_trace = ""
 

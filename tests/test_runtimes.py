@@ -132,3 +132,20 @@ def test_java_gets_the_functions_variables_and_options_as_they_were_set(tenant, 
     expected = {"OnOutOfMemoryError": "kill -9 %p", "MaxHeapSize": str(100 << 20), "TieredStopAtLevel": "4"}
     expected |= variables | {"UseSerialGC": "true"}
     assert {name: tenant.invoke(event=name).result for name in expected} == expected
+
+
+@pytest.mark.parametrize(
+    "runtime, handler, expected",
+    [
+        (NODES[1], "(event, context, done) => { done(null, 'first'); context.succeed('second') }", "first"),
+        (NODES[1], "async () => require('vm').runInNewContext('null.seat')", "TypeError"),
+        (PYTHONS[1], "lambda event, context: repr(context.tenant_id)", "None"),
+    ],
+)
+def test_a_handler_answers_as_it_does_on_lambdas_own_client(tenant, runtime, handler, expected):
+    file, name = ("index.js", "exports.handler") if runtime in NODES else ("index.py", "handler")
+    tenant.deploy(runtime=runtime, code=zip_of({file: f"{name} = {handler}"}))
+
+    answer = tenant.invoke()
+
+    assert (answer.payload["errorType"] if "FunctionError" in answer.response else answer.payload) == expected
