@@ -1,5 +1,6 @@
 """What the built-in runtimes give a function, and how a machine gets them."""
 
+import base64
 import shutil
 
 import pytest
@@ -149,3 +150,13 @@ def test_a_handler_answers_as_it_does_on_lambdas_own_client(tenant, runtime, han
     answer = tenant.invoke()
 
     assert (answer.payload["errorType"] if "FunctionError" in answer.response else answer.payload) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the text is still in the buffer of the process that dies")
+def test_pythons_unfinished_line_is_logged_when_its_run_dies(tenant):
+    handler = "import os\ndef handler(event, context): print('charging...', end=''); os._exit(1)"
+    tenant.deploy(code=zip_of({"index.py": handler}))
+
+    answer = tenant.invoke(LogType="Tail")
+
+    assert b"charging..." in base64.b64decode(answer.response["LogResult"])
