@@ -12,7 +12,7 @@ for `RDRAND`, `RDSEED`, `RDTSC` and a `getrandom` of its own. A copy of OpenSSL 
 
 **Test:** In `test_snapstart.py`, from `test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_in_clones` on. `test_repeated_ids.py` has the real libraries.
 
-**Cost:** A function that takes a timestamp of its own at import falls back until it accepts that. Of the 35 setups, one lost its clones needlessly: `structlog`, when it logs at import. So would a release of a recognized
+**Cost:** A function that takes a timestamp of its own at import falls back until it accepts that. Among the 35 setups, two libraries lost their clones needlessly: `structlog`, when it logs at import, and `lxml`, which reads the clock as it loads. So would a release of a recognized
 library whose line has changed, if it is used at import. A slow handler is primed twice. `Date.now()` takes 85 ns for 48 in a Node clone with `SnapStart`, since `Date` stays a proxy. In every sandbox the clock is read
 through one more function.
 
