@@ -8,7 +8,17 @@ Trimming makes room every second, and a flood that goes on takes that room again
 
 **Cause:** All workers write to one stream, which refuses new lines when it is full. NATS has no limit on one user's rate.
 
-**Fix:** None has been tried.
+**Fix:** None. It takes room that is set aside for each worker.
+
+**Tried:** Both ways in which NATS can do that, with a script against one stock server.
+
+- *A limit for each subject, under a prefix that only one worker may write.* It counts messages on one exact subject, not bytes under a prefix.
+  A flood over many subjects filled the stream, and an honest batch was refused. One subject for each worker would end reading by function.
+- *A stream for each worker.* The flood stopped at its own stream's limit, and the honest batch was stored. But 4 GiB among 3,000 workers
+  is 1.4 MB each, and an honest burst of 4 MB lost 11 of its 16 batches to an empty store. And every page of every log must ask every stream: with
+  300 streams that took 14 ms of the server's CPU for one line in each. Both are worse than the bug, which needs a worker to be broken into first.
+
+What is left, and was not built, is a process of our own between the workers and the stores, with a rate for each worker.
 
 **Test:** `test_a_worker_that_has_been_broken_into_leaves_room_for_anothers_lines` in `tests/test_known_issues.py`, expected to fail.
 It shows the refusal after one burst, and does not keep the flood up.
