@@ -1,15 +1,13 @@
-# Two tenants can take all of the pids that tenants share
+# Two tenants could take all of the pids that tenants share
 
-Open
+**Showed:** Under a limit of 400, two tenants' threads left a third none.
 
-**Showed:** Under a limit of 400, two tenants' threads left a third none. With a small `pid_max`, one tenant can do so through several workers, and a few can take most source ports.
+**Cause:** Each tenant could have two thirds of what all may, whatever the others had.
 
-**Cause:** Each tenant may have two thirds of what all may, and the kernel's limits are static.
+**Fix:** With each reading of memory, a tenant's `pids.max` becomes two thirds of what the others leave, and at least 32. It rises by at most
+two fifths of what is free, so two tenants that grow at once leave some too. [More tenants still can](many_tenants_take_all_pids.md).
 
-**Fix:** None yet. It can't happen if a worker's limit is over 256 for each seat, which a large `pid_max` gives on most machines.
+**Test:** `test_two_tenants_threads_leave_room_for_a_third` in `tests/test_scarce_worker.py`.
 
-**Test:** `test_two_tenants_threads_leave_room_for_a_third`, which is expected to fail.
-
-**Cost:** None.
-
-**Tried:** Nothing was built. Limits that follow use lose the race with a tenant that starts thousands of threads between two readings, and pids can't be taken back without killing runs. Dividing `pid_max` among workers would leave a tenant about 150 Node sandboxes with the kernel's default.
+**Cost:** A tenant can't take over two fifths of a worker's free pids within 100 ms, and a large one reaches its limit sooner beside others.
+One more file is read for each busy tenant at each reading.

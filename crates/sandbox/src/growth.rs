@@ -4,8 +4,11 @@
 //! After each reading, a tenant's cgroup is limited to what it holds plus a part of what is available. So slow growth goes on
 //! until the worker acts on it. A tenant that is clearly smaller than the largest is not held back, since the worker would
 //! take memory from the largest for it. If it is too quick for the worker, the kernel [does so](crate::oom_victim).
+//!
+//! Pids can't be taken back, so a tenant gets only a part of those that the others leave (a dynamic threshold).
 
 use std::collections::HashMap;
+use std::iter::zip;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -25,6 +28,8 @@ const PEER_PERCENT: u64 = 75;
 const MAX_SMALL_PERCENT: u64 = 15;
 /// The machine's OOM killer is pointed at the largest tenant if that holds more than this.
 const VICTIM_PERCENT: u64 = 33;
+/// Enough for a sandbox of any runtime. Any tenant may have this many, if they are free.
+const MIN_PIDS: u64 = 32;
 /// Tenants that are at rest are looked at this often, or when what is available has changed by a quarter.
 const FULL_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -37,8 +42,8 @@ pub(crate) struct GrowthLimits {
 #[derive(Default)]
 struct State {
     tenants: HashMap<TenantId, Tenant>,
-    /// When, and how far a tenant could grow then.
-    last_full_round: Option<(Instant, u64)>,
+    /// When, how far a tenant could grow then, and how many pids were free.
+    last_full_round: Option<(Instant, [u64; 2])>,
 }
 
 struct Tenant {
@@ -54,13 +59,20 @@ impl Default for GrowthLimits {
 }
 
 impl GrowthLimits {
-    pub fn apply_to_new(&self, tenant: &OwnedCgroup) {
+    pub fn apply_to_new(&self, tenant: &OwnedCgroup, worker: &OwnedCgroup) -> anyhow::Result<()> {
         // Version 1 refuses a limit that it can't meet. The next round tries again.
         _ = tenant.limit_total_memory(self.for_new_tenant.load(Ordering::Relaxed));
+        renew_pids_limit(tenant, worker.pids()?)
     }
 
     /// It blocks, unless another round is under way.
-    pub fn renew(&self, table: &TenantCgroups, memory: Memory, read_again: impl FnOnce() -> Memory) {
+    pub fn renew(
+        &self,
+        worker: &OwnedCgroup,
+        table: &TenantCgroups,
+        memory: Memory,
+        read_again: impl FnOnce() -> Memory,
+    ) {
         let Ok(mut state) = self.state.try_lock() else { return };
         // Whoever has the table may be waiting for the kernel's cgroup lock. New tenants can wait for the next round.
         for (&id, cgroup) in table.try_lock().iter().flat_map(|table| table.iter()) {
@@ -68,9 +80,11 @@ impl GrowthLimits {
                 state.tenants.insert(id, Tenant { cgroup: cgroup.clone(), held: 0, is_growing: true });
             }
         }
-        let spare = step(memory);
-        let is_recent = |(at, then): (Instant, u64)| {
-            at.elapsed() < FULL_ROUND_INTERVAL && then.abs_diff(spare) <= then / 4
+        let pids = worker.pids().ok();
+        let spare = [step(memory), pids.map_or(0, |(used, limit)| limit.saturating_sub(used))];
+        let is_recent = |(at, then): (Instant, [u64; 2])| {
+            at.elapsed() < FULL_ROUND_INTERVAL
+                && zip(then, spare).all(|(then, now)| then.abs_diff(now) <= then / 4)
         };
         let is_full_round = !state.last_full_round.is_some_and(is_recent);
         if is_full_round {
@@ -105,6 +119,7 @@ impl GrowthLimits {
         self.for_new_tenant.store(next_limit(0), Ordering::Relaxed);
         for (tenant, cgroup) in measured {
             tenant.is_growing |= cgroup.limit_total_memory(next_limit(tenant.held)).is_err();
+            tenant.is_growing |= pids.is_none_or(|pids| renew_pids_limit(&cgroup, pids).is_err());
         }
         // That can be slow, and must not hold up the next round.
         drop(state);
@@ -124,6 +139,27 @@ fn small_limit(largest: u64, expendable: u64, Memory { total, .. }: Memory) -> u
     (largest / 100 * PEER_PERCENT).clamp(total / 100 * ALWAYS_SMALL_PERCENT, most)
 }
 
+fn renew_pids_limit(tenant: &OwnedCgroup, pids_of_all: (u64, u64)) -> anyhow::Result<()> {
+    let limit = next_pids_limit(tenant.pids_in_use()?, pids_of_all);
+    if limit != tenant.pids_limit.load(Ordering::Relaxed) {
+        tenant.limit_pids(limit)?;
+        tenant.pids_limit.store(limit, Ordering::Relaxed);
+    }
+    Ok(())
+}
+
+/// Two thirds of what the others leave, in steps that two tenants can take at once.
+fn next_pids_limit(held: u64, (used_by_all, limit_for_all): (u64, u64)) -> u64 {
+    // Most workers are always so, and then no limit needs writing again.
+    if used_by_all <= limit_for_all / 8 {
+        return limit_for_all * 2 / 5;
+    }
+    let free = limit_for_all.saturating_sub(used_by_all);
+    // It may have taken more since the worker's were read, and those must not count twice.
+    let held = held.min(used_by_all);
+    ((held + free) * 2 / 3).min(held + free * 2 / 5).max(MIN_PIDS)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -141,6 +177,13 @@ mod tests {
     #[test]
     fn a_large_tenant_that_fills_the_worker_does_not_hold_a_small_one_back() {
         assert_eq!(small_limit(800, 800, with(60)), 600);
+    }
+
+    #[test]
+    fn tenants_that_take_all_the_pids_that_they_may_leave_some_for_the_next() {
+        assert_eq!(next_pids_limit(6000, (6000, 9000)), 6000);
+        assert_eq!(next_pids_limit(1500, (7500, 9000)), 2000);
+        assert!(1000 + 2 * next_pids_limit(0, (1000, 9000)) < 9000);
     }
 
     #[test]

@@ -42,8 +42,14 @@ pub struct OwnedCgroup {
     pub is_throttled: AtomicBool,
     /// How many of the tenant's invokes are running. It is counted only on a tenant's own cgroup.
     pub runs: AtomicU32,
+    /// How many invokes a sandbox has begun.
+    pub runs_begun: AtomicU32,
+    /// Clones, or their inits, are born in it and then moved out.
+    pub makes_clones: AtomicBool,
     /// One of the tenant's clones has waited long for the kernel's cgroup lock. `cpu_shares` clears it.
     pub has_stalled_clone: AtomicBool,
+    /// The last limit that `growth` has given a tenant.
+    pub pids_limit: AtomicU64,
     /// What the worker holds in its own memory for this cgroup and its descendants.
     charged_bytes: AtomicU64,
     /// Those at any depth. Only a tenant's own cgroup has the list.
@@ -117,8 +123,8 @@ pub fn remove_recorded(state_dir: &Path) -> anyhow::Result<()> {
 
 impl OwnedCgroup {
     pub fn add_tenant(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
-        let (_, limit_for_all) = self.pids()?;
-        let tenant = self.add_child(limit_for_all * 2 / 3, Cgroup::ensure_empty)?;
+        // `growth` sets its limits from when it is some tenant's.
+        let tenant = self.add_child(PIDS_PER_SANDBOX, Cgroup::ensure_empty)?;
         tenant.delegate()?;
         tenant.limit_total_memory(u64::MAX)?;
         tenant.set_reusable(true);
@@ -169,6 +175,7 @@ impl OwnedCgroup {
 
     pub fn count_run(self: &Arc<Self>) -> Running {
         self.tenant().runs.fetch_add(1, Ordering::Relaxed);
+        self.runs_begun.fetch_add(1, Ordering::Relaxed);
         Running(self.clone())
     }
 
@@ -209,7 +216,7 @@ impl OwnedCgroup {
             return Ok(Self::new(vacant, self.janitor.clone(), Some(self.clone())));
         }
         let child = self.create_child()?;
-        write(&child.pids, "pids.max", pids)?;
+        child.limit_pids(pids)?;
         Ok(child)
     }
 
@@ -228,8 +235,11 @@ impl OwnedCgroup {
             killed_by_platform: false.into(),
             killed_for_kernel_memory: false.into(),
             is_throttled: false.into(),
+            makes_clones: false.into(),
             runs: 0.into(),
+            runs_begun: 0.into(),
             has_stalled_clone: false.into(),
+            pids_limit: 0.into(),
             charged_bytes: 0.into(),
             sandboxes: Mutex::default(),
             janitor,
