@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [refill_reads_every_log_nine_times](bugs/refill_reads_every_log_nine_times.md): Refilling a store took longer and longer, and over a minute on a starved machine
 - [sale_is_penalized_for_its_starts](bugs/sale_is_penalized_for_its_starts.md): A tenant that kept starting sandboxes was penalized as one that forks
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Two tenants could take all of the pids that tenants share
+- [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes
 - [version_without_template_stays_pending](bugs/version_without_template_stays_pending.md): Beyond its tenant's share of templates, a SnapStart version stayed `Pending`
 - [clones_repeat_a_childs_draw](bugs/clones_repeat_a_childs_draw.md): Clones repeated what a child process or a `Worker` drew at import
 - [answers_differ_from_lambdas_clients](bugs/answers_differ_from_lambdas_clients.md): Three handlers answered otherwise than on Lambda's own clients

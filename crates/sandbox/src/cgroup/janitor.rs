@@ -2,7 +2,7 @@
 //!
 //! Removing a memory cgroup visits every mounted file system on the machine. With thousands of sandboxes that takes
 //! about 10 ms, and all that time the kernel holds the lock that starts need. An empty cgroup is in nobody's way, so
-//! removals are rate limited.
+//! removals are rate limited while there are starts.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::os::unix::fs::DirEntryExt;
@@ -15,9 +15,10 @@ use super::Cgroup;
 use crate::sock_diag;
 
 const KEEP_TIME: Duration = Duration::from_secs(10);
-// These two are for a whole machine. Its other workers are taken to be like this one.
+// These three are for a whole machine. Its other workers are taken to be like this one.
 /// The pause after a removal is this many times as long as it took, so removals also slow down when the lock is busy.
 const PAUSE_PER_REMOVAL_TIME: usize = 20;
+const QUIET_PAUSE_PER_REMOVAL_TIME: usize = 3;
 /// Beyond this many they are removed without waiting, since each holds some of the kernel's memory.
 const MAX_VACATED: usize = 8000;
 
@@ -26,7 +27,11 @@ const LINGER_TIME: Duration = Duration::from_secs(3);
 const MAX_LINGERING_BYTES: u64 = 4 << 20;
 
 /// Children come before their parents, since a parent is vacated only after all of them.
-pub struct Janitor(Mutex<VecDeque<Vacated>>);
+pub struct Janitor {
+    vacated: Mutex<VecDeque<Vacated>>,
+    /// When the worker last wanted a cgroup.
+    last_start: Mutex<Instant>,
+}
 
 /// Makes a vacated cgroup as good as new, or fails.
 pub type Refresh = fn(&Cgroup) -> anyhow::Result<()>;
@@ -40,7 +45,7 @@ struct Vacated {
 
 impl Janitor {
     pub fn start(workers_on_machine: usize) -> io::Result<Arc<Self>> {
-        let janitor = Arc::new(Self(Mutex::default()));
+        let janitor = Arc::new(Self { vacated: Mutex::default(), last_start: Instant::now().into() });
         let shared = janitor.clone();
         thread::Builder::new()
             .name("janitor".into())
@@ -59,6 +64,7 @@ impl Janitor {
 
     /// Gives back the child of `parent` that has been vacant longest, if `refresh` finds it fit.
     pub fn reclaim(&self, parent: &Cgroup, refresh: Refresh) -> Option<Cgroup> {
+        *self.last_start() = Instant::now();
         let parent = parent.unified.as_os_str();
         let is_wanted = |vacated: &Vacated| {
             vacated.is_reusable && vacated.cgroup.unified.parent().is_some_and(|it| it.as_os_str() == parent)
@@ -108,15 +114,27 @@ impl Janitor {
                 Some(Err(error)) => tracing::warn!("{error:#}"),
                 Some(Ok(())) if is_crowded => {}
                 Some(Ok(())) => {
-                    thread::sleep(KEEP_TIME.min(began.elapsed() * (PAUSE_PER_REMOVAL_TIME * workers) as u32))
+                    let since_last_start = self.last_start().elapsed();
+                    thread::sleep(pause(began.elapsed(), workers, since_last_start));
                 }
             }
         }
     }
 
     fn vacated(&self) -> MutexGuard<'_, VecDeque<Vacated>> {
-        self.0.lock().expect("nothing panics while holding it")
+        self.vacated.lock().expect("nothing panics while holding it")
     }
+
+    fn last_start(&self) -> MutexGuard<'_, Instant> {
+        self.last_start.lock().expect("nothing panics while holding it")
+    }
+}
+
+/// A worker that has stopped starting sandboxes catches up. It still leaves the lock free for the machine's other workers.
+fn pause(removal_time: Duration, workers: usize, since_last_start: Duration) -> Duration {
+    let factor =
+        if since_last_start < KEEP_TIME { PAUSE_PER_REMOVAL_TIME } else { QUIET_PAUSE_PER_REMOVAL_TIME };
+    KEEP_TIME.min(removal_time * (factor * workers) as u32)
 }
 
 /// Those that were made in these cgroups or beneath them.
@@ -143,4 +161,13 @@ pub(super) fn reset_connections_of(cgroups: &[Cgroup]) {
     {
         tracing::warn!("can't reset the connections of a dead sandbox: {error}");
     }
+}
+
+#[test]
+fn a_quiet_worker_removes_the_largest_backlog_within_half_a_minute() {
+    let (removal, workers) = (Duration::from_millis(1), 4);
+    let backlog = (MAX_VACATED / workers) as u32;
+
+    assert!((removal + pause(removal, workers, KEEP_TIME)) * backlog < Duration::from_secs(30));
+    assert!(pause(removal, workers, Duration::ZERO) >= removal * 20 * workers as u32);
 }
