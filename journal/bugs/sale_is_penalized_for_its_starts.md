@@ -5,12 +5,12 @@ probably failed 7.2% of one sale's buyers at 13e24a1.
 
 **Cause:** The evidence of forking was that the whole tenant's number of processes and threads kept changing, as it does in any sale.
 
-**Fix:** The evidence is now one sandbox's: its number rose in eight of 80 rounds of one run or init, or by about 60. That is remembered for 30 s. A template that has begun to make clones
-does not count. So no number of starts, or of invokes that each use a few threads, brings the penalty. [Heavy forking, however honest, still
+**Fix:** The evidence is now one sandbox's: its number rose in eight of 80 rounds of one run or init, or by about 60. That is remembered for 30 s. An init's first 32 do not count, nor does a template that has begun to make clones.
+So no number of starts, or of invokes that each use a few threads, brings the penalty. [Heavy forking, however honest, still
 can](penalty_can_hit_honest_tenant.md).
 
 **Test:** `test_a_neighbours_clones_cost_a_busy_tenant_no_more_than_its_share` in `tests/test_cpu_shares.py`, and
 `a_loop_of_forks_is_heavy_and_a_start_or_a_thread_in_each_invoke_is_not` in `cpu_shares.rs`.
 
 **Cost:** While the machine is full, one file is read in each round for each sandbox of a tenant that uses over a sixteenth of it. A penalty
-begins about 100 ms later. A tenant that forks one child at a time in runs of under 200 ms, or in a template while it clones, escapes it, as one with many sleeping runs already could.
+begins about 100 ms later. A tenant that forks one child at a time in inits or in runs of under 200 ms, or in a template while it clones, escapes it, as one with many sleeping runs already could.

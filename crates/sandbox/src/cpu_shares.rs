@@ -38,6 +38,8 @@ const PENALTY_TIME: Duration = Duration::from_secs(10);
 const HEAVY_FORK_RISES: u64 = 8;
 /// Rounds are far apart on a busy machine, so a large rise counts once more for each so many.
 const PIDS_PER_RISE: u64 = 8;
+/// A runtime may start this many threads of its own, one by one, before its first run.
+const PIDS_OF_RUNTIME: u64 = 32;
 const FORK_WINDOW_ROUNDS: u32 = 80;
 /// How long that is held against it. Its runs that fork may be on other workers for a while.
 const HEAVY_FORK_TIME: Duration = Duration::from_secs(30);
@@ -294,6 +296,7 @@ impl Tenant {
 
 impl Forks {
     fn after(last: Option<&Self>, run: u32, pids: u64) -> Self {
+        let pids = if run == 0 { pids.max(PIDS_OF_RUNTIME) } else { pids };
         match last.filter(|last| last.run == run && last.rounds < FORK_WINDOW_ROUNDS) {
             Some(last) => {
                 let rises = last.rises + pids.saturating_sub(last.pids).div_ceil(PIDS_PER_RISE);
@@ -429,7 +432,7 @@ mod tests {
         assert!(forks_heavily((0..10).map(|round| (1, round))));
         assert!(forks_heavily((0..20).map(|round| (1, 3 + round % 2))));
         assert!(forks_heavily([(1, 3), (1, 100)].into_iter()));
-        assert!(!forks_heavily([0, 1, 2, 3, 8, 12, 13, 0].into_iter().map(|pids| (0, pids))));
+        assert!(!forks_heavily((0..25).map(|pids| (0, pids))));
         assert!(!forks_heavily((0..400).map(|round| (round / 4, u64::from(3 + round % 2)))));
     }
 
