@@ -10,7 +10,7 @@
 use std::collections::HashMap;
 use std::iter::zip;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use model::TenantId;
@@ -26,7 +26,7 @@ const ALWAYS_SMALL_PERCENT: u64 = 6;
 const PEER_PERCENT: u64 = 75;
 /// Beyond this it is small only while its growth would cost the largest one run at most, or one run could cost a sale many.
 const MAX_SMALL_PERCENT: u64 = 15;
-/// The machine's OOM killer is pointed at the largest tenant if that holds more than this.
+/// The machine's OOM killer is pointed at a tenant only while the largest holds more than this.
 const VICTIM_PERCENT: u64 = 33;
 /// Enough for a sandbox of any runtime. Any tenant may have this many, if they are free.
 const MIN_PIDS: u64 = 32;
@@ -44,11 +44,15 @@ struct State {
     tenants: HashMap<TenantId, Tenant>,
     /// When, how far a tenant could grow then, and how many pids were free.
     last_full_round: Option<(Instant, [u64; 2])>,
+    /// The largest tenant's, in bytes.
+    largest_sandbox: Option<(TenantId, u64)>,
 }
 
 struct Tenant {
     cgroup: Weak<OwnedCgroup>,
     held: u64,
+    /// Its moving average, over a second or two.
+    usual: u64,
     is_growing: bool,
 }
 
@@ -77,7 +81,9 @@ impl GrowthLimits {
         // Whoever has the table may be waiting for the kernel's cgroup lock. New tenants can wait for the next round.
         for (&id, cgroup) in table.try_lock().iter().flat_map(|table| table.iter()) {
             if !state.tenants.get(&id).is_some_and(|known| known.cgroup.ptr_eq(cgroup)) {
-                state.tenants.insert(id, Tenant { cgroup: cgroup.clone(), held: 0, is_growing: true });
+                state
+                    .tenants
+                    .insert(id, Tenant { cgroup: cgroup.clone(), held: 0, usual: 0, is_growing: true });
             }
         }
         let pids = worker.pids().ok();
@@ -94,36 +100,59 @@ impl GrowthLimits {
         let is_due = |tenant: &Tenant, cgroup: &OwnedCgroup| {
             is_full_round || tenant.is_growing || cgroup.runs.load(Ordering::Relaxed) > 0
         };
-        let (mut measured, mut largest, mut largest_cgroup) = (Vec::new(), 0, Weak::new());
-        for tenant in state.tenants.values_mut() {
+        let mut measured = Vec::new();
+        for (&id, tenant) in &mut state.tenants {
             let cgroup = tenant.cgroup.upgrade().filter(|cgroup| is_due(tenant, cgroup));
-            let used = cgroup.and_then(|cgroup| Some((cgroup.memory_bytes().ok()?, cgroup)));
-            if let Some((used, cgroup)) = &used {
+            if let Some((used, cgroup)) =
+                cgroup.and_then(|cgroup| Some((cgroup.memory_bytes().ok()?, cgroup)))
+            {
                 // Its cached files are part of what is available, so they must not count twice.
-                let is_large = *used > memory.total / 100 * ALWAYS_SMALL_PERCENT;
+                let is_large = used > memory.total / 100 * ALWAYS_SMALL_PERCENT;
                 let held = used.saturating_sub(if is_large { cgroup.cached_file_bytes() } else { 0 });
                 (tenant.is_growing, tenant.held) = (held > tenant.held, held);
+                measured.push((id, cgroup));
             }
-            if tenant.held > largest {
-                (largest, largest_cgroup) = (tenant.held, tenant.cgroup.clone());
-            }
-            measured.extend(used.map(|(_, cgroup)| (tenant, cgroup)));
+            tenant.usual = (tenant.usual * 15 + tenant.held) / 16;
         }
+        let (small, victim) = state.judge(memory, is_full_round);
         // Nor must what a tenant has taken since the reading.
-        let memory = read_again();
-        let victim = largest_cgroup.upgrade().filter(|_| largest > memory.total / 100 * VICTIM_PERCENT);
-        let is_at_rest = victim.as_ref().is_some_and(|victim| victim.runs.load(Ordering::Relaxed) == 0);
-        let expendable = if is_at_rest { largest } else { self.victim.largest_sandbox_bytes() };
-        let small = small_limit(largest, expendable, memory);
-        let next_limit = |held: u64| held.saturating_add(step(memory)).max(small);
-        self.for_new_tenant.store(next_limit(0), Ordering::Relaxed);
-        for (tenant, cgroup) in measured {
-            tenant.is_growing |= cgroup.limit_total_memory(next_limit(tenant.held)).is_err();
+        let step = step(read_again());
+        self.for_new_tenant.store(step.max(small), Ordering::Relaxed);
+        for (id, cgroup) in measured {
+            let tenant = state.tenants.get_mut(&id).expect("it has just been measured");
+            // The victim can leave nothing available, and the others' runs must still be able to go on.
+            let is_spared = victim.as_ref().is_some_and(|victim| !Arc::ptr_eq(victim, &cgroup));
+            let step = if is_spared { step.max(memory.total / 100) } else { step };
+            tenant.is_growing |=
+                cgroup.limit_total_memory(tenant.held.saturating_add(step).max(small)).is_err();
             tenant.is_growing |= pids.is_none_or(|pids| renew_pids_limit(&cgroup, pids).is_err());
         }
         // That can be slow, and must not hold up the next round.
         drop(state);
         self.victim.choose(victim);
+    }
+}
+
+impl State {
+    /// Returns what any tenant may hold, and whose processes the kernel is to kill first. Both are as the scheduler would decide.
+    fn judge(&mut self, memory: Memory, is_full_round: bool) -> (u64, Option<Arc<OwnedCgroup>>) {
+        let largest = self.tenants.iter().max_by_key(|(_, tenant)| tenant.held);
+        let Some((&id, &Tenant { held, ref cgroup, .. })) = largest else {
+            return (small_limit(0, 0, memory), None);
+        };
+        let Some(cgroup) = cgroup.upgrade().filter(|_| held > memory.total / 100 * VICTIM_PERCENT) else {
+            return (small_limit(held, 0, memory), None);
+        };
+        if cgroup.runs.load(Ordering::Relaxed) == 0 {
+            return (small_limit(held, held, memory), Some(cgroup));
+        }
+        self.largest_sandbox.take_if(|(of, _)| is_full_round || *of != id);
+        let measure =
+            || cgroup.sandboxes().iter().flat_map(|sandbox| sandbox.memory_bytes()).max().unwrap_or(0);
+        let small = small_limit(held, self.largest_sandbox.get_or_insert_with(|| (id, measure())).1, memory);
+        let rivals = self.tenants.values().filter(|tenant| tenant.held > small);
+        let victim = rivals.max_by_key(|tenant| (tenant.held.saturating_sub(tenant.usual), tenant.held));
+        (small, victim.and_then(|tenant| tenant.cgroup.upgrade()))
     }
 }
 

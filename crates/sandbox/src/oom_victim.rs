@@ -6,7 +6,6 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
@@ -24,10 +23,7 @@ const KEEP_TIME: Duration = Duration::from_secs(10);
 const PAUSE_PER_VISIT_TIME: u32 = 50;
 
 #[derive(Default)]
-pub(crate) struct OomVictim {
-    current: Mutex<Option<Victim>>,
-    largest_sandbox_bytes: AtomicU64,
-}
+pub(crate) struct OomVictim(Mutex<Option<Victim>>);
 
 struct Victim {
     tenant: Weak<OwnedCgroup>,
@@ -36,22 +32,16 @@ struct Victim {
 }
 
 impl OomVictim {
-    /// Zero if there is no victim.
-    pub fn largest_sandbox_bytes(&self) -> u64 {
-        self.largest_sandbox_bytes.load(Ordering::Relaxed)
-    }
-
     /// It blocks, unless another call is under way.
     pub fn choose(&self, tenant: Option<Arc<OwnedCgroup>>) {
-        let Ok(mut current) = self.current.try_lock() else { return };
+        let Ok(mut current) = self.0.try_lock() else { return };
         let now = Instant::now();
         let is_over = |victim: &mut Victim| match &tenant {
             Some(tenant) => !victim.tenant.ptr_eq(&Arc::downgrade(tenant)),
             None => now > victim.chosen_at + KEEP_TIME,
         };
         if let Some(former) = current.take_if(is_over) {
-            self.largest_sandbox_bytes.store(0, Ordering::Relaxed);
-            former.tenant.upgrade().inspect(|tenant| _ = visit(tenant, VICTIM_SCORE, USUAL_SCORE));
+            former.tenant.upgrade().inspect(|tenant| visit(tenant, VICTIM_SCORE, USUAL_SCORE));
         }
         let Some(tenant) = tenant else { return };
         let new = Victim { tenant: Arc::downgrade(&tenant), chosen_at: now, next_visit: now };
@@ -59,20 +49,17 @@ impl OomVictim {
         victim.chosen_at = now;
         if now >= victim.next_visit {
             let cpu_before = thread_cpu_time();
-            self.largest_sandbox_bytes.store(visit(&tenant, USUAL_SCORE, VICTIM_SCORE), Ordering::Relaxed);
+            visit(&tenant, USUAL_SCORE, VICTIM_SCORE);
             victim.next_visit = now + (thread_cpu_time() - cpu_before) * PAUSE_PER_VISIT_TIME;
         }
     }
 }
 
-/// Changes the score of the tenant's processes, and returns the memory of its largest sandbox.
-fn visit(tenant: &OwnedCgroup, from: &str, to: &str) -> u64 {
-    let sandboxes = tenant.sandboxes();
-    for pid in sandboxes.iter().flat_map(|sandbox| sandbox.members()).flatten() {
+fn visit(tenant: &OwnedCgroup, from: &str, to: &str) {
+    for pid in tenant.sandboxes().iter().flat_map(|sandbox| sandbox.members()).flatten() {
         // It may have ended.
         _ = replace_score(pid, from, to);
     }
-    sandboxes.iter().flat_map(|sandbox| sandbox.memory_bytes()).max().unwrap_or(0)
 }
 
 /// Inits have neither score, and nor has a stranger that has been given the pid meanwhile.
