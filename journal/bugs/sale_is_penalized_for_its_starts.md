@@ -14,3 +14,6 @@ can](penalty_can_hit_honest_tenant.md).
 
 **Cost:** While the machine is full, one file is read in each round for each sandbox of a tenant that uses over a sixteenth of it. A penalty
 begins about 100 ms later. A tenant that forks one child at a time in inits or in runs of under 200 ms, or in a template while it clones, escapes it, as one with many sleeping runs already could.
+
+What this costs the hostile sale is not known. On a machine that other programs kept at a load of 40 to 250, 76% and 97% of the buyers failed
+before the fix, 95% and 96% with a first form of it that noticed forks later, and 91% with it. A loop of forks on two cores is still penalized.
