@@ -123,6 +123,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [cached_files_wedge_limited_worker](bugs/cached_files_wedge_limited_worker.md): A worker under a memory limit counted cached files as used
 - [canary_makes_old_version_run_twice](bugs/canary_makes_old_version_run_twice.md): A canary made the old version run twice
 - [change_fails_while_etcd_makes_room](bugs/change_fails_while_etcd_makes_room.md): A change failed while a full etcd was being recovered
+- [change_in_doubt_lands_after_its_read](bugs/change_in_doubt_lands_after_its_read.md): A change that was in doubt could land after it had been read back
 - [client_context_is_altered](bugs/client_context_is_altered.md): A client context was altered on its way
 - [clone_cannot_write_its_sqlite](bugs/clone_cannot_write_its_sqlite.md): A clone could not write to its SQLite database
 - [clone_differs_from_its_template](bugs/clone_differs_from_its_template.md): A clone had only an imitation of what its template had

@@ -124,6 +124,35 @@ def test_a_grant_that_was_in_doubt_does_not_land_after_its_removal(own_cluster):
     assert browse("GET", url).status == 403
 
 
+def test_what_is_read_back_after_a_change_in_doubt_stays_true(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    is_armed, is_healed, held = threading.Event(), threading.Event(), []
+
+    def hold_from_the_commit_on(connection, data):
+        if is_armed.is_set() and (held or len(data) > 3000) and not is_healed.is_set():
+            held.append(connection)
+            is_healed.wait()
+        if connection in held:
+            time.sleep(0.1)  # Or the commit would race with its own cancellation.
+
+    cluster.cli("node", "stop", "control-1")
+    relay(cluster, "control-0", "etcd", hold_from_the_commit_on)
+    tenant = cluster.new_tenant()
+    tenant.deploy(Description="old", Environment={"Variables": {"ENLARGES_THE_COMMIT": "x" * 3000}})
+
+    is_armed.set()
+    with refused(503, "ServiceException", "may or may not"):
+        tenant.client.update_function_configuration(**SAMPLE, Description="new")
+    cluster.signal(cluster.node("control-0"), signal.SIGKILL)
+    cluster.cli("node", "start", "control-1")
+    cluster.until_ready("control-1")
+    assert tenant.client.get_function_configuration(**SAMPLE)["Description"] == "old"
+    is_healed.set()
+
+    eventually(lambda: all(connection.fileno() < 0 for connection in held))
+    assert tenant.client.get_function_configuration(**SAMPLE)["Description"] == "old"
+
+
 def start_call(tenant, method, path, body):
     """Sends a call, and gives its connection without waiting for the answer."""
     body = json.dumps(body).encode()

@@ -60,9 +60,9 @@ pub struct Saved<T> {
 }
 
 impl Caller {
-    /// With every change that has been acknowledged.
+    /// With every change that has been acknowledged, and every one in doubt that will ever be saved.
     pub async fn account(&self) -> Result<Arc<Account>> {
-        self.account_in(&*self.control.catalog().await?).cloned()
+        self.account_in(&*self.control.settled_catalog(Principal::Tenant(self.id)).await?).cloned()
     }
 
     /// Saves what `edit` makes of the account, and returns once new invokes see it (rule 9).
@@ -157,7 +157,7 @@ impl Caller {
     }
 
     /// A commit that got no answer stays valid until the tenant's record is next written. So this writes it as soon as it
-    /// can, and what the client reads back stays true.
+    /// can, and the change does not take effect long afterwards if the client never reads it back.
     fn end_doubt(&self) {
         let platform = Self::for_operator(&self.control, self.id);
         tokio::spawn(async move {

@@ -66,7 +66,7 @@ pub fn revoked() -> Error {
 }
 
 async fn list(holder: Holder) -> Result<Json<Value>> {
-    let catalog = holder.control.catalog().await?;
+    let catalog = holder.control.settled_catalog(holder.principal).await?;
     let mut keys: Vec<_> = holder.keys(&catalog).map(|(id, key)| (key.created_unix_ms, id)).collect();
     keys.sort_unstable();
     let describe = |(created, id)| json!({ "access_key_id": id, "created": timestamp(created) });

@@ -31,12 +31,13 @@ use axum::extract::{MatchedPath, Request};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::post;
-use model::{Catalog, NodeConfig, Revision, Role, Topology};
+use model::{Catalog, NodeConfig, Principal, Revision, Role, Topology};
 use store::nats::events::Bus;
 use store::nats::{CodeStore, LogReader};
 use store::{Change, Etcd, Mirror};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use tracing::Instrument;
 
 use crate::caller::Caller;
@@ -44,6 +45,9 @@ use crate::error::{Error, Result, unavailable};
 
 /// How often a change is worked out anew after losing a race to another node's.
 const MOST_RACES: u32 = 30;
+/// How long a read waits for a change that has been announced, before it cancels it. One that is merely slow is then
+/// worked out anew.
+const COMMIT_HEAD_START: Duration = Duration::from_secs(1);
 /// Each takes a thread, and memory for a zip.
 const UPLOADS_AT_ONCE: usize = 8;
 
@@ -127,12 +131,29 @@ type Routes = Router<Arc<Control>>;
 impl Control {
     /// With every change that any node has acknowledged.
     async fn catalog(&self) -> Result<Arc<Catalog>> {
-        self.mirror.catch_up().await.map_err(|cause| {
-            unavailable(
-                "The configuration store is out of reach and nothing was changed; retry later",
-                &cause,
-            )
-        })
+        self.mirror.catch_up().await.map_err(out_of_reach)
+    }
+
+    /// For a client's read. Any change of the `reader`'s that was left in doubt before this call is in it, or will never
+    /// be saved. An operator may have changed any tenant.
+    async fn settled_catalog(&self, reader: Principal) -> Result<Arc<Catalog>> {
+        let catalog = self.catalog().await?;
+        let is_relevant =
+            |subject: Principal| subject == reader || [subject, reader].contains(&Principal::Operator);
+        let mut open: Vec<_> = catalog.intents.iter().map(|(subject, at)| (*subject, *at)).collect();
+        open.retain(|(subject, _)| is_relevant(*subject));
+        let mut are_settled = |catalog: &Arc<Catalog>| {
+            open.retain(|(subject, announced)| catalog.intents.get(subject) == Some(announced));
+            open.is_empty()
+        };
+        let mut catalogs = self.mirror.subscribe();
+        if let Ok(Ok(settled)) = timeout(COMMIT_HEAD_START, catalogs.wait_for(&mut are_settled)).await {
+            return Ok(settled.clone());
+        }
+        for (subject, announced) in open {
+            self.etcd.cancel(subject, announced).await.map_err(out_of_reach)?;
+        }
+        self.catalog().await
     }
 
     /// Commits what `plan` makes of the newest catalog, and plans again whenever it loses a race. A client's change is
@@ -142,6 +163,8 @@ impl Control {
             let catalog = self.catalog().await?;
             let (mut change, answer) = plan(&catalog)?;
             fence(&mut change, &catalog)?;
+            // This comes first, so that it is on record by the time that the client is told anything, or gives up.
+            self.etcd.announce(&mut change, &catalog).await.map_err(out_of_reach)?;
             drop(catalog);
             liveness::check_client_is_waiting().await?;
             match self.commit(change).await? {
@@ -164,6 +187,10 @@ impl Control {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
     }
+}
+
+fn out_of_reach(cause: anyhow::Error) -> Error {
+    unavailable("The configuration store is out of reach and nothing was changed; retry later", &cause)
 }
 
 /// Keeps a change from being saved during a restore, or after the key that signed its call has been revoked. Neither

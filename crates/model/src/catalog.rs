@@ -25,6 +25,8 @@ pub struct Catalog {
     /// From the start of a restore to its end. Code is then stored before the records that name it, and any record may
     /// yet be overwritten, so nothing is collected or changed.
     pub is_being_restored: bool,
+    /// Whose change may yet commit, with the revision at which it was announced. It can't once its intent is gone.
+    pub intents: OrdMap<Principal, Revision>,
 }
 
 impl Catalog {

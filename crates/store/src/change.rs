@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use etcd_client::{Compare, CompareOp, DeleteOptions, KvClient, Txn, TxnOp, TxnResponse};
+use etcd_client::{
+    Compare, CompareOp, DeleteOptions, KeyValue, KvClient, Txn, TxnOp, TxnOpResponse, TxnResponse,
+};
 use model::*;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -24,6 +26,8 @@ pub struct Change {
     guard: (String, Vec<u8>),
     /// The guard must not have been written after this.
     seen: Revision,
+    /// Whose reads must not miss it.
+    subject: Principal,
     also_if: Vec<Compare>,
     writes: Vec<Write>,
 }
@@ -40,6 +44,7 @@ impl Change {
         let mut change = Self::guarded_by(Key::TenantName(&tenant.name), &tenant.id, Revision(0));
         change.also_if.push(Compare::version(Key::Tenant(tenant.id).to_string(), CompareOp::Equal, 0));
         change.put(Key::Tenant(tenant.id), tenant);
+        change.subject = Principal::Tenant(tenant.id);
         change
     }
 
@@ -150,7 +155,15 @@ impl Change {
     }
 
     fn guarded_by(key: Key, value: &impl Serialize, seen: Revision) -> Self {
-        Self { guard: (key.to_string(), encode(value)), seen, also_if: Vec::new(), writes: Vec::new() }
+        let subject =
+            if let Key::Tenant(tenant) = key { Principal::Tenant(tenant) } else { Principal::Operator };
+        Self {
+            guard: (key.to_string(), encode(value)),
+            seen,
+            subject,
+            also_if: Vec::new(),
+            writes: Vec::new(),
+        }
     }
 
     fn put(&mut self, key: Key, value: &impl Serialize) {
@@ -166,10 +179,46 @@ impl Change {
 }
 
 impl Etcd {
+    /// Records the intent to commit a change that was worked out from `catalog`, and ties the change to that record. A
+    /// commit that gets no answer may land at any later time, and only this lets every reader know of it, and
+    /// [`Self::cancel`] it.
+    ///
+    /// Changes that compete share one intent. One member's word is enough, since a wrong one only makes the commit fail.
+    pub async fn announce(&self, change: &mut Change, catalog: &Catalog) -> Result<()> {
+        let key = &*Key::Intent(change.subject).to_string();
+        let announced = match catalog.intents.get(&change.subject) {
+            Some(announced) => announced.0,
+            None => {
+                // Or a late copy would leave an intent behind that the change has already deleted.
+                let is_unchanged =
+                    Compare::mod_revision(&*change.guard.0, CompareOp::Less, change.seen.0 + 1);
+                let create = Txn::new()
+                    .when([is_unchanged, Compare::version(key, CompareOp::Equal, 0)])
+                    .and_then([TxnOp::put(key, self.seal.seal(key, encode(&())), None)])
+                    .or_else([TxnOp::get(key, None)]);
+                let answer = self.send(&create).await?;
+                match &answer.op_responses()[..] {
+                    [TxnOpResponse::Get(found)] => found.kvs().first().map_or(-1, KeyValue::mod_revision),
+                    _ => revision_of(answer.header()).0,
+                }
+            }
+        };
+        change.also_if.push(Compare::mod_revision(key, CompareOp::Equal, announced));
+        change.writes.push(Write::Delete(key.to_owned()));
+        Ok(())
+    }
+
+    /// Keeps the changes that share this intent from committing, unless one has. A full etcd allows this.
+    pub async fn cancel(&self, subject: Principal, announced: Revision) -> Result<()> {
+        let key = &*Key::Intent(subject).to_string();
+        let is_the_same = Compare::mod_revision(key, CompareOp::Equal, announced.0);
+        self.send(&Txn::new().when([is_the_same]).and_then([TxnOp::delete(key, None)])).await.map(drop)
+    }
+
     /// The revision at which the change committed, or `None` if it lost a race and never will.
     /// After an error it may have committed, or may yet.
     pub async fn commit(&self, change: Change) -> Result<Option<Revision>> {
-        let Change { guard: (guard, value), seen, mut also_if, writes } = change;
+        let Change { guard: (guard, value), seen, mut also_if, writes, .. } = change;
         let value = self.seal.seal(&guard, value);
         // A search for our write need not go back beyond this, into history that may have been compacted.
         let before = if seen == Revision(0) { self.revision().await? } else { seen };

@@ -28,6 +28,8 @@ pub(crate) enum Key<'a> {
     HostMove(HostId),
     /// All that the operator has added.
     Runtimes,
+    /// Written before a change is sent, and deleted by it: see [`crate::Etcd::announce`].
+    Intent(Principal),
     /// Keeps tenants' names unique. Not mirrored.
     TenantName(&'a str),
     /// Says that a key from a file has been entered, so that it is not entered again once revoked.
@@ -73,6 +75,7 @@ impl<'a> Key<'a> {
             Self::HostOrder(host) => format!("host/{host}"),
             Self::HostMove(host) => format!("host/{host}/partition"),
             Self::Runtimes => "runtimes".to_owned(),
+            Self::Intent(subject) => format!("intent/{subject}"),
             Self::TenantName(name) => format!("name/{name}"),
             Self::Entered(id) => format!("entered/{id}"),
             Self::Restore => "restore".to_owned(),
@@ -98,6 +101,7 @@ impl<'a> Key<'a> {
             ["host", host] => Self::HostOrder(host.parse().ok()?),
             ["host", host, "partition"] => Self::HostMove(host.parse().ok()?),
             ["runtimes"] => Self::Runtimes,
+            ["intent", subject] => Self::Intent(subject.parse().ok()?),
             ["restore"] => Self::Restore,
             _ => return None,
         })
@@ -153,6 +157,7 @@ pub(crate) fn insert(catalog: &mut Catalog, key: Key, json: &[u8], revision: Rev
         Key::HostOrder(host) => _ = catalog.host_orders.insert(host, decode(json)?),
         Key::HostMove(host) => _ = catalog.host_moves.insert(host, decode(json)?),
         Key::Runtimes => catalog.runtimes = decode(json)?,
+        Key::Intent(subject) => _ = catalog.intents.insert(subject, revision),
         Key::Restore => catalog.is_being_restored = decode::<Option<u32>>(json)?.is_some(),
         Key::TenantName(_) | Key::Entered(_) | Key::Incarnation | Key::Operator => {}
     }
@@ -182,6 +187,7 @@ pub(crate) fn delete(catalog: &mut Catalog, record: &etcd_client::KeyValue) -> R
         Some(Key::HostOrder(host)) => _ = catalog.host_orders.remove(&host),
         Some(Key::HostMove(host)) => _ = catalog.host_moves.remove(&host),
         Some(Key::Runtimes) => catalog.runtimes = Arc::default(),
+        Some(Key::Intent(subject)) => _ = catalog.intents.remove(&subject),
         Some(Key::Restore) => catalog.is_being_restored = false,
         Some(Key::TenantName(_) | Key::Entered(_) | Key::Incarnation | Key::Operator) | None => {}
     }

@@ -73,8 +73,8 @@ async fn create(
 }
 
 async fn list(Operator(control): Operator) -> Result<Json<Value>> {
-    let mut tenants: Vec<_> =
-        control.catalog().await?.accounts.values().map(|account| summary(account)).collect();
+    let catalog = control.settled_catalog(Principal::Operator).await?;
+    let mut tenants: Vec<_> = catalog.accounts.values().map(|account| summary(account)).collect();
     tenants.sort_unstable_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(json!({ "tenants": tenants })))
 }
