@@ -9,7 +9,7 @@ import pytest
 from harness import Caller, Http2, browse, dial, events, eventually
 from harness.wires import wire_to_etcd
 
-KEYS = "/lanternfish/v1/keys"
+KEYS, STATUS = "/lanternfish/v1/keys", "/lanternfish/v1/status"
 MAIL = {"FunctionName": "mail"}
 ACCEPTED = {"RequestResponse": 200, "Event": 202, "DryRun": 204}
 REFUSED = dict.fromkeys(ACCEPTED, 403)
@@ -121,6 +121,22 @@ def test_a_revoked_key_reads_nothing_there_either_and_a_good_one_does(cluster, c
 
     eventually(lambda: reads(tenant) == {200})
     assert reads(thief) == {403}
+
+
+def test_an_operators_revoked_key_reads_no_status_through_nodes_that_are_cut_off(cluster):
+    behind, ahead = (node["name"] for node in cluster.nodes("control"))
+    operator = cluster.operator
+    thief = Caller(cluster, operator.http("POST", KEYS).json())
+    cuts = [wire_to_etcd(cluster, name) for name in (cluster.nodes("frontend")[0]["name"], behind)]
+    eventually(lambda: thief.http("GET", STATUS).status == 200)
+    for cut in cuts:
+        cut()
+
+    eventually(lambda: operator.http("DELETE", f"{KEYS}/{thief.access_key_id}").status in (204, 404))
+    cluster.cli("node", "stop", ahead)
+
+    assert 200 not in [thief.http("GET", STATUS).status for _ in range(2)]
+    eventually(lambda: operator.http("GET", STATUS).status == 200)
 
 
 def test_a_thiefs_flood_of_changes_neither_blocks_the_revocation_nor_outlives_it(own_cluster):

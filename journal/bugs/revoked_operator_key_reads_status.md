@@ -1,13 +1,14 @@
-# An operator's revoked key reads the status through nodes that are cut off
-
-Open.
+# An operator's revoked key read the status through nodes that were cut off
 
 **Showed:** With a front-end and a control node both cut off from etcd, an operator's key that had been revoked still got 200 from
 `/lanternfish/v1/status`.
 
-**Cause:** Both nodes check the key against their own copy of the catalog, which has not heard of the revocation. The
-[fix for tenants' keys](revoked_key_reads_through_cut_off_nodes.md) does not cover this call.
+**Cause:** Both nodes checked the key against their own copy of the catalog, which had not heard of the revocation. The
+[fix for tenants' keys](revoked_key_reads_through_cut_off_nodes.md) did not cover this call.
 
-**Fix:** None has been tried.
+**Fix:** Control asks etcd, and after 50 ms any serving owner that has hosts. The revocation of an operator's key waits for all of those.
 
-**Test:** `test_an_operators_revoked_key_reads_no_status_through_nodes_that_are_cut_off` in `tests/test_known_issues.py`, expected to fail.
+**Test:** `test_an_operators_revoked_key_reads_no_status_through_nodes_that_are_cut_off` in `tests/test_revocation.py`.
+
+**Cost:** With etcd and every owner out of reach, `status` shows only the nodes. While a partition that has hosts has no owner,
+revoking an operator's key gets 503, though the key is gone.

@@ -10,7 +10,7 @@ use anyhow::Context;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
-use model::{Account, Catalog, Code, InvokeError, PartitionId, Principal, Revision, Seen, Tenant, TenantId};
+use model::{Account, Catalog, Code, InvokeError, PartitionId, Principal, Revision, Tenant, TenantId};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{sleep, timeout};
 
@@ -27,9 +27,6 @@ const MOST_EXTENSIONS: u32 = 3;
 /// A change that takes longer, as when its front-end is paused, lets the tenant's next one begin. They may then race.
 const MAX_WRITING_TURN: Duration = Duration::from_secs(1);
 const END_DOUBT_INTERVAL: Duration = Duration::from_millis(500);
-/// The tenant's owner is asked about a key only if etcd has not answered by then.
-const ETCD_HEAD_START: Duration = Duration::from_millis(50);
-const CHECK_KEY_WITHIN: Duration = Duration::from_secs(4);
 
 /// A tenant, for the length of one call.
 pub struct Caller {
@@ -151,7 +148,7 @@ impl Caller {
 
     async fn confirm_saved(&self, settled_in: Option<PartitionId>, revision: Revision) -> anyhow::Result<()> {
         match settled_in {
-            Some(partition) => self.confirm_in(partition, revision).await,
+            Some(partition) => self.control.confirm_in(partition, self.id, revision).await,
             None => self.confirm_all().await,
         }
     }
@@ -191,21 +188,7 @@ impl Caller {
     pub async fn confirm_all(&self) -> anyhow::Result<()> {
         let catalog = self.control.mirror.catch_up().await?;
         let account = catalog.accounts.get(&self.id).context("the tenant is gone")?;
-        self.confirm_in(account.home(), catalog.revision).await
-    }
-
-    /// Each new owner must outwait the last before it confirms anything, and on a starved machine they can
-    /// follow one another. That is progress, so it earns more time than a partition that nobody claims.
-    async fn confirm_in(&self, partition: PartitionId, revision: Revision) -> anyhow::Result<()> {
-        let epoch = || self.control.mirror.catalog().cell(partition).cell.epoch;
-        let mut extensions = 0..MOST_EXTENSIONS;
-        loop {
-            let before = epoch();
-            let confirmed = self.control.owners.confirm(partition, self.id, revision).await;
-            if confirmed.is_ok() || epoch() == before || extensions.next().is_none() {
-                return confirmed;
-            }
-        }
+        self.control.confirm_in(account.home(), self.id, catalog.revision).await
     }
 
     /// It may be out of date, which matters only to the fields that can change. It needs etcd only if the tenant is new.
@@ -216,23 +199,10 @@ impl Caller {
         }
     }
 
-    /// For a read that must work while etcd is down. Our own catalog won't do, as we may be cut off: only etcd and the
-    /// tenant's owner are sure to know of every revocation that was acknowledged.
+    /// For a read that must work while etcd is down.
     pub async fn check_key(&self) -> Result<()> {
         let Some(key) = &self.signed_with else { return Ok(()) };
-        let ours = self.control.mirror.catalog();
-        check_unrevoked(&ours, key)?;
-        let seen = Seen { id: key.into(), at: ours.revision };
-        drop(ours);
-        let by_owner = async {
-            sleep(ETCD_HEAD_START).await;
-            self.control.owners.is_revoked(self.id, seen).await
-        };
-        tokio::select! {
-            Ok(catalog) = self.control.mirror.catch_up() => check_unrevoked(&catalog, key),
-            is_revoked = by_owner => if is_revoked { Err(keys::revoked()) } else { Ok(()) },
-            () = sleep(CHECK_KEY_WITHIN) => Err(Error::unavailable("The key can't be checked just now; retry later.")),
-        }
+        keys::check_despite_outage(&self.control, self.id, key).await
     }
 
     /// Checks the key again, since a call can wait its turn until after that has been revoked.
@@ -282,6 +252,27 @@ impl Caller {
     }
 }
 
+impl Control {
+    /// Each new owner must outwait the last before it confirms anything, and on a starved machine they can
+    /// follow one another. That is progress, so it earns more time than a partition that nobody claims.
+    pub async fn confirm_in(
+        &self,
+        partition: PartitionId,
+        tenant: TenantId,
+        revision: Revision,
+    ) -> anyhow::Result<()> {
+        let epoch = || self.mirror.catalog().cell(partition).cell.epoch;
+        let mut extensions = 0..MOST_EXTENSIONS;
+        loop {
+            let before = epoch();
+            let confirmed = self.owners.confirm(partition, tenant, revision).await;
+            if confirmed.is_ok() || epoch() == before || extensions.next().is_none() {
+                return confirmed;
+            }
+        }
+    }
+}
+
 impl FromRequestParts<Arc<Control>> for Caller {
     type Rejection = Error;
 
@@ -309,9 +300,13 @@ impl FromRequestParts<Arc<Control>> for Operator {
     async fn from_request_parts(parts: &mut Parts, control: &Arc<Control>) -> Result<Self> {
         match principal(parts)? {
             Principal::Operator => {
-                // Our own catalog will do for reading, so that status can be had while etcd is down.
-                if let Some(key) = signing_key(&parts.headers).filter(|_| !parts.method.is_safe()) {
-                    check_unrevoked(&*control.catalog().await?, key)?;
+                match signing_key(&parts.headers) {
+                    // Status is wanted most while etcd is down.
+                    Some(key) if parts.method.is_safe() => {
+                        keys::check_despite_outage(control, TenantId::OPERATOR, key).await?
+                    }
+                    Some(key) => check_unrevoked(&*control.catalog().await?, key)?,
+                    None => {}
                 }
                 Ok(Self(control.clone()))
             }

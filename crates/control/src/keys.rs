@@ -1,6 +1,7 @@
 //! Access keys. Tenants and operators manage their own, and an operator may manage a tenant's.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::Json;
@@ -10,11 +11,12 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::{delete, get};
-use model::{AccessKey, Catalog, KeyPair, Principal, Secret};
+use model::{AccessKey, Catalog, KeyPair, Principal, Secret, Seen, TenantId};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use store::Change;
+use tokio::time::sleep;
 use wire::unix_ms;
 
 use crate::caller::{Caller, principal};
@@ -24,6 +26,9 @@ use crate::request::{Path, Query};
 use crate::{Control, Routes, operator, timestamp};
 
 const MOST_KEYS: usize = 20;
+/// An owner is asked about a key only if etcd has not answered by then.
+const ETCD_HEAD_START: Duration = Duration::from_millis(50);
+const CHECK_KEY_WITHIN: Duration = Duration::from_secs(4);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -59,6 +64,34 @@ pub fn signing_key(headers: &HeaderMap) -> Option<&str> {
 
 pub fn check_unrevoked(catalog: &Catalog, key: &str) -> Result<()> {
     if catalog.keys.contains_key(key) { Ok(()) } else { Err(revoked()) }
+}
+
+/// Our own catalog won't do, as we may be cut off. Only etcd and the holder's owner are sure to know of every revocation
+/// that was acknowledged.
+pub async fn check_despite_outage(control: &Control, holder: TenantId, key: &str) -> Result<()> {
+    let ours = control.mirror.catalog();
+    check_unrevoked(&ours, key)?;
+    let seen = Seen { id: key.into(), at: ours.revision };
+    drop(ours);
+    let by_owner = async {
+        sleep(ETCD_HEAD_START).await;
+        control.owners.is_revoked(holder, seen).await
+    };
+    tokio::select! {
+        Ok(catalog) = control.mirror.catch_up() => check_unrevoked(&catalog, key),
+        is_revoked = by_owner => if is_revoked { Err(revoked()) } else { Ok(()) },
+        () = sleep(CHECK_KEY_WITHIN) => Err(Error::unavailable("The key can't be checked just now; retry later.")),
+    }
+}
+
+/// Any owner that has hosts answers for an operator's key, so all of those must hear of its revocation.
+async fn confirm_with_all_owners(control: &Control) -> anyhow::Result<()> {
+    let catalog = control.mirror.catch_up().await?;
+    let with_hosts = catalog.cells.iter().filter(|(_, stored)| !stored.cell.roster.is_empty());
+    for partition in with_hosts.map(|(partition, _)| *partition).collect::<Vec<_>>() {
+        control.confirm_in(partition, TenantId::OPERATOR, catalog.revision).await?;
+    }
+    Ok(())
 }
 
 pub fn revoked() -> Error {
@@ -97,8 +130,9 @@ async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
     };
     let revoked = holder.control.transact(plan).await;
     // A 404 waits too, since it may answer the retry of a revocation that was saved but not confirmed.
+    let is_gone = revoked.as_ref().err().is_none_or(|error| error.status == StatusCode::NOT_FOUND);
     if let Some(tenant) = &holder.tenant
-        && revoked.as_ref().err().is_none_or(|error| error.status == StatusCode::NOT_FOUND)
+        && is_gone
     {
         if !holder.is_caller {
             regardless_of_client(holder.control.transact(|catalog| Ok((touch(tenant, catalog)?, ()))))
@@ -107,6 +141,10 @@ async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
         let confirmed = tenant.confirm_all().await;
         confirmed
             .map_err(|cause| unavailable("The key is gone, but invokes may not see that yet", &cause))?;
+    }
+    if holder.tenant.is_none() && is_gone {
+        let confirmed = confirm_with_all_owners(&holder.control).await;
+        confirmed.map_err(|cause| unavailable("The key is gone, but may still read the status", &cause))?;
     }
     revoked.map(|_| StatusCode::NO_CONTENT)
 }

@@ -68,6 +68,11 @@ pub enum Principal {
     Operator,
 }
 
+impl TenantId {
+    /// Stands for the operator in questions to an owner. No tenant has it.
+    pub const OPERATOR: Self = Self(0);
+}
+
 impl fmt::Display for Principal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -205,9 +205,14 @@ impl Owner {
         }
     }
 
-    /// `None` unless the tenant is ours, since a revocation waits only for its own owner (rule 9).
+    /// `None` unless the tenant is ours, since a revocation waits only for its own owner (rule 9). That of an
+    /// operator's key waits for every owner that has hosts.
     pub fn is_revoked(&self, tenant: model::TenantId, key: &model::Seen) -> Option<bool> {
-        self.accounts.terms(tenant).map(|_| key.is_revoked_key_in(&self.catalog))
+        let is_ours = match tenant {
+            model::TenantId::OPERATOR => !self.ring.is_empty(),
+            _ => self.accounts.terms(tenant).is_some(),
+        };
+        is_ours.then(|| key.is_revoked_key_in(&self.catalog))
     }
 
     pub fn event_terms(&self, acquire: &Acquire, now: Time) -> Result<model::EventTerms, Denial> {
