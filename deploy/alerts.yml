@@ -159,6 +159,17 @@ groups:
         annotations:
           summary: "Under 10% of {{ $labels.machine }}'s disk is free."
 
+      # A member's companion makes this call every second between scrubs, as long as the last one passed.
+      - alert: EtcdNotScrubbed
+        expr: |
+          sum by (node, machine) (
+            irate(grpc_server_handled_total{job="lanternfish", grpc_method="LeaseLeases", grpc_code="OK"}[5m])
+          ) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }}'s disk is damaged and can't be repaired yet, or is not being scrubbed."
+
       - alert: EtcdFilling
         expr: etcd_mvcc_db_total_size_in_use_in_bytes{job="lanternfish"} / etcd_server_quota_backend_bytes > 0.75
         for: 5m

@@ -98,7 +98,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a run that grows can be killed
 - [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
-- [no_alert_for_unrepaired_etcd](bugs/no_alert_for_unrepaired_etcd.md): No alert for an etcd member that stays damaged, or is not being scrubbed
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
@@ -229,6 +228,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [neighbours_clones_get_busy_tenant_penalized](bugs/neighbours_clones_get_busy_tenant_penalized.md): Any tenant could bring the CPU penalty down on another
 - [new_destination_gets_no_record](bugs/new_destination_gets_no_record.md): A destination that had been acknowledged got no record
 - [new_tenant_put_in_empty_partition](bugs/new_tenant_put_in_empty_partition.md): New tenants were put into a partition without hosts
+- [no_alert_for_unrepaired_etcd](bugs/no_alert_for_unrepaired_etcd.md): No alert for an etcd member that stayed damaged, or was not being scrubbed
 - [no_content_breaks_http2](bugs/no_content_breaks_http2.md): A 204 with a body broke HTTP/2
 - [no_page_when_every_frontend_is_down](bugs/no_page_when_every_frontend_is_down.md): Nobody was paged when every front-end was down
 - [node_callback_error_reported_as_success](bugs/node_callback_error_reported_as_success.md): A Node handler's error was reported as a success

@@ -105,3 +105,15 @@ tests:
       - eval_time: 17m
         expr: count(ALERTS{alertname="CopiesMissing", alertstate="firing"})
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: a long scrub is no fault, and a member whose heartbeats end is
+    interval: 1m
+    input_series:
+      - series: 'grpc_server_handled_total{job="lanternfish", node="etcd-0", grpc_method="LeaseLeases", grpc_code="OK"}'
+        values: 0+60x5 300x8 360+60x15
+      - series: 'grpc_server_handled_total{job="lanternfish", node="etcd-1", grpc_method="LeaseLeases", grpc_code="OK"}'
+        values: 0+60x5 300x25
+    promql_expr_test:
+      - eval_time: 25m
+        expr: count by (node) (ALERTS{alertname="EtcdNotScrubbed", alertstate="firing"})
+        exp_samples: [{labels: '{node="etcd-1"}', value: 1}]

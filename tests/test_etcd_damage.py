@@ -16,6 +16,7 @@ import urllib3
 from botocore.exceptions import ClientError
 from harness import BINARY, at_once, etcd, eventually, returning, run, skip_unless, zip_of
 from harness.etcd import MEMBERS, SMALL
+from test_monitoring import query  # noqa: F401
 
 COLLECTING = (*SMALL, "--set=unused_code_retention_s=2")
 PAGE = 4096
@@ -115,6 +116,30 @@ def test_a_running_leader_that_is_damaged_is_repaired(own_cluster):
 
     eventually(lambda: cluster.node(member) != damaged)
     etcd.until_scrubbed(cluster)
+
+
+@pytest.fixture
+def cluster(own_cluster):
+    return own_cluster(*SMALL)
+
+
+@pytest.mark.parametrize("obstacle", ["its scrubs have stopped", "another member is down"])
+def test_a_damaged_member_that_is_not_repaired_raises_an_alert(cluster, tenant, query, obstacle):  # noqa: F811
+    member = etcd.follower(cluster)
+    alert = f'ALERTS_FOR_STATE{{alertname="EtcdNotScrubbed", node="{member}"}}'
+    etcd.until_scrubbed(cluster)
+    eventually(lambda: query(f'count_over_time(up{{node="{member}"}}[1m]) > 3') and not query(alert))
+
+    if obstacle == "its scrubs have stopped":
+        etcd.pause_scrubs(cluster)
+    else:
+        etcd.kill(cluster, max(set(MEMBERS) - {member, etcd.leader(cluster)}))
+    etcd.flip(cluster, member, f"name/{tenant.name}#.{{30}}".encode())
+    # A member that is wholly idle does not always show what has changed on its disk.
+    tenant.http("POST", "/lanternfish/v1/keys")
+
+    # This need not wait for the alert's `for`, but it is pending for a moment during any scrub.
+    eventually(lambda: query(f"time() - {alert} > 10"))
 
 
 def test_a_database_that_is_deleted_under_its_member_is_replaced(own_cluster, tmp_path):

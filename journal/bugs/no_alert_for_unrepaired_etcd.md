@@ -1,13 +1,12 @@
-# No alert for an etcd member that stays damaged, or is not being scrubbed
+# No alert for an etcd member that stayed damaged, or was not being scrubbed
 
-Open.
+**Showed:** A member's scrubs were stopped, and a record in its database was damaged. No alert about it fired or was pending.
 
-**Showed:** A member's scrubs were stopped, a record in its database was damaged, and its `SCRUBBED` was made a day old. No alert about
-it fired or was pending.
+**Cause:** No metric told of scrubs. The companion that makes them has no port: etcd uses all three of its node's.
 
-**Cause:** No metric tells of scrubs. The only signs are the member's log and the time of `data/etcd-N/SCRUBBED`, so watch those.
+**Fix:** While its last scrub has passed, the companion calls `LeaseLeases` on its member every second. Nothing else does, and etcd
+counts the calls. `EtcdNotScrubbed` fires when that count has stood still for 15 minutes.
 
-**Fix:** None has been tried.
+**Test:** `test_a_damaged_member_that_is_not_repaired_raises_an_alert` in `tests/test_etcd_damage.py`, and a case in `tests/alerts.test.yml`.
 
-**Test:** `test_a_damaged_etcd_member_that_is_not_being_scrubbed_raises_an_alert` in `tests/test_known_issues.py`, expected to fail.
-A member whose scrub has found damage, and that waits for the other two before it is repaired, has no test of its own.
+**Cost:** One local call a second. Take the new `deploy/alerts.yml` after the etcd nodes have been upgraded.

@@ -24,7 +24,7 @@ const SCRUB_BYTES_PER_S: u64 = 2 << 20;
 
 /// Returns once this node's member is damaged and the other two are sound. A restart then repairs it.
 pub async fn until_repair_is_due(config: &NodeConfig) -> Result<()> {
-    let (mut due, mut said) = (Instant::now(), String::new());
+    let (mut due, mut said, mut is_sound) = (Instant::now(), String::new(), false);
     let connect =
         async || anyhow::Ok((connect_to(config.node.address, config).await?, Others::connect(config).await?));
     let (mut me, mut others) = connect().await?;
@@ -35,6 +35,9 @@ pub async fn until_repair_is_due(config: &NodeConfig) -> Result<()> {
             continue;
         }
         _ = disk::forget_join(&config.data_dir);
+        if is_sound {
+            send_heartbeat(&me).await;
+        }
         if Instant::now() < due && !have_diverged(&me, &others).await {
             continue;
         }
@@ -44,6 +47,7 @@ pub async fn until_repair_is_due(config: &NodeConfig) -> Result<()> {
         let outcome = scrub(config, &me, &others, &mut bytes).await;
         let rest = Duration::from_secs(bytes / SCRUB_BYTES_PER_S);
         due = Instant::now() + rest.max(MIN_SCRUB_INTERVAL);
+        is_sound = outcome.is_ok();
         match outcome {
             Ok(Some(why)) => {
                 tracing::error!("restarting etcd to repair it from the other two, because {why}");
@@ -62,6 +66,12 @@ pub async fn until_repair_is_due(config: &NodeConfig) -> Result<()> {
         // Members that have diverged bring the next scrub forward, but not by more than this.
         sleep(rest / 16).await;
     }
+}
+
+/// Says that the scrubs go on, and that the last one passed. This process has no port for metrics, so it makes a call that
+/// nothing else makes, which the member counts. The alert `EtcdNotScrubbed` watches that count.
+async fn send_heartbeat(me: &Client) {
+    _ = timeout(audit::PATIENCE, me.clone().leases()).await;
 }
 
 /// Reads are linearizable, so a later one finds a lower revision only if the members' histories differ.
