@@ -185,6 +185,26 @@ def test_one_member_that_is_left_can_fill_the_others(own_cluster, other):
     eventually(lambda: tenant.http("GET", "/2015-03-31/functions/sample").status == 200)
 
 
+def test_a_disk_that_etcd_dies_of_can_be_filled_from_the_one_member_that_is_left(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    etcd.kill(cluster, "etcd-1")
+    # Any change needs etcd-0 from now on, so after this one it lacks nothing.
+    eventually(lambda: tenant.http("POST", "/lanternfish/v1/keys").status == 201)
+    etcd.kill(cluster, "etcd-2")
+    database = etcd.database(cluster, "etcd-2")
+    database.write_bytes(re.sub(rb"(clusterVersion\d)\.", rb"\1/", database.read_bytes()))
+    said = start(cluster, "etcd-2")
+    eventually(lambda: "etcd dies of it" in said())
+
+    assert "is damaged" in cluster.cli("node", "trust-disk", "etcd-2", check=False).stderr
+    cluster.cli("node", "trust-peer", "etcd-2")
+    cluster.cli("node", "restart", "etcd-2")
+
+    eventually(lambda: tenant.http("GET", "/2015-03-31/functions/sample").status == 200)
+
+
 def test_a_machine_that_was_replaced_does_not_put_out_its_replacement(machines):
     layout = {
         "a": "etcd-0 nats-0 control-0 placement-0 frontend-0 dispatcher-0 worker-0",

@@ -64,10 +64,12 @@ pub async fn wait(config: &NodeConfig, etcd: &Path) -> Result<Vec<OsString>> {
     for permit in Permit::ALL {
         disk::remove(&config.data_dir, permit.file_name())?;
     }
+    disk::remove(&config.data_dir, permit::FAILED_TRIAL_FILE)?;
     Ok(launch.arguments(config))
 }
 
 async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {
+    disk::remove(&config.data_dir, permit::FAILED_TRIAL_FILE)?;
     let disk = Disk::examine(&config.data_dir);
     if Permit::Bootstrap.is_for(&disk, &config.data_dir) {
         return Ok(Disk::New);
@@ -79,8 +81,10 @@ async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {
         return Ok(disk);
     }
     let arguments = [Launch::OwnDisk.arguments(config), trial::isolation(config)].concat();
-    let death = trial::cause_of_death(etcd, arguments).await?;
-    Ok(death.map_or(disk, |cause| Disk::Damaged(format!("etcd dies of it: {cause}"))))
+    let Some(cause) = trial::cause_of_death(etcd, arguments).await? else { return Ok(disk) };
+    let why = format!("etcd dies of it: {cause}");
+    disk::write(&config.data_dir, permit::FAILED_TRIAL_FILE, why.as_bytes())?;
+    Ok(Disk::Damaged(why))
 }
 
 struct Gate<'a> {
@@ -190,10 +194,11 @@ impl<'a> Gate<'a> {
             let furthest = progress.iter().max().copied().flatten();
             // One that is still joining shows no metrics.
             for (peer, _) in self.peers().zip(progress).filter(|(_, entries)| *entries == furthest) {
-                if let Ok(Ok(members)) =
-                    timeout(PEER_PATIENCE, members_known_to(peer, self.config, &self.identity)).await
-                {
-                    return (peer, members);
+                let members =
+                    timeout(PEER_PATIENCE, members_known_to(peer, self.config, &self.identity)).await;
+                match members.context("it does not answer").flatten() {
+                    Ok(members) => return (peer, members),
+                    Err(error) => tracing::warn!("can't ask {} for its members: {error:#}", peer.name),
                 }
             }
         }

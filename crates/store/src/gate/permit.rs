@@ -1,8 +1,9 @@
 //! An operator's word, good for one start. It lies on the node's disk, so losing the disk loses it too, and an old copy
 //! of the disk brings it back.
 
-use std::fs;
 use std::path::Path;
+use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Result, bail, ensure};
 use wire::unix_ms;
@@ -12,6 +13,9 @@ use super::wal::Position;
 
 /// A permit that overrules the gate lapses, so that an old copy of the disk can't use it.
 const TRUST_LIFE_MS: u64 = 10 * 60 * 1000;
+const LOCK_TRIES: u32 = 20;
+/// Left by a node that waits at its gate, if etcd dies of a disk that looks sound. A permit must see the disk as the gate does.
+pub(super) const FAILED_TRIAL_FILE: &str = "FAILED-TRIAL";
 
 #[derive(Clone, Copy)]
 pub enum Permit {
@@ -33,8 +37,14 @@ impl Permit {
         if let Self::Bootstrap = self {
             ensure!(!disk::member_dir(data_dir).exists(), "{folder} was bootstrapped before");
         }
-        ensure!(!disk::is_in_use(data_dir), "this node is past its gate");
-        let disk = Disk::examine(data_dir);
+        // The lock of the gate's trial can outlast its process for a moment.
+        let is_free = (0..LOCK_TRIES).any(|tries| {
+            thread::sleep(Duration::from_millis(if tries == 0 { 0 } else { 100 }));
+            !disk::is_in_use(data_dir)
+        });
+        ensure!(is_free, "this node is past its gate");
+        let failed_trial = fs::read_to_string(data_dir.join(FAILED_TRIAL_FILE));
+        let disk = failed_trial.map_or_else(|_| Disk::examine(data_dir), Disk::Damaged);
         match (self, &disk) {
             (Self::TrustDisk, Disk::Empty | Disk::New) => bail!("{folder} holds no etcd data"),
             (Self::TrustDisk, Disk::Damaged(why)) => bail!("{folder} is damaged: {why}"),

@@ -5,7 +5,7 @@ use etcd_client::{AlarmAction, AlarmType, Client, Member};
 use futures::future::join_all;
 use model::{Node, NodeConfig, Role};
 use serde::Deserialize;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -140,10 +140,12 @@ pub async fn members_known_to(peer: &Node, config: &NodeConfig, identity: &wire:
         urls: Vec<String>,
     }
     let address = peer.peer_address.context("an etcd node has no peer address")?;
-    let (mut stream, mut answer) = (identity.connect_to_engine(Role::Etcd, address).await?, String::new());
+    let mut stream = identity.connect_to_engine(Role::Etcd, address).await?;
     stream.write_all(b"GET /members HTTP/1.0\r\n\r\n").await?;
-    stream.take(1 << 16).read_to_string(&mut answer).await?;
-    let members: Vec<Listed> = serde_json::from_str(answer.split_once("\r\n\r\n").context("no body")?.1)?;
+    // The body is one line. This port often closes a connection only 5 s after its answer.
+    let mut lines = BufReader::new(stream.take(1 << 16)).lines();
+    while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
+    let members: Vec<Listed> = serde_json::from_str(&lines.next_line().await?.context("no body")?)?;
     let entry = |Listed { id, urls }: &Listed| match urls.contains(&peer_url(&config.node)) {
         true => format!("{}={}", config.node.name, urls.concat()),
         false => format!("{id:x}={}", urls.concat()),
