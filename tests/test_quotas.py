@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import subprocess
+import time
 import zipfile
 
 import pytest
@@ -136,6 +137,21 @@ def test_no_rate_refuses_deletions_that_are_made_at_once(start):
     at_once(40, lambda number: tenant.client.untag_resource(Resource=tenant.arn, TagKeys=[f"t{number}"]))
 
     assert tenant.client.list_tags(Resource=tenant.arn)["Tags"] == {}
+
+
+def test_no_rate_slows_the_deletion_of_functions_that_have_versions(start):
+    _, tenant, _ = start(change_kb_per_tenant_per_s=1)
+    for number in range(10):
+        tenant.deploy(f"f{number}", code=returning(1), Publish=True)
+    until_refused(lambda n: add_large_alias(tenant, n), 30, 429, "TooManyRequestsException", "too much data")
+
+    def seconds_to_delete(number):
+        began = time.monotonic()
+        tenant.client.delete_function(FunctionName=f"f{number}")
+        return time.monotonic() - began
+
+    # At this rate, a deletion that is slowed waits a whole second.
+    assert any(seconds_to_delete(number) < 1 for number in range(10))
 
 
 def create_large_function(tenant, number):

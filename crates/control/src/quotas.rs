@@ -114,8 +114,9 @@ impl Quotas {
         // Most changes touch one function of an account that may have thousands.
         let (before, after) = (old.without_parts_shared_with(new), new.without_parts_shared_with(old));
         let mut change = Change::account(catalog.revision, &before, &after);
-        let bytes_written =
-            |from, to| Change::account(catalog.revision, from, to).record_sizes().sum::<u64>();
+        let bytes_written = |from: &Account, to: &Account| {
+            Change::account(catalog.revision, from, to).record_sizes().sum::<u64>()
+        };
         let (written, replaced) = (change.record_sizes().sum::<u64>(), bytes_written(&after, &before));
         let empty = Account::default();
         let mut usage = old.tenant.usage.clone();
@@ -147,7 +148,9 @@ impl Quotas {
         let record = catalog.allowances.get(&new.tenant.id).map_or(0, |record| record.max_encoded_bytes());
         let changes = 1 + (published + new.functions.len()) / VERSIONS_PER_EXTRA_CHANGE;
         // Such deletions are no more than the changes that made what they delete, and those kept to the rates.
-        let only_frees = written == 0;
+        // Deleting a function also notes the last version number that it had.
+        let noted = Account { used_numbers: after.used_numbers.clone(), ..before.clone() };
+        let only_frees = bytes_written(&noted, &after) == 0;
         let spend = |rate: &mut RateUsage, amount: u64, per_s: u64| {
             let cost = Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64);
             let is_slowed =
