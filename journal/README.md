@@ -195,6 +195,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [hog_on_one_worker_gets_siblings_runs_killed](bugs/hog_on_one_worker_gets_siblings_runs_killed.md): A hog on one worker got runs on the machine's other workers killed
 - [hog_on_one_worker_starves_its_siblings](bugs/hog_on_one_worker_starves_its_siblings.md): A hog on one worker got tenants on the machine's other workers refused
 - [hog_that_grows_again_and_again_kills_neighbours_runs](bugs/hog_that_grows_again_and_again_kills_neighbours_runs.md): A tenant that grew again and again got a neighbour's runs killed
+- [hold_down_refuses_cut_off_owners_partition](bugs/hold_down_refuses_cut_off_owners_partition.md): A node that had just lost a partition refused even a cut-off owner's
 - [huge_run_evicts_neighbours_templates](bugs/huge_run_evicts_neighbours_templates.md): One huge run evicted a neighbour's template for a minute
 - [idle_nats_holds_too_much_memory](bugs/idle_nats_holds_too_much_memory.md): An idle NATS server held more memory than the audit allows
 - [idle_sandboxes_burn_cpu](bugs/idle_sandboxes_burn_cpu.md): A frozen sandbox kept the kernel sending probes

@@ -267,3 +267,17 @@ fn nodes_that_lack_a_caller_do_not_pass_a_partition_back_and_forth() {
 
     assert_eq!(region.run(600.0).bids, 0);
 }
+
+#[test]
+fn a_node_that_has_just_lost_a_partition_takes_it_back_from_an_owner_that_is_cut_off() {
+    let cuts: [fn(&mut Node); 2] = [|node| node.balancer.note_etcd(false), |node| node.links.callers -= 1];
+    for cut_off in cuts {
+        let mut region = Region::new(2, &[0]);
+        region.run(1.0).give(PartitionId(0), 1);
+
+        cut_off(&mut region.run(1.0).nodes[1]);
+
+        assert_eq!(region.run(10.0).owners(), [0]);
+        assert_eq!(region.run(600.0).bids, 1);
+    }
+}

@@ -30,7 +30,8 @@ pub struct Balancer {
     /// The stalled percentage of each sample of the trial so far.
     trial: Option<Vec<u8>>,
     next_trial: Backoff,
-    /// A node that has lost a partition takes none for a while, which is what prevents flapping.
+    /// A node that has lost a partition takes none for a while, which is what prevents flapping. Load can follow a partition
+    /// from node to node, but a cut can't, so an owner that is cut off is relieved all the same.
     hold_down: Backoff,
     is_cut_from_etcd: bool,
 }
@@ -173,9 +174,10 @@ impl Balancer {
     /// The proposal of an owner in trouble comes first, and then that of the node with the most partitions.
     fn best_proposal(&self, links: LinkCounts, catalog: &Catalog, now: Time) -> Option<HandOver> {
         let is_overloaded = self.samples.iter().filter(|it| it.was_behind).count() >= MIN_STARVED_SAMPLES;
-        if is_overloaded || self.is_cut_from_etcd || !self.hold_down.is_over(now) {
+        if is_overloaded || self.is_cut_from_etcd {
             return None;
         }
+        let is_rested = self.hold_down.is_over(now);
         let acceptable = self.peers.values().filter_map(|(peer, _)| {
             let proposal = peer
                 .proposal
@@ -183,9 +185,10 @@ impl Balancer {
             let is_urgent = proposal.reason != HandOverReason::Surplus;
             let is_as_connected = links.hosts >= peer.links.hosts && links.callers >= peer.links.callers;
             let helps = match proposal.reason {
-                HandOverReason::Starved { .. } | HandOverReason::CutOff => true,
+                HandOverReason::Starved { .. } => is_rested,
+                HandOverReason::CutOff => true,
                 HandOverReason::LacksCaller => links.callers > peer.links.callers,
-                HandOverReason::Surplus => self.owned.len() + 2 <= usize::from(peer.partitions),
+                HandOverReason::Surplus => is_rested && self.owned.len() + 2 <= usize::from(peer.partitions),
             };
             (is_as_connected && helps).then_some(((is_urgent, peer.partitions), proposal))
         });
