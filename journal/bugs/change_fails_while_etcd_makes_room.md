@@ -9,10 +9,10 @@ recovery could not defragment it. It raised the alarm again after each one, for 
 Reading the code showed a second cause. A commit is confirmed by a read at its own revision, which a recovery may have compacted
 by then. That read was repeated in vain, and the change was left in doubt.
 
-**Fix:** A change that etcd refuses for want of room is repeated for 15 s. A commit whose revision has been compacted is confirmed from
+**Fix:** A change that etcd refuses for want of room is repeated for 7.5 s. A commit whose revision has been compacted is confirmed from
 the newest one. And such a member is no longer called ready.
 
 **Test:** `a_change_waits_while_a_full_etcd_is_recovered` and `a_compaction_right_after_a_change_leaves_no_doubt_about_it` in
 `crates/store/tests/etcd.rs`.
 
-**Cost:** While etcd stays full, a change fails after 15 to 18 s, where it took 3 s.
+**Cost:** While etcd stays full, a change fails after 7.5 s, where it took 3 s.

@@ -7,6 +7,6 @@
 
 **Fix:** It applies only to starvation and surplus. Load can follow a partition from node to node, but a cut can't.
 
-**Test:** `a_node_that_has_just_lost_a_partition_takes_it_back_from_an_owner_that_is_cut_off` in `crates/lease/tests/`.
+**Test:** `a_node_that_has_just_lost_a_partition_takes_it_back_from_an_owner_that_is_cut_off` in `crates/lease/tests/balance.rs`.
 
 **Cost:** If the nodes are cut off in turn, for over 5 s each, the partition moves each time.

@@ -11,14 +11,14 @@ use etcd_client::{
 };
 use model::*;
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::etcd::{Etcd, revision_of};
 use crate::etcd_space::is_full;
 use crate::layout::{self, Key};
 
-/// Outlasts a recovery that must wait for a new member to serve, or that fails once.
-const WAIT_FOR_ROOM: Duration = Duration::from_secs(15);
+/// Outlasts a recovery that must wait for a new member to serve, and still gives a client its error within 8 s.
+const WAIT_FOR_ROOM: Duration = Duration::from_millis(7500);
 
 /// One transaction. It commits only if what it guards is still as its author saw it.
 pub struct Change {
@@ -28,6 +28,7 @@ pub struct Change {
     seen: Revision,
     /// Whose reads must not miss it.
     subject: Principal,
+    made_at: Instant,
     also_if: Vec<Compare>,
     writes: Vec<Write>,
 }
@@ -161,6 +162,7 @@ impl Change {
             guard: (key.to_string(), encode(value)),
             seen,
             subject,
+            made_at: Instant::now(),
             also_if: Vec::new(),
             writes: Vec::new(),
         }
@@ -196,7 +198,7 @@ impl Etcd {
                     .when([is_unchanged, Compare::version(key, CompareOp::Equal, 0)])
                     .and_then([TxnOp::put(key, self.seal.seal(key, encode(&())), None)])
                     .or_else([TxnOp::get(key, None)]);
-                let answer = self.send(&create).await?;
+                let answer = self.send(&create, change.made_at).await?;
                 match &answer.op_responses()[..] {
                     [TxnOpResponse::Get(found)] => found.kvs().first().map_or(-1, KeyValue::mod_revision),
                     _ => revision_of(answer.header()).0,
@@ -212,13 +214,14 @@ impl Etcd {
     pub async fn cancel(&self, subject: Principal, announced: Revision) -> Result<()> {
         let key = &*Key::Intent(subject).to_string();
         let is_the_same = Compare::mod_revision(key, CompareOp::Equal, announced.0);
-        self.send(&Txn::new().when([is_the_same]).and_then([TxnOp::delete(key, None)])).await.map(drop)
+        let delete = Txn::new().when([is_the_same]).and_then([TxnOp::delete(key, None)]);
+        self.send(&delete, Instant::now()).await.map(drop)
     }
 
     /// The revision at which the change committed, or `None` if it lost a race and never will.
     /// After an error it may have committed, or may yet.
     pub async fn commit(&self, change: Change) -> Result<Option<Revision>> {
-        let Change { guard: (guard, value), seen, mut also_if, writes, .. } = change;
+        let Change { guard: (guard, value), seen, made_at, mut also_if, writes, .. } = change;
         let value = self.seal.seal(&guard, value);
         // A search for our write need not go back beyond this, into history that may have been compacted.
         let before = if seen == Revision(0) { self.revision().await? } else { seen };
@@ -234,7 +237,7 @@ impl Etcd {
         }));
         let transaction = Txn::new().when(also_if).and_then(operations);
 
-        let answer = self.send(&transaction).await?;
+        let answer = self.send(&transaction, made_at).await?;
         // The transaction is in every member's log now, but only two members together can say what came of it.
         let claimed = revision_of(answer.header());
         if answer.succeeded()
@@ -247,19 +250,19 @@ impl Etcd {
     }
 
     /// One member's answer. An etcd that is full is waited for, since control nodes are then making room.
-    async fn send(&self, transaction: &Txn) -> Result<TxnResponse> {
-        let (deadline, was_full) = (Instant::now() + WAIT_FOR_ROOM, &AtomicBool::new(false));
+    async fn send(&self, transaction: &Txn, made_at: Instant) -> Result<TxnResponse> {
+        let was_full = &AtomicBool::new(false);
         let send = |mut member: KvClient| async move {
             let answer = member.txn(transaction.clone()).await;
             was_full.fetch_or(answer.as_ref().is_err_and(is_full), Ordering::Relaxed);
             Ok(answer?)
         };
-        loop {
-            let answer = self.ask_one(send).await;
-            if answer.is_ok() || !was_full.load(Ordering::Relaxed) || Instant::now() > deadline {
-                return answer;
-            }
+        let mut answer = self.ask_one(send).await;
+        while answer.is_err() && was_full.load(Ordering::Relaxed) {
+            let Ok(next) = timeout_at(made_at + WAIT_FOR_ROOM, self.ask_one(send)).await else { break };
+            answer = next;
         }
+        answer
     }
 
     /// A transaction that is said to have failed may have lost the race to a copy of itself, or have failed on a damaged

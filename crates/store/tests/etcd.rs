@@ -113,6 +113,16 @@ async fn a_change_waits_while_a_full_etcd_is_recovered() {
 }
 
 #[tokio::test]
+async fn a_change_gives_up_on_an_etcd_that_stays_full() {
+    let (cluster, etcd, _) = Cluster::start().await;
+    cluster.client().await.alarm(AlarmAction::Activate, AlarmType::Nospace, None).await.unwrap();
+
+    let commit = etcd.commit(Change::new_tenant(&Tenant::default()));
+
+    assert!(tokio::time::timeout(Duration::from_secs(10), commit).await.unwrap().is_err());
+}
+
+#[tokio::test]
 async fn a_compaction_right_after_a_change_leaves_no_doubt_about_it() {
     let (cluster, etcd, _) = Cluster::start().await;
     let mut client = cluster.client().await;
