@@ -230,8 +230,12 @@ def test_a_tenant_that_has_used_its_share_of_controls_cpu_waits_alone(start):
     def delayed():
         return cluster.metric("control", "lanternfish_control_calls_delayed_total")
 
-    # On a busy machine boto3 alone is too slow to use even this share.
-    eventually(lambda: [flooder.http("GET", "/2015-03-31/functions") for _ in range(200)] and delayed() > 0)
+    def flood(_):
+        for _ in range(25):
+            flooder.http("GET", "/2015-03-31/functions")
+
+    # On a busy machine, calls that come one after another are too slow to use even this share.
+    eventually(lambda: at_once(8, flood) and delayed() > 0)
 
     before = delayed()
     neighbour.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=5)
