@@ -12,4 +12,4 @@
 
 **Tried:** Having init see the calls, which stops the excess at once. But a call that waits for init can be interrupted by a signal, so SQLite, `socket` and `setsockopt` now and then failed with `EINTR`.
 
-**A bug in the fix:** A worker without root can't list the descriptors of its own helpers, which are not dumpable. The count took that for a thread that had ended, tried again until its second was up, and killed the sandbox. So any growth of the machine's uncharged memory killed every sandbox that had run. A refusal now ends the count for that process. This was checked by hand, with a worker run as another user: the harness can't do that, so it has no test.
+**A bug in the fix:** A worker without root can't list the descriptors of its own helpers, which are not dumpable. The count took that for a thread that had ended, tried again until its second was up, and killed the sandbox. So any growth of the machine's uncharged memory killed every sandbox that had run. A refusal now ends the count for that process. `a_worker_without_root_kills_only_the_sandbox_that_hoards_locks`, in the sandbox crate, guards that.

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::fs::chown;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -31,6 +33,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_new_worker_kills_what_the_last_ones_guard_could_not,
         a_second_worker_in_one_directory_is_refused,
         a_worker_that_cannot_isolate_says_why,
+        a_worker_without_root_kills_only_the_sandbox_that_hoards_locks,
     ]
 }
 
@@ -298,6 +301,61 @@ async fn a_worker_that_cannot_isolate_says_why(bench: &Bench) {
     assert!(said.contains("can't isolate") && said.contains("making namespaces"), "{said}");
 }
 
+async fn a_worker_without_root_kills_only_the_sandbox_that_hoards_locks(bench: &Bench) {
+    const USER: u32 = 0x6fff_fff0;
+    let (memberships, name) = (fs::read_to_string("/proc/self/cgroup").unwrap(), unique_name());
+    let own = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        let is_used = controllers.split(',').any(|it| ["", "cpu", "memory", "pids"].contains(&it));
+        let mount = if controllers.is_empty() { "unified" } else { controllers };
+        is_used.then(|| Path::new("/sys/fs/cgroup").join(mount).join(path).join(&name))
+    };
+    let cgroups: Vec<_> = memberships.lines().filter_map(own).collect();
+    if cgroups.len() == 1 || !rustix::process::geteuid().is_root() {
+        // With only version 2, systemd gives out the cgroups. `make test-vm` runs all of these tests as an ordinary user there.
+        return;
+    }
+    let home = bench.dir.join("home");
+    for dir in cgroups.iter().chain([&home]) {
+        fs::create_dir(dir).unwrap();
+        let files = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+        files.chain([dir.clone()]).for_each(|path| chown(path, Some(USER), Some(USER)).unwrap());
+    }
+    fs::set_permissions(&bench.dir, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+
+    // By this name the program can be run even if that user can't reach its folder.
+    let mut command = Command::new("/proc/self/exe");
+    command.args(["worker", "here", "meet hoarders"]).current_dir(&home).uid(USER).gid(USER);
+    let mut worker = command.stdin(Stdio::piped()).spawn().unwrap();
+    cgroups.iter().for_each(|dir| fs::write(dir.join("cgroup.procs"), worker.id().to_string()).unwrap());
+    let status = worker.wait().unwrap();
+
+    let is_removed = |dir: &PathBuf| {
+        let _ = Command::new("find").arg(dir).args(["-type", "d", "-delete"]).output();
+        !dir.exists()
+    };
+    eventually("its cgroups are removed", || cgroups.iter().all(is_removed)).await;
+    assert!(status.success());
+}
+
+async fn meet_hoarders(bench: &Bench) {
+    let splits_a_lock = "import fcntl, time
+file = open('/tmp/split', 'w')
+def handler(holes, context):
+    fcntl.lockf(file, fcntl.LOCK_EX)
+    for hole in range(holes, 0, -1): fcntl.lockf(file, fcntl.LOCK_UN, 1, 2 * hole)
+    while not holes and time.process_time() < 1: pass";
+    let mut sandboxes = Vec::new();
+    // Only the last takes enough memory to have their locks counted.
+    for holes in [0, 11_000, 1_000_000] {
+        sandboxes.push(bench.start("app.py", splits_a_lock).await);
+        invoke(sandboxes.last_mut().unwrap(), json!(holes)).await;
+    }
+    // The busiest are counted first, so the innocent one has been by then.
+    eventually("both hoarders are dead", || sandboxes[1..].iter_mut().all(|it| !it.is_usable())).await;
+    result(&invoke(&mut sandboxes[0], json!(0)).await);
+}
+
 async fn a_second_worker_in_one_directory_is_refused(bench: &Bench) {
     let error = sandbox::Machine::open(&config(&bench.dir)).map(drop).unwrap_err();
     assert!(format!("{error:#}").contains("another worker"));
@@ -315,7 +373,12 @@ async fn start_worker(bench: &Bench, name: &str, then: &str) -> (Child, PathBuf)
 pub fn enter_if_worker() {
     let arguments: Vec<_> = std::env::args().collect();
     let [_, role, name, then] = &arguments[..] else { return };
-    if role == "worker" {
+    if role == "worker" && then == "meet hoarders" {
+        // The input ends when it has been moved into its cgroups.
+        std::io::read_to_string(std::io::stdin()).unwrap();
+        Bench::run_in(&std::path::absolute(name).unwrap(), Default::default(), meet_hoarders);
+        std::process::exit(0);
+    } else if role == "worker" {
         Bench::run_in(Path::new(name), Default::default(), async |bench| {
             let (_sandbox, cgroup) = with_a_child(bench, name).await;
             println!("{}", cgroup.display());
