@@ -51,9 +51,10 @@ def test_a_lock_on_standard_input_reaches_no_other_tenants_sandbox(tenants):
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/read_locks_are_seen_by_other_tenants.md")
-def test_a_read_lock_on_the_interpreter_is_not_seen_by_another_tenant(tenants):
+@pytest.mark.parametrize("path", ["/proc/self/exe", "/"], ids=["interpreter", "root"])
+def test_a_read_lock_on_a_shared_file_is_not_seen_by_another_tenant(tenants, path):
     (signals, listens), offset = tenants, random.randrange(1 << 40)
-    interpreter = "os.open('/proc/self/exe', os.O_RDONLY)"
-    assert signals(f"lockf({interpreter}, LOCK_SH, 1, {offset})") == "locked"
+    file = f"os.open('{path}', os.O_RDONLY)"
+    assert signals(f"lockf({file}, LOCK_SH, 1, {offset})") == "locked"
 
-    assert listens(f"fcntl({interpreter}, F_GETLK, byte(F_WRLCK, {offset}))[0] == F_UNLCK") is True
+    assert listens(f"fcntl({file}, F_GETLK, byte(F_WRLCK, {offset}))[0] == F_UNLCK") is True

@@ -43,6 +43,11 @@ def test_a_sandbox_whose_unread_bytes_pin_pages_is_killed(ask):
     assert ask("pin_pages", 12_000).error["errorType"] == "Runtime.OutOfMemory"
 
 
+@pytest.mark.xfail(strict=False, reason="journal/bugs/disguised_pinned_pages_pass_the_limit.md")
+def test_a_sandbox_that_pins_pages_with_larger_fragments_is_killed_too(ask):
+    assert ask("pin_pages", 9000, 100, 2).error["errorType"] == "Runtime.OutOfMemory"
+
+
 def test_a_sandbox_with_a_million_byte_range_locks_is_killed(ask):
     assert ask("split_a_lock", 1_000_000).error["errorType"] == "Runtime.OutOfMemory"
 

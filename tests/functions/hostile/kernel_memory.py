@@ -69,8 +69,8 @@ def set_option(level, name, value):
         return before, one.getsockopt(level, name)
 
 
-def pin_pages(count):
-    """Leaves one byte unread in each of the pages into which the kernel copies what a thread sends."""
+def pin_pages(count, size=1, seconds=20):
+    """Leaves `size` bytes unread in each of the pages into which the kernel copies what a thread sends."""
     listener = socket.create_server(("127.0.0.1", 0))
 
     def pair():
@@ -82,10 +82,10 @@ def pin_pages(count):
     for index in range(count):
         if index % 200 == 0:
             holder, _ = pair()
-        holder.send(b"x", socket.MSG_MORE)
-        filler.sendall(bytes(32767))
-        drain.recv(32767, socket.MSG_WAITALL)
-    time.sleep(20)
+        holder.send(bytes(size), socket.MSG_MORE)
+        filler.sendall(bytes(32768 - size))
+        drain.recv(32768 - size, socket.MSG_WAITALL)
+    time.sleep(seconds)
 
 
 def lock(fd, command, kind, start, length):

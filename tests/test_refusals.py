@@ -1,0 +1,80 @@
+"""A front-end thread that must refuse one tenant on thousands of connections still serves another."""
+
+import resource
+import selectors
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from urllib.parse import urlsplit
+
+import pytest
+from harness import INVOKE, dial, eventually
+from test_scarce_worker import cgroup_of
+
+
+@pytest.fixture
+def cluster(own_cluster):
+    """Its front-end has a tenth of a core, so that a tenth of the connections will do."""
+    cgroup = cgroup_of("self", "cpu") / f"slow-{uuid.uuid4().hex}"
+    cluster = own_cluster("--workers", 1, "--frontends", 1, "--set=frontend_threads=1", simulated=True)
+    cgroup.mkdir()
+    try:
+        (cgroup / "cpu.cfs_period_us").write_text("20000")
+        (cgroup / "cpu.cfs_quota_us").write_text("2000")
+        (cgroup / "cgroup.procs").write_text(str(cluster.nodes("frontend")[0]["pid"]))
+        yield cluster
+    finally:
+        for pid in (cgroup / "cgroup.procs").read_text().split():
+            (cgroup.parent / "cgroup.procs").write_text(pid)
+        cgroup.rmdir()
+
+
+@contextmanager
+def flooding(tenant, endpoint, count):
+    """Sends another invoke on each connection as soon as the last has been answered, and replaces those that close."""
+    signed, done = tenant.sign("POST", INVOKE, b"{}"), threading.Event()
+    headers = {**signed.headers, "Host": urlsplit(signed.url).netloc, "Content-Length": 2}
+    request = "\r\n".join([f"POST {INVOKE} HTTP/1.1", *(f"{k}: {v}" for k, v in headers.items()), "", "{}"])
+
+    def connect():
+        (connection := dial(endpoint)).sendall(request.encode())
+        selector.register(connection, selectors.EVENT_READ)
+
+    def flood():
+        while not done.is_set():
+            for key, _ in selector.select(0.1):
+                with suppress(OSError):
+                    if key.fileobj.recv(1 << 16) and key.fileobj.send(request.encode()):
+                        continue
+                selector.unregister(key.fileobj).fileobj.close()
+                with suppress(OSError):
+                    connect()
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+    with selectors.DefaultSelector() as selector, ThreadPoolExecutor() as pool:
+        try:
+            for _ in range(count):
+                connect()
+            pool.submit(flood)
+            yield
+        finally:
+            done.set()
+            pool.shutdown()
+            for key in list(selector.get_map().values()):
+                key.fileobj.close()
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/refusals_take_no_turns.md")
+def test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour(cluster):
+    flooder, neighbour = cluster.new_tenant(1000), cluster.new_tenant()
+    for tenant in flooder, neighbour:
+        tenant.deploy(Timeout=1)
+        eventually(lambda tenant=tenant: tenant.http("POST", INVOKE, {}).status == 200)
+
+    with flooding(flooder, cluster.endpoints[0], 1700):
+        end = time.monotonic() + 8
+        while time.monotonic() < end:
+            answer = neighbour.http("POST", INVOKE, {})
+            assert (answer.status, answer.data) == (200, b"{}")
