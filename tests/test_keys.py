@@ -113,7 +113,9 @@ def test_rotating_into_a_pipe_that_nobody_reads_keeps_the_old_key(cluster, tenan
 @pytest.mark.parametrize("action", ["create", "list"])
 def test_a_command_that_cannot_print_fails_and_leaves_no_key(cluster, tenant, action):
     with open("/dev/full", "w") as full:
-        done = subprocess.run([cluster.binary, "key", action], env=os.environ | tenant.env, stdout=full)
+        done = subprocess.run(
+            [cluster.binary, "key", action], env=os.environ | tenant.env, stdout=full, stderr=full
+        )
 
     assert done.returncode == 1
     assert [key["access_key_id"] for key in tenant.http("GET", KEYS).json()["keys"]] == [tenant.access_key_id]

@@ -6,8 +6,8 @@
 [the other sandbox was never used and never stopped](../audit.md#sandboxes-that-lingered). That audit's record is gone, so its 355 can't be
 told apart from those whose keep-alive began again with a lease that came back unused, as is meant.
 
-**Fix:** A run takes its seat's own sandbox if that has been idle a second longer than the newest. So a sandbox is never more than a
-second older than its seat. The number of sandboxes is as before.
+**Fix:** A run takes its seat's own sandbox if that has been idle a second longer than the newest. So a sandbox is older than its seat by at
+most a second for each of its version's sandboxes on that worker. The number of sandboxes is as before.
 
 **Test:** `no_sandbox_stays_idle_for_ever_in_seats_that_are_leased_by_turns` in `crates/lease/tests/partition/keep_alive.rs`.
 

@@ -10,7 +10,7 @@ small tenant's sandbox in use, because its tenant was not yet a borrower.
 
 **Fix:** A tenant whose provisioned sandboxes are evicted again waits 4 s, then 16 s, then a minute. `fill` still runs at once. It waits,
 and then requires the whole limit, only where the judge's own record shows that one more run would have taken a host's last seat or a
-sandbox that a tenant within its share was using. The adversary's neighbour is guaranteed both. No prewarm evicts what a small tenant is using.
+sandbox that a tenant was using that had been within its share. The adversary's neighbour is guaranteed both. No prewarm evicts what a small tenant is using.
 
 **Test:** `seeds_that_once_failed_break_no_promise` in `crates/proof`. Any change moves a seed's history, so
 `one_that_keeps_outgrowing_its_room_is_replaced_ever_less_often` in `crates/lease` shows the first fix by itself.

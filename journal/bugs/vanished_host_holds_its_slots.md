@@ -1,6 +1,6 @@
 # A vanished host holds its slots until their timeouts
 
-Open. It can't be fixed without risking a limit.
+Open.
 
 **Showed:** The documents admitted it. Functions that need those slots get 503 for up to 15 minutes, and after a takeover the host's whole
 allowances are held. For the same reason a starved owner keeps its partition meanwhile.
@@ -13,9 +13,11 @@ lease](unsent_lease_blocks_function.md) and [a host that vanished without runs](
 frees the slots at once.
 
 **Tried:** Freeing a host's slots after 30 s of silence. The first test below then passes, but with the host cut off and not dead, the judge
-finds two runs under a limit of one. Killing runs whenever their host loses its owner would be safe, but would make every takeover cut runs
-short. Letting a starved owner go anyway [was measured](../hand-overs.md): ten small functions that had worked all got errors.
-An owner that is lost together with the host can tell its successor nothing, unless every lease costs a write.
+finds two runs under a limit of one. Killing runs when their host has had no owner for some time would be safe, but would cut runs short
+in an outage of placement, which is promised not to happen. Letting a starved owner go anyway [was measured](../hand-overs.md): ten small functions that had worked all got errors.
+An owner that is lost together with the host can tell its successor nothing, unless every lease costs a write. One that outlives the host could
+record that host's leases, which would spare other tenants' allowances and let a starved owner go. That was not built: it needs a record of
+up to 400 runs for each silent host, and another way of charging them, for a second fault within one run's timeout.
 
 **Test:** `a_vanished_host_does_not_hold_a_slot_for_a_whole_timeout` in `crates/proof/src/stories/known_issues.rs`, and
 `a_starved_owner_hands_its_partition_over_although_a_host_is_silent` in `crates/lease/tests/balance.rs`, both expected to fail.

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::api::{Api, plain_name};
 use crate::files;
-use crate::output::{Output, say, table};
+use crate::output::{Output, note, say, table};
 use crate::plan::OPERATOR_KEY_FILE;
 
 #[derive(Subcommand)]
@@ -93,7 +93,7 @@ impl Holder {
         }
         let revoked = api.delete(&self.path(&format!("/{old}"))).await;
         revoked.with_context(|| format!("the old key may still work; run `lanternfish key revoke {old}`"))?;
-        eprintln!("Revoked {old}.");
+        note!("Revoked {old}.");
         Ok(())
     }
 

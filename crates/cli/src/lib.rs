@@ -110,7 +110,7 @@ pub fn main(worker: WorkerRole) -> ExitCode {
         Err(error) => {
             output::note!("error: {error:#}");
             let (code, advice) = exit::judge(&error);
-            advice.inspect(|advice| eprintln!("{advice}"));
+            advice.inspect(|advice| output::note!("{advice}"));
             code.into()
         }
     }

@@ -53,10 +53,10 @@ macro_rules! say {
 }
 pub(crate) use say;
 
-/// Like `eprintln!`, for a message that may quote a stranger's text.
+/// Like `eprintln!`, for a message that may quote a stranger's text. It never fails, as there is nowhere left to say so.
 macro_rules! note {
     ($($format:tt)*) => {
-        eprintln!("{}", $crate::output::escape_controls(&format!($($format)*)))
+        $crate::output::error_line(format_args!($($format)*))
     };
 }
 pub(crate) use note;
@@ -65,9 +65,13 @@ pub fn line(text: fmt::Arguments) {
     if let Err(error) = try_line(text)
         && error.kind() != ErrorKind::BrokenPipe
     {
-        eprintln!("error: can't print the outcome: {error}. What has been done so far stands.");
+        note!("error: can't print the outcome: {error}. What has been done so far stands.");
         std::process::exit(1);
     }
+}
+
+pub fn error_line(text: fmt::Arguments) {
+    _ = writeln!(io::stderr(), "{}", escape_controls(&text.to_string()));
 }
 
 /// Fails when the reader has gone, which ends a command that prints a stream of lines.

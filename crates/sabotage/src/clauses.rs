@@ -160,6 +160,8 @@ pub const CLAUSES: &[Clause] = &[
         "is_alone && «is_idle»", "true"),
     clause("vanished-hosts-are-not-charged", "a_host_that_vanished_without_runs", "lease/src/owner/recording.rs",
         "«turn.awake - member.heard_at >= VANISHED_AFTER»", "turn.awake - member.heard_at >= 1000 * VANISHED_AFTER"),
+    clause("see-etcd-before-giving-a-host-up", "a_worker_that_pauses_while_etcd_is_down", "lease/src/owner/recording.rs",
+        "has_vanished && «etcd_is_up»)", "true"),
     clause("most-hosts-never-vanish", "hosts_that_were_all_out_of_reach", "lease/src/owner/recording.rs",
         "«2 * serving > self.ring.len()»", "serving <= self.ring.len()"),
     clause("no-leases-while-stopped", "a_worker_that_returns_gets_no_lease", "lease/src/owner/member.rs",

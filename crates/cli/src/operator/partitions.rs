@@ -103,14 +103,11 @@ async fn take_tenants(dir: &Path, partition: PartitionId, tenants: &[String]) ->
     let serves =
         |status: &Status| status.hosts.iter().any(|host| host.partition == partition && host.is_serving());
     let deadline = Instant::now() + PATIENCE_FOR_A_HOST;
+    while !tenants.is_empty() && !serves(&Status::gather(dir).await?.complete()?) {
+        ensure!(Instant::now() < deadline, "no host serves partition {partition}; see `lanternfish status`");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
     for name in tenants {
-        while !serves(&Status::gather(dir).await?.complete()?) {
-            ensure!(
-                Instant::now() < deadline,
-                "no host serves partition {partition}; see `lanternfish status`"
-            );
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
         let path = format!("/lanternfish/v1/tenants/{name}/partition");
         let _: TenantSummary = operator.call(Method::PUT, &path, &json!({ "partition": partition })).await?;
     }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::Folder;
 use crate::api::{self, Api, plain_name};
 use crate::machine::Manifest;
-use crate::output::{Output, say, table};
+use crate::output::{Output, note, say, table};
 
 const TENANTS: &str = "/lanternfish/v1/tenants";
 
@@ -95,7 +95,7 @@ impl TenantCommand {
                     format!("{name} exists, but needs `lanternfish key create --tenant {name}`")
                 })?;
                 if !output.json {
-                    eprintln!(
+                    note!(
                         "Created {name}. Its secret is shown only this once; these lines make a shell act as it."
                     );
                 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use super::status::{HostRow, Status};
+use crate::output::note;
 
 /// The longest that a run may take, with time to spare.
 pub const FOR_RUNS_TO_END: Duration = Duration::from_secs(960);
@@ -25,7 +26,7 @@ pub async fn until_done(
         let Some(what) = what else { return Ok(()) };
         ensure!(Instant::now() < deadline, "the order stands, but this gave up waiting for {what}");
         if what != said {
-            eprintln!("Waiting for {what}");
+            note!("Waiting for {what}");
             said = what;
         }
         tokio::time::sleep(Duration::from_millis(200)).await;

@@ -110,7 +110,7 @@ impl Deploy {
             Some(Access::Public) => None,
         };
         if let Some(url) = &closed_url {
-            progress.suspend(|| eprintln!("Closed {url}, as {PROJECT_FILE} has no `url`."));
+            progress.suspend(|| note!("Closed {url}, as {PROJECT_FILE} has no `url`."));
         }
         progress.finish_and_clear();
         // Second runs stop before the alias moves and start after it, as only one side may be idempotent.

@@ -6,7 +6,7 @@ use http::Method;
 use model::{DeadLetter, DeadLetterFilter, DeadLetterPage, RequestId};
 
 use crate::api::Api;
-use crate::output::{say, table, try_line};
+use crate::output::{note, say, table, try_line};
 
 const PATH: &str = "/lanternfish/v1/dead-letters";
 const HEADINGS: [&str; 5] = ["ID", "FUNCTION", "ACCEPTED", "ATTEMPTS", "CAUSE"];
@@ -99,10 +99,10 @@ async fn list(api: &Api, function: Option<String>, json: bool) -> Result<()> {
     if !json {
         let dead = rows.len();
         table(HEADINGS, rows);
-        eprintln!("{dead} given up; {} of all your functions' events are still queued", last_page.queued);
+        note!("{dead} given up; {} of all your functions' events are still queued", last_page.queued);
     }
     if !last_page.unread_stores.is_empty() {
-        eprintln!("warning: this list was made without {}", last_page.unread_stores.join(" and "));
+        note!("warning: this list was made without {}", last_page.unread_stores.join(" and "));
     }
     Ok(())
 }

@@ -31,7 +31,7 @@ impl List {
         let Some(name) = self.function else {
             let functions: Vec<Configuration> = all_pages(&api, FUNCTIONS, "Functions").await?;
             return self.output.print(&functions, || match functions.is_empty() {
-                true => eprintln!("There are no functions yet; `lanternfish init` starts one."),
+                true => note!("There are no functions yet; `lanternfish init` starts one."),
                 false => print_versions("FUNCTION", functions.iter().map(|it| (&it.function_name, it))),
             });
         };

@@ -17,7 +17,7 @@ pub struct Authority {
     /// When we asked, on the last occasion that etcd confirmed our epoch.
     confirmed: Option<Time>,
     asked_at: Option<Time>,
-    /// A restarted host or a leaving tenant is waiting for us to ask.
+    /// A restarted or vanished host, or a leaving tenant, is waiting for us to ask.
     pub must_ask: bool,
     proof_until: Time,
     /// Known once we are established: by then no earlier owner has proof.

@@ -16,7 +16,7 @@ use crate::message::Order;
 use crate::placement::Turn;
 
 /// Nobody serves a tenant between our last lease and the write, so etcd must have answered this recently.
-const ETCD_SEEN_WITHIN: Duration = Duration::from_millis(200);
+pub(super) const ETCD_SEEN_WITHIN: Duration = Duration::from_millis(200);
 /// An invoke at its tenant's limit may wait this much longer for a slot that a run has freed here.
 const COUNT_DOWN_EVERY: Duration = Duration::from_millis(25);
 

@@ -10,6 +10,7 @@ use model::{Account, Allowances, Cell, CellWrite, Revision, StoredCell, TenantId
 
 use super::Owner;
 use super::accounts::{needed, widened};
+use super::moving::ETCD_SEEN_WITHIN;
 use crate::placement::Turn;
 use crate::{Effect, Time, spread};
 
@@ -150,7 +151,11 @@ impl Owner {
             let member = &mut self.members[index];
             let has_vanished = can_spare && turn.awake - member.heard_at >= VANISHED_AFTER;
             let is_idle = self.seats.load(index).leased == 0 && !self.inheritance.is_charged(member.host);
-            if (member.stopping || has_vanished) && is_alone && is_idle {
+            // Nor while etcd is down: a write that is in doubt would keep the host from serving when it returns.
+            let etcd_is_up = self.authority.confirmed_within(ETCD_SEEN_WITHIN, turn.now);
+            self.authority.must_ask |=
+                has_vanished && is_idle && !etcd_is_up && !member.is_recorded_as_stopped;
+            if (member.stopping || has_vanished && etcd_is_up) && is_alone && is_idle {
                 cell.stopped.insert(member.host);
                 member.is_recorded_as_stopped = true;
             } else if member.is_heard() && !member.stopping {

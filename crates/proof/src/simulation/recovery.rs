@@ -39,7 +39,7 @@ pub fn expect(world: &mut World) {
     GREEDY.into_iter().for_each(|name| world.change(Change::Provision(name, 0)));
     world.eventually(PATIENCE, Promise::ServiceResumes, World::outage);
     for name in [PATIENT].into_iter().chain(GREEDY) {
-        fill(world, name);
+        fill(world, name, true);
     }
 }
 
@@ -113,7 +113,7 @@ impl World {
 }
 
 /// A function can use all of its limit, as far as one host has seats for it, and no more.
-fn fill(world: &mut World, name: Name) {
+fn fill(world: &mut World, name: Name, may_wait: bool) {
     let account = world.etcd.catalog.accounts[&name.tenant].clone();
     let (Some((function, _)), None) = (name.resolve(&account), &world.judge.verdict) else { return };
     let limit = function.reserved_concurrency.unwrap_or(account.unreserved_concurrency());
@@ -126,12 +126,13 @@ fn fill(world: &mut World, name: Name) {
 
     let mut failed = calls.iter().copied().filter(|&call| !world.judge.call(call).succeeded()).peekable();
     let found_no_seat = |call| matches!(world.judge.call(call).answer, Some(Err(InvokeError::OutOfCapacity)));
-    if failed.peek().is_some()
-        && failed.clone().chain(excess).all(found_no_seat)
+    if may_wait
+        && failed.peek().is_some()
+        && failed.clone().all(found_no_seat)
         && has_all_that_others_leave(world, &account, &calls)
     {
         world.run_for(IN_USE_FOR + Duration::from_secs(1));
-        return fill(world, name);
+        return fill(world, name, false);
     }
     let failed = failed.next();
     let let_through = excess.filter(|&call| {
@@ -145,23 +146,22 @@ fn fill(world: &mut World, name: Name) {
     }
 }
 
-/// Whether one more run could only have had a host's last seat, or a sandbox that a tenant within its fair share is using.
-/// The adversary's neighbour is guaranteed both. Nobody else runs while `fill` waits, so this can't be true twice.
+/// Whether one more run could only have had a host's last seat, or a sandbox that a tenant is using that was within its
+/// fair share when this one came. The adversary's neighbour is guaranteed both.
 fn has_all_that_others_leave(world: &World, account: &Account, calls: &[CallId]) -> bool {
     let (seats, roster) =
         (u64::from(world.setup.seats), &world.etcd.catalog.cell(account.home()).cell.roster);
     let mut in_use = world.judge.seats_used_within(IN_USE_FOR, world.now);
     in_use.retain(|(host, _), tenant| roster.contains(host) && *tenant != account.tenant.id);
     let holds = |tenant| in_use.values().filter(|&&it| it == tenant).count() as u64;
-    let mut holdings: BTreeMap<_, _> = in_use.values().map(|&tenant| (tenant, holds(tenant))).collect();
-    holdings.insert(account.tenant.id, calls.len() as u64);
+    let holdings: BTreeMap<_, _> = in_use.values().map(|&tenant| (tenant, holds(tenant))).collect();
     let fair = Shares::new(holdings.values().copied(), seats * roster.len() as u64).fair;
     let is_full = |&host| {
         let kept = in_use.iter().filter(|&(&(at, _), tenant)| at == host && holdings[tenant] <= fair).count();
         let own = calls.iter().filter(|&&call| world.judge.call(call).host() == Some(host)).count();
         kept > 0 && (own + kept + 1) as u64 >= seats
     };
-    seats > MAX_HELD_PER_AVAILABLE && calls.len() as u64 > fair && roster.iter().all(is_full)
+    seats > MAX_HELD_PER_AVAILABLE && roster.iter().all(is_full)
 }
 
 #[cfg(test)]
@@ -182,7 +182,7 @@ mod tests {
         world.eventually(PATIENCE, Promise::ServiceResumes, World::outage);
         let began = world.now;
 
-        names.into_iter().for_each(|name| fill(&mut world, name));
+        names.into_iter().for_each(|name| fill(&mut world, name, true));
 
         assert_eq!(world.judge.verdict, None);
         world.now - began > IN_USE_FOR

@@ -172,3 +172,16 @@ fn a_worker_that_wakes_to_a_closed_link_deposes_nobody() {
     world.wait(secs(5));
     assert_eq!((world.try_to_buy(), world.epoch()), (Ok(Success), 1));
 }
+
+#[test]
+fn a_worker_that_pauses_while_etcd_is_down_serves_again() {
+    let mut world = World::selling(workers(3), 12, 30);
+    world.inflict(Fault::Pause(Node::Etcd, FOR_GOOD));
+    world.wait(secs(5));
+
+    world.inflict(Fault::Pause(A, secs(4)));
+
+    world.wait(secs(10));
+    let calls: Vec<_> = (0..12).map(|_| world.buy(secs(1))).collect();
+    assert!(calls.into_iter().all(|call| world.outcome(call) == Ok(Success)));
+}
