@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_refuses_empty_yarn_workspace](bugs/deploy_refuses_empty_yarn_workspace.md): `deploy` refused a Yarn workspace that has no dependencies
 - [node_path_hides_layers_package](bugs/node_path_hides_layers_package.md): A folder on `NODE_PATH` hid all of a layer's package of the same name
 - [refill_reads_every_log_nine_times](bugs/refill_reads_every_log_nine_times.md): Refilling a store took longer and longer, and over a minute on a starved machine
+- [restarted_nats_has_no_companion](bugs/restarted_nats_has_no_companion.md): A NATS node that was restarted could run without its companion
 - [sale_is_penalized_for_its_starts](bugs/sale_is_penalized_for_its_starts.md): A tenant that kept starting sandboxes was penalized as one that forks
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Two tenants could take all of the pids that tenants share
 - [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes

@@ -4,9 +4,11 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from harness import RUNTIMES, eventually
 
@@ -78,6 +80,22 @@ def test_a_disk_that_etcd_would_die_of_holds_up_no_restart(own_cluster):
 
 def until_gate_says(cluster, name, words):
     eventually(lambda: words in (cluster.dir / f"logs/{name}.log").read_text())
+
+
+def test_a_nats_node_waits_for_the_port_that_its_last_companion_still_holds(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    address, log = urlsplit(cluster.node("nats-0")["metrics"]), cluster.dir / "logs/nats-0.log"
+    cluster.cli("node", "stop", "nats-0")
+
+    def take_port():
+        with suppress(OSError):
+            return socket.create_server((address.hostname, address.port))
+
+    with eventually(take_port):
+        cluster.cli("node", "start", "nats-0")
+        eventually(lambda: address.netloc in log.read_text())
+
+    cluster.until_ready("nats-0")
 
 
 def test_a_folder_that_others_could_read_is_made_private(own_cluster):

@@ -3,6 +3,7 @@
 //! The companion is also the [`Warden`] of the server's disk.
 
 use std::ffi::OsString;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -42,6 +43,15 @@ pub async fn prepare(machine: &Machine, config: &NodeConfig) -> Result<Vec<OsStr
 pub async fn monitor(config: &NodeConfig) -> Result<()> {
     let Some(server) = tie_to_engine()? else { return Ok(()) };
     telemetry::start_logging();
+    // The last server's companion was killed with it, but nobody has waited for that one to end.
+    let is_taken =
+        || wire::listen(config.node.metrics).is_err_and(|error| error.kind() == ErrorKind::AddrInUse);
+    if is_taken() {
+        tracing::warn!("waiting for {} to be free", config.node.metrics);
+        while is_taken() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
     telemetry::serve_metrics(config)?;
     tokio::task::spawn_local(warden(config).watch(server));
     let http = crate::api::plain_http().timeout(Duration::from_secs(1)).build()?;
