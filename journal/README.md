@@ -97,12 +97,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [many_tenants_take_all_pids](bugs/many_tenants_take_all_pids.md): Many tenants can take all of the pids, or most source ports
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a run that grows can be killed
+- [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
-- [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
 - [smaller_open_defects](bugs/smaller_open_defects.md): Smaller defects that a review of the fixes found
 - [stolen_worker_fills_log_store](bugs/stolen_worker_fills_log_store.md): A worker that has been broken into can keep the log store full

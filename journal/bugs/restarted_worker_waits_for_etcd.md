@@ -7,13 +7,24 @@ Open
 **Cause:** A restarted worker has forgotten its epoch, and may have reported to a successor of the owner that now calls it.
 Only etcd can tell that owner that it has none (rule 5).
 
-**Fix:** None. Three designs were thought through, and none was built. (1) A majority of the other hosts vouches for the
-owner: unsafe, since a successor can count this host's earlier report towards its half, and take the host to be idle. (2)
-Every other placement node says that it has seen no higher epoch: safe only if the owner knows all of them, which it does not
-while one is being added, and useless if one went down with etcd. (3) The worker remembers its epoch until its machine
-reboots: an old copy of its disk makes that wrong, and a cluster whose epochs were set back would be ignored even after a
-restart.
+**Fix:** None, and no complete one is possible. With one or two hosts, the worker's own report is enough to establish a successor, so nothing that
+the others say shows that there is none. And a worker that was stopped in the ordinary way may be on record in etcd as running nothing. Any
+successor believes that, and only a write to etcd takes it back.
 
-**Test:** `test_a_worker_that_restarts_while_etcd_is_down_serves_again` in `tests/test_outages.py`, expected to fail.
+**Tried:** Two designs were built and run in the simulator.
+
+1. *A majority of the other hosts stands in for etcd.* This **broke a concurrency limit.** A successor has the worker's last report, which says that it
+   is idle. The worker restarts, and begins a run for the old owner. The other hosts then reach the successor, which grants the same slot.
+2. *The same, but* such a worker does not count towards the old owner's majority, and a successor goes on charging each host until that has answered
+   again after the successor was established. No story, seed or scope then broke a limit, and one of three workers served again after it was killed. One that was stopped
+   in the ordinary way did not, nor one of two. The price is paid in every takeover: a second round before any slot is free, and a host that is lost
+   between the two rounds holds its allowances for up to 15 minutes. Two stories got 503 where they expect a run or a 429. It was not kept, since takeovers are far more
+   common than a crash during an outage of etcd.
+
+Two more were only thought through. The other placement nodes could say that they have seen no higher epoch, but the owner does not know all of them while
+one is being added, and one may have gone down with etcd. The worker could remember its epoch, but an old copy of its disk, or a spell on another machine, makes that wrong.
+
+**Test:** `test_a_worker_that_restarts_while_etcd_is_down_serves_again` in `tests/test_outages.py`, expected to fail. The story
+`a_restarted_worker_runs_nothing_that_a_successor_would_miss_though_all_others_follow_the_old_owner` fails with the first design.
 
 **Cost:** None.

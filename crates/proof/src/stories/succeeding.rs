@@ -235,3 +235,28 @@ fn a_restarted_host_ignores_the_roll_call_of_an_owner_that_is_already_deposed() 
 
     assert_eq!((world.is_acknowledged(), world.try_to_buy()), (true, Err(Unavailable)));
 }
+
+/// Why the other hosts can't stand in for etcd when a restarted worker is admitted.
+#[test]
+fn a_restarted_worker_runs_nothing_that_a_successor_would_miss_though_all_others_follow_the_old_owner() {
+    for (restarted, others) in [(A, [B, C]), (B, [A, C]), (C, [A, B])] {
+        let mut world = World::selling(workers(3), 1, 30);
+        world.separate(&[FIRST], &[Node::Etcd], FOR_GOOD);
+        world.separate(&[SECOND, THIRD], &[CALLER], FOR_GOOD);
+        world.separate(&[SECOND, THIRD], &others, ms(1200));
+        world.separate(&[CALLER], &others, FOR_GOOD);
+        world.separate(&[OTHER_CALLER], &[FIRST], FOR_GOOD);
+        world.inflict(Fault::Usurp(SECOND, PARTITION));
+        world.wait(ms(200));
+
+        // The successor keeps this worker's report, which says that it is idle.
+        world.separate(&[restarted], &[SECOND, THIRD], FOR_GOOD);
+        world.inflict(Fault::Kill(restarted, ms(10)));
+        world.wait(ms(500));
+        world.buy(FOR_GOOD);
+        world.wait(secs(10));
+        let second = world.buy_at(OTHER_CALLER, ms(1));
+
+        assert_eq!(world.outcome(second), Ok(Success));
+    }
+}
