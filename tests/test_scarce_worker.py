@@ -118,7 +118,7 @@ def test_a_tenant_gets_only_a_part_of_the_workers_files_for_its_templates(with_1
         states = (
             hoarder.client.get_function_configuration(FunctionName=name, Qualifier="1") for name in names
         )
-        return sum(state["State"] == "Active" for state in states)
+        return sum(state["SnapStart"]["OptimizationStatus"] == "On" for state in states)
 
     eventually(
         lambda: cluster.metric("worker", "lanternfish_sandbox_start_failures_total") or templates() == 20
