@@ -30,6 +30,7 @@ HARMLESS_READINGS = {
     "botocore.compat": [b"datetime_now = datetime.datetime.now(datetime.timezone.utc)"],
     "httpcore._sync.http11": [b"now = time.monotonic()"],
     "httpx._client": [b"start = time.perf_counter()", b"elapsed = time.perf_counter() - self._start"],
+    "loguru._datetime": [b"now = datetime_.now()"],
     "requests.sessions": [b"start = preferred_clock()", b"elapsed = preferred_clock() - start"],
     "urllib3.connection": [b"is_time_off = datetime.date.today() < RECENT_DATE"],
     "urllib3.util.timeout": [b"self._start_connect = time.monotonic()"],
@@ -47,7 +48,7 @@ MAX_NAMES = 4
 
 # `(module, file, line)` of each draw. It is None except between `record` and `finish`.
 draws = None
-# By the same, the priming calls in which that line read the clock. The import has an empty ID.
+# By the same, and again by that and its caller, the priming calls in which that line read the clock. The import has an empty ID.
 readings = {}
 # Weak references to the instances of `random.Random` that were given no seed. Each clone seeds them again.
 unseeded = []
@@ -63,7 +64,12 @@ def record(running):
         os.getrandom = Watched(os.getrandom)
     sys.meta_path.insert(0, ImportWatcher)
     native.record_draws()
-    watch_clocks(running)
+    if {"*", "clock:*"}.isdisjoint(accepted_names()):
+        watch_clocks(running)
+
+
+def accepted_names():
+    return os.environ.get(SETTING, "").replace(",", " ").split()
 
 
 def watch_clocks(running):
@@ -81,6 +87,9 @@ def watch_clocks(running):
             # Work that priming left is neither a call nor the import.
             if running.request_id or "LANTERNFISH_PRIMING" not in os.environ:
                 calls.add(running.request_id)
+            # One function may take the time for one caller in each call, and a seed for another.
+            if running.request_id and frame.f_back and not is_standard(frame.f_back):
+                readings.setdefault(place_of(frame) + place_of(frame.f_back), set()).add(running.request_id)
 
     names = "time", "monotonic", "perf_counter", "clock_gettime"
     clocks = [getattr(time, name + unit) for name in names for unit in ("", "_ns")]
@@ -98,10 +107,10 @@ def review():
         found[prefix][entry.removeprefix(prefix)] = entry.removeprefix(prefix)
     found[""] |= unrecognized(finish(), HARMLESS_DRAWS) | numpy_draws()
     # A seed is taken once. A line that read the clock afresh in several calls does so in each clone too.
-    once = [place for place, calls in readings.items() if "" in calls or len(calls) < 2]
+    once = [place[:3] for place, calls in readings.items() if "" in calls or len(calls) < 2]
     found["clock:"] |= unrecognized(once, HARMLESS_READINGS)
 
-    accepted = os.environ.get(SETTING, "").replace(",", " ").split()
+    accepted = accepted_names()
     for prefix, places in found.items():
         names = [
             name for name in sorted(places) if {"*", prefix + "*", name, prefix + name}.isdisjoint(accepted)

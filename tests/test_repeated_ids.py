@@ -79,9 +79,11 @@ def code(is_bundled, is_primed):
 def clock_readers():
     require("npm")
     install = "npm ci --ignore-scripts --no-audit --no-fund"
-    bundle = "npx esbuild harmless.mjs --bundle --minify --platform=node --outdir=bundled"
+    bundle = "npx esbuild harmless.mjs sdk2.mjs --bundle --minify --platform=node --outdir=bundled"
+    bundle += " --external:@aws-sdk/*"
     files = build("clocks", "clocks", install.split(), bundle.split())
     files = {path: files[path] for path in files if not path.endswith((".map", ".ts", ".md", "/esbuild"))}
+    files = {path: files[path] for path in files if not path.startswith("node_modules/aws-sdk/")}
     return zip_of(files | {"index.mjs": HANDLER})
 
 
@@ -156,7 +158,7 @@ def test_priming_that_leaves_state_which_cannot_be_renewed_is_left_out(tenant, l
     assert "priming would have prevented cloning: it drew random values" in version["StateReason"]
 
 
-@pytest.mark.parametrize("module", ["harmless.mjs", "bundled/harmless.js"])
+@pytest.mark.parametrize("module", ["harmless.mjs", "bundled/harmless.js", "bundled/sdk2.js"])
 def test_libraries_that_use_the_clock_only_as_a_time_are_cloned(tenant, module):
     assert deploy(tenant, NODES[-1], module, package=clock_readers()).get("StateReason") is None
 

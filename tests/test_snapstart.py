@@ -224,6 +224,7 @@ def test_a_function_that_cannot_be_cloned_starts_as_usual_and_says_why(tenant, d
         ("numpy==2.4.6", "import numpy; ID = numpy.random.randint(2**62)", "numpy.random"),
         ("numpy==2.4.6", "import numpy.random", None),
         ("rich==15.0.0", "import rich.style", None),
+        ("loguru==0.8.0", "import loguru", None),
     ],
 )
 def test_a_packages_draw_prevents_cloning_unless_it_is_known_to_be_harmless(
@@ -246,6 +247,7 @@ def test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_
         *((runtime, "datetime.datetime.now(tz=datetime.UTC).microsecond") for runtime in PYTHONS),
         *zip(PYTHONS, ["time.time()", "time.perf_counter_ns()", "time.clock_gettime(1)"], strict=True),
         *((runtime, "+new Date()") for runtime in NODES),
+        (NODES[1], "Date().length"),
         *zip(NODES, ["performance.now()", "process.hrtime()[1]", "process.hrtime.bigint()"], strict=True),
     ],
 )
@@ -273,7 +275,14 @@ def test_a_reading_of_the_clock_at_import_prevents_cloning_until_it_is_accepted(
     [
         (Function, "seeds = []", "seeds.append(time.time_ns())", True),
         (Function, "seeds = []", "seeds or seeds.append(time.time_ns())", False),
+        (Function, "seeds = []; now = lambda: time.time()", "[now(),\nseeds or seeds.append(now())]", False),
         (NodeFunction, "let seed; const read = () => Date.now()", "seed = read()", True),
+        (
+            NodeFunction,
+            "let seed; const read = () => Date.now(), keep = () => read()",
+            "read(), seed ??= keep()",
+            False,
+        ),
         (NodeFunction, "let seed; const read = () => Date.now()", "seed ??= read()", False),
     ],
 )
@@ -294,11 +303,12 @@ def test_a_date_in_a_node_clone_is_an_ordinary_one(tenant):
     function = NodeFunction(tenant, "const Early = Date, epoch = new Date(0); class Day extends Date {}")
     checks = """[Early === Date, epoch.constructor === Date, require("fs").statSync("/").mtime instanceof Date,
         new Day() instanceof Day, require("util").isDeepStrictEqual(structuredClone(epoch), new Date(0)),
-        require("util").inspect(epoch) === epoch.toISOString(), Date.name === "Date", typeof Date() === "string"]"""
+        require("util").inspect(epoch) === epoch.toISOString(), Date.name === "Date", typeof Date() === "string",
+        String(epoch.constructor).startsWith("function Date("), String(Day).startsWith("class Day")]"""
 
     answer = function.invoke(checks).result
 
-    assert (answer["kind"], answer["value"]) == ("snap-start", [True] * 8)
+    assert (answer["kind"], answer["value"]) == ("snap-start", [True] * 10)
 
 
 def library(tmp_path, statement):
@@ -384,6 +394,14 @@ def test_a_seed_that_is_taken_from_the_time_of_a_new_file_differs_in_clones(tena
     )
     answers = function.first_answers(3, "seed")
     assert {answer["kind"] for answer in answers} == {"on-demand"}
+
+
+@pytest.mark.xfail(strict=True, reason="a reading that each call makes is taken for a timestamp")
+def test_a_seed_that_priming_kept_from_one_calls_timestamp_differs_in_clones(tenant):
+    event = json.dumps({"nap": 0, "expression": "const now = read(); seed ??= now"})
+    function = NodeFunction(tenant, "let seed; const read = () => Date.now()", {"priming-event.json": event})
+
+    assert function.invoke("seed").result["value"] is None
 
 
 def test_a_version_whose_clones_die_as_they_start_falls_back_and_fails_no_invoke(tenant):
