@@ -2,6 +2,9 @@
 
 import itertools
 import os
+import re
+import subprocess
+import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -209,7 +212,7 @@ def test_bursts_of_cold_starts_lose_no_run_on_a_worker_that_is_full_of_idle_sand
 
 @pytest.mark.parametrize("pause", [0, 0.05], ids=["quickly", "slowly"])
 def test_an_event_that_outgrows_its_worker_uses_an_attempt(small_machine, pause):
-    tenant = tenant_in(small_machine(400))
+    tenant = tenant_in(small_machine(500))
     tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
 
     send(tenant, {"mb": 640, "pause": pause}, "sample")
@@ -217,6 +220,32 @@ def test_an_event_that_outgrows_its_worker_uses_an_attempt(small_machine, pause)
     [letter] = eventually(lambda: dead_letters(tenant))
     assert (letter["cause"], letter["attempts"]) == ("RetriesExhausted", 1)
     assert "more memory than its worker could give" in letter["error"]
+
+
+def test_but_not_one_that_another_process_left_no_room(small_machine):
+    cluster = small_machine(600)
+    tenant = tenant_in(cluster)
+    tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
+    memberships = Path(f"/proc/{cluster.node('worker-0')['pid']}/cgroup").read_text()
+    machine = "/sys/fs/cgroup/memory" + re.search(r":memory:(.*/small-\w+)", memberships)[1]
+    join = ["sh", "-c", 'echo 0 >"$0" && exec "$@"', f"{machine}/cgroup.procs"]
+    ballast = [
+        sys.executable,
+        "-c",
+        "import sys; held = b'x' * (330 << 20); print(flush=True); sys.stdin.read()",
+    ]
+
+    with subprocess.Popen(join + ballast, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        send(tenant, {"mb": 300, "pause": 0.05}, "sample")
+        eventually(
+            lambda: cluster.metric(
+                "dispatcher", 'lanternfish_event_attempts_total{result="(?:interrupted|dead|succeeded)"'
+            )
+        )
+
+    eventually(lambda: not tenant.http("GET", "/lanternfish/v1/dead-letters").json()["queued"])
+    assert dead_letters(tenant) == []
 
 
 def test_cached_files_leave_room_for_sandboxes(small_machine):

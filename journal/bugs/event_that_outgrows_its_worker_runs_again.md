@@ -4,11 +4,15 @@
 
 **Cause:** A kill below the function's own limit [is the platform's](machines_oom_kill_is_blamed_on_function.md), and uses no attempt.
 
-**Fix:** If the sandbox had held over a quarter of the worker's memory, and all others hold under an eighth, no neighbour explains the kill.
-The answer is still `OutcomeUnknown`, but says that the function took more memory than its worker could give it, and an event uses an attempt.
-A run that is killed while neighbours hold more than that is an interruption as before, since nothing shows that it would not fit alone.
+**Fix:** Such a kill uses an attempt if the function's `MemorySize` is more than its worker has, the sandbox had held over a quarter of the
+worker's memory, and three quarters of it are available without that sandbox. The answer is still `OutcomeUnknown`, but says that the function
+took more memory than its worker could give it. Any other kill is an interruption as before, since nothing shows that it would happen again.
 Refusing to start a function whose `MemorySize` is more than its worker has was not chosen: most such functions use far less, and run well.
 
-**Test:** `test_an_event_that_outgrows_its_worker_uses_an_attempt` in `tests/test_small_machine.py`.
+**Test:** `test_an_event_that_outgrows_its_worker_uses_an_attempt` in `tests/test_small_machine.py`, and
+`test_but_not_one_that_another_process_left_no_room` there.
 
-**Cost:** A run that takes over half of an empty worker within 100 ms is killed though it would have fitted, and that now uses an attempt too.
+**Cost:** A run of such a function that takes over half of an empty worker within 100 ms uses an attempt too, though it might have fitted had it grown slowly.
+
+**Tried:** The first version ignored `MemorySize`, and counted only the worker's other sandboxes as being in the way. It gave up an event
+that fitted, when another process of the machine held memory for a few seconds.

@@ -43,15 +43,16 @@ impl OomCounts {
     }
 }
 
-/// Whether a sandbox has held over a quarter of its worker's memory, while all others together hold under an eighth. Sudden
-/// [growth](crate::growth) is stopped at half of what is available.
-pub(crate) fn has_filled_worker_alone(sandbox: &OwnedCgroup, peak_bytes: u64) -> bool {
-    let all = sandbox.and_ancestors().last().unwrap_or(sandbox);
-    let (total, _) = all.memory_around(0, 1);
-    // The sandbox's own figure is falling, so it is read last.
-    let others =
-        || all.total_memory_bytes().saturating_sub(all.cached_file_bytes() + sandbox.total_memory_bytes());
-    peak_bytes > total / 4 && others() < total / 8
+/// For a sandbox that was killed for want of memory: whether its worker can never give it its limit, it had taken much of
+/// the worker, and little else on the machine was in its way. Sudden [growth](crate::growth) is stopped at half of what is available.
+pub(crate) fn has_outgrown_worker(sandbox: &OwnedCgroup, limit: u64, peak_bytes: u64) -> bool {
+    loop {
+        let (held, (total, available)) = (sandbox.total_memory_bytes(), sandbox.memory_of_worker());
+        // The kernel may still be freeing its memory, which must count once.
+        if held <= sandbox.total_memory_bytes() + total / 16 {
+            return limit > total && peak_bytes > total / 4 && available + held > total / 4 * 3;
+        }
+    }
 }
 
 /// A clone's family has a limit too, which is as much the function's own.

@@ -469,7 +469,7 @@ impl Sandbox {
         Outcome::function_error(error_type, &(prefix + &message))
     }
 
-    /// Whether it was killed for want of memory, though it had the worker nearly to itself.
+    /// Whether it was killed for want of memory that its worker does not have.
     fn has_outgrown_worker(&mut self) -> bool {
         let cgroup = self.ward.cgroup();
         let was_killed = cgroup.killed_by_platform.load(Ordering::SeqCst)
@@ -478,7 +478,7 @@ impl Sandbox {
             // Version 2 can't reset the high-water mark, which would hide the next sandbox's.
             cgroup.set_reusable(false);
             self.peak_memory.after_run(cgroup, Duration::ZERO, true, crate::now());
-            oom::has_filled_worker_alone(cgroup, self.peak_memory.bytes())
+            oom::has_outgrown_worker(cgroup, u64::from(self.memory_mb) << 20, self.peak_memory.bytes())
         }
     }
 

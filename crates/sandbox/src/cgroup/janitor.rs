@@ -31,6 +31,7 @@ pub struct Janitor {
     vacated: Mutex<VecDeque<Vacated>>,
     /// When the worker last wanted a cgroup.
     last_start: Mutex<Instant>,
+    pub workers_on_machine: usize,
 }
 
 /// Makes a vacated cgroup as good as new, or fails.
@@ -45,7 +46,11 @@ struct Vacated {
 
 impl Janitor {
     pub fn start(workers_on_machine: usize) -> io::Result<Arc<Self>> {
-        let janitor = Arc::new(Self { vacated: Mutex::default(), last_start: Instant::now().into() });
+        let janitor = Arc::new(Self {
+            vacated: Mutex::default(),
+            last_start: Instant::now().into(),
+            workers_on_machine,
+        });
         let shared = janitor.clone();
         thread::Builder::new()
             .name("janitor".into())

@@ -168,6 +168,12 @@ impl OwnedCgroup {
         self.memory_bytes().unwrap_or(0) + self.charged_bytes.load(Ordering::Relaxed)
     }
 
+    /// The total and the available memory of the worker that it belongs to.
+    pub fn memory_of_worker(&self) -> (u64, u64) {
+        let root = self.and_ancestors().last().unwrap_or(self);
+        root.memory_around(0, self.janitor.workers_on_machine as u64)
+    }
+
     pub fn charge(self: &Arc<Self>, bytes: u64) -> Charge {
         self.counters().for_each(|counter| _ = counter.fetch_add(bytes, Ordering::Relaxed));
         Charge { cgroup: self.clone(), bytes }
