@@ -6,14 +6,13 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from botocore.exceptions import ClientError
-from harness import eventually, refused, run, skip_unless, zip_of
+from harness import eventually, refused, run, zip_of
 from harness.events import arn, dead_letters, deploy, runs, send
-from harness.stores import STORES, Scene
+from harness.stores import STORES, Scene, mount_small_disk, small_disks
 
 
 @pytest.fixture
@@ -77,22 +76,6 @@ def test_every_disk_is_damaged_in_turn_and_repaired(scene, damage):
     scene.start("dispatcher-0")
 
     scene.release()
-
-
-def mount_small_disk(folder):
-    skip_unless(os.geteuid() == 0, "mounting a small disk takes root")
-    run("mount", "-t", "tmpfs", "-o", "size=48m", "small", folder)
-
-
-@contextmanager
-def small_disks(scene):
-    try:
-        for store in STORES:
-            scene.replace_disk(store, mount_small_disk)
-        yield
-    finally:
-        for store in STORES:
-            subprocess.run(["umount", "--lazy", scene.disk(store)])
 
 
 def signal_wardens(scene, number):

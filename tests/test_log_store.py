@@ -16,7 +16,7 @@ from harness import eventually, zip_of
 from harness.clocks import restart_with_clock
 from harness.events import json_lines
 from harness.links import Nats, dial
-from harness.stores import STORES, Scene
+from harness.stores import STORES, Scene, small_disks
 
 SMALL = ("--workers", 1, "--partitions", 1)
 MB = 1_000_000
@@ -124,6 +124,23 @@ def test_no_log_is_cut_below_its_floor_however_many_tenants_there_are(own_cluste
     eventually(lambda: was_trimmed(loud))
     assert kept(loud) >= 256 << 10
     assert [kept(tenant) for tenant in modest] == [400_000] * len(modest)
+
+
+def test_but_logs_give_back_what_is_beyond_the_stores_size_before_a_disk_fills(own_cluster):
+    scene = Scene(own_cluster(*SMALL, "--set", "log_store_mb=2"))
+    with small_disks(scene):
+        for tenant in (printer(scene.cluster) for _ in range(8)):
+            print_bursts(tenant, 4, kilobytes=100)
+            say(tenant, "stored")
+
+        for disk in map(scene.disk, STORES):
+            (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - 8 * MB))
+
+        store = Nats(scene.cluster, scene.cluster.credentials("control"))
+        eventually(
+            lambda: int(re.search(rb'"bytes":(\d+)', store.request("$JS.API.STREAM.INFO.LOGS"))[1]) < 2 * MB
+        )
+        scene.send(1)
 
 
 @pytest.mark.parametrize("subject", ["log.{n}.made-up.262144", "log.7.understated.16", "log.malformed"])

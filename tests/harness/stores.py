@@ -1,14 +1,16 @@
 """Events and code that only the stores have, and ways to mistreat the stores."""
 
+import os
 import signal
 import struct
+import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
 from urllib3.exceptions import HTTPError
 
 from .events import deploy, runs, send
-from .support import eventually
+from .support import eventually, run, skip_unless
 
 STORES = ["nats-0", "nats-1", "nats-2"]
 
@@ -63,6 +65,22 @@ class Scene:
             self.until_copies(2)
             change(self.disk(name))
         self.until_copies(3)
+
+
+def mount_small_disk(folder):
+    skip_unless(os.geteuid() == 0, "mounting a small disk takes root")
+    run("mount", "-t", "tmpfs", "-o", "size=48m", "small", folder)
+
+
+@contextmanager
+def small_disks(scene):
+    try:
+        for store in STORES:
+            scene.replace_disk(store, mount_small_disk)
+        yield
+    finally:
+        for store in STORES:
+            subprocess.run(["umount", "--lazy", scene.disk(store)])
 
 
 def blocks(disk, stream):

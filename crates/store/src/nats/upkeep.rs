@@ -8,7 +8,7 @@ use model::NodeConfig;
 
 use super::code_upkeep::CodeUpkeep;
 use super::servers::{Servers, spawn};
-use super::{LogReader, logs, runtime_list};
+use super::{CodeRoom, LogReader, logs, runtime_list};
 use crate::Mirror;
 
 /// Runs in the background from now on, and tells the reader which servers have been repaired.
@@ -17,11 +17,16 @@ pub fn start_upkeep(config: &NodeConfig, mirror: Mirror, reader: &LogReader) -> 
     let (wholeness, log_retention) = (reader.wholeness.clone(), reader.retention);
     let settings = config.settings.clone();
     let retention = Duration::from_secs(config.settings.unused_code_retention_s);
+    let disks = CodeRoom::listen(&servers);
     spawn(async move {
         let look_after = |(server, wholeness)| {
             let code = CodeUpkeep { servers: &servers, mirror: &mirror, server, wholeness, retention };
             let runtimes = runtime_list::keep_published(server, &mirror);
-            futures::future::join3(code.run(), logs::quota::enforce(server, &mirror, &settings), runtimes)
+            futures::future::join3(
+                code.run(),
+                logs::quota::enforce(server, &mirror, &disks, &settings),
+                runtimes,
+            )
         };
         let each_server = join_all(servers.iter().zip(&*wholeness).map(look_after));
         futures::future::join(each_server, logs::repair::keep_whole(&servers, &wholeness, log_retention))

@@ -17,7 +17,7 @@ use super::subject::{Order, Subject};
 use crate::Mirror;
 use crate::nats::servers::{Server, within};
 use crate::nats::session::{Extent, Session, Start, Stored};
-use crate::nats::{config, report_failure};
+use crate::nats::{CodeRoom, config, report_failure};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,7 +25,7 @@ const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(30);
 /// One round reads one log, or searches for forgeries, for no longer than this. The next goes on from there.
 const MAX_SCAN_TIME: Duration = Duration::from_secs(2);
 const DELETIONS_AT_ONCE: usize = 32;
-/// A tenant's share is never less. A trim goes to seven eighths of it and up to one batch further, which leaves 256 KiB.
+/// A tenant's share is no less, while the disks have room. A trim goes to seven eighths of it and up to one batch further, which leaves 256 KiB.
 const MIN_SHARE: u64 = 600 << 10;
 
 /// In bytes.
@@ -46,11 +46,12 @@ impl LogLimits {
     }
 }
 
-pub async fn enforce(server: &Server, mirror: &Mirror, settings: &Settings) {
+pub async fn enforce(server: &Server, mirror: &Mirror, disks: &CodeRoom, settings: &Settings) {
     let limits = LogLimits::new(settings);
     loop {
         let session = server.session().await;
-        let mut trimmer = Trimmer { server, session: &session, mirror, settings, limits, searched_to: 1 };
+        let mut trimmer =
+            Trimmer { server, session: &session, mirror, disks, settings, limits, searched_to: 1 };
         tokio::select! {
             () = session.closed() => {}
             () = trimmer.run() => {}
@@ -62,6 +63,7 @@ struct Trimmer<'a> {
     server: &'a Server,
     session: &'a Session,
     mirror: &'a Mirror,
+    disks: &'a CodeRoom,
     settings: &'a Settings,
     limits: LogLimits,
     /// No message before this one is a forgery.
@@ -110,7 +112,7 @@ impl Trimmer<'_> {
         }
     }
 
-    /// Returns whether there was anything to delete.
+    /// Returns whether there was anything to delete, or may be though no line is added.
     async fn trim(&mut self, subjects: &BTreeMap<String, u64>, stream_bytes: u64) -> Result<bool> {
         let usages = usage_by_account(subjects);
         let counted: u64 = usages.values().map(|usage| usage.bytes).sum();
@@ -123,8 +125,17 @@ impl Trimmer<'_> {
             usages.map(|(_, usage)| usage.bytes).collect::<Vec<_>>()
         };
         let (tenants_share, strangers_share) = shares(sizes(true), sizes(false), room);
-        let with_share = usages.iter().map(|(account, usage)| {
-            (*account, usage, if known.contains(&account.0) { tenants_share } else { strangers_share })
+        // Beyond their room, logs hold no more than they leave spare on the disks, which events and code need too.
+        let floor = self.disks.bytes().map_or(MIN_SHARE, |spare| {
+            MIN_SHARE.min(fair_share(sizes(true), room + (counted.saturating_sub(room) + spare) / 2))
+        });
+        let with_share = usages.iter().map(|(&account, usage)| {
+            let share = match (known.contains(&account.0), account.1) {
+                (true, false) => tenants_share.max(floor),
+                (true, true) => tenants_share,
+                (false, _) => strangers_share,
+            };
+            (account, usage, share)
         });
         // The least shares of very many tenants may not fit. The stream then grows by the difference, or it would stay full.
         let kept =
@@ -151,7 +162,7 @@ impl Trimmer<'_> {
         if has_forgeries {
             within(TIMEOUT, self.delete_forgeries()).await?;
         }
-        Ok(has_forgeries || !over.is_empty())
+        Ok(has_forgeries || excess > 0 || !over.is_empty())
     }
 
     async fn delete_oldest(
@@ -292,7 +303,7 @@ fn usage_by_account(subjects: &BTreeMap<String, u64>) -> BTreeMap<Account, Usage
 fn shares(tenants: Vec<u64>, strangers: Vec<u64>, room: u64) -> (u64, u64) {
     let for_tenants = room - strangers.iter().sum::<u64>().min(room / 16);
     let for_strangers = room - tenants.iter().sum::<u64>().min(for_tenants);
-    (fair_share(tenants, for_tenants).max(MIN_SHARE), fair_share(strangers, for_strangers))
+    (fair_share(tenants, for_tenants), fair_share(strangers, for_strangers))
 }
 
 /// The max-min fair share: the size to which the largest must be cut for all to fit the room.
