@@ -28,6 +28,7 @@ HARMLESS_DRAWS = {
 HARMLESS_READINGS = {
     "aws_xray_sdk.core.sampling.local.reservoir": [b"self.this_sec = int(time.time())"],
     "botocore.compat": [b"datetime_now = datetime.datetime.now(datetime.timezone.utc)"],
+    "httpcore._async.http11": [b"now = time.monotonic()"],
     "httpcore._sync.http11": [b"now = time.monotonic()"],
     "httpx._client": [b"start = time.perf_counter()", b"elapsed = time.perf_counter() - self._start"],
     "loguru._datetime": [b"now = datetime_.now()"],

@@ -12,15 +12,15 @@ for `RDRAND`, `RDSEED`, `RDTSC` and a `getrandom` of its own. A copy of OpenSSL 
 
 **Test:** In `test_snapstart.py`, from `test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_in_clones` on. `test_repeated_ids.py` has the real libraries.
 
-**Cost:** A function that takes a timestamp of its own at import falls back until it accepts that. Among the 35 setups, two libraries lost their clones needlessly: `structlog`, when it logs at import, and `lxml`, which reads the clock as it loads. So would a release of a recognized
-library whose line has changed, if it is used at import. A wider sweep added hapi, whose server's ID holds the time, and `request` and restify, whose `jsbn` does seed itself from it.
+**Cost:** A function that takes a timestamp of its own at import falls back until it accepts that. Among the 35 setups, two libraries lost their clones needlessly: `structlog`, when it logs at import, and `lxml`, which reads the clock as it loads (some of its releases fell back before, for a draw). So would a release of a recognized
+library whose line has changed, if it is used at import. A wider sweep added `sharp`, `debug` when it is on, hapi, whose server's ID holds the time, and `request` and restify, whose `jsbn` does seed itself from it.
 A reading at import takes about 7 µs in Node and 2 µs in Python, unless `clock:*` is accepted. `Function.prototype.toString.call(Date)` has no name in a Node clone. A slow handler is primed twice. `Date.now()` takes 85 ns for 48 in a Node clone with `SnapStart`, since `Date` stays a proxy. In every sandbox the clock is read
 through one more function.
 
 **Tried:** Refusing every native library that is not on a list would have needed a list of names, which says nothing of the next release. Refusing those that import a clock would have refused pydantic and numpy. The bare
 bytes of `RDRAND` occur in the offsets of 10 innocent libraries of 200, among them pydantic's, so offsets are told apart.
 
-**Bugs in the fix:** A review found that version 2 of the AWS SDK, `lambda-api` and `loguru` had lost their clones, that `String(Date)` had lost its name, and that a function which took the time in
+**Bugs in the fix:** A review found that version 2 of the AWS SDK, Fastify with nested plugins, `httpx`'s asynchronous client, `lambda-api` and `loguru` had lost their clones, that `String(Date)` had lost its name, and that a function which took the time in
 each call excused a caller that took a seed from it once. These are repaired.
 
 [Seeds from other sources](own_generator_repeats_unwarned.md) are still not seen.

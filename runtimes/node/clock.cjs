@@ -14,6 +14,7 @@ const HARMLESS_READINGS = {
   "the seconds in bson's ObjectId": { after: /^now\(\)\s*\/\s*(1000|1e3)\)[^]{0,80}\.getInc\(\)/ },
   "Fastify's load times": { before: /\.emit\(["'](start|enqueue|loaded)["'],[^()]{0,80}Date\.$/ },
   "Fastify's start of a plugin": { after: /^now\(\)[^]{0,10}this\.emit\(["']start["']/ },
+  "Fastify's timeout for a plugin's plugin": { after: /^now\(\)\s*-\s*[\w$]+\.startTime\b[^]{0,200}\.timeout\s*-\s*\(/ },
   "lambda-api's time of init": { before: /\._initTime\s*=\s*Date\.$/, after: /^now\(\)[^]{0,20}\._logLevels\b/ },
   "lodash's count of hot calls": {
     after: /^[\w$]+\(\),\s*[\w$]+\s*=\s*[\w$]+\s*-\s*\([\w$]+\s*-\s*[\w$]+\)[^]{0,160}return arguments\[0\]/,

@@ -8,7 +8,7 @@ import mongoose8 from "mongoose8";
 import mongoose9 from "mongoose9";
 
 const [Order8, Order9] = [mongoose8, mongoose9].map((mongoose) => mongoose.model("Order", { seat: Number }));
-fastify().register(async () => {}).ready();
+fastify().register(async (app) => void app.register(async () => {})).ready();
 
 /** Timestamps are cut off, because they would hide a repeat. */
 const objectIds = () => ({

@@ -1,5 +1,6 @@
 """Neither client retries, so a request fails if it is sent on the template's connection."""
 
+import asyncio
 import os
 import ssl
 import uuid
@@ -20,4 +21,10 @@ def sell(context):
     return id
 
 
+async def ask_once():
+    async with httpx.AsyncClient() as once:
+        await once.post(URLS[0], json="")
+
+
 sell(None)
+asyncio.run(ask_once())
