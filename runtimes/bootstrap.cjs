@@ -49,6 +49,7 @@ let current = { token: 0n, trace: "" };
 let whenLoopEmpties = () => {};
 
 async function main() {
+  searchLayersAfterNodePath();
   for (const level of LOG_LEVELS) console[level.toLowerCase()] = (...values) => log(level, values);
   console.log = console.info;
   for (const name of ["stdout", "stderr"]) makeSynchronous(name);
@@ -68,6 +69,15 @@ async function main() {
 
   const { handler, compileCache = "" } = await initialize();
   serveEvents(handler, compileCache);
+}
+
+/** Init links only the first folder of each name where Node looks by itself. This finds the rest of a layer's package. */
+function searchLayersAfterNodePath() {
+  const [layers, { NODE_PATH, LAMBDA_TASK_ROOT }] = ["/opt/nodejs/node_modules", SETTINGS];
+  if (!NODE_PATH || NODE_PATH === LAMBDA_TASK_ROOT || NODE_PATH.split(":").includes(layers)) return;
+  process.env.NODE_PATH = `${NODE_PATH}:${layers}`;
+  require("node:module")._initPaths();
+  process.env.NODE_PATH = NODE_PATH;
 }
 
 /** Node would queue what the socket can't take at once, and write it during some later invoke. */

@@ -84,14 +84,18 @@ def test_node_searches_node_path_before_other_layers_and_the_sdk(tenant, client,
 
 def test_a_folder_on_node_path_does_not_hide_the_rest_of_a_layers_package(tenant, client):
     layer = publish(client, "utils", zip_of({f"nodejs/node_modules/utils/{name}.js": "" for name in "ab"}))
-    handler = "exports.handler = async () => ['utils/a', 'utils/b'].map((name) => require.resolve(name))"
+    handler = "exports.handler = async () => [require.resolve('utils/a'), require.resolve('utils/b'), process.env.NODE_PATH]"
     code, variables = (
         zip_of({"index.js": handler, "src/utils/a.js": ""}),
         {"Variables": {"NODE_PATH": "./src"}},
     )
     tenant.deploy(runtime="nodejs22.x", code=code, Layers=[layer], Environment=variables)
 
-    assert tenant.invoke().result == ["/var/task/src/utils/a.js", "/opt/nodejs/node_modules/utils/b.js"]
+    assert tenant.invoke().result == [
+        "/var/task/src/utils/a.js",
+        "/opt/nodejs/node_modules/utils/b.js",
+        "./src",
+    ]
 
 
 def test_python_runs_pth_files_and_sitecustomize(tenant, client):

@@ -4,8 +4,10 @@
 
 **Cause:** [The merged folder](node_ignores_versioned_layer.md) links only the first `utils`, and the function's `NODE_PATH` did not lead to the layers.
 
-**Fix:** If the function has layers, their folder is appended to a `NODE_PATH` that lacks it.
+**Fix:** The bootstrap has `require` search the layers' folder after a `NODE_PATH` that lacks it.
 
 **Test:** `test_a_folder_on_node_path_does_not_hide_the_rest_of_a_layers_package`.
 
-**Cost:** Such a function sees a longer `NODE_PATH` than it set.
+**Cost:** None. A `Worker` or a child process reads `NODE_PATH` for itself, so there the folder still hides the package, unless the function adds the layers' folder.
+
+**Tried:** Appending to the variable itself served those too, but broke functions that use their `NODE_PATH` as the name of one folder.

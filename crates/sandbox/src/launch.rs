@@ -7,7 +7,7 @@ use model::{Language, LogStream, TenantId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::helper::{
-    CA_BUNDLE, CODE_DIR, LAYERS_DIR, NODE_LAYERS, PLATFORM_API, PlatformAccess, RUNTIME_API, RUNTIME_DIR,
+    CA_BUNDLE, CODE_DIR, LAYERS_DIR, PLATFORM_API, PlatformAccess, RUNTIME_API, RUNTIME_DIR,
 };
 use crate::runtime::InstalledRuntime;
 use crate::warden::cpu_share;
@@ -300,13 +300,5 @@ fn environment(
         .chain(sdk_settings.iter().map(|(name, value)| (*name, value.as_str())))
         .chain(chosen)
         .chain(reserved);
-    let mut all: BTreeMap<String, String> = all.map(|(name, value)| (name.into(), value.into())).collect();
-    // Only the first folder of each name is linked where Node looks by itself. `require` finds a layer's other files here.
-    if version.layers.is_some()
-        && let Some(path) = all.get_mut("NODE_PATH")
-        && !path.split(':').any(|folder| folder == NODE_LAYERS)
-    {
-        *path = format!("{path}:{NODE_LAYERS}");
-    }
-    all
+    all.map(|(name, value)| (name.into(), value.into())).collect()
 }

@@ -41,7 +41,6 @@ pub use clone_init::FAILED_CHECK;
 pub use egress::EgressPolicy;
 pub use init::can_give_out_user_ids;
 pub use network::{PLATFORM_API, PlatformAccess};
-pub use node_modules::LAYERS as NODE_LAYERS;
 pub use root::{CA_BUNDLE, CODE_DIR, LAYERS_DIR, RUNTIME_DIR, find_ca_bundle};
 pub use runtime_api::{RUNTIME_API, RuntimeApi};
 use rustix::event::{PollFd, PollFlags, poll};
