@@ -584,6 +584,23 @@ def test_deploy_checks_the_source_of_every_package_that_pip_installs(
     assert cli("deploy")["version"] == "1"
 
 
+@pytest.mark.parametrize("is_for_build", [False, True])
+@pytest.mark.parametrize("file", ["requirements.txt", "pyproject.toml"])
+def test_deploy_takes_no_strangers_package_for_a_local_project(
+    tenant, cli, folder, tmp_path, file, is_for_build
+):
+    cli("init")
+    write_wheel(tmp_path, "client", requires=[] if is_for_build else ["prices"])
+    write_wheel(tmp_path, "prices")
+    tenant.env |= {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": str(tmp_path)}
+    needs = "requires = ['prices']" if is_for_build else "requires = []"
+    write(folder, {name: text.replace("requires = []", needs) for name, text in LOCAL_CLIENT.items()})
+    client = f"client @ {(tmp_path / 'my client').as_uri()}"
+    write(folder, {file: client if file == "requirements.txt" else f"project.dependencies = ['{client}']"})
+
+    assert "names other sources of packages" in refusal(tenant, folder)
+
+
 def test_deploy_takes_the_version_that_a_workspace_locks_for_the_runtimes_python(
     tenant, cli, folder, tmp_path
 ):

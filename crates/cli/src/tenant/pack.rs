@@ -94,8 +94,7 @@ fn check_priming_event(stage: &Path, project: &Project, progress: &ProgressBar) 
 fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &ProgressBar) -> Result<()> {
     let lists = tempfile::tempdir()?;
     let mut wanted = vec![];
-    let has_list = folder.join("requirements.txt").exists();
-    if has_list {
+    if folder.join("requirements.txt").exists() {
         progress.set_message("Installing requirements.txt");
         pyproject::check_exported(folder)?;
         wanted.push("--requirement=requirements.txt".into());
@@ -124,7 +123,7 @@ fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &Prog
     let report = lists.path().join("report");
     pip.env("PIP_REPORT", &report);
     run(pip.current_dir(folder)).context("a package that has no wheel must be copied into the folder")?;
-    if has_list { pyproject::check_installed(folder, &report) } else { Ok(()) }
+    pyproject::check_installed(folder, &report)
 }
 
 fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {

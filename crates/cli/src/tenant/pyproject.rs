@@ -32,6 +32,14 @@ pub struct Dependencies {
 struct Pyproject {
     project: Metadata,
     tool: toml::Table,
+    #[serde(rename = "build-system")]
+    build_system: BuildSystem,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct BuildSystem {
+    requires: Vec<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -63,7 +71,7 @@ struct LockedPackage {
 /// `None` if the folder has no such file, or it lists no dependencies.
 pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
     let folder = &folder.canonicalize()?;
-    let Pyproject { project, tool } = read(folder, FILE)?;
+    let Pyproject { project, tool, .. } = read(folder, FILE)?;
     let in_poetrys_table = tool.get("poetry").is_some_and(|poetry| poetry.get("dependencies").is_some());
     let is_dynamic = project.dynamic.iter().any(|field| field == "dependencies");
     ensure!(
@@ -76,6 +84,7 @@ pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
     if let Some(file) = find_other_sources(folder, names_sources)? {
         bail!("{} names other sources of packages, {EXPORT}", file.display());
     }
+    check_builds(folder, &project.dependencies)?;
     let has_lock = |parent: &&Path| LOCK_FILES.iter().any(|file| parent.join(file).exists());
     let lock_folder =
         own_folders(folder).filter(has_lock).find(|parent| *parent == folder || is_member(folder, parent));
@@ -104,6 +113,7 @@ pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
 /// Fails if the list has left out where the packages that it names come from.
 pub fn check_exported(folder: &Path) -> Result<()> {
     let Some(lines) = unsourced_requirements(folder)? else { return Ok(()) };
+    check_builds(folder, &lines)?;
     // Those that pip looks for on its index, and not at a URL or a path.
     let is_name = |line: &&String| line.starts_with(char::is_alphanumeric) && !line.contains('/');
     let wanted: Vec<_> = lines.iter().filter(is_name).map(|line| package_name(line)).collect();
@@ -114,10 +124,28 @@ pub fn check_exported(folder: &Path) -> Result<()> {
     check_not_redirected(folder, &wanted)
 }
 
+/// pip runs what a listed folder needs for its build, and reports none of that.
+fn check_builds(folder: &Path, requirements: &[String]) -> Result<()> {
+    for line in requirements {
+        let line = line.split([';', '[']).next().filter(|it| it.contains(['/', '.'])).unwrap_or(line);
+        let path = match line.split_once("file:") {
+            Some((_, url)) => percent_decode_str(url.split(';').next().unwrap_or(url)).decode_utf8_lossy(),
+            None => line.trim_start_matches("--editable").trim_start_matches("-e").into(),
+        };
+        let project = folder.join(path.trim_matches([' ', '=']));
+        if project.join(FILE).is_file() {
+            let needed = read::<Pyproject>(&project, FILE)?.build_system.requires;
+            let wanted: Vec<_> = needed.iter().map(|it| package_name(it)).collect();
+            [&project, folder].into_iter().try_for_each(|it| check_not_redirected(it, &wanted))?;
+        }
+    }
+    Ok(())
+}
+
 /// The same for all that pip says it has installed, which includes what the listed packages depend on. It takes only
 /// wheels from its index, so none of their code has run.
 pub fn check_installed(folder: &Path, report: &Path) -> Result<()> {
-    if unsourced_requirements(folder)?.is_none() {
+    if folder.join("requirements.txt").exists() && unsourced_requirements(folder)?.is_none() {
         return Ok(());
     }
     if !report.exists() {
