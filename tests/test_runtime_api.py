@@ -86,14 +86,10 @@ read -N1 <&5; exec 5>&-
 
 
 @pytest.mark.parametrize("event", [{"seat": 14}, {"pad": "x" * 6_000_000}], ids=["small", "large"])
-def test_a_runtime_that_hangs_up_just_as_its_event_arrives_gets_it_again(tenant, event):
+def test_a_runtime_that_hangs_up_just_as_its_event_arrives_is_told_so_and_not_sent_it_again(tenant, event):
     tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": HANGS_UP + SHELL}), Timeout=10)
-    assert tenant.invoke(event=event).result == event
-
-
-def test_a_runtime_that_hangs_up_on_the_same_event_twice_is_told_so(tenant):
-    tenant.deploy(runtime="provided.al2023", code=zip_of({"bootstrap": HANGS_UP * 2 + SHELL}), Timeout=10)
-    assert "hung up twice" in tenant.invoke().error["errorMessage"]
+    error = tenant.invoke(event=event).error
+    assert error["errorType"] == "Runtime.InvalidResponse" and "hung up" in error["errorMessage"]
 
 
 @pytest.mark.parametrize("flags", ["", "-H Connection:close", "--http1.0"])

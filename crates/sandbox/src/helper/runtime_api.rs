@@ -43,7 +43,8 @@ enum State {
     Waiting(ThreadId),
     Receiving,
     Running {
-        event: Arc<Event>,
+        request_id: String,
+        token: Token,
         stream: Stream,
         delivery: Arc<Delivery>,
     },
@@ -58,15 +59,12 @@ enum State {
     Finished,
 }
 
-/// One sending of an event to the runtime.
+/// The sending of an event to the runtime.
 struct Delivery {
-    is_second: bool,
     socket: Weak<TcpStream>,
     /// Set when the client next sends something or hangs up. The kernel resets a connection that is closed with bytes unread.
     was_reset: OnceLock<bool>,
 }
-
-type Handover = (Arc<Event>, Arc<Delivery>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stream {
@@ -180,28 +178,22 @@ impl RuntimeApi {
         }
     }
 
-    fn next(&self, client: Option<&Client>) -> io::Result<Result<Handover, Refusal>> {
+    fn next(&self, client: Option<&Client>) -> io::Result<Result<(Event, Arc<Delivery>), Refusal>> {
         let mut state = self.state();
         match &*state {
             State::Initializing => self.reply(Kind::Ready, &[], Token::NONE)?,
             State::Failed { error, token } => self.reply(Kind::Error, error, *token)?,
             State::Answered(token) => self.reply(Kind::Ready, &[], *token)?,
             State::Waiting(_) => {}
-            State::Running { event, delivery, stream: Stream::None | Stream::Accepted }
-                if delivery.has_failed() =>
-            {
-                if delivery.is_second {
-                    let message = "The runtime hung up twice before it had read its whole event";
-                    let error = Outcome::function_error("Runtime.InvalidResponse", message);
-                    self.reply(Kind::Fatal, &error.payload, event.token)?;
-                    *state = State::Finished;
-                } else if !self.start_by.has_passed() {
-                    let event = event.clone();
-                    return Ok(Ok(state.begin_run(event, client, true)));
-                }
+            // It will never answer. Nothing says how much it read, so it may have run its handler all the same.
+            State::Running { token, delivery, .. } if delivery.has_failed() => {
+                let message = "The runtime hung up before it had read its whole event, and asked for another";
+                let error = Outcome::function_error("Runtime.InvalidResponse", message);
+                self.reply(Kind::Fatal, &error.payload, *token)?;
+                *state = State::Finished;
                 return Ok(Err(Refusal::WrongState));
             }
-            // Lambda would hand out an event again even if the runtime had read it. That could charge a buyer twice.
+            // Lambda would hand out a running event again. That could charge a buyer twice.
             State::Receiving | State::Running { .. } | State::Finished => {
                 return Ok(Err(Refusal::WrongState));
             }
@@ -221,7 +213,12 @@ impl RuntimeApi {
         while self.has_hung_up.load(Relaxed) && self.start_by.has_passed() {
             thread::park();
         }
-        Ok(Ok(self.state().begin_run(event.into(), client, false)))
+        let stream = if event.accepts_stream { Stream::Accepted } else { Stream::None };
+        let socket = client.map(|client| Arc::downgrade(&client.socket)).unwrap_or_default();
+        let delivery = Arc::new(Delivery { socket, was_reset: OnceLock::new() });
+        let (request_id, token) = (event.request_id.clone(), event.token);
+        *self.state() = State::Running { request_id, token, stream, delivery: delivery.clone() };
+        Ok(Ok((event, delivery)))
     }
 
     /// Fails if the client hangs up first, so that the event stays unread until it asks again.
@@ -240,7 +237,7 @@ impl RuntimeApi {
         Ok(())
     }
 
-    fn deliver(&self, event: Arc<Event>, output: impl Write) -> io::Result<()> {
+    fn deliver(&self, event: Event, output: impl Write) -> io::Result<()> {
         let headers = [
             ("Lambda-Runtime-Aws-Request-Id", event.request_id.as_str()),
             ("Lambda-Runtime-Deadline-Ms", &event.deadline_ms.to_string()),
@@ -254,13 +251,12 @@ impl RuntimeApi {
     /// Any chunked response is streamed if the caller accepts that. Go's runtime sends no header to ask for it.
     fn start_stream(&self, id: &str, request: &Request) -> io::Result<Option<Token>> {
         match &mut *self.state() {
-            State::Running { event, stream: stream @ Stream::Accepted, .. }
-                if event.request_id == id && request.length.is_none() =>
+            State::Running { request_id, token, stream: stream @ Stream::Accepted, .. }
+                if request_id == id && request.length.is_none() =>
             {
                 *stream = Stream::Open;
                 let content_type = request.content_type.as_deref().unwrap_or_default();
-                self.reply(Kind::ContentType, content_type.as_bytes(), event.token)
-                    .map(|()| Some(event.token))
+                self.reply(Kind::ContentType, content_type.as_bytes(), *token).map(|()| Some(*token))
             }
             _ => Ok(None),
         }
@@ -268,14 +264,16 @@ impl RuntimeApi {
 
     fn send_chunk(&self, chunk: &[u8], token: Token) -> io::Result<()> {
         match &*self.state() {
-            State::Running { event, .. } if event.token == token => self.reply(Kind::Chunk, chunk, token),
+            State::Running { token: running, .. } if *running == token => {
+                self.reply(Kind::Chunk, chunk, token)
+            }
             _ => Err(io::Error::other("the run has ended")),
         }
     }
 
     fn end_stream(&self, token: Token) {
-        if let State::Running { event, stream, .. } = &mut *self.state()
-            && event.token == token
+        if let State::Running { token: running, stream, .. } = &mut *self.state()
+            && *running == token
         {
             *stream = Stream::None;
         }
@@ -285,7 +283,7 @@ impl RuntimeApi {
         let mut state = self.state();
         let token = match &*state {
             State::Running { stream: Stream::Open, .. } if !is_error => return Ok(Err(Refusal::WrongState)),
-            State::Running { event, .. } if event.request_id == id => event.token,
+            State::Running { request_id, token, .. } if request_id == id => *token,
             State::Running { .. } => return Ok(Err(Refusal::WrongRequest)),
             _ => return Ok(Err(Refusal::WrongState)),
         };
@@ -320,16 +318,6 @@ impl RuntimeApi {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no connection panics")
-    }
-}
-
-impl State {
-    fn begin_run(&mut self, event: Arc<Event>, client: Option<&Client>, is_second: bool) -> Handover {
-        let stream = if event.accepts_stream { Stream::Accepted } else { Stream::None };
-        let socket = client.map(|client| Arc::downgrade(&client.socket)).unwrap_or_default();
-        let delivery = Arc::new(Delivery { is_second, socket, was_reset: OnceLock::new() });
-        *self = Self::Running { event: event.clone(), stream, delivery: delivery.clone() };
-        (event, delivery)
     }
 }
 
