@@ -18,4 +18,4 @@ Open.
 connection unread [was built before](../overload.md#late-answers), and removed for the same reason. A thread can't both answer every request in time and bound what one tenant's requests cost it, if that tenant may have more connections
 than it can answer in a timeout. Closing them moves the flood to the queue of new connections, which all tenants share.
 
-**Test:** `test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour`, expected to fail.
+**Test:** `test_refusing_a_tenant_on_all_the_connections_that_it_may_have_fails_no_neighbour`, expected to fail. It showed the bug in four runs of six.

@@ -112,7 +112,7 @@ def lock_open_files():
 
 
 def hide_locks_behind_mappings():
-    """Takes twenty on each file. Gives their number, the refusal, and what comes of trying again after an unlock."""
+    """Takes twenty on each file. Gives their number, the refusal, and what comes of a downgrade, an unlock and a lock."""
     libc = ctypes.CDLL(None)
     for taken in range(11_000):
         if taken % 20 == 0:
@@ -122,7 +122,8 @@ def hide_locks_behind_mappings():
             break
         if taken % 20 == 19:
             os.close(fd)
-    tries = [(fcntl.F_UNLCK, 0, 0), (fcntl.F_WRLCK, 0, 1), (fcntl.F_WRLCK, 2, 1)]
+    last = 2 * (taken - 1)
+    tries = [(fcntl.F_RDLCK, last, 1), (fcntl.F_UNLCK, last - 2, 3), (fcntl.F_WRLCK, 0, 1)]
     return taken, refusal, [lock(fd, fcntl.F_OFD_SETLK, *each) for each in tries]
 
 

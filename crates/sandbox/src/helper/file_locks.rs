@@ -103,23 +103,33 @@ impl FileLocks {
 
     fn try_lock_range(&self, file: &OwnedFd, lock: &[u8; size_of::<libc::flock>()]) -> io::Result<()> {
         let mut extra = self.extra_ranges.lock().expect("nothing here panics");
-        let count = || {
-            let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()))?;
-            io::Result::Ok(info.matches(" OFDLCK ").count())
-        };
-        let before = count()?;
-        // Even an unlock can add a range, by splitting one. It can't if it goes on to the end of the file.
-        let length = &lock[offset_of!(libc::flock, l_len)..][..8];
-        let only_frees = lock[..2] == (libc::F_UNLCK as i16).to_ne_bytes() && length == [0; 8];
-        if *extra >= MAX_EXTRA_RANGES && before > 0 && !only_frees {
+        let list = || fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()));
+        let count = |listed: &str| listed.matches(" OFDLCK ").count();
+        let listed = list()?;
+        let before = count(&listed);
+        // Even an unlock can add a range, by splitting one. But programs rarely check for its failure, so it has more room.
+        let is_unlock = lock[..2] == (libc::F_UNLCK as i16).to_ne_bytes();
+        let limit = MAX_EXTRA_RANGES * if is_unlock { 2 } else { 1 };
+        if *extra >= limit && before > 0 && !adds_no_range(lock, is_unlock, &listed) {
             return Err(Errno::NOLCK.into());
         }
         sys::set_lock(file, lock)?;
         // One call adds two at most.
-        let after = count().unwrap_or(before + 2);
+        let after = list().map_or(before + 2, |listed| count(&listed));
         *extra = (*extra + after.saturating_sub(1)).saturating_sub(before.saturating_sub(1));
         Ok(())
     }
+}
+
+/// Whether it unlocks up to the end of the file, or names exactly one of the ranges that are `listed`.
+fn adds_no_range(lock: &[u8; size_of::<libc::flock>()], is_unlock: bool, listed: &str) -> bool {
+    let [start, length] = [offset_of!(libc::flock, l_start), offset_of!(libc::flock, l_len)]
+        .map(|offset| i128::from(i64::from_ne_bytes(std::array::from_fn(|index| lock[offset + index]))));
+    let is_absolute = lock[offset_of!(libc::flock, l_whence)..][..2] == [0; 2];
+    let range =
+        if length == 0 { format!(" {start} EOF") } else { format!(" {start} {}", start + length - 1) };
+    let is_held = listed.lines().any(|line| line.contains(" OFDLCK ") && line.ends_with(&range));
+    (is_unlock && length == 0) || (is_absolute && is_held)
 }
 
 /// Programs limit their wait with a signal, and the kernel does not interrupt a call that init has taken up.

@@ -98,7 +98,8 @@ pub fn replace_devices() -> anyhow::Result<()> {
     let fill = || {
         for device in DEVICES {
             let node = draft.join(device.trim_start_matches("/dev/"));
-            mknodat(CWD, &node, FileType::CharacterDevice, Mode::from(0o666), fs::metadata(device)?.rdev())?;
+            mknodat(CWD, &node, FileType::CharacterDevice, Mode::empty(), fs::metadata(device)?.rdev())?;
+            rustix::fs::chmod(&node, Mode::from(0o666))?;
         }
         let mut links = LINKS.iter().filter_map(|(path, target)| Some((path.strip_prefix("/dev/")?, target)));
         links.try_for_each(|(name, target)| symlink(target, draft.join(name)))
