@@ -235,7 +235,8 @@ def test_a_packages_draw_prevents_cloning_unless_it_is_known_to_be_harmless(
 
 
 def test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_in_clones(tenant):
-    function = NodeFunction(tenant, "let seed = Date.now() % 2147483647")
+    # Ordinary starts that begin together can read the same millisecond.
+    function = NodeFunction(tenant, "let seed = Number(process.hrtime.bigint() % 2147483647n)")
     values = [it["value"] for it in function.first_answers(3, "seed = (seed * 48271) % 2147483647")]
     assert len(set(values)) == len(values)
     assert "read the clock during init (index.js:1)" in function.configuration()["StateReason"]
@@ -248,6 +249,7 @@ def test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_
         *zip(PYTHONS, ["time.time()", "time.perf_counter_ns()", "time.clock_gettime(1)"], strict=True),
         *((runtime, "+new Date()") for runtime in NODES),
         (NODES[1], "Date().length"),
+        (NODES[0], "Date.now()"),
         *zip(NODES, ["performance.now()", "process.hrtime()[1]", "process.hrtime.bigint()"], strict=True),
     ],
 )
