@@ -360,6 +360,11 @@ def test_native_code_that_can_take_a_seed_unseen_prevents_cloning(tenant, tmp_pa
     "kind, setup, name",
     [
         (Function, "import subprocess; KEY = subprocess.check_output(['openssl', 'rand', '8'])", "processes"),
+        (
+            Function,
+            "import os, signal; signal.signal(signal.SIGCHLD, signal.SIG_IGN); os.system('true')",
+            "processes",
+        ),
         (NodeFunction, "const KEY = require('child_process').execSync('openssl rand 8')", "processes"),
         (
             NodeFunction,

@@ -4,7 +4,7 @@
 
 **Cause:** Draws are noted in the template's own memory and main thread. `_random.Random` seeds itself without calling its `seed`.
 
-**Fix:** A child or a `Worker` that has run during init prevents cloning until it is accepted. Children are noticed by the kernel's count of their page faults. The bare generator is seeded again in each clone.
+**Fix:** A child or a `Worker` that has run during init prevents cloning until it is accepted. Children are noticed by the kernel's count of their page faults, and assumed if `SIGCHLD` is ignored. The bare generator is seeded again in each clone.
 `multiprocessing`'s key is still shared. It admits a process's own children, and clones can't reach one another.
 
 **Test:** `test_a_child_or_a_worker_that_has_ended_prevents_cloning` and `test_pythons_bare_generator_differs_in_clones`.

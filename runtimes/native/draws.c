@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <link.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <string.h>
 #include <sys/auxv.h>
@@ -102,6 +103,13 @@ static long faults_of_children(void) {
   return used.ru_minflt;
 }
 
+static bool may_have_run_child(void) {
+  // The kernel keeps no account of children that nobody is to wait for.
+  struct sigaction action;
+  MUST(!sigaction(SIGCHLD, NULL, &action));
+  return action.sa_handler == SIG_IGN || action.sa_flags & SA_NOCLDWAIT || faults_of_children() > faults_of_own_children;
+}
+
 void template_run_fork_handlers(void) {
   long before = faults_of_children();
   pid_t child = fork();
@@ -122,7 +130,7 @@ const char *template_native_draws(void) {
   if (observer) {
     review_clock_readers();
     dl_iterate_phdr(review_library, NULL);
-    if (faults_of_children() > faults_of_own_children) add_name("unseen:", "processes");
+    if (may_have_run_child()) add_name("unseen:", "processes");
   }
   return names;
 }
