@@ -98,16 +98,16 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [many_tenants_take_all_pids](bugs/many_tenants_take_all_pids.md): Many tenants can take all of the pids, or most source ports
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a run that grows can be killed
-- [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
-- [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
+- [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
 - [smaller_open_defects](bugs/smaller_open_defects.md): Smaller defects that a review of the fixes found
 - [stolen_worker_fills_log_store](bugs/stolen_worker_fills_log_store.md): A worker that has been broken into can keep the log store full
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
+- [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
 
 **Fixed, or found to be no bug**
@@ -116,6 +116,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [added_frontend_unknown_to_functions](bugs/added_frontend_unknown_to_functions.md): Functions could not call a front-end that was added later
 - [alerts_silent_while_owner_is_cut_from_etcd](bugs/alerts_silent_while_owner_is_cut_from_etcd.md): No alert fired while an owner was cut off from etcd
 - [answered_purge_lands_later](bugs/answered_purge_lands_later.md): A purge that had been answered deleted later dead letters
+- [answers_differ_from_lambdas_clients](bugs/answers_differ_from_lambdas_clients.md): Three handlers answered otherwise than on Lambda's own clients
 - [api_connections_use_up_workers_descriptors](bugs/api_connections_use_up_workers_descriptors.md): Connections to the API used up a worker's descriptors
 - [backup_of_damaged_record_cannot_be_restored](bugs/backup_of_damaged_record_cannot_be_restored.md): A backup that was reported as saved could not be restored
 - [burst_on_full_worker_loses_runs](bugs/burst_on_full_worker_loses_runs.md): A burst of cold starts lost runs on a worker that was full of idle sandboxes
@@ -126,10 +127,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [change_fails_while_etcd_makes_room](bugs/change_fails_while_etcd_makes_room.md): A change failed while a full etcd was being recovered
 - [change_in_doubt_lands_after_its_read](bugs/change_in_doubt_lands_after_its_read.md): A change that was in doubt could land after it had been read back
 - [client_context_is_altered](bugs/client_context_is_altered.md): A client context was altered on its way
+- [clock_and_native_seeds_repeat](bugs/clock_and_native_seeds_repeat.md): A generator that was seeded from the clock, or by native code, repeated in clones
 - [clone_cannot_write_its_sqlite](bugs/clone_cannot_write_its_sqlite.md): A clone could not write to its SQLite database
 - [clone_differs_from_its_template](bugs/clone_differs_from_its_template.md): A clone had only an imitation of what its template had
 - [clone_hangs_on_restarted_thread](bugs/clone_hangs_on_restarted_thread.md): A clone hung on a thread that a fork handler had started again
 - [clones_die_and_never_fall_back](bugs/clones_die_and_never_fall_back.md): Clones died as they started, and their version never fell back
+- [clones_repeat_a_childs_draw](bugs/clones_repeat_a_childs_draw.md): Clones repeated what a child process or a `Worker` drew at import
 - [clones_repeat_sqlite_random](bugs/clones_repeat_sqlite_random.md): Clones repeated SQLite's random values
 - [clones_repeat_unknown_draws](bugs/clones_repeat_unknown_draws.md): Clones repeated what unknown code drew at import
 - [clones_repeat_uuid_v1](bugs/clones_repeat_uuid_v1.md): Clones repeated `uuid`'s `v1` IDs
@@ -149,21 +152,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [deploy_drops_inherited_tsconfig](bugs/deploy_drops_inherited_tsconfig.md): `deploy` ignored the file that `tsconfig.json` extends
 - [deploy_hangs_on_a_pipe](bugs/deploy_hangs_on_a_pipe.md): `deploy` hung on a named pipe
 - [deploy_ignores_locked_version](bugs/deploy_ignores_locked_version.md): `deploy` ignored locked versions
-- [clock_and_native_seeds_repeat](bugs/clock_and_native_seeds_repeat.md): A generator that was seeded from the clock, or by native code, repeated in clones
 - [deploy_installs_strangers_dependency](bugs/deploy_installs_strangers_dependency.md): `deploy` installed a stranger's package in place of a private dependency
-- [deploy_refuses_empty_yarn_workspace](bugs/deploy_refuses_empty_yarn_workspace.md): `deploy` refused a Yarn workspace that has no dependencies
-- [node_path_hides_layers_package](bugs/node_path_hides_layers_package.md): A folder on `NODE_PATH` hid all of a layer's package of the same name
-- [refill_reads_every_log_nine_times](bugs/refill_reads_every_log_nine_times.md): Refilling a store took longer and longer, and over a minute on a starved machine
-- [restarted_nats_has_no_companion](bugs/restarted_nats_has_no_companion.md): A NATS node that was restarted could run without its companion
-- [sale_is_penalized_for_its_starts](bugs/sale_is_penalized_for_its_starts.md): A tenant that kept starting sandboxes was penalized as one that forks
-- [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Two tenants could take all of the pids that tenants share
-- [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes
-- [version_without_template_stays_pending](bugs/version_without_template_stays_pending.md): Beyond its tenant's share of templates, a SnapStart version stayed `Pending`
-- [clones_repeat_a_childs_draw](bugs/clones_repeat_a_childs_draw.md): Clones repeated what a child process or a `Worker` drew at import
-- [answers_differ_from_lambdas_clients](bugs/answers_differ_from_lambdas_clients.md): Three handlers answered otherwise than on Lambda's own clients
 - [deploy_installs_strangers_package](bugs/deploy_installs_strangers_package.md): `deploy` installed a stranger's package in place of a private one
 - [deploy_packs_what_git_ignores](bugs/deploy_packs_what_git_ignores.md): `deploy` packed files that git ignores
 - [deploy_puts_broken_code_live](bugs/deploy_puts_broken_code_live.md): `deploy` put code live whose import failed
+- [deploy_refuses_empty_yarn_workspace](bugs/deploy_refuses_empty_yarn_workspace.md): `deploy` refused a Yarn workspace that has no dependencies
 - [deploy_serves_private_code_publicly](bugs/deploy_serves_private_code_publicly.md): `deploy` served code that was meant for signed requests to anybody
 - [deploy_ships_stale_javascript](bugs/deploy_ships_stale_javascript.md): `deploy` shipped an old `index.js` in place of `index.ts`
 - [deploy_takes_code_from_shared_tmp](bugs/deploy_takes_code_from_shared_tmp.md): `deploy` took code from the shared temporary folder
@@ -241,6 +234,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [node_internal_extension_hangs](bugs/node_internal_extension_hangs.md): An extension inside Node's own process hung every invoke
 - [node_invoke_starts_on_stale_state](bugs/node_invoke_starts_on_stale_state.md): A Node invoke began before its event loop had caught up
 - [node_output_given_to_next_invoke](bugs/node_output_given_to_next_invoke.md): A Node handler's output was given to the next invoke
+- [node_path_hides_layers_package](bugs/node_path_hides_layers_package.md): A folder on `NODE_PATH` hid all of a layer's package of the same name
 - [node_trace_has_runtime_frames](bugs/node_trace_has_runtime_frames.md): A Node error's trace had the bootstrap's frames
 - [old_disk_with_bootstrap_permit_votes](bugs/old_disk_with_bootstrap_permit_votes.md): An etcd disk from the day of installation voted
 - [old_machine_evicts_its_replacement](bugs/old_machine_evicts_its_replacement.md): A machine that had been replaced removed its replacement from etcd
@@ -267,6 +261,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [records_stuck_behind_direct_event](bugs/records_stuck_behind_direct_event.md): Records waited for ever behind an event that waited for them
 - [recount_revokes_neighbours_leases](bugs/recount_revokes_neighbours_leases.md): One tenant's recount revoked another's leases
 - [recreated_function_reuses_versions](bugs/recreated_function_reuses_versions.md): A function used the version numbers of its deleted namesake
+- [refill_reads_every_log_nine_times](bugs/refill_reads_every_log_nine_times.md): Refilling a store took longer and longer, and over a minute on a starved machine
 - [rejoin_leaves_one_etcd_disk](bugs/rejoin_leaves_one_etcd_disk.md): A crash during a rejoin, with one disk lost, stopped etcd for good
 - [rejoined_etcd_is_ready_too_early](bugs/rejoined_etcd_is_ready_too_early.md): An etcd member that had rejoined said that it was ready before it served clients
 - [repair_copies_expired_lines](bugs/repair_copies_expired_lines.md): Repair copied expired log lines back
@@ -275,6 +270,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [repeated_request_for_an_event_is_refused](bugs/repeated_request_for_an_event_is_refused.md): A runtime that asked again for its next event was refused
 - [repeated_restore_undoes_changes](bugs/repeated_restore_undoes_changes.md): Repeating a restore undid acknowledged changes
 - [reservations_escape_account_limit](bugs/reservations_escape_account_limit.md): An account with a limit of 5 had 40 runs at once
+- [restarted_nats_has_no_companion](bugs/restarted_nats_has_no_companion.md): A NATS node that was restarted could run without its companion
 - [restore_revives_revoked_operator_key](bugs/restore_revives_revoked_operator_key.md): A restore brought back a revoked operator's key
 - [retired_worker_keeps_partition_flapping](bugs/retired_worker_keeps_partition_flapping.md): A retired worker that ran again deposed every owner
 - [retried_delete_gets_404_too_soon](bugs/retried_delete_gets_404_too_soon.md): A repeated deletion got 404 while the function still ran
@@ -286,6 +282,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [rolling_restart_spreads_etcd_damage](bugs/rolling_restart_spreads_etcd_damage.md): Restarting etcd's members in turn spread the leader's damage to all three
 - [rot_under_the_cache_is_never_mended](bugs/rot_under_the_cache_is_never_mended.md): Damage beneath the page cache was found for ever and never mended
 - [running_store_drops_events_unnoticed](bugs/running_store_drops_events_unnoticed.md): A running store dropped events, and nobody noticed
+- [sale_is_penalized_for_its_starts](bugs/sale_is_penalized_for_its_starts.md): A tenant that kept starting sandboxes was penalized as one that forks
 - [sandbox_outlives_its_keep_alive](bugs/sandbox_outlives_its_keep_alive.md): Sandboxes outlived their keep-alive
 - [saved_change_is_answered_429](bugs/saved_change_is_answered_429.md): A change that was saved could be answered with 429
 - [shared_folder_adopts_strangers_key](bugs/shared_folder_adopts_strangers_key.md): A key that a stranger planted became the operator's
@@ -313,12 +310,14 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stranger_spends_url_owners_share](bugs/stranger_spends_url_owners_share.md): A caller of a public URL could use up its owner's memory
 - [stranger_without_key_refuses_everyone](bugs/stranger_without_key_refuses_everyone.md): A stranger with no key could make a front-end refuse every tenant
 - [streamed_body_is_read_as_a_response](bugs/streamed_body_is_read_as_a_response.md): Over HTTP/1.0 a streamed document was obeyed as a response
+- [successor_never_calls_again](bugs/successor_never_calls_again.md): A new owner whose call was lost never called again
 - [survivor_of_restore_deletes_code](bugs/survivor_of_restore_deletes_code.md): A control node that slept through a restore deleted new code
 - [tcp_fragments_pin_uncharged_pages](bugs/tcp_fragments_pin_uncharged_pages.md): Unread TCP bytes pinned pages that nobody was charged for
 - [templates_use_up_workers_descriptors](bugs/templates_use_up_workers_descriptors.md): Templates used up a worker's descriptors
 - [tenants_threads_abort_worker_in_container](bugs/tenants_threads_abort_worker_in_container.md): A tenant's threads aborted a worker in a container
 - [trim_after_repair_deletes_newest](bugs/trim_after_repair_deletes_newest.md): After a repair, trimming deleted a log's newest lines and kept its oldest
 - [trust_peer_refuses_deadly_disk](bugs/trust_peer_refuses_deadly_disk.md): `trust-peer` refused a disk that etcd dies of, and advised `trust-disk`
+- [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Two tenants could take all of the pids that tenants share
 - [two_tests_assumed_no_stall](bugs/two_tests_assumed_no_stall.md): Two tests of the sandbox assumed that their thread never stalls
 - [udp_buffers_escape_memory_limit](bugs/udp_buffers_escape_memory_limit.md): Unfinished UDP datagrams escaped the memory limit
 - [unaccepted_connections_escape_memory_limit](bugs/unaccepted_connections_escape_memory_limit.md): Unaccepted connections escaped the memory limit
@@ -334,6 +333,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [upgrade_cannot_open_cluster_folder](bugs/upgrade_cannot_open_cluster_folder.md): A folder from 7415300 could not be opened
 - [url_body_sent_as_json_text](bugs/url_body_sent_as_json_text.md): A URL sent a result's JSON text as its body
 - [url_response_headers_bloat_frontend](bugs/url_response_headers_bloat_frontend.md): A URL's 16 KB of headers could become 15 MB, uncharged
+- [vacated_cgroups_outlast_the_load](bugs/vacated_cgroups_outlast_the_load.md): Vacated cgroups outlasted the load by minutes
+- [version_without_template_stays_pending](bugs/version_without_template_stays_pending.md): Beyond its tenant's share of templates, a SnapStart version stayed `Pending`
 - [waking_worker_deposes_owner](bugs/waking_worker_deposes_owner.md): A worker that woke from a pause deposed a healthy owner
 - [watched_socket_stalls_worker](bugs/watched_socket_stalls_worker.md): A much-watched socket stalled the worker
 - [worker_without_stores_stops_cold_starts](bugs/worker_without_stores_stops_cold_starts.md): One worker that reached no store failed every cold start

@@ -86,6 +86,8 @@ pub const CLAUSES: &[Clause] = &[
         "«self.doubt(catalog)»", "Duration::ZERO"),
     clause("own-pause-is-no-evidence", "a_worker_that_wakes_to_a_closed_link", "lease/src/host/contact.rs",
         "«self.awake.now >= self.trusts_link_from»", "self.awake.now + COMPLAIN_AFTER >= self.trusts_link_from"),
+    clause("call-again", "a_successor_whose_call_was_lost", "lease/src/owner/hearing.rs",
+        "if «member.reported.is_none()»", "false"),
     clause("ignore-the-retired", "a_retired_worker_that_runs_again", "lease/src/candidate.rs",
         "«!is_retired» &&", "true"),
     clause("dismiss-waiters", "a_waiting_invoke_is_answered", "lease/src/placement.rs",

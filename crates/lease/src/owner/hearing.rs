@@ -48,6 +48,25 @@ impl Owner {
         self.order(index, Order::Fence { call: self.members[index].call, stamp: turn.now }, turn);
     }
 
+    fn has_asked_etcd_about(&self, index: MemberIndex) -> bool {
+        let member = &self.members[index];
+        self.authority.confirmed_after(member.incarnation_since)
+    }
+
+    /// A host that has missed our call may go on following a predecessor, and then sends us nothing.
+    pub(super) fn call_again(&mut self, index: MemberIndex, turn: &mut Turn) {
+        let member = &self.members[index];
+        let may_name_it = member.incarnation.is_none() || self.has_asked_etcd_about(index);
+        if member.reported.is_none()
+            && member.position.is_some()
+            && member.order != Some(HostOrder::Retire)
+            && member.called_at.is_none_or(|at| turn.now - at >= CALL_AGAIN_AFTER)
+            && may_name_it
+        {
+            self.fence(index, turn);
+        }
+    }
+
     pub(super) fn freed(&mut self, id: SeatId, serial: Serial, holds: Holding, turn: &mut Turn) {
         let Some(seat) = self.seats.get(id).filter(|seat| seat.serial == serial) else { return };
         let is_same = |version| seat.state.version() == Some(version);
@@ -89,7 +108,7 @@ impl Owner {
         }
         if !member.in_step && member.called_at.is_none_or(|at| turn.now - at >= CALL_AGAIN_AFTER) {
             // A restarted host may have followed a successor of ours before it forgot.
-            if from.epoch.is_some() || self.authority.confirmed_after(member.incarnation_since) {
+            if from.epoch.is_some() || self.has_asked_etcd_about(index) {
                 self.fence(index, turn);
             } else {
                 self.authority.must_ask = true;

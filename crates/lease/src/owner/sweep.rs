@@ -29,6 +29,7 @@ impl Owner {
         }
         for index in (self.sweep_progress..self.members.len()).step_by(TICKS_PER_ROUND) {
             self.seats.set_stranded(index, self.members[index].is_stranded(turn));
+            self.call_again(index, turn);
             self.sweep_host(index, turn);
             self.pin_provisioned(index, turn);
         }

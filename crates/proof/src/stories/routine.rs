@@ -185,3 +185,17 @@ fn a_worker_that_pauses_while_etcd_is_down_serves_again() {
     let calls: Vec<_> = (0..12).map(|_| world.buy(secs(1))).collect();
     assert!(calls.into_iter().all(|call| world.outcome(call) == Ok(Success)));
 }
+
+#[test]
+fn a_successor_whose_call_was_lost_calls_again() {
+    let mut world = World::selling(workers(3), 1, 3);
+    world.inflict(Fault::Deafen(FIRST, FOR_GOOD));
+    world.separate(&[SECOND], &[A, B, C], secs(3));
+    world.inflict(Fault::Usurp(SECOND, PARTITION));
+    world.wait(secs(10));
+
+    world.deploy();
+
+    world.wait(secs(1));
+    assert!(world.is_acknowledged());
+}
