@@ -80,6 +80,7 @@ gone from the tree; where it was built, its file names the commit.
 - [real-checkouts](real-checkouts.md): how the lab measures a sale with real packages, and what each figure leaves out.
 - [audit](audit.md): failing real machines without commanding them, and where the outside check was itself wrong.
 - [long-audit](long-audit.md): faults of over a minute and half-alive nodes, and why a planted violation was once missed.
+- [random-damage](random-damage.md): twenty seeds of random damage to the NATS stores' disks, and to etcd's.
 - [flaky-tests](flaky-tests.md): finding the tests that depend on luck, by pausing nodes under them.
 - [fuzzing](fuzzing.md): each parser, what is asserted of it, and for how long it ran.
 - [security-review](security-review.md): what an independent reviewer broke, and what is still open.
