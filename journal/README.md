@@ -150,6 +150,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [damaged_zip_is_never_repaired](bugs/damaged_zip_is_never_repaired.md): A zip with a zeroed sector was never repaired
 - [dead_sandboxes_keep_unsent_bytes](bugs/dead_sandboxes_keep_unsent_bytes.md): Dead sandboxes kept their unsent bytes
 - [deletion_is_slowed_by_its_rate](bugs/deletion_is_slowed_by_its_rate.md): Deleting a function that had versions was slowed while its tenant was over a rate
+- [deploy_builds_with_strangers_tool](bugs/deploy_builds_with_strangers_tool.md): `deploy` built a package with a stranger's tool
 - [deploy_drops_inherited_tsconfig](bugs/deploy_drops_inherited_tsconfig.md): `deploy` ignored the file that `tsconfig.json` extends
 - [deploy_hangs_on_a_pipe](bugs/deploy_hangs_on_a_pipe.md): `deploy` hung on a named pipe
 - [deploy_ignores_locked_version](bugs/deploy_ignores_locked_version.md): `deploy` ignored locked versions

@@ -1,12 +1,15 @@
 """The commands that tenants use."""
 
+import hashlib
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import BINARY, ROOT, Caller, browse, events, eventually, returning, run, zip_of
@@ -599,6 +602,36 @@ def test_deploy_takes_no_strangers_package_for_a_local_project(
     write(folder, {file: client if file == "requirements.txt" else f"project.dependencies = ['{client}']"})
 
     assert "names other sources of packages" in refusal(tenant, folder)
+
+
+@pytest.mark.parametrize("kind", ["archive", "hashed archive", "repository", "indirect folder"])
+def test_deploy_builds_no_package_with_a_strangers_tool(tenant, cli, folder, tmp_path, kind):
+    cli("init")
+    source, ran = tmp_path / "client", tmp_path / "ran"
+    write_wheel(tmp_path, "prices", f"open('{ran}', 'w')")
+    tenant.env |= {"PIP_NO_INDEX": "1", "PIP_NO_CACHE_DIR": "1", "PIP_FIND_LINKS": str(tmp_path)}
+    backend = f"import prices, shutil\nWHEEL = '{write_wheel(tmp_path, 'client')}'\n"
+    backend += "def build_wheel(folder, *_, **__): return shutil.copy(WHEEL, folder).split('/')[-1]"
+    build = 'build-system = { requires = ["prices"], build-backend = "backend", backend-path = ["."] }\n'
+
+    def require(settings):
+        write(source, {"pyproject.toml": build + settings, "backend.py": backend})
+        if kind == "repository":
+            for command in ["init"], ["add", "."], ["commit", "--no-gpg-sign", "-m", "client"]:
+                run("git", "-c", "user.name=a", "-c", "user.email=a@shop.example", *command, cwd=source)
+            return f"client @ git+file://localhost{source}"
+        if kind == "indirect folder":
+            return str(write_wheel(tmp_path, "checkout", requires=[f"client @ {source.as_uri()}"]))
+        archive = Path(shutil.make_archive(source, "gztar", tmp_path, "client"))
+        digest = hashlib.sha256(archive.read_bytes()).hexdigest()
+        return f"client @ {archive.as_uri()}" + f" --hash=sha256:{digest}" * (kind == "hashed archive")
+
+    write(folder, {"requirements.txt": require(REDIRECTS_PRICES)})
+    assert "names other sources of packages" in refusal(tenant, folder)
+    assert not ran.exists()
+
+    write(folder, {"requirements.txt": require("")})
+    assert cli("deploy")["version"] == "1" and ran.exists()
 
 
 def test_deploy_takes_the_version_that_a_workspace_locks_for_the_runtimes_python(

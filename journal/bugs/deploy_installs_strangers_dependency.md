@@ -6,8 +6,7 @@ A comment such as pip-compile's `# via -r requirements.in` turned the check off 
 **Cause:** Only the names in the file were checked, and any `-r` anywhere in it was taken to name a source.
 
 **Fix:** pip reports what it has installed, and `deploy` refuses if the settings of the project, or of a folder that was installed, redirect a package that came from pip's index. Those are wheels, so none of their code
-has run. Included files are followed, and comments left out. A project with an index of its own is refused before pip would fetch tools to build a folder, and so is a listed folder whose
-`build-system.requires` is redirected. pip reports no build tools, so those of an archive, a repository or a folder that is needed only by another package are not checked.
+has run. Included files are followed, and comments left out. A project with an index of its own is refused before pip would fetch tools to build a folder. [Other builds](deploy_builds_with_strangers_tool.md) are checked too.
 
 **Test:** `test_deploy_checks_the_source_of_every_package_that_pip_installs` and `test_deploy_takes_no_strangers_package_for_a_local_project`.
 

@@ -2,10 +2,14 @@
 //! nothing publishes nothing.
 
 use std::fs::{self, File};
-use std::io::{self, Cursor};
+use std::io::{self, BufRead, BufReader, Cursor, Write};
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use ignore::WalkBuilder;
@@ -122,8 +126,30 @@ fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &Prog
     // An old pip ignores this variable, where it would refuse the option.
     let report = lists.path().join("report");
     pip.env("PIP_REPORT", &report);
-    run(pip.current_dir(folder)).context("a package that has no wheel must be copied into the folder")?;
+    let (ours, pips) = UnixStream::pair()?;
+    let (installed, checked) = thread::scope(|scope| {
+        let checker = scope.spawn(|| {
+            let checked = permit_builds(folder, &ours);
+            let _ = ours.shutdown(Shutdown::Both);
+            checked
+        });
+        let installed = run(pip.current_dir(folder).stdin(OwnedFd::from(pips)));
+        let _ = ours.shutdown(Shutdown::Both);
+        (installed, checker.join().expect("the checks don't panic"))
+    });
+    checked?;
+    installed.context("a package that has no wheel must be copied into the folder")?;
     pyproject::check_installed(folder, &report)
+}
+
+/// Answers `run_pip.py`, which asks before each build.
+fn permit_builds(folder: &Path, mut pip: &UnixStream) -> Result<()> {
+    for line in BufReader::new(pip).lines() {
+        let (name, source, tools): (String, PathBuf, Vec<String>) = serde_json::from_str(&line?)?;
+        pyproject::check_build(folder, &source, &tools).with_context(|| format!("{name} was not built"))?;
+        pip.write_all(b"y")?;
+    }
+    Ok(())
 }
 
 fn build_go(folder: &Path, stage: &Path, progress: &ProgressBar) -> Result<()> {

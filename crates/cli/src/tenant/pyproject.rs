@@ -32,14 +32,6 @@ pub struct Dependencies {
 struct Pyproject {
     project: Metadata,
     tool: toml::Table,
-    #[serde(rename = "build-system")]
-    build_system: BuildSystem,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct BuildSystem {
-    requires: Vec<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -71,7 +63,7 @@ struct LockedPackage {
 /// `None` if the folder has no such file, or it lists no dependencies.
 pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
     let folder = &folder.canonicalize()?;
-    let Pyproject { project, tool, .. } = read(folder, FILE)?;
+    let Pyproject { project, tool } = read(folder, FILE)?;
     let in_poetrys_table = tool.get("poetry").is_some_and(|poetry| poetry.get("dependencies").is_some());
     let is_dynamic = project.dynamic.iter().any(|field| field == "dependencies");
     ensure!(
@@ -84,7 +76,6 @@ pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
     if let Some(file) = find_other_sources(folder, names_sources)? {
         bail!("{} names other sources of packages, {EXPORT}", file.display());
     }
-    check_builds(folder, &project.dependencies)?;
     let has_lock = |parent: &&Path| LOCK_FILES.iter().any(|file| parent.join(file).exists());
     let lock_folder =
         own_folders(folder).filter(has_lock).find(|parent| *parent == folder || is_member(folder, parent));
@@ -112,8 +103,7 @@ pub fn dependencies(folder: &Path) -> Result<Option<Dependencies>> {
 
 /// Fails if the list has left out where the packages that it names come from.
 pub fn check_exported(folder: &Path) -> Result<()> {
-    let Some(lines) = unsourced_requirements(folder)? else { return Ok(()) };
-    check_builds(folder, &lines)?;
+    let Some(lines) = unsourced_requirements(folder, is_source_or_hash)? else { return Ok(()) };
     // Those that pip looks for on its index, and not at a URL or a path.
     let is_name = |line: &&String| line.starts_with(char::is_alphanumeric) && !line.contains('/');
     let wanted: Vec<_> = lines.iter().filter(is_name).map(|line| package_name(line)).collect();
@@ -124,28 +114,32 @@ pub fn check_exported(folder: &Path) -> Result<()> {
     check_not_redirected(folder, &wanted)
 }
 
-/// pip runs what a listed folder needs for its build, and reports none of that.
-fn check_builds(folder: &Path, requirements: &[String]) -> Result<()> {
-    for line in requirements {
-        let line = line.split([';', '[']).next().filter(|it| it.contains(['/', '.'])).unwrap_or(line);
-        let path = match line.split_once("file:") {
-            Some((_, url)) => percent_decode_str(url.split(';').next().unwrap_or(url)).decode_utf8_lossy(),
-            None => line.trim_start_matches("--editable").trim_start_matches("-e").into(),
-        };
-        let project = folder.join(path.trim_matches([' ', '=']));
-        if project.join(FILE).is_file() {
-            let needed = read::<Pyproject>(&project, FILE)?.build_system.requires;
-            let wanted: Vec<_> = needed.iter().map(|it| package_name(it)).collect();
-            [&project, folder].into_iter().try_for_each(|it| check_not_redirected(it, &wanted))?;
+/// Fails if pip would build the package in `source` with `tools` that should come from elsewhere.
+pub fn check_build(folder: &Path, source: &Path, tools: &[String]) -> Result<()> {
+    // Hashes are not enough, since pip checks none of a tool.
+    if folder.join("requirements.txt").exists() && unsourced_requirements(folder, is_source_option)?.is_none()
+    {
+        return Ok(());
+    }
+    // Another pip would build that, without asking.
+    if let Some(tool) = tools.iter().find(|tool| tool.contains('/') && !tool.contains(".whl")) {
+        bail!("its tool {tool} has to be built too, with tools that can't be checked");
+    }
+    let wanted: Vec<_> = tools.iter().map(|tool| package_name(tool)).collect();
+    for project in [source, folder] {
+        if let Some(file) = find_other_sources(&project.canonicalize()?, |it| redirects(it, &wanted))? {
+            bail!("{} names other sources of packages; name your index in requirements.txt", file.display());
         }
     }
     Ok(())
 }
 
-/// The same for all that pip says it has installed, which includes what the listed packages depend on. It takes only
+/// Checks all that pip says it has installed, which includes what the listed packages depend on. It takes only
 /// wheels from its index, so none of their code has run.
 pub fn check_installed(folder: &Path, report: &Path) -> Result<()> {
-    if folder.join("requirements.txt").exists() && unsourced_requirements(folder)?.is_none() {
+    if folder.join("requirements.txt").exists()
+        && unsourced_requirements(folder, is_source_or_hash)?.is_none()
+    {
         return Ok(());
     }
     if !report.exists() {
@@ -179,18 +173,27 @@ fn check_not_redirected(folder: &Path, wanted: &[String]) -> Result<()> {
     }
 }
 
-/// The requirements in `requirements.txt` and in the files that it includes. `None` if they say where their packages come
-/// from, or have hashes, which pip then demands of every package.
-fn unsourced_requirements(folder: &Path) -> Result<Option<Vec<String>>> {
-    const SOURCE_OPTIONS: [&str; 7] =
-        ["-i", "-f", "--index-url", "--extra-index-url", "--no-index", "--find-links", "--hash"];
+fn is_source_option(word: &str) -> bool {
+    ["-i", "-f", "--index-url", "--extra-index-url", "--no-index", "--find-links"]
+        .iter()
+        .any(|it| word.starts_with(it))
+}
+
+/// Once it has one hash, pip demands one of every package.
+fn is_source_or_hash(word: &str) -> bool {
+    is_source_option(word) || word.starts_with("--hash")
+}
+
+/// The requirements in `requirements.txt` and in the files that it includes. `None` if an option there says where their
+/// packages come from.
+fn unsourced_requirements(folder: &Path, says_where: fn(&str) -> bool) -> Result<Option<Vec<String>>> {
     let (mut lists, mut lines) = (vec![folder.join("requirements.txt").canonicalize()?], vec![]);
     let mut next = 0;
     while let Some(list) = lists.get(next).cloned() {
         next += 1;
         for line in String::from_utf8_lossy(&fs::read(&list)?).lines() {
             let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
-            if words.iter().any(|word| SOURCE_OPTIONS.iter().any(|option| word.starts_with(option))) {
+            if words.iter().any(|word| says_where(word)) {
                 return Ok(None);
             }
             let line = words.join(" ");
