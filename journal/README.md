@@ -328,6 +328,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unread_results_refuse_everyone](bugs/unread_results_refuse_everyone.md): One tenant's unread results made a front-end refuse every tenant
 - [unsent_lease_blocks_function](bugs/unsent_lease_blocks_function.md): A lease that was never sent blocked its function
 - [unsigned_headers_bloat_frontend](bugs/unsigned_headers_bloat_frontend.md): Unsigned headers took twenty times the memory that they were charged
+- [untried_version_without_room_goes_live](bugs/untried_version_without_room_goes_live.md): A version that had no room for its template went live untried
 - [unused_trust_permit_starts_damaged_disk](bugs/unused_trust_permit_starts_damaged_disk.md): A forgotten `trust-disk` started a damaged disk
 - [up_deletes_users_credentials_folder](bugs/up_deletes_users_credentials_folder.md): `up` deleted a user's files
 - [up_takes_over_operators_folder](bugs/up_takes_over_operators_folder.md): `up` took over an operator's folder

@@ -163,3 +163,26 @@ def test_a_version_beyond_its_tenants_share_of_templates_falls_back_until_there_
     assert tenant.invoke(name, Qualifier="1").result == 1
     tenant.client.delete_function(FunctionName="shop-0")
     eventually(lambda: reason(name) is None, within=120)
+
+
+def test_broken_code_that_had_no_room_for_its_template_does_not_go_live(with_1024_files, tmp_path):
+    tenant = with_1024_files.new_tenant()
+
+    def version(name):
+        return tenant.client.get_function_configuration(FunctionName=name, Qualifier="1")
+
+    for count in range(20):
+        tenant.deploy_with_snap_start(name := f"shop-{count}", code=returning(1))
+        if "StateReason" in version(name):
+            break
+    tenant.client.delete_function(FunctionName=name)
+    (tmp_path / "lanternfish.toml").write_text(
+        'name = "broken"\nalias = "live"\nruntime = "python3.13"\nhandler = "index.handler"\n'
+        "timeout_s = 10\nmemory_mb = 128\nsnap_start = true"
+    )
+    (tmp_path / "index.py").write_text("raise ImportError")
+
+    assert "was not moved" in tenant.cli("deploy", cwd=tmp_path, check=False).stderr
+
+    tenant.client.delete_function(FunctionName="shop-0")
+    eventually(lambda: version("broken")["State"] == "Failed", within=120)

@@ -181,6 +181,8 @@ pub enum VersionState {
     AwaitingRuntime,
     /// Its sandboxes are clones, and this says what they may repeat.
     ActiveWithWarning(String),
+    /// No worker had room for its template, so its init is not known to succeed.
+    NoRoom,
 }
 
 /// The result of compiling an uploaded zip's sources for a runtime.

@@ -90,6 +90,11 @@ pub fn describe(version: &Version, described: &mut Value) {
                 function may have no concurrency, or the cluster may have no room.";
             ("Active", Some("Idle"), Some(reason.to_owned()))
         }
+        VersionState::NoRoom => {
+            let reason = "It has ordinary starts, since no worker has room for its template. It gets one when there \
+                is, as when old versions are deleted.";
+            ("Active", Some("Idle"), Some(reason.to_owned()))
+        }
         VersionState::FellBack(reason) => {
             ("Active", None, Some(format!("SnapStart fell back to ordinary starts: {reason}")))
         }
@@ -130,9 +135,7 @@ fn next_state(state: &VersionState, template: Option<&TemplateState>) -> Option<
                 (false, _) => VersionState::FellBack(reason.to_owned()),
             }
         }
-        (Some(TemplateState::NoRoom), VersionState::Pending { .. }) => VersionState::FellBack(
-            "no worker has room for its template. It gets one when there is, as when old versions are deleted".into(),
-        ),
+        (Some(TemplateState::NoRoom), VersionState::Pending { .. }) => VersionState::NoRoom,
         (Some(TemplateState::Absent), VersionState::Pending { until_unix_ms })
             if unix_ms() >= *until_unix_ms =>
         {
@@ -176,6 +179,8 @@ mod tests {
             (vec![None], "Pending", "Off"),
             (vec![Some(TemplateState::Building)], "Pending", "Off"),
             (vec![Some(TemplateState::Building), Some(failed.clone())], "Failed", "Off"),
+            (vec![Some(TemplateState::NoRoom)], "Active", "Off"),
+            (vec![Some(TemplateState::NoRoom), Some(failed.clone())], "Failed", "Off"),
             (vec![Some(TemplateState::Absent)], "Active", "Off"),
             (vec![Some(TemplateState::Absent), Some(failed)], "Failed", "Off"),
             (vec![Some(TemplateState::Absent), Some(TemplateState::Ready { warning: None })], "Active", "On"),
