@@ -288,6 +288,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [sandbox_outlives_its_keep_alive](bugs/sandbox_outlives_its_keep_alive.md): Sandboxes outlived their keep-alive
 - [saved_change_is_answered_429](bugs/saved_change_is_answered_429.md): A change that was saved could be answered with 429
 - [shared_folder_adopts_strangers_key](bugs/shared_folder_adopts_strangers_key.md): A key that a stranger planted became the operator's
+- [signal_ends_wait_for_lock](bugs/signal_ends_wait_for_lock.md): A signal ended a wait for a lock in spite of `SA_RESTART`
 - [signal_interrupts_flock](bugs/signal_interrupts_flock.md): A signal could interrupt a `flock` that does not wait
 - [simulator_seeds](bugs/simulator_seeds.md): Six seeds of the simulator failed
 - [sleeping_runs_take_neighbours_cpu](bugs/sleeping_runs_take_neighbours_cpu.md): Runs that only slept took a neighbour's CPU

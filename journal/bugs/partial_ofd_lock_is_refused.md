@@ -10,7 +10,7 @@ than that for the file. Further ones come out of 10,000 for the sandbox, and go 
 
 **Test:** `test_an_open_file_can_have_locks_of_its_own` and `test_locks_that_are_hidden_behind_mappings_are_bounded`.
 
-**Cost:** Two reads of `/proc` for each call. `F_OFD_SETLKW` looks again every 10 ms, and any signal that is handled interrupts it. Init can't tell a file that
+**Cost:** Two reads of `/proc` for each call. `F_OFD_SETLKW` looks again every 10 ms. Init can't tell a file that
 is gone from one that is hidden, so a sandbox that has closed files with 10,000 further locks still on them gets `ENOLCK` for more.
 
 **A bug in the fix:** With the 10,000 used up, a lock could be taken but not unlocked or downgraded. A call that names exactly a range which the file holds is now always made, and other unlocks up to 20,000.

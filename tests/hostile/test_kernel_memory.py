@@ -76,6 +76,12 @@ def test_a_signal_interrupts_no_call_of_a_static_program_either(ask):
     assert ask("call_init_under_signals", 500, "libc.so.6").result == []
 
 
+@pytest.mark.parametrize("library", [None, "libc.so.6"], ids=["dynamic", "static"])
+def test_a_signal_ends_a_wait_for_a_lock_only_if_its_handler_asks_for_that(ask, library):
+    assert ask("wait_for_locks_under_signals", True, library).result == [None] * 4
+    assert ask("wait_for_locks_under_signals", False, library).result == ["EINTR"] * 2
+
+
 def test_a_signal_interrupts_no_call_that_never_waits_on_linux(ask):
     assert ask("use_sqlite_and_sockets_under_signals", 3000).result == 3000
 

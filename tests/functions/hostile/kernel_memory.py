@@ -146,6 +146,36 @@ def call_init_under_signals(times, library):
     return sorted(failed)
 
 
+def wait_for_locks_under_signals(restarts, library):
+    """Gives the error of each wait: on the main thread, and on another that the signals don't go to."""
+    libc, errors = ctypes.CDLL(library, use_errno=True), []
+    whole_file = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.siginterrupt(signal.SIGALRM, not restarts)
+
+    def wait(path, flags, call, *arguments):
+        holder, waiter = os.open(path, flags), os.open(path, flags)
+        call(holder, *arguments)
+        signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
+        if restarts:
+            threading.Timer(0.2, os.close, [holder]).start()
+        errors.append(
+            errno.errorcode.get(ctypes.get_errno(), "unknown") if call(waiter, *arguments) else None
+        )
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        os.close(waiter)
+
+    def wait_for_both():
+        wait("/tmp/awaited", os.O_RDWR | os.O_CREAT, libc.fcntl, fcntl.F_OFD_SETLKW, whole_file)
+        wait(__file__, os.O_RDONLY, libc.flock, fcntl.LOCK_EX)
+
+    wait_for_both()
+    if restarts:
+        (other := threading.Thread(target=wait_for_both)).start()
+        other.join()
+    return errors
+
+
 def use_sqlite_and_sockets_under_signals(times):
     """A call that had to wait for init would now and then fail with EINTR."""
     database = sqlite3.connect("/tmp/orders.db", isolation_level=None)

@@ -134,8 +134,10 @@ fn adds_no_range(lock: &[u8; size_of::<libc::flock>()], is_unlock: bool, listed:
 
 /// Programs limit their wait with a signal, and the kernel does not interrupt a call that init has taken up.
 fn pause(caller: Pid) -> io::Result<()> {
+    /// The kernel makes the call again after the handler if that has `SA_RESTART`, and else fails it with `EINTR`.
+    const ERESTARTSYS: i32 = 512;
     thread::sleep(POLL_INTERVAL);
-    if has_signal_pending(caller)? { Err(Errno::INTR.into()) } else { Ok(()) }
+    if was_signalled(caller)? { Err(io::Error::from_raw_os_error(ERESTARTSYS)) } else { Ok(()) }
 }
 
 fn is_open_in_sandbox(file: &OwnedFd) -> bool {
@@ -148,12 +150,15 @@ fn is_open_in_sandbox(file: &OwnedFd) -> bool {
         .any(|pid| numbers_in(format!("/proc/{pid}/fdinfo")).any(|fd| sys::is_same_open_file(file, pid, fd)))
 }
 
-fn has_signal_pending(thread: Pid) -> io::Result<bool> {
+/// A signal for the whole process wakes one thread, and only for that does the kernel translate `ERESTARTSYS`. One that
+/// waits for init then goes back to sleep uninterruptibly, which tells it from the others.
+fn was_signalled(thread: Pid) -> io::Result<bool> {
     let status = fs::read(format!("/proc/{thread}/status"))?;
     let status = String::from_utf8_lossy(&status);
     let mask = |label| {
         let digits = status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or_default();
         u64::from_str_radix(digits.trim(), 16).unwrap_or(0)
     };
-    Ok((mask("SigPnd:") | mask("ShdPnd:")) & !mask("SigBlk:") != 0)
+    let is_pending = (mask("SigPnd:") | mask("ShdPnd:")) & !mask("SigBlk:") != 0;
+    Ok(is_pending && status.lines().any(|line| line.starts_with("State:\tD")))
 }
