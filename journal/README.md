@@ -93,6 +93,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 **Open**
 
+- [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still count once it is closed
+- [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [log_pages_overlap_in_time](bugs/log_pages_overlap_in_time.md): A log's lines can step back in time between two pages
@@ -100,13 +102,16 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [many_tenants_take_all_pids](bugs/many_tenants_take_all_pids.md): Many tenants can take all of the pids, or most source ports
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a run that grows can be killed
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
+- [node_path_hides_layer_from_children](bugs/node_path_hides_layer_from_children.md): A folder on `NODE_PATH` hides a layer's package from a `Worker` or a child process
+- [own_generator_repeats_unwarned](bugs/own_generator_repeats_unwarned.md): A generator of the function's own repeated in clones
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
-- [smaller_open_defects](bugs/smaller_open_defects.md): Smaller defects that a review of the fixes found
+- [small_disks_cut_logs_below_their_floor](bugs/small_disks_cut_logs_below_their_floor.md): On disks that lack the room, logs are cut below their floor
 - [stolen_worker_fills_log_store](bugs/stolen_worker_fills_log_store.md): A worker that has been broken into can keep the log store full
+- [stopped_frontend_answers_late](bugs/stopped_frontend_answers_late.md): A front-end that is stopped answers only when it wakes
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
 - [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
@@ -242,7 +247,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [old_machine_evicts_its_replacement](bugs/old_machine_evicts_its_replacement.md): A machine that had been replaced removed its replacement from etcd
 - [old_oom_kill_is_blamed_for_later_death](bugs/old_oom_kill_is_blamed_for_later_death.md): An old OOM kill was blamed for a later death
 - [one_tenant_erases_all_logs](bugs/one_tenant_erases_all_logs.md): One tenant's log pushed out everyone else's
-- [own_generator_repeats_unwarned](bugs/own_generator_repeats_unwarned.md): A generator of the function's own repeated in clones
 - [parallel_uploads_are_refused](bugs/parallel_uploads_are_refused.md): Uploads at the same moment were refused when the stores' disks fell behind
 - [partial_ofd_lock_is_refused](bugs/partial_ofd_lock_is_refused.md): An open file could not lock part of itself
 - [paused_dispatcher_undoes_redrive](bugs/paused_dispatcher_undoes_redrive.md): A dispatcher that woke from a pause undid a redrive
@@ -300,6 +304,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [small_limit_depends_on_one_worker](bugs/small_limit_depends_on_one_worker.md): A function with a small limit could depend on one worker
 - [small_sockets_pass_tcp_limit](bugs/small_sockets_pass_tcp_limit.md): Many small sockets passed the limit on TCP buffers
 - [small_tenants_growth_kills_large_run](bugs/small_tenants_growth_kills_large_run.md): A smaller tenant's growth got a large run killed
+- [smaller_open_defects](bugs/smaller_open_defects.md): Smaller defects that a review of the fixes found
 - [socket_errors_escape_memory_limit](bugs/socket_errors_escape_memory_limit.md): Queued ICMP errors escaped the memory limit
 - [stale_revision_reopens_url](bugs/stale_revision_reopens_url.md): An outdated RevisionId reopened a URL
 - [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused

@@ -1,8 +1,10 @@
 """Open bugs, each of which has a file in journal/bugs/. A test here says what should happen, and fails."""
 
 import re
+from signal import SIGCONT, SIGSTOP
 
 import pytest
+import urllib3
 from harness import etcd, eventually
 from harness.links import Nats
 
@@ -59,3 +61,18 @@ def test_a_logs_pages_are_in_order_of_time(cluster):
 
     eventually(lambda: len(times_of_reports()) == 10)
     assert times_of_reports() == sorted(times_of_reports())
+
+
+@known_issue("stopped_frontend_answers_late")
+def test_a_front_end_that_is_stopped_answers_within_the_timeout(cluster):
+    tenant = cluster.new_tenant()
+    tenant.deploy(Timeout=1)
+    request = tenant.sign("POST", "/2015-03-31/functions/sample/invocations", b"{}")
+
+    cluster.signal(cluster.nodes("frontend")[0], SIGSTOP)
+    try:
+        urllib3.request(
+            "POST", request.url, body=b"{}", headers=dict(request.headers), retries=False, timeout=2
+        )
+    finally:
+        cluster.signal(cluster.nodes("frontend")[0], SIGCONT)

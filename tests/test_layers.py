@@ -98,6 +98,29 @@ def test_a_folder_on_node_path_does_not_hide_the_rest_of_a_layers_package(tenant
     ]
 
 
+RESOLVES_ELSEWHERE = """
+const resolve = "JSON.stringify([require.resolve('utils/a'), require.resolve('utils/b')])";
+exports.handler = async () => {
+  const worker = new (require("worker_threads").Worker)(
+    `require("worker_threads").parentPort.postMessage(${resolve})`, { eval: true });
+  const [inWorker] = await require("events").once(worker, "message");
+  return [inWorker, require("child_process").execFileSync("node", ["-p", resolve])].map((it) => JSON.parse(it));
+};
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/node_path_hides_layer_from_children.md")
+def test_nor_does_it_in_a_worker_or_a_child_process(tenant, client):
+    layer = publish(client, "utils", zip_of({f"nodejs/node_modules/utils/{name}.js": "" for name in "ab"}))
+    code = zip_of({"index.js": RESOLVES_ELSEWHERE, "src/utils/a.js": ""})
+    variables = {"Variables": {"NODE_PATH": "./src"}}
+    tenant.deploy(
+        runtime="nodejs22.x", code=code, Layers=[layer], Environment=variables, MemorySize=512, Timeout=60
+    )
+
+    assert tenant.invoke().result == [["/var/task/src/utils/a.js", "/opt/nodejs/node_modules/utils/b.js"]] * 2
+
+
 def test_python_runs_pth_files_and_sitecustomize(tenant, client):
     def with_pth(folder, name):
         lines = f"vendor\nimport sys; sys.ran.append('{name}')\n"

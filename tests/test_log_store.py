@@ -143,6 +143,22 @@ def test_but_logs_give_back_what_is_beyond_the_stores_size_before_a_disk_fills(o
         scene.send(1)
 
 
+@pytest.mark.xfail(strict=False, reason="journal/bugs/small_disks_cut_logs_below_their_floor.md")
+def test_no_log_is_cut_below_its_floor_on_disks_that_are_nearly_full(own_cluster):
+    scene = Scene(own_cluster(*SMALL, "--set", "log_store_mb=2"))
+    with small_disks(scene):
+        tenants = [printer(scene.cluster) for _ in range(8)]
+        for tenant in tenants:
+            print_bursts(tenant, 3, kilobytes=100)
+            say(tenant, "stored")
+
+        for disk in map(scene.disk, STORES):
+            (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - 8 * MB))
+
+        eventually(lambda: sum(map(kept, tenants)) < 2.2 * MB)
+        assert min(map(kept, tenants)) >= 256 << 10
+
+
 @pytest.mark.parametrize("subject", ["log.{n}.made-up.262144", "log.7.understated.16", "log.malformed"])
 def test_nor_does_a_flood_from_a_worker_that_has_been_broken_into(own_cluster, subject):
     cluster = own_cluster(*SMALL, "--set", "log_store_mb=8")

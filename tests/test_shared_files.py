@@ -58,3 +58,18 @@ def test_a_read_lock_on_a_shared_file_is_not_seen_by_another_tenant(tenants, pat
     assert signals(f"lockf({file}, LOCK_SH, 1, {offset})") == "locked"
 
     assert listens(f"fcntl({file}, F_GETLK, byte(F_WRLCK, {offset}))[0] == F_UNLCK") is True
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/devices_are_shared_without_root.md")
+def test_a_lock_on_a_device_reaches_no_other_tenant_on_a_worker_that_cannot_make_devices(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    if os.geteuid() == 0:
+        cluster.cli("node", "stop", "worker-0")
+        cluster.cli("node", "start", "worker-0", through=["setpriv", "--bounding-set=-mknod"])
+        cluster.until_serving()
+    tenants, offset = [cluster.new_tenant() for _ in range(2)], random.randrange(1 << 40)
+    for tenant in tenants:
+        tenant.deploy(code=zip_of({"index.py": LOCKER}))
+
+    lock = f"lockf(os.open('/dev/null', os.O_WRONLY), LOCK_EX | LOCK_NB, 1, {offset})"
+    assert [tenant.invoke(event=lock).result for tenant in tenants] == ["locked"] * 2

@@ -16,7 +16,7 @@ A limit is lowered only once the stream is well within it, since NATS would dele
 
 **Cost:** Disk. 40,000 floors of 256 KiB are more than 4 GiB, so no store can keep the floor, stay within that size, and take new
 lines. Until now the floor gave way; now the size does, by at most 0.7 MB for each tenant, and only once the least shares fill three quarters of the store.
-On disks that lack the room, the floor still gives way: nothing can keep what does not fit. And refilling a store whose logs
+On disks that lack the room, [the floor still gives way](small_disks_cut_logs_below_their_floor.md): nothing can keep what does not fit. And refilling a store whose logs
 have outgrown `log_store_mb` is slow, probably since its limit rises a step at a time: 35 s for 9 MB where that is 2.
 
 **Tried:** The first version grew whatever the disks had. Seventy-five modest logs filled disks of 40 MB, which then took no events or code

@@ -12,8 +12,8 @@ enough tenants leave too little.
 **Fix:** Not fixed, and no limit for each tenant can fix it, short of 256 pids for each seat. A worker that has that many is safe, and the
 `pid_max` that `lanternfish doctor` asks for gives them. More ports would need a source address for each tenant.
 
-**Test:** `test_many_tenants_threads_leave_room_for_another` in `tests/test_scarce_worker.py`, expected to fail. Ports and several workers have
-none, since they would exhaust the machine.
+**Test:** `test_many_tenants_threads_leave_room_for_another` in `tests/test_scarce_worker.py`, and
+`nor_can_a_few_tenants_take_most_of_anothers` in `ports.rs`, expected to fail. Several workers have none, since that would exhaust the machine's pids.
 
 **Tried:** [A limit that follows what others use](two_tenants_take_all_pids.md), which was kept. Dividing `pid_max` among workers would leave a
 tenant about 150 Node sandboxes with the kernel's default.

@@ -66,6 +66,11 @@ def test_locks_that_are_hidden_behind_mappings_are_bounded(ask):
     assert after_unlocking == [None] * 3
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/closed_files_locks_stay_counted.md")
+def test_locks_no_longer_count_once_their_file_is_closed(ask):
+    assert ask("close_files_that_have_locks").result is None
+
+
 def test_a_signal_interrupts_no_call_on_its_way_to_init(ask):
     assert ask("call_init_under_signals", 500, None).result == []
 

@@ -127,6 +127,15 @@ def hide_locks_behind_mappings():
     return taken, refusal, [lock(fd, fcntl.F_OFD_SETLK, *each) for each in tries]
 
 
+def close_files_that_have_locks():
+    """Takes twenty at a time. Gives the first refusal."""
+    for _ in range(550):
+        with open("/tmp/closed", "w") as file:
+            for index in range(20):
+                if refusal := lock(file, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 2 * index, 1):
+                    return refusal
+
+
 def call_init_under_signals(times, library):
     """Gives the calls that failed. Python's own forms would try again."""
     libc, failed = ctypes.CDLL(library), set()

@@ -86,3 +86,13 @@ fn a_tenant_has_half_of_the_ports_and_none_can_take_all_of_anothers() {
     assert!(greedy.len().abs_diff(14_116) < 32 && greedy.iter().all(|port| (32768..=60999).contains(port)));
     assert!((1..100).all(|tenant| ports_of(tenant).difference(&greedy).count() > 3000));
 }
+
+/// A known issue: journal/bugs/many_tenants_take_all_pids.md.
+#[test]
+#[should_panic = "too few"]
+fn nor_can_a_few_tenants_take_most_of_anothers() {
+    let share_of = |tenant| Ports { first: 32768, last: 60999 }.share_of(TenantId(tenant));
+    let taken: Vec<_> = (1..=6).flat_map(share_of).map(|slice| slice.first).collect();
+    let left = share_of(0).into_iter().filter(|slice| !taken.contains(&slice.first));
+    assert!(left.map(Ports::count).sum::<u32>() > 3000, "too few are left");
+}

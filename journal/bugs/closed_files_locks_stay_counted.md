@@ -1,0 +1,12 @@
+# An open file's locks still count once it is closed
+
+Open. It is what [allowing such locks](partial_ofd_lock_is_refused.md) leaves.
+
+**Showed:** A handler took twenty `F_OFD_SETLK` locks on a file and closed it, again and again. After some 500 rounds it got `ENOLCK`, though it held almost none.
+
+**Cause:** A mapping keeps a closed file's locks alive, and `/proc/PID/fdinfo` then lists them nowhere. So init can't tell a file that is gone from one that is hidden.
+
+**Tried:** Allowing each open file only one lock, which needs no count, and refused honest programs at once. Forgetting the locks of closed files would undo
+[the bound on their memory](byte_range_locks_escape_memory_limit.md). `/proc/locks` has them, but takes quadratic time to read.
+
+**Test:** `test_locks_no_longer_count_once_their_file_is_closed`, expected to fail.
