@@ -10,5 +10,5 @@ tool or name another index, or if a tool is itself a source, which a second pip 
 
 **Test:** `test_deploy_builds_no_package_with_a_strangers_tool`.
 
-**Cost:** A source that names another index is refused even if its tools are public, until the list names an index. It rests on an internal method of pip, and was run only with pip 23.2. If a later pip
+**Cost:** A source that names another index is refused even if its tools are public, until the list names an index. It rests on an internal method of pip, and was run with pip 23.2 and 26.3. If a later pip
 lacks that method, every `deploy` with dependencies fails.
