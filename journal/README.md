@@ -264,6 +264,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [python_result_altered](bugs/python_result_altered.md): A Python result was altered on its way out
 - [quick_hog_gets_neighbours_oom_killed](bugs/quick_hog_gets_neighbours_oom_killed.md): A tenant that grew quickly got a neighbour's run killed
 - [rate_refuses_parallel_deletions](bugs/rate_refuses_parallel_deletions.md): Being over a rate made parallel deletions fail
+- [reads_starve_a_slow_change](bugs/reads_starve_a_slow_change.md): Any tenant's reads could starve a slow change
 - [records_stuck_behind_direct_event](bugs/records_stuck_behind_direct_event.md): Records waited for ever behind an event that waited for them
 - [recount_revokes_neighbours_leases](bugs/recount_revokes_neighbours_leases.md): One tenant's recount revoked another's leases
 - [recreated_function_reuses_versions](bugs/recreated_function_reuses_versions.md): A function used the version numbers of its deleted namesake

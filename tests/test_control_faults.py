@@ -153,6 +153,51 @@ def test_what_is_read_back_after_a_change_in_doubt_stays_true(own_cluster):
     assert tenant.client.get_function_configuration(**SAMPLE)["Description"] == "old"
 
 
+def before_each_message_to_control(cluster, act):
+    """Those of frontend-0. One of them says that the client still waits, between a change's announcement and its commit."""
+    is_armed = threading.Event()
+    relay(cluster, "frontend-0", "control", lambda *_: is_armed.is_set() and act())
+    # This opens a connection, whose handshake would be held up too.
+    eventually(lambda: cluster.operator.http("GET", "/lanternfish/v1/keys").status == 200)
+    is_armed.set()
+
+
+def test_a_tenants_reads_do_not_cancel_an_operators_change(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    reader = cluster.new_tenant().connect(frontend=1)
+    before_each_message_to_control(cluster, reader.list_functions)
+
+    assert cluster.operator.http("POST", "/lanternfish/v1/keys").status == 201
+
+
+def test_a_read_waits_for_a_change_that_is_slow(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    reader = tenant.connect(frontend=1)
+
+    def start_a_read_and_lag():
+        threading.Thread(target=reader.list_functions).start()
+        time.sleep(1.5)
+
+    before_each_message_to_control(cluster, start_a_read_and_lag)
+
+    assert tenant.http("POST", "/lanternfish/v1/keys").status == 201
+
+
+def test_a_change_that_reads_keep_cancelling_soon_gets_an_error(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant = cluster.new_tenant()
+    before_each_message_to_control(cluster, tenant.connect(frontend=1).list_functions)
+
+    began = time.monotonic()
+    answer = tenant.http("POST", "/lanternfish/v1/keys")
+
+    assert answer.status == 503 and b"nothing was changed" in answer.data
+    # 8 s, the read that then holds up the front-end, and room for a busy machine.
+    assert time.monotonic() - began < 20
+    assert len(tenant.http("GET", cluster.endpoints[1] + "/lanternfish/v1/keys").json()["keys"]) == 1
+
+
 def start_call(tenant, method, path, body):
     """Sends a call, and gives its connection without waiting for the answer."""
     body = json.dumps(body).encode()

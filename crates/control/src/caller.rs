@@ -59,7 +59,8 @@ pub struct Saved<T> {
 impl Caller {
     /// With every change that has been acknowledged, and every one in doubt that will ever be saved.
     pub async fn account(&self) -> Result<Arc<Account>> {
-        self.account_in(&*self.control.settled_catalog(Principal::Tenant(self.id)).await?).cloned()
+        let catalog = self.control.settled_catalog(|subject| subject == Principal::Tenant(self.id)).await?;
+        self.account_in(&catalog).cloned()
     }
 
     /// Saves what `edit` makes of the account, and returns once new invokes see it (rule 9).

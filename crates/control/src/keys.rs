@@ -99,7 +99,9 @@ pub fn revoked() -> Error {
 }
 
 async fn list(holder: Holder) -> Result<Json<Value>> {
-    let catalog = holder.control.settled_catalog(holder.principal).await?;
+    // An operator's revocation of a tenant's key is announced as the operator's own change.
+    let is_relevant = |subject| [holder.principal, Principal::Operator].contains(&subject);
+    let catalog = holder.control.settled_catalog(is_relevant).await?;
     let mut keys: Vec<_> = holder.keys(&catalog).map(|(id, key)| (key.created_unix_ms, id)).collect();
     keys.sort_unstable();
     let describe = |(created, id)| json!({ "access_key_id": id, "created": timestamp(created) });

@@ -37,7 +37,7 @@ use store::nats::{CodeStore, LogReader};
 use store::{Change, Etcd, Mirror};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::caller::Caller;
@@ -45,9 +45,11 @@ use crate::error::{Error, Result, unavailable};
 
 /// How often a change is worked out anew after losing a race to another node's.
 const MOST_RACES: u32 = 30;
-/// How long a read waits for a change that has been announced, before it cancels it. One that is merely slow is then
-/// worked out anew.
-const COMMIT_HEAD_START: Duration = Duration::from_secs(1);
+/// No commit is sent later than this after a change was first worked out, however few races it has lost.
+const SEND_COMMIT_WITHIN: Duration = Duration::from_secs(8);
+/// How long a read waits for a change that has been announced, before it cancels it. The commit follows by one round trip
+/// to etcd, and this is the longest that we allow one. With less, frequent reads would cancel a slow node's every try.
+const COMMIT_HEAD_START: Duration = Duration::from_secs(3);
 /// Each takes a thread, and memory for a zip.
 const UPLOADS_AT_ONCE: usize = 8;
 
@@ -134,12 +136,10 @@ impl Control {
         self.mirror.catch_up().await.map_err(out_of_reach)
     }
 
-    /// For a client's read. Any change of the `reader`'s that was left in doubt before this call is in it, or will never
-    /// be saved. An operator may have changed any tenant.
-    async fn settled_catalog(&self, reader: Principal) -> Result<Arc<Catalog>> {
+    /// For a client's read. Any change to a relevant subject that was left in doubt before this call is in it, or will
+    /// never be saved. That may cancel the change, so name only the subjects that the answer shows.
+    async fn settled_catalog(&self, is_relevant: impl Fn(Principal) -> bool) -> Result<Arc<Catalog>> {
         let catalog = self.catalog().await?;
-        let is_relevant =
-            |subject: Principal| subject == reader || [subject, reader].contains(&Principal::Operator);
         let mut open: Vec<_> = catalog.intents.iter().map(|(subject, at)| (*subject, *at)).collect();
         open.retain(|(subject, _)| is_relevant(*subject));
         let mut are_settled = |catalog: &Arc<Catalog>| {
@@ -159,14 +159,20 @@ impl Control {
     /// Commits what `plan` makes of the newest catalog, and plans again whenever it loses a race. A client's change is
     /// given up once that client has gone.
     async fn transact<T>(&self, plan: impl Fn(&Catalog) -> Result<(Change, T)>) -> Result<(Revision, T)> {
+        let deadline = Instant::now() + SEND_COMMIT_WITHIN;
+        let too_slow =
+            |_| Error::unavailable("The change took too long, and nothing was changed; retry later.");
         for races in 0..MOST_RACES {
-            let catalog = self.catalog().await?;
-            let (mut change, answer) = plan(&catalog)?;
-            fence(&mut change, &catalog)?;
-            // This comes first, so that it is on record by the time that the client is told anything, or gives up.
-            self.etcd.announce(&mut change, &catalog).await.map_err(out_of_reach)?;
-            drop(catalog);
-            liveness::check_client_is_waiting().await?;
+            let prepare = async {
+                let catalog = self.catalog().await?;
+                let (mut change, answer) = plan(&catalog)?;
+                fence(&mut change, &catalog)?;
+                // This comes first, so that it is on record by the time that the client is told anything, or gives up.
+                self.etcd.announce(&mut change, &catalog).await.map_err(out_of_reach)?;
+                drop(catalog);
+                liveness::check_client_is_waiting().await.map(|()| (change, answer))
+            };
+            let (change, answer) = timeout_at(deadline, prepare).await.map_err(too_slow)??;
             match self.commit(change).await? {
                 Some(revision) => return Ok((revision, answer)),
                 None => tokio::time::sleep(Duration::from_millis(rand::random_range(0..=races.into()))).await,

@@ -73,7 +73,7 @@ async fn create(
 }
 
 async fn list(Operator(control): Operator) -> Result<Json<Value>> {
-    let catalog = control.settled_catalog(Principal::Operator).await?;
+    let catalog = control.settled_catalog(|_| true).await?;
     let mut tenants: Vec<_> = catalog.accounts.values().map(|account| summary(account)).collect();
     tenants.sort_unstable_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(json!({ "tenants": tenants })))
