@@ -205,6 +205,26 @@ def test_a_disk_that_etcd_dies_of_can_be_filled_from_the_one_member_that_is_left
     eventually(lambda: tenant.http("GET", "/2015-03-31/functions/sample").status == 200)
 
 
+def test_a_good_copy_in_place_of_a_disk_that_etcd_dies_of_can_be_trusted(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    cluster.new_tenant().deploy()
+    # A clean stop leaves all of the database on the disk. With a second member out, the first stays at its gate.
+    for member in "etcd-2", "etcd-1":
+        cluster.cli("node", "stop", member)
+    member, database = etcd.disk(cluster, "etcd-2") / "member", etcd.database(cluster, "etcd-2")
+    shutil.copytree(member, tmp_path / "copy")
+    database.write_bytes(re.sub(rb"(clusterVersion\d)\.", rb"\1/", database.read_bytes()))
+    said = start(cluster, "etcd-2")
+    eventually(lambda: "etcd dies of it" in said())
+    cluster.cli("node", "stop", "etcd-2")
+    assert "is damaged" in cluster.cli("node", "trust-disk", "etcd-2", check=False).stderr
+
+    shutil.rmtree(member)
+    shutil.move(tmp_path / "copy", member)
+
+    cluster.cli("node", "trust-disk", "etcd-2")
+
+
 def test_a_machine_that_was_replaced_does_not_put_out_its_replacement(machines):
     layout = {
         "a": "etcd-0 nats-0 control-0 placement-0 frontend-0 dispatcher-0 worker-0",

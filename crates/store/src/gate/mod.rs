@@ -64,12 +64,12 @@ pub async fn wait(config: &NodeConfig, etcd: &Path) -> Result<Vec<OsString>> {
     for permit in Permit::ALL {
         disk::remove(&config.data_dir, permit.file_name())?;
     }
-    disk::remove(&config.data_dir, permit::FAILED_TRIAL_FILE)?;
+    disk::remove(&disk::member_dir(&config.data_dir), permit::FAILED_TRIAL_FILE)?;
     Ok(launch.arguments(config))
 }
 
 async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {
-    disk::remove(&config.data_dir, permit::FAILED_TRIAL_FILE)?;
+    disk::remove(&disk::member_dir(&config.data_dir), permit::FAILED_TRIAL_FILE)?;
     let disk = Disk::examine(&config.data_dir);
     if Permit::Bootstrap.is_for(&disk, &config.data_dir) {
         return Ok(Disk::New);
@@ -83,7 +83,7 @@ async fn examine(config: &NodeConfig, etcd: &Path) -> Result<Disk> {
     let arguments = [Launch::OwnDisk.arguments(config), trial::isolation(config)].concat();
     let Some(cause) = trial::cause_of_death(etcd, arguments).await? else { return Ok(disk) };
     let why = format!("etcd dies of it: {cause}");
-    disk::write(&config.data_dir, permit::FAILED_TRIAL_FILE, why.as_bytes())?;
+    disk::write(&disk::member_dir(&config.data_dir), permit::FAILED_TRIAL_FILE, why.as_bytes())?;
     Ok(Disk::Damaged(why))
 }
 

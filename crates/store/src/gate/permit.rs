@@ -15,6 +15,7 @@ use super::wal::Position;
 const TRUST_LIFE_MS: u64 = 10 * 60 * 1000;
 const LOCK_TRIES: u32 = 20;
 /// Left by a node that waits at its gate, if etcd dies of a disk that looks sound. A permit must see the disk as the gate does.
+/// It lies in the member's folder, so that it goes when that is replaced.
 pub(super) const FAILED_TRIAL_FILE: &str = "FAILED-TRIAL";
 
 #[derive(Clone, Copy)]
@@ -43,7 +44,7 @@ impl Permit {
             !disk::is_in_use(data_dir)
         });
         ensure!(is_free, "this node is past its gate");
-        let failed_trial = fs::read_to_string(data_dir.join(FAILED_TRIAL_FILE));
+        let failed_trial = fs::read_to_string(disk::member_dir(data_dir).join(FAILED_TRIAL_FILE));
         let disk = failed_trial.map_or_else(|_| Disk::examine(data_dir), Disk::Damaged);
         match (self, &disk) {
             (Self::TrustDisk, Disk::Empty | Disk::New) => bail!("{folder} holds no etcd data"),
