@@ -10,5 +10,6 @@
 
 **Test:** `test_an_operators_revoked_key_reads_no_status_through_nodes_that_are_cut_off` in `tests/test_revocation.py`.
 
-**Cost:** With etcd and every owner out of reach, `status` shows only the nodes. While a partition that has hosts has no owner,
+**Cost:** With etcd out of reach, and no owner that both answers and has hosts (the only worker may be stopped), `/status` gets 503 after
+8 s, which is 4 s on each of two control nodes. The command `status` then shows only the nodes. While a partition that has hosts has no owner,
 revoking an operator's key gets 503, though the key is gone.

@@ -281,3 +281,18 @@ fn a_node_that_has_just_lost_a_partition_takes_it_back_from_an_owner_that_is_cut
         assert_eq!(region.run(600.0).bids, 1);
     }
 }
+
+/// A known issue.
+#[test]
+#[should_panic = "it keeps moving"]
+fn a_partition_whose_load_cuts_each_owner_off_from_etcd_comes_to_rest() {
+    let mut region = Region::new(2, &[0]);
+
+    for _ in 0..600 {
+        let owner = region.owners()[0];
+        (0..).zip(&mut region.nodes).for_each(|(id, node)| node.balancer.note_etcd(id != owner));
+        region.run(1.0);
+    }
+
+    assert!(region.bids <= 10, "it keeps moving: {} times", region.bids);
+}

@@ -31,7 +31,7 @@ pub struct Balancer {
     trial: Option<Vec<u8>>,
     next_trial: Backoff,
     /// A node that has lost a partition takes none for a while, which is what prevents flapping. Load can follow a partition
-    /// from node to node, but a cut can't, so an owner that is cut off is relieved all the same.
+    /// from node to node. A cut does so only if load is its cause, so an owner that is cut off is relieved all the same.
     hold_down: Backoff,
     is_cut_from_etcd: bool,
 }
