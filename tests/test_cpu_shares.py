@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
 from harness import Hold, at_once, eventually, zip_of
 
 BUSY = """
@@ -21,28 +20,19 @@ def handler(event, context):
 """
 
 
-@pytest.mark.parametrize("starters", [0, 3], ids=["it only computes", "it keeps starting sandboxes"])
-def test_a_neighbours_clones_cost_a_busy_tenant_no_more_than_its_share(own_cluster, starters):
+def test_a_neighbours_clones_cost_a_busy_tenant_no_more_than_its_share(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     two_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-2:]))
     cluster.cli("node", "restart", "worker-0", through=["taskset", "-c", two_cores])
     busy, neighbour, seen = cluster.new_tenant(), cluster.new_tenant(), set()
     busy.deploy(code=zip_of({"index.py": BUSY}), Timeout=200)
-    exits = zip_of({"index.py": "import os\nhandler = lambda *_: os._exit(0)"})
-    busy.deploy_with_snap_start("exits", code=exits)
-    neighbour.deploy_with_snap_start(code=exits)
+    neighbour.deploy_with_snap_start(code=zip_of({"index.py": "import os\nhandler = lambda *_: os._exit(0)"}))
 
-    def keep_starting():
-        while time.monotonic() < end:
-            busy.http("POST", "/2015-03-31/functions/exits:1/invocations", {})
-
-    with ThreadPoolExecutor(5) as pool, Hold() as hold:
+    with ThreadPoolExecutor() as pool, Hold() as hold:
         for _ in range(2):
             pool.submit(busy.invoke, event=hold.event)
         eventually(lambda: hold.runs == 2)
         end = time.monotonic() + 12
-        for _ in range(starters):
-            pool.submit(keep_starting)
         while time.monotonic() < end:
             at_once(10, lambda _: neighbour.http("POST", "/2015-03-31/functions/sample:1/invocations", {}))
             seen.update(quotas(cluster, hold))

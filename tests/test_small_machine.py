@@ -10,7 +10,6 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from signal import SIGCONT, SIGSTOP
 
 import pytest
 from harness import Hold, at_once, eventually, zip_of
@@ -35,11 +34,6 @@ def handler(event, context):
             os._exit(0)
     for _ in range(event.get("children", 0)):
         os.wait()
-    for _ in range(event.get("sleepers", 0)):
-        if not os.fork():
-            held = take(20)
-            time.sleep(100)
-        time.sleep(0.1)
     for _ in range(event.get("reads", 0)):
         with open("/var/task/data", "rb", buffering=0) as data:
             while data.read(1 << 20):
@@ -50,7 +44,7 @@ def handler(event, context):
         while os.path.exists(file):
             time.sleep(0.02)
     time.sleep(event.get("sleep", 0))
-    return handler(event["then"], context) if "then" in event else "finished"
+    return "finished"
 """
 
 
@@ -111,41 +105,6 @@ def test_a_steady_run_outlives_a_tenant_that_grows(small_machine, workers, stead
     assert run.result().result == "finished"
 
 
-def test_a_quick_run_outlives_a_tenant_that_has_filled_the_worker_with_small_processes(small_machine):
-    cluster = small_machine(800)
-    hog, shop = tenant_in(cluster), tenant_in(cluster)
-    (worker,) = cluster.nodes("worker")
-
-    with ThreadPoolExecutor() as pool, Hold() as asleep, Hold() as before, Hold() as after:
-        pool.submit(shop.invoke, event=before.event | {"then": after.event | {"mb": 250}})
-        pool.submit(hog.invoke, event=asleep.event | {"sleepers": 28})
-        eventually(lambda: asleep.runs and before.runs)
-        (pid,) = before.pids
-        # However slow the machine is, the growth is then too quick for the worker.
-        cluster.signal(worker, SIGSTOP)
-        try:
-            before.release()
-            eventually(lambda: after.runs or not Path(f"/proc/{pid}/root").exists())
-            assert after.runs
-        finally:
-            cluster.signal(worker, SIGCONT)
-
-
-def test_many_small_runs_outlive_a_smaller_tenants_large_one(small_machine):
-    cluster = small_machine(800)
-    sale, grower = tenant_in(cluster), tenant_in(cluster)
-
-    with ThreadPoolExecutor(12) as pool, Hold() as hold:
-        runs = []
-        for count in range(12):
-            runs.append(pool.submit(sale.invoke, event=hold.event | {"mb": 40}))
-            eventually(lambda count=count: hold.runs > count)
-        grower.invoke(event={"mb": 320, "pause": 0.05})
-
-    assert [run.result().result for run in runs] == ["finished"] * 12
-
-
-@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):
     cluster = small_machine(800)
     hog, shop = tenant_in(cluster), tenant_in(cluster)

@@ -5,11 +5,12 @@
 **Cause:** [The limit on growth](quick_hog_gets_neighbours_oom_killed.md) lets a tenant take only what is available until the next reading,
 and eviction keeps only 10% available. Starts were limited by cores alone, so a burst reached that limit before anything had been evicted.
 
-**Fix:** Starts wait. Between two readings a tenant gets one for each 32 MB that is available, and at least one. Those that hold a permit
-at the reading count too.
+**Fix:** Starts wait. In any two intervals between readings, 200 ms, a tenant gets one for each 32 MB that is available, and at least one.
 
-**Test:** `a_tenants_starts_wait_for_the_next_reading_when_little_is_free_and_anothers_do_not` in `crates/lease/tests/scheduler/memory.rs`.
+**Test:** `a_tenants_starts_wait_for_later_readings_when_little_is_free_and_anothers_do_not` in `crates/lease/tests/scheduler/memory.rs`.
 `test_bursts_of_cold_starts_lose_no_run_on_a_worker_that_is_full_of_idle_sandboxes` in `tests/test_small_machine.py` is the whole case, which
 shows the bug only on a machine that starts sandboxes quickly.
 
-**Cost:** On a full worker of 800 MB a tenant gets 20 starts a second, and on one of 16 GB 500. An invoke that waits too long for one gets 503.
+**Cost:** On a full worker of 800 MB a tenant gets 10 starts a second, and on one of 16 GB 250. An invoke that waits too long for one gets 503.
+
+**Tried:** At first all starts that were under way counted. So inits that computed for 2 s ran two at a time, and 5 of 20 invokes got 503.

@@ -1,19 +1,26 @@
-# On a worker that has run out of memory, a run that grows can be killed
+# On a worker that has run out of memory, a tenant can still lose runs for another's growth
 
 Open.
 
-**Showed:** On 800 MB, one tenant's twelve runs hold 40 MB each. Another tenant's run is killed on its way to 320 MB, which it would have had
-alone. Runs are also killed if together they take more within 100 ms than is available, unless their tenant is far smaller than another.
+**Showed:** Two scripts in `tests/known_bugs/worker/`, on 800 MB. `hog_that_grows_again_and_again_kills_neighbours_runs`: a
+neighbour whose invokes each take 60 MB loses 3 to 7% of them (28% at 7454c13). `much_smaller_tenants_growth_kills_large_tenants_runs`: a sale
+that holds 575 MB loses some runs when another tenant grows to 300. Three or four tenants that grow at once do the same.
 
 **Cause:** Declared memory reserves nothing. When runs together want more than there is, one must be killed, and the worker knows only what
-each holds.
+each holds. A small tenant that is quicker than the worker is killed by the kernel, which takes the largest process.
 
-**Fix:** Not fixed, and no choice of victim can fix it. The scene is that of [the sale that lost its
-runs](much_smaller_tenants_growth_kills_large_tenants_runs.md), and the worker can't tell a sale from a hog of the same shape. It kills the one
-run and not the several. Reserving every run's `MemorySize` would fix it, and would leave room for a small part of the sandboxes that the main job needs.
+**Fix:** Not fixed. Reserving every run's `MemorySize` would fix them, and would leave room for a small part of the sandboxes that the
+main job needs. Stalling a tenant in place of killing it needs `memory.high`, which cgroup v1 lacks.
 
-**Test:** `test_a_large_run_outlives_a_larger_tenants_many_small_ones` in `tests/test_small_machine.py`, expected to fail.
+**Test:** Those scripts, expected to fail.
 
-**Tried:** Both choices of victim. Stopping every large tenant at a floor [made worse bugs](quick_hog_gets_neighbours_oom_killed.md). Making the
-run wait was not built: it would time out beside a hog that stays, cgroup v1 has no `memory.high`, and its `oom_kill_disable` stalls only page
-faults, so system calls would fail with `ENOMEM` or `EFAULT` as if by the function's own fault.
+**Tried:** Stopping every large tenant at a floor [made worse bugs](quick_hog_gets_neighbours_oom_killed.md). Then 8e2e119 and 8065cbd made both
+scripts hold, and were undone, because each of their three parts killed runs that had lived:
+
+| Part | What it broke, on 800 MB |
+|---|---|
+| Between two readings, a tenant may take only half of what is available | Four runs that took 64 MB each were killed with 470 MB free, 5 times of 5. So were those of a tenant that was alone |
+| Beyond a sixth of the worker, a tenant whose sandboxes are larger than the largest tenant's is the one that is killed | A hog with 80% in small runs got a tenant killed at half of its share, 3 times of 3. The worker can't tell a sale from a hog of the same shape |
+| The largest tenant's processes get a higher `oom_score_adj` than the others' | A worker that inherits a high score ranked before its tenants. Without root, a hog could hide from it by `PR_SET_DUMPABLE` |
+
+The third part alone, with scores above the worker's own, might still fix the first script.

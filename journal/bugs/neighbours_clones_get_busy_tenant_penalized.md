@@ -6,8 +6,8 @@ timed out.
 **Cause:** A clone that waited 20 ms for its cgroups penalized every borrower. That wait says nothing about the borrower, and the
 neighbour's own starts cause it.
 
-**Fix:** Only a borrower whose number of processes and threads keeps changing, in most rounds of 25 ms, can be penalized. [That evidence was
-later narrowed](sale_is_penalized_for_its_starts.md).
+**Fix:** Only a borrower whose number of processes and threads keeps changing, in most rounds of 25 ms, can be penalized. [One that keeps
+starting them honestly still can](penalty_can_hit_honest_tenant.md).
 
 **Test:** `test_a_neighbours_clones_cost_a_busy_tenant_no_more_than_its_share` in `tests/test_cpu_shares.py`, and
 `a_borrower_that_does_not_fork_is_never_penalized` in `cpu_shares.rs`.

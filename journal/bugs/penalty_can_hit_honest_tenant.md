@@ -2,17 +2,17 @@
 
 Open.
 
-**Showed:** A tenant that uses over half of a worker, and one of whose runs keeps starting processes or threads, is held to an eighth if
-another tenant's clone stalls. It may be an honest build. And on a slow or busy machine, up to 21% of the buyers of the lab's hostile sale are
-refused in spite of the penalty. [A sale's own starts](sale_is_penalized_for_its_starts.md) no longer count.
+**Showed:** A tenant that uses over half of a worker and keeps starting processes, threads or sandboxes, as a sale does, is held to an
+eighth if another tenant's clone stalls. That probably failed 7.2% of one sale's buyers at 13e24a1. And on a slow or busy machine, up to 21%
+of the buyers of the lab's hostile sale are refused in spite of the penalty.
 
 **Cause:** Buyers wait in the queue of starts, for the kernel's `cgroup_threadgroup_rwsem`. A clone needs five moves under cgroup v1. Each
 write-locks it, and must first wait until every process on the machine that was granted it for a fork or an exit has had a core. So it takes both
 forks and busy cores, and they need not be one tenant's, or any tenant's: other programs' forks do as well.
 
-**Fix:** Not fixed. An honest tenant's forks hold the lock up just as a hostile one's do, so no evidence can tell them apart.
+**Fix:** Not fixed. An honest tenant's forks hold the lock up just as a hostile one's do.
 
-**Test:** `a_borrower_that_forks_heavily_keeps_its_share` in `cpu_shares.rs`, expected to fail. The hostile sale needs a whole machine, so it is
+**Test:** `a_sale_that_starts_many_sandboxes_is_not_penalized` in `cpu_shares.rs`, expected to fail. The hostile sale needs a whole machine, so it is
 only in the lab.
 
 **Tried:** [Removing the penalty, and counting forks](neighbours_clones_get_busy_tenant_penalized.md). Then the lock alone, on 8 cores, with one
@@ -32,4 +32,8 @@ bound a loop that forks and exits. Passing `clone` to init would let a signal fa
 [did other calls](byte_range_locks_escape_memory_limit.md). `favordynmods` removes the shared lock from Linux 6.18 on, but is an option of the whole machine.
 
 **Cost, measured alternately on one slow machine:** in three hostile sales 7454c13 failed 9.5%, 0 and 0 of the buyers (p99 unbounded, 403 and
-20 ms), and the code before the last fix 20.9%, 4.3% and 0 (unbounded, 1,486 and 503 ms).
+20 ms), and e9f0d96 20.9%, 4.3% and 0 (unbounded, 1,486 and 503 ms).
+
+**Also tried:** b1677e6 took as evidence only the forks within one sandbox's run, so that a sale's own starts did not count. A pool of ten threads was
+still penalized. And in three hostile sales, run alternately on one machine, 16.5%, 7.7% and 6.1% of the buyers failed at 118bdd3, which had it, against 4.4%, 0 and 0 at 7454c13. It was undone. On a faster machine
+no buyer failed in one sale with it or one without, and p99 was 1,305 and 557 ms.

@@ -1,13 +1,17 @@
-# Two tenants could take all of the pids that tenants share
+# Two tenants can take all of the pids that tenants share
 
-**Showed:** Under a limit of 400, two tenants' threads left a third none.
+Open
 
-**Cause:** Each tenant could have two thirds of what all may, whatever the others had.
+**Showed:** Under a limit of 400, two tenants' threads left a third none. With a small `pid_max`, one tenant can do so through several workers, and a few can take most source ports.
 
-**Fix:** With each reading of memory, a tenant's `pids.max` becomes two thirds of what the others leave, and at least 32. It rises by at most
-two fifths of what is free, so two tenants that grow at once leave some too. [More tenants still can](many_tenants_take_all_pids.md).
+**Cause:** Each tenant may have two thirds of what all may, and the kernel's limits are static.
 
-**Test:** `test_two_tenants_threads_leave_room_for_a_third` in `tests/test_scarce_worker.py`.
+**Fix:** None yet. It can't happen if a worker's limit is over 256 for each seat, which a large `pid_max` gives on most machines.
 
-**Cost:** A tenant can't take over two fifths of a worker's free pids within 100 ms, and a large one reaches its limit sooner beside others.
-One more file is read for each busy tenant at each reading.
+**Test:** `test_two_tenants_threads_leave_room_for_a_third`, and one for ports in `ports.rs`, both expected to fail.
+
+**Cost:** None.
+
+**Tried:** b1677e6 set each tenant's `pids.max`, ten times a second, to two thirds of what the others left. Two tenants then left room for a third, but four did not. And
+under a limit of 400, a run beside one idle hog could start only 37 to 61 threads where it had 81, and one that was alone 117 to 150 where it had 197. So one neighbour could now fail an invoke that
+had run, and it was undone. Pids can't be taken back without killing runs. More source ports would need an address for each tenant. Dividing `pid_max` among workers would leave a tenant about 150 Node sandboxes with the kernel's default.

@@ -54,10 +54,7 @@ def test_a_tenant_at_its_limit_holds_at_most_half_of_the_machines_pid_numbers(fr
     pids = function.pids()
     numbers = {number for pid in pids for number in (pid, os.getpgid(pid), os.getsid(pid))}
     assert len(pids) > 10 and len(numbers) > 2 * len(pids)
-    # A tenant's limit rises with its use, to two thirds of the limit for all tenants.
-    highest_limit = int((function.tenants_pid_limit().parents[1] / "pids.max").read_text()) * 2 // 3
-    assert int(function.tenants_pid_limit().read_text()) <= highest_limit
-    held_at_the_limit = len(numbers) / len(pids) * highest_limit
+    held_at_the_limit = len(numbers) / len(pids) * int(function.tenants_pid_limit().read_text())
     assert held_at_the_limit <= int(Path("/proc/sys/kernel/pid_max").read_text()) / 2
 
 

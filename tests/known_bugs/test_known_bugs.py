@@ -14,6 +14,11 @@ import pytest
 from harness import BINARY, skip_unless
 
 HERE = Path(__file__).parent
+# These depend on a race or on the machine's speed, and now and then miss their bug.
+INTERMITTENT = {
+    "hog_that_grows_again_and_again_kills_neighbours_runs",
+    "much_smaller_tenants_growth_kills_large_tenants_runs",
+}
 
 
 class BugSeen(Exception):
@@ -21,7 +26,7 @@ class BugSeen(Exception):
 
 
 def expected_failure(script):
-    mark = pytest.mark.xfail(raises=BugSeen, strict=True, reason="a known issue")
+    mark = pytest.mark.xfail(raises=BugSeen, strict=script.stem not in INTERMITTENT, reason="a known issue")
     return pytest.param(script, id=script.stem, marks=mark)
 
 

@@ -32,17 +32,9 @@ const HEADROOM: f64 = 1.0 / 6.0;
 /// The part of the cores that a penalized borrower gets, and for how long after the last stalled clone.
 const PENALTY_SHARE: f64 = 1.0 / 8.0;
 const PENALTY_TIME: Duration = Duration::from_secs(10);
-/// No cgroup counts forks, and they are few while the lock is held up. So a tenant is taken to fork heavily if one sandbox's
-/// number of processes and threads rises this often in one run or init, within [`FORK_WINDOW_ROUNDS`]. No number of starts does
-/// that, nor of invokes that each use a few threads.
-const HEAVY_FORK_RISES: u64 = 8;
-/// Rounds are far apart on a busy machine, so a large rise counts once more for each so many.
-const PIDS_PER_RISE: u64 = 8;
-/// A runtime may start this many threads of its own, one by one, before its first run.
-const PIDS_OF_RUNTIME: u64 = 32;
-const FORK_WINDOW_ROUNDS: u32 = 80;
-/// How long that is held against it. Its runs that fork may be on other workers for a while.
-const HEAVY_FORK_TIME: Duration = Duration::from_secs(30);
+/// No cgroup counts forks, and they are few while the lock is held up. So a tenant is taken to fork heavily if its number of
+/// processes and threads has changed in this part of the last few rounds, and for [`PENALTY_TIME`] afterwards.
+const HEAVY_CHURN: f64 = 0.6;
 /// Enough for a handler that mostly waits. It is small because a hostile tenant can have many runs that only sleep.
 const CORES_PER_RUN: f64 = 0.01;
 /// A borrower that uses less than this part of its quota has all that it wants, and is no longer one.
@@ -71,20 +63,12 @@ struct CpuShares {
 struct Tenant {
     cgroup: Arc<OwnedCgroup>,
     usage: Rate,
-    /// By the address of each sandbox's cgroup.
-    forks: HashMap<usize, Forks>,
+    pids: Option<u64>,
+    /// The moving average of whether that has changed in a round.
+    churn: f64,
     forks_heavily_until: Instant,
     penalized_until: Instant,
     quota: Option<f64>,
-}
-
-/// What has been seen of one sandbox's processes and threads.
-#[derive(Clone, Copy)]
-struct Forks {
-    run: u32,
-    pids: u64,
-    rises: u64,
-    rounds: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -153,10 +137,7 @@ impl CpuShares {
         }
         for tenant in self.tenants.values_mut() {
             tenant.usage.update(tenant.cgroup.cpu_time()?);
-            // That takes a reading of each of its sandboxes, so it is left out for those that a penalty would not slow.
-            if tenant.usage.cores() > self.cores * PENALTY_SHARE / 2.0 {
-                tenant.watch_forks();
-            }
+            tenant.watch_forks()?;
         }
         let mut tenants: Vec<_> = self.tenants.values_mut().collect();
         tenants.sort_by(|a, b| b.usage.cores().total_cmp(&a.usage.cores()));
@@ -248,26 +229,22 @@ impl Tenant {
         Self {
             cgroup,
             usage: Rate::default(),
-            forks: HashMap::new(),
+            pids: None,
+            churn: 0.0,
             forks_heavily_until: Instant::now(),
             penalized_until: Instant::now(),
             quota: None,
         }
     }
 
-    fn watch_forks(&mut self) {
-        let before = std::mem::take(&mut self.forks);
-        for sandbox in
-            self.cgroup.sandboxes().into_iter().filter(|it| !it.makes_clones.load(Ordering::Relaxed))
-        {
-            let Ok(pids) = sandbox.pids_in_use() else { continue };
-            let (key, run) = (Arc::as_ptr(&sandbox).addr(), sandbox.runs_begun.load(Ordering::Relaxed));
-            let forks = Forks::after(before.get(&key), run, pids);
-            if forks.rises >= HEAVY_FORK_RISES {
-                self.forks_heavily_until = Instant::now() + HEAVY_FORK_TIME;
-            }
-            self.forks.insert(key, forks);
+    fn watch_forks(&mut self) -> anyhow::Result<()> {
+        let pids = self.cgroup.pids_in_use()?;
+        let has_changed = self.pids.replace(pids).is_some_and(|before| before != pids);
+        self.churn += (f64::from(u8::from(has_changed)) - self.churn) * SMOOTHING;
+        if self.churn >= HEAVY_CHURN {
+            self.forks_heavily_until = Instant::now() + PENALTY_TIME;
         }
+        Ok(())
     }
 
     fn take_usage(&self) -> Usage {
@@ -291,19 +268,6 @@ impl Tenant {
             self.quota = quota;
         }
         Ok(())
-    }
-}
-
-impl Forks {
-    fn after(last: Option<&Self>, run: u32, pids: u64) -> Self {
-        let pids = if run == 0 { pids.max(PIDS_OF_RUNTIME) } else { pids };
-        match last.filter(|last| last.run == run && last.rounds < FORK_WINDOW_ROUNDS) {
-            Some(last) => {
-                let rises = last.rises + pids.saturating_sub(last.pids).div_ceil(PIDS_PER_RISE);
-                Self { run, pids, rises, rounds: last.rounds + 1 }
-            }
-            None => Self { run, pids, rises: 0, rounds: 0 },
-        }
     }
 }
 
@@ -418,28 +382,10 @@ mod tests {
         assert_eq!(choose_quotas(&[using(12.5), with_runs(11.5, 2400.0)], 24.0, 0.0), [None, None]);
     }
 
-    /// Each sample is a round's: the sandbox's run, and its pids.
-    fn forks_heavily(mut samples: impl Iterator<Item = (u32, u64)>) -> bool {
-        let mut last = None;
-        samples.any(|(run, pids)| {
-            let forks = Forks::after(last.as_ref(), run, pids);
-            last.insert(forks).rises >= HEAVY_FORK_RISES
-        })
-    }
-
-    #[test]
-    fn a_loop_of_forks_is_heavy_and_a_start_or_a_thread_in_each_invoke_is_not() {
-        assert!(forks_heavily((0..10).map(|round| (1, round))));
-        assert!(forks_heavily((0..20).map(|round| (1, 3 + round % 2))));
-        assert!(forks_heavily([(1, 3), (1, 100)].into_iter()));
-        assert!(!forks_heavily((0..25).map(|pids| (0, pids))));
-        assert!(!forks_heavily((0..400).map(|round| (round / 4, u64::from(3 + round % 2)))));
-    }
-
     /// A known issue.
     #[test]
     #[should_panic = "is_empty"]
-    fn a_borrower_that_forks_heavily_keeps_its_share() {
+    fn a_sale_that_starts_many_sandboxes_is_not_penalized() {
         let tenants = [with_runs(15.0, 300.0), Usage { has_stalled_clone: true, ..using(0.1) }];
         assert!(choose_penalized(&tenants, 24.0).is_empty());
     }

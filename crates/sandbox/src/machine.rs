@@ -201,17 +201,11 @@ impl Machine {
         // Init reports its errors as text.
         let fork_failed = format!("{error:#}").contains(&io::Error::from(Errno::AGAIN).to_string());
         let inner = self.0.clone();
-        let pids = move || {
-            let own = inner.tenants.lock().ok()?.get(&tenant)?.upgrade()?.pids().ok()?;
-            Some((own, inner.cgroup.pids().ok()?))
-        };
-        // Half is enough, because the tenant may have ended some of its threads since the fork failed. A limit that
-        // others have brought down by half is not its fault.
+        let pids = move || inner.tenants.lock().ok()?.get(&tenant)?.upgrade()?.pids().ok();
+        // Half is enough, because the tenant may have ended some of its threads since the fork failed.
         if fork_failed
-            && let Ok(Some(((used, limit), (used_by_all, limit_for_all)))) =
-                tokio::task::spawn_blocking(pids).await
+            && let Ok(Some((used, limit))) = tokio::task::spawn_blocking(pids).await
             && used > limit / 2
-            && used_by_all < used + limit_for_all / 2
         {
             let message =
                 format!("This account has used all of its {limit} processes and threads on one worker");
@@ -338,9 +332,10 @@ impl Machine {
     pub fn limit_growth(&self, memory: Memory) {
         let machine = self.clone();
         tokio::task::spawn_blocking(move || {
-            machine.0.growth_limits.renew(&machine.0.cgroup, &machine.0.tenants, memory, || {
-                machine.memory_without(memory.leftovers)
-            });
+            machine
+                .0
+                .growth_limits
+                .renew(&machine.0.tenants, memory, || machine.memory_without(memory.leftovers));
         });
     }
 
@@ -403,7 +398,7 @@ impl Inner {
             Some(spare) => (spare.tenant_cgroup, Some(spare.sandbox)),
             None => (self.cgroup.add_tenant()?, None),
         };
-        self.growth_limits.apply_to_new(&cgroup, &self.cgroup)?;
+        self.growth_limits.apply_to_new(&cgroup);
         tenants.insert(tenant, Arc::downgrade(&cgroup));
         Ok((cgroup, spare))
     }

@@ -168,10 +168,6 @@ impl Ledger {
         self.permits_held.count(&tenant) as usize
     }
 
-    pub fn permits_by_tenant(&self) -> &Table<TenantId, u32> {
-        &self.permits_held
-    }
-
     pub fn has_free_permit(&self) -> bool {
         self.permits_in_use < self.permits
     }

@@ -4,7 +4,7 @@
 //! 1. If memory is short, idle sandboxes, templates and unclaimed starts are evicted.
 //! 2. A tenant whose runs would leave others no headroom gets no new process until the next reading.
 //! 3. If the machine itself is about to run out, processes are killed, running or not, before the kernel picks somebody
-//!    else's. They are those of the largest tenant, or of a rival that has grown more lately.
+//!    else's. They are those of the largest tenant, or of one nearly as large that has grown more lately.
 //!
 //! Evicting takes time, so a tenant's starts are also paced to what is free at each reading.
 
@@ -34,7 +34,7 @@ pub struct MemoryReading {
     pub free: i64,
     /// What must be freed at any cost, because the machine is about to run out.
     pub critical_shortfall: u64,
-    /// How many of one tenant's starts the machine has room for until the next reading, with those that are under way.
+    /// How many of one tenant's starts the machine has room for until the next reading, with those since the last but one.
     pub max_starts: Option<u32>,
 }
 
@@ -52,8 +52,8 @@ pub struct Memory {
     /// The tenants that get no new process until the next reading.
     refused: Vec<TenantId>,
     max_starts: Option<u32>,
-    /// The starts that held a permit at the last reading, or have begun since.
-    starts: Table<TenantId, u32>,
+    /// The starts since the last reading, and those in the interval before, whose memory it may not have seen yet.
+    starts: [Table<TenantId, u32>; 2],
     overprovisioned: Table<TenantId, Overprovisioned>,
     /// While memory is tight, a moving average of each tenant's bytes over the last few seconds.
     usual_bytes: Option<Table<TenantId, u64>>,
@@ -81,12 +81,12 @@ impl Memory {
     }
 
     pub fn has_room_for_start(&self, tenant: TenantId) -> bool {
-        self.max_starts.is_none_or(|max| self.starts.count(&tenant) < max)
+        self.max_starts.is_none_or(|max| self.starts.iter().map(|it| it.count(&tenant)).sum::<u32>() < max)
     }
 
     pub fn note_start(&mut self, tenant: TenantId) {
         if self.max_starts.is_some() {
-            self.starts.increment(tenant);
+            self.starts[0].increment(tenant);
         }
     }
 
@@ -153,7 +153,7 @@ impl Scheduler {
         self.memory.refused =
             if reading.is_tight() { self.tenants_without_headroom(free, shares, now) } else { Vec::new() };
         if freed < reading.critical_shortfall {
-            self.kill_hog(reading.critical_shortfall - freed, reading.budget, out);
+            self.kill_hog(reading.critical_shortfall - freed, out);
         }
         self.note_usual_bytes(reading.is_tight());
         let free = free.max(0).unsigned_abs();
@@ -171,7 +171,7 @@ impl Scheduler {
         };
         self.memory.max_starts = reading.max_starts;
         if reading.max_starts.is_some() {
-            self.memory.starts = self.ledger.permits_by_tenant().clone();
+            self.memory.starts[1] = std::mem::take(&mut self.memory.starts[0]);
             self.begin_starts(now, out);
         }
     }
@@ -272,25 +272,15 @@ impl Scheduler {
         }
     }
 
-    fn kill_hog(&mut self, mut shortfall: u64, budget: u64, out: &mut Vec<WorkerEffect>) {
+    fn kill_hog(&mut self, mut shortfall: u64, out: &mut Vec<WorkerEffect>) {
         let tenants = self.ledger.bytes_by_tenant();
-        let Some((&largest, &most)) = tenants.iter().max_by_key(|&(&tenant, &bytes)| (bytes, tenant)) else {
-            return;
-        };
-        let largest_process = |tenant| {
-            let own = self.ledger.processes().values().filter(|process| process.tenant == tenant);
-            own.map(|process| process.bytes).max()
-        };
-        // One large run that grows must not cost a sale many small ones. But a sixth of the worker is anybody's to take back.
-        let is_rival = |tenant, bytes| {
-            bytes >= most / 4 * 3 || bytes > budget / 6 && largest_process(tenant) > largest_process(largest)
-        };
+        let most = tenants.values().copied().max().unwrap_or(0);
         let growth = |tenant, bytes: u64| {
             let usual = self.memory.usual_bytes.as_ref();
             usual.map_or(0, |usual| bytes.saturating_sub(usual.get(&tenant).copied().unwrap_or(0)))
         };
-        let rivals = tenants.iter().filter(|&(&tenant, &bytes)| is_rival(tenant, bytes));
-        let hog = rivals.max_by_key(|&(&tenant, &bytes)| (growth(tenant, bytes), bytes, tenant));
+        let peers = tenants.iter().filter(|&(_, &bytes)| bytes >= most / 4 * 3);
+        let hog = peers.max_by_key(|&(&tenant, &bytes)| (growth(tenant, bytes), bytes, tenant));
         let Some((&hog, _)) = hog else { return };
         let own = self.ledger.processes().iter().filter(|(_, process)| process.tenant == hog);
         let mut own: Vec<_> = own.map(|(&id, process)| (Reverse(process.bytes), id)).collect();

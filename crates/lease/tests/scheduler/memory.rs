@@ -276,7 +276,7 @@ fn a_tenant_is_not_refused_for_memory_that_its_own_idle_sandboxes_hold() {
 }
 
 #[test]
-fn a_tenants_starts_wait_for_the_next_reading_when_little_is_free_and_anothers_do_not() {
+fn a_tenants_starts_wait_for_later_readings_when_little_is_free_and_anothers_do_not() {
     let mut rig = Rig::new();
     let reading =
         MemoryReading { budget: 1000 * MB, capacity: 1000 * MB, max_starts: Some(1), ..Default::default() };
@@ -284,25 +284,12 @@ fn a_tenants_starts_wait_for_the_next_reading_when_little_is_free_and_anothers_d
 
     rig.invoke(0, &version(1, 1));
     rig.invoke(1, &version(1, 1));
-    rig.end_start(0, Ok(MB));
-    assert!(rig.starts.is_empty());
-    rig.run(2, &version(2, 2), MB);
+    assert_eq!(rig.starts.len(), 1);
+    rig.invoke(2, &version(2, 2));
+    assert_eq!(rig.starts.len(), 2);
+    rig.end_start(1, Ok(MB));
 
-    rig.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
-    assert!(rig.starts.len() == 1 && rig.failed.is_empty());
-}
-
-#[test]
-fn a_run_that_grows_takes_no_more_than_a_sixth_from_a_tenant_of_smaller_runs() {
-    for (grown_mb, is_killed) in [(160, false), (170, true)] {
-        let mut rig = Rig::new();
-        (0..20).for_each(|seat| _ = rig.run(seat, &version(1, 1), 40 * MB));
-        let grower = rig.run(20, &version(2, 2), MB);
-        rig.read_memory(0, 0);
-        rig.step(|scheduler, _, _| scheduler.measured(grower, grown_mb * MB));
-
-        rig.read_memory(-60, 10 * MB);
-
-        assert_eq!((rig.killed.len(), rig.killed.contains(&grower)), (1, is_killed));
-    }
+    // A start that is slow holds up no other.
+    (0..2).for_each(|_| rig.step(|scheduler, now, out| scheduler.review_memory(reading, now, out)));
+    assert!(rig.starts.len() == 2 && rig.failed.is_empty());
 }

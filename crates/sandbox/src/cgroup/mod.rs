@@ -294,11 +294,6 @@ impl Cgroup {
         Ok((self.pids_in_use()?, read_number(&self.pids, "pids.max", "")?))
     }
 
-    /// Below what it has, it keeps those and can start no more.
-    pub fn limit_pids(&self, pids: u64) -> anyhow::Result<()> {
-        write(&self.pids, "pids.max", pids)
-    }
-
     pub fn pids_in_use(&self) -> anyhow::Result<u64> {
         read_number(&self.pids, "pids.current", "")
     }

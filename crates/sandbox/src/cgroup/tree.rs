@@ -4,8 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -42,18 +42,10 @@ pub struct OwnedCgroup {
     pub is_throttled: AtomicBool,
     /// How many of the tenant's invokes are running. It is counted only on a tenant's own cgroup.
     pub runs: AtomicU32,
-    /// How many invokes a sandbox has begun.
-    pub runs_begun: AtomicU32,
-    /// Clones, or their inits, are born in it and then moved out.
-    pub makes_clones: AtomicBool,
     /// One of the tenant's clones has waited long for the kernel's cgroup lock. `cpu_shares` clears it.
     pub has_stalled_clone: AtomicBool,
-    /// The last limit that `growth` has given a tenant.
-    pub pids_limit: AtomicU64,
     /// What the worker holds in its own memory for this cgroup and its descendants.
     charged_bytes: AtomicU64,
-    /// Those at any depth. Only a tenant's own cgroup has the list.
-    sandboxes: Mutex<Vec<Weak<OwnedCgroup>>>,
     janitor: Arc<Janitor>,
     parent: Option<Arc<OwnedCgroup>>,
 }
@@ -123,8 +115,8 @@ pub fn remove_recorded(state_dir: &Path) -> anyhow::Result<()> {
 
 impl OwnedCgroup {
     pub fn add_tenant(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
-        // `growth` sets its limits from when it is some tenant's.
-        let tenant = self.add_child(PIDS_PER_SANDBOX, Cgroup::ensure_empty)?;
+        let (_, limit_for_all) = self.pids()?;
+        let tenant = self.add_child(limit_for_all * 2 / 3, Cgroup::ensure_empty)?;
         tenant.delegate()?;
         tenant.limit_total_memory(u64::MAX)?;
         tenant.set_reusable(true);
@@ -146,21 +138,7 @@ impl OwnedCgroup {
     }
 
     pub fn add_sandbox(self: &Arc<Self>) -> anyhow::Result<Arc<Self>> {
-        let sandbox = self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)?;
-        let mut listed = self.tenant().sandboxes.lock().expect("nothing panics while holding it");
-        listed.retain(|other| other.strong_count() > 0);
-        listed.push(Arc::downgrade(&sandbox));
-        Ok(sandbox)
-    }
-
-    /// A tenant's, with its templates and their helpers. It waits for no lock of the kernel's.
-    pub fn sandboxes(&self) -> Vec<Arc<Self>> {
-        self.sandboxes
-            .lock()
-            .expect("nothing panics while holding it")
-            .iter()
-            .filter_map(Weak::upgrade)
-            .collect()
+        self.add_child(PIDS_PER_SANDBOX, Cgroup::refresh)
     }
 
     /// All the memory that exists because of it: what the kernel counts, and what the worker has charged to it.
@@ -181,7 +159,6 @@ impl OwnedCgroup {
 
     pub fn count_run(self: &Arc<Self>) -> Running {
         self.tenant().runs.fetch_add(1, Ordering::Relaxed);
-        self.runs_begun.fetch_add(1, Ordering::Relaxed);
         Running(self.clone())
     }
 
@@ -222,7 +199,7 @@ impl OwnedCgroup {
             return Ok(Self::new(vacant, self.janitor.clone(), Some(self.clone())));
         }
         let child = self.create_child()?;
-        child.limit_pids(pids)?;
+        write(&child.pids, "pids.max", pids)?;
         Ok(child)
     }
 
@@ -241,13 +218,9 @@ impl OwnedCgroup {
             killed_by_platform: false.into(),
             killed_for_kernel_memory: false.into(),
             is_throttled: false.into(),
-            makes_clones: false.into(),
             runs: 0.into(),
-            runs_begun: 0.into(),
             has_stalled_clone: false.into(),
-            pids_limit: 0.into(),
             charged_bytes: 0.into(),
-            sandboxes: Mutex::default(),
             janitor,
             parent,
         })

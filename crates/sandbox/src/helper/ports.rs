@@ -87,7 +87,7 @@ fn a_tenant_has_half_of_the_ports_and_none_can_take_all_of_anothers() {
     assert!((1..100).all(|tenant| ports_of(tenant).difference(&greedy).count() > 3000));
 }
 
-/// A known issue: journal/bugs/many_tenants_take_all_pids.md.
+/// A known issue: journal/bugs/two_tenants_take_all_pids.md.
 #[test]
 #[should_panic = "too few"]
 fn nor_can_a_few_tenants_take_most_of_anothers() {

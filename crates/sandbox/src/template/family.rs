@@ -85,8 +85,6 @@ impl Family {
 
     /// Makes a cgroup for one more clone. It blocks.
     pub fn add_cgroup(&self) -> anyhow::Result<Arc<OwnedCgroup>> {
-        self.cgroups.helpers.makes_clones.store(true, Relaxed);
-        self.cgroups.template.makes_clones.store(true, Relaxed);
         let cgroup = self.cgroups.family.add_sandbox()?;
         cgroup.limit_memory(self.memory_bytes)?;
         Ok(cgroup)
