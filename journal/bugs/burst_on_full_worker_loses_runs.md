@@ -9,7 +9,7 @@ and eviction keeps only 10% available. Starts were limited by cores alone, so a 
 
 **Test:** `a_tenants_starts_wait_for_later_readings_when_little_is_free_and_anothers_do_not` in `crates/lease/tests/scheduler/memory.rs`.
 `test_bursts_of_cold_starts_lose_no_run_on_a_worker_that_is_full_of_idle_sandboxes` in `tests/test_small_machine.py` is the whole case, which
-shows the bug only on a machine that starts sandboxes quickly.
+shows the bug only on a machine that starts sandboxes quickly. On one, the first script lost 8 runs and 1 without the fix, and none in two tries with it.
 
 **Cost:** On a full worker of 800 MB a tenant gets 10 starts a second, and on one of 16 GB 250. An invoke that waits too long for one gets 503.
 
