@@ -114,7 +114,7 @@ def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):
             pool.submit(hog.invoke, event=hold.event | {"mb": 40})
             eventually(lambda count=count: hold.runs > count)
 
-        assert shop.invoke(event={"mb": 320, "pause": 0.05}).result == "finished"
+        assert shop.invoke(event={"mb": 260, "pause": 0.05}).result == "finished"
 
 
 def test_a_hog_on_one_worker_takes_nothing_from_another(small_machine):

@@ -4,7 +4,8 @@ Open.
 
 **Showed:** Two scripts in `tests/known_bugs/worker/`, on 800 MB. `hog_that_grows_again_and_again_kills_neighbours_runs`: a
 neighbour whose invokes each take 60 MB loses 3 to 7% of them (28% at 7454c13). `much_smaller_tenants_growth_kills_large_tenants_runs`: a sale
-that holds 575 MB loses some runs when another tenant grows to 300. Three or four tenants that grow at once do the same.
+that holds 575 MB loses some runs when another tenant grows to 300. Three or four tenants that grow at once do the same. And a run that grows is
+killed once its tenant holds three quarters of what the largest does: beside twelve runs of 40 MB, at 326 MB.
 
 **Cause:** Declared memory reserves nothing. When runs together want more than there is, one must be killed, and the worker knows only what
 each holds. A small tenant that is quicker than the worker is killed by the kernel, which takes the largest process.

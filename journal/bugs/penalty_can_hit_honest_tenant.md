@@ -3,7 +3,7 @@
 Open.
 
 **Showed:** A tenant that uses over half of a worker and keeps starting processes, threads or sandboxes, as a sale does, is held to an
-eighth if another tenant's clone stalls. That probably failed 7.2% of one sale's buyers at 13e24a1. And on a slow or busy machine, up to 21%
+eighth if another tenant's clone stalls. That probably failed 7.2% of one sale's buyers at 13e24a1. And on a slow or busy machine, up to 28%
 of the buyers of the lab's hostile sale are refused in spite of the penalty.
 
 **Cause:** Buyers wait in the queue of starts, for the kernel's `cgroup_threadgroup_rwsem`. A clone needs five moves under cgroup v1. Each
@@ -35,5 +35,6 @@ bound a loop that forks and exits. Passing `clone` to init would let a signal fa
 20 ms), and e9f0d96 20.9%, 4.3% and 0 (unbounded, 1,486 and 503 ms).
 
 **Also tried:** b1677e6 took as evidence only the forks within one sandbox's run, so that a sale's own starts did not count. A pool of ten threads was
-still penalized. And in three hostile sales, run alternately on one machine, 16.5%, 7.7% and 6.1% of the buyers failed at 118bdd3, which had it, against 4.4%, 0 and 0 at 7454c13. It was undone. On a faster machine
-no buyer failed in one sale with it or one without, and p99 was 1,305 and 557 ms.
+still penalized. And in three hostile sales, run alternately on one machine, 16.5%, 7.7% and 6.1% of the buyers failed at 118bdd3, which had it, against 4.4%, 0 and 0 at 7454c13. It was undone, but that is not shown to have
+helped: in the same comparison 42ab1d1 then failed 0.5%, 28% and 7.5%, against 13.8%, 0 and 0. Many of those got 429, because slow runs had filled the
+sale's limit. On a faster machine no buyer failed in one sale with it or one without, and p99 was 1,305 and 557 ms. Why the sale is worse than at 7454c13 is not known.
