@@ -142,6 +142,39 @@ def test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next(own_clu
     assert "can't start a sandbox" not in (cluster.dir / "logs/worker-0.log").read_text()
 
 
+def test_no_more_starts_are_begun_for_inits_that_wait_for_a_core(own_cluster):
+    """They would starve one another until none finished. One core gives two permits."""
+    cluster = restart_worker(own_cluster(*ONE_WORKER), "taskset", "--cpu-list", min(os.sched_getaffinity(0)))
+    tenant = cluster.new_tenant()
+    tenant.deploy("busy", code=HOG, Timeout=200)
+
+    def status_of_a_cold_start():
+        tenant.deploy(name := uuid.uuid4().hex, Timeout=3)
+        return tenant.http("POST", f"/2015-03-31/functions/{name}/invocations", {}).status
+
+    def refuses_starts():
+        return all(status_of_a_cold_start() == 503 for _ in range(3))
+
+    def add_an_init_that_spins():
+        code = zip_of({"index.py": f"{SOURCE}\nos.mknod('/tmp/spin')\nhandler({inits.event}, None)"})
+        tenant.deploy(name := uuid.uuid4().hex, code=code, Timeout=200)
+        before = inits.runs
+        invoke = pool.submit(tenant.invoke, name)
+        eventually(lambda: inits.runs > before or invoke.done())
+
+    with ThreadPoolExecutor() as pool, Hold() as run, Hold() as inits:
+        pool.submit(tenant.invoke, "busy", run.event)
+        [busy] = eventually(lambda: run.pids)
+        # On a busy machine an init may block on its way there, and give its permit back.
+        eventually(lambda: add_an_init_that_spins() or (inits.runs >= 2 and refuses_starts()))
+        (cgroup_of(busy, "cpu") / "cpu.shares").write_text("262144")
+        Path(f"/proc/{busy}/root/tmp/spin").touch()
+
+        assert refuses_starts()
+
+    eventually(lambda: status_of_a_cold_start() == 200)
+
+
 def test_a_version_beyond_its_tenants_share_of_templates_falls_back_until_there_is_room(with_1024_files):
     tenant = with_1024_files.new_tenant()
 

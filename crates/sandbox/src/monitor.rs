@@ -38,6 +38,11 @@ impl Monitor {
         self.cgroup.cpu_time().unwrap_or_default()
     }
 
+    /// Whether it is running or waits for a core. It blocks.
+    pub fn is_runnable(&self) -> bool {
+        self.cgroup.has_runnable_thread()
+    }
+
     /// Whether its tenant has a CPU quota at the moment, for using more than its share.
     pub fn is_throttled(&self) -> bool {
         self.cgroup.and_ancestors().any(|cgroup| cgroup.is_throttled.load(Ordering::Relaxed))

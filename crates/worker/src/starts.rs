@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use lease::{SandboxId, StartError};
 use model::Version;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::backend::{Backend, Monitor, Sandbox, Template};
 use crate::effects::Body;
 use crate::{Worker, now};
 
-/// An init that uses under 2% of a core for this long is taken to be blocked, and gives its permit back.
+/// An init that uses under 2% of a core for this long, and wants none, is taken to be blocked, and gives its permit back.
 const BLOCKED_AFTER: Duration = Duration::from_millis(50);
 
 impl<B: Backend> Worker<B> {
@@ -89,12 +90,19 @@ impl<B: Backend> Worker<B> {
     }
 
     async fn release_permit_when_blocked<Never>(self: &Rc<Self>, id: SandboxId) -> Never {
-        let cpu_time = || Some(self.state.borrow().entries.get(&id)?.monitor.as_ref()?.cpu_time());
+        let monitor = || self.state.borrow().entries.get(&id)?.monitor.clone();
+        // A starved init uses as little. To begin more for that would starve them all, for as long as invokes kept coming.
+        let is_starved = async || {
+            let monitor = monitor();
+            spawn_blocking(|| monitor.is_some_and(|it| it.is_runnable())).await.unwrap_or(false)
+        };
         let mut before = None;
         loop {
             sleep(BLOCKED_AFTER).await;
-            let used = cpu_time();
-            if before.zip(used).is_some_and(|(before, used)| used < before + BLOCKED_AFTER / 50) {
+            let used = monitor().map(|it| it.cpu_time());
+            if before.zip(used).is_some_and(|(before, used)| used < before + BLOCKED_AFTER / 50)
+                && !is_starved().await
+            {
                 self.schedule(|scheduler, now, out| scheduler.init_blocked(id, now, out));
                 return std::future::pending().await;
             }

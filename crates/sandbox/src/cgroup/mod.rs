@@ -167,6 +167,16 @@ impl Cgroup {
         Ok(listing.lines().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect())
     }
 
+    /// Whether any of its threads is running or waits for a core. It blocks.
+    pub fn has_runnable_thread(&self) -> bool {
+        let is_runnable = |thread: &str| {
+            let stat = fs::read(format!("/proc/{thread}/task/{thread}/stat")).unwrap_or_default();
+            // The state follows the thread's name, which may hold any bytes.
+            stat.rsplit(|&byte| byte == b')').next().is_some_and(|rest| rest.starts_with(b" R"))
+        };
+        read(&self.unified, "cgroup.threads").is_ok_and(|threads| threads.lines().any(is_runnable))
+    }
+
     /// Kills the processes of a cgroup that has no children one by one, which needs no lock that others hold. It blocks
     /// until none can run again.
     pub fn kill_each(&self) -> anyhow::Result<()> {

@@ -141,6 +141,11 @@ pub trait Monitor: Clone + Send + 'static {
 
     fn cpu_time(&self) -> Duration;
 
+    /// Whether it is running or waits for a core. It may block.
+    fn is_runnable(&self) -> bool {
+        false
+    }
+
     /// Whether its tenant has a CPU quota at the moment, for using more than its share.
     fn is_throttled(&self) -> bool {
         false

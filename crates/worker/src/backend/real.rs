@@ -381,6 +381,10 @@ impl Monitor for sandbox::Monitor {
         self.cpu_time()
     }
 
+    fn is_runnable(&self) -> bool {
+        self.is_runnable()
+    }
+
     fn is_throttled(&self) -> bool {
         self.is_throttled()
     }
