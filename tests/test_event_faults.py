@@ -169,6 +169,26 @@ def test_a_dead_letter_does_not_keep_later_events_on_disk(scene):
     assert '{"fail": true}' in scene.tenant.cli("events", "show", dead).stdout
 
 
+def test_finished_events_behind_dead_letters_do_not_keep_the_disks_full(scene):
+    """Several tenants, so that several shards have a dead letter and none has much behind it."""
+    others = [scene.cluster.new_tenant() for _ in range(16)]
+    for tenant in others:
+        deploy(tenant)
+        tenant.client.put_function_event_invoke_config(FunctionName="mail", MaximumRetryAttempts=0)
+
+    def is_accepted(tenant):
+        headers, event = {"X-Amz-Invocation-Type": "Event"}, {"pad": "x" * 250_000}
+        return tenant.http("POST", "/2015-03-31/functions/mail/invocations", event, headers).status == 202
+
+    with small_disks(scene):
+        for tenant in others:
+            send(tenant, {"fail": True})
+        for tenant in others * 16:
+            eventually(lambda tenant=tenant: is_accepted(tenant))
+
+        assert all(eventually(lambda tenant=tenant: len(dead_letters(tenant))) == 1 for tenant in others)
+
+
 def queue_the_largest_record(scene):
     """Queues half a megabyte, and then a destination's record of a payload and a response of 1 MiB each.
 

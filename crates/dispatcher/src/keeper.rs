@@ -28,8 +28,9 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const MOST_COPIES: usize = 512;
 /// How much is copied forward before a trim, so that compaction works on a nearly full disk.
 const COMPACTION_STEP: u64 = 8 << 20;
-/// Garbage that a replica may hold beyond as much again as it needs.
-const SLACK_BYTES: u64 = 32 << 20;
+/// Garbage that a replica may hold beyond as much again as it needs. That of all shards must never fill a disk, since
+/// a full disk takes none of the events that would bring about a compaction.
+const SLACK_BYTES: u64 = 1 << 20;
 
 pub async fn keep(desk: &Desk, server: usize) {
     loop {
@@ -257,7 +258,9 @@ impl Keeper<'_> {
         self.reported("trim_events", self.replica.append(Purpose::Drain, &retired).await);
         self.replica.trim(garbage_before).await?;
         let held = self.replica.extent().await?.bytes;
-        Ok(held.saturating_sub(2 * self.desk.ledger.borrow().weight() + SLACK_BYTES))
+        let needed = self.desk.ledger.borrow().weight();
+        // One copy of all that is needed leaves only garbage behind it.
+        Ok(held.saturating_sub(2 * needed + SLACK_BYTES).min(needed))
     }
 
     fn view(&self) -> RefMut<'_, View> {
