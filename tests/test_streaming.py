@@ -7,7 +7,7 @@ import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from signal import SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 from urllib.parse import urlencode, urlsplit
 
 import pytest
@@ -297,6 +297,24 @@ def test_slow_readers_hold_bounded_memory_and_harm_no_neighbour(own_cluster):
     for connection in stalled:
         connection.close()
     eventually(lambda: browse("GET", url).status == 201)
+
+
+def test_a_stream_that_its_front_end_held_up_is_not_said_to_have_timed_out(own_cluster):
+    cluster = own_cluster("--frontends", 1, "--workers", 1, "--partitions", 1)
+    tenant, [frontend] = cluster.new_tenant(), cluster.nodes("frontend")
+    deploy(tenant, Timeout=6)
+    eventually(lambda: Stream(tenant).rest()[1] == {})
+    with Hold() as hold:
+        stream = Stream(tenant, hold.event | {"megabytes": 10})
+        [pid] = eventually(lambda: hold.pids)
+        cluster.signal(frontend, SIGSTOP)
+    try:
+        eventually(lambda: not Path(f"/proc/{pid}").exists())
+    finally:
+        cluster.signal(frontend, SIGCONT)
+
+    assert stream.rest()[1]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
+    eventually(lambda: "was held up" in tenant.cli("logs", "sample").stdout)
 
 
 def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(tenant):

@@ -127,6 +127,7 @@ impl Relay {
         // Credit that waits for `pace`, because the tenant is over its rate.
         let mut delayed = 0;
         let mut pace = std::pin::pin!(sleep(Duration::ZERO));
+        let mut zero_credit = std::pin::pin!(sleep(window::ZERO_CREDIT_INTERVAL));
         loop {
             if owed >= window::MIN_CREDIT_BYTES && delayed == 0 {
                 let bytes = std::mem::take(&mut owed);
@@ -138,6 +139,7 @@ impl Relay {
                     pace.set(sleep(delay));
                 }
             }
+            let may_be_shut = in_flight + window::cost(window::MAX_CHUNK_BYTES) > window::WINDOW_BYTES;
             tokio::select! {
                 biased;
                 arrival = self.arrivals.recv() => match arrival {
@@ -157,6 +159,10 @@ impl Relay {
                 () = &mut pace, if delayed > 0 => in_flight -= self.return_credit(std::mem::take(&mut delayed)),
                 () = self.sender.parts.closed() => return None,
                 () = &mut deadline => return Some(Outcome::unanswered()),
+                () = &mut zero_credit, if may_be_shut => {
+                    self.return_credit(0);
+                    zero_credit.set(sleep(window::ZERO_CREDIT_INTERVAL));
+                }
             }
         }
     }

@@ -3,6 +3,12 @@
 //! A worker may have one window of a response in flight. The front-end returns credit as the bytes leave for the
 //! client. So a slow client slows only its own run, and the link that it shares with other runs never waits for it.
 
+use std::time::Duration;
+
+/// While its client holds a window shut, a front-end sends a credit of nothing this often. So a worker can tell a slow
+/// client, which counts against the function's timeout, from a link or a front-end that stands still.
+pub const ZERO_CREDIT_INTERVAL: Duration = Duration::from_millis(200);
+
 pub const WINDOW_BYTES: usize = 64 << 10;
 pub const MAX_CHUNK_BYTES: usize = 16 << 10;
 /// Credit is returned in amounts of at least this, so most small chunks need no message of their own.

@@ -1,5 +1,7 @@
 //! Reading a response that the runtime sends in chunks, as the handler writes it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use model::limits;
 
@@ -17,6 +19,9 @@ pub trait ResponseSink {
 
     /// The sandbox is not read until this returns, which is what slows a handler down to its client's pace.
     async fn write(&self, bytes: Bytes);
+
+    /// How long writes have waited so far for the platform, and not for the client.
+    fn held_up(&self) -> Duration;
 }
 
 impl Sandbox {

@@ -104,7 +104,7 @@ impl Sandbox {
         invocation: &Invocation,
         deadlines: impl Into<Deadlines>,
     ) -> impl Future<Output = Outcome> {
-        self.run(invocation, deadlines.into(), async |this, token| {
+        self.run(invocation, deadlines.into(), Duration::default, async |this, token| {
             this.read_reply_after(Vec::new(), token).await
         })
     }
@@ -117,13 +117,15 @@ impl Sandbox {
         deadlines: Deadlines,
         sink: &impl ResponseSink,
     ) -> Outcome {
-        self.run(invocation, deadlines, async |this, token| this.read_stream(token, sink).await).await
+        let read = async |this: &mut Self, token| this.read_stream(token, sink).await;
+        self.run(invocation, deadlines, || sink.held_up(), read).await
     }
 
     async fn run(
         &mut self,
         invocation: &Invocation,
         Deadlines { start_by, end }: Deadlines,
+        output_held_up: impl FnOnce() -> Duration,
         read_reply: impl AsyncFnOnce(&mut Self, Token) -> Result<(Kind, Bytes), Failure>,
     ) -> Outcome {
         let id = invocation.request_id;
@@ -149,35 +151,36 @@ impl Sandbox {
         let event = channel::event_head(invocation, token, SystemTime::now() + allowed);
         let event = Envelope::wrap(&event, &invocation.payload, Some(start_by.min(end)), secret);
         let read = async |this: &mut Self| read_reply(this, token).await;
-        let mut outcome = match self.exchange(&event, &invocation.payload, began..end, read).await {
-            Ok((Kind::Result, body)) => Outcome::success(body),
-            Ok((Kind::EarlyResult, body)) => {
-                let _charge = self.ward.cgroup().charge(body.len() as u64);
-                Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
-                Outcome::success(body)
-            }
-            Ok((Kind::Late, body)) if body == secret.as_bytes() => {
-                self.log.writer().cancel_run();
-                self.ward.rest();
-                return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
-            }
-            // The kernel may have taken only a child, for which the handler then failed, or waited in vain.
-            Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut)
-                if matches!(
-                    self.oom_counts.kill_in_this_run(self.ward.cgroup()),
-                    Some(OomKill::ByMachine)
-                ) =>
-            {
-                self.in_step = false;
-                Outcome::unknown("One of its processes was killed, because its machine ran out of memory")
-            }
-            Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
-            Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
-            Err(Failure::TimedOut) if !self.was_killed_by_platform() => {
-                Outcome::timed_out(id, self.timeout_s).after(allowed)
-            }
-            Err(failure) => self.explain(failure, Some(id)).await,
-        };
+        let mut outcome =
+            match self.exchange(&event, &invocation.payload, began..end, output_held_up, read).await {
+                Ok((Kind::Result, body)) => Outcome::success(body),
+                Ok((Kind::EarlyResult, body)) => {
+                    let _charge = self.ward.cgroup().charge(body.len() as u64);
+                    Box::pin(self.await_ready(token, end.saturating_sub(ANSWER_MARGIN))).await;
+                    Outcome::success(body)
+                }
+                Ok((Kind::Late, body)) if body == secret.as_bytes() => {
+                    self.log.writer().cancel_run();
+                    self.ward.rest();
+                    return Outcome::timed_out(id, self.timeout_s).after(Duration::ZERO);
+                }
+                // The kernel may have taken only a child, for which the handler then failed, or waited in vain.
+                Ok((Kind::Error | Kind::Fatal, _)) | Err(Failure::TimedOut)
+                    if matches!(
+                        self.oom_counts.kill_in_this_run(self.ward.cgroup()),
+                        Some(OomKill::ByMachine)
+                    ) =>
+                {
+                    self.in_step = false;
+                    Outcome::unknown("One of its processes was killed, because its machine ran out of memory")
+                }
+                Ok((Kind::Error | Kind::Fatal, body)) => reported_error(body),
+                Ok(_) => self.explain(Failure::Garbled(Garbled::OutOfTurn), Some(id)).await,
+                Err(Failure::TimedOut) if !self.was_killed_by_platform() => {
+                    Outcome::timed_out(id, self.timeout_s).after(allowed)
+                }
+                Err(failure) => self.explain(failure, Some(id)).await,
+            };
         if outcome.ending == Ending::PlatformError && self.has_outgrown_worker() {
             outcome = Outcome::outgrew_worker();
         }
@@ -204,6 +207,7 @@ impl Sandbox {
         head: &[u8],
         body: &[u8],
         time: Range<Duration>,
+        output_held_up: impl FnOnce() -> Duration,
         read_reply: impl AsyncFnOnce(&mut Self) -> Result<(Kind, Bytes), Failure>,
     ) -> Result<(Kind, Bytes), Failure> {
         let (stalls, is_sent) = (self.stalls.clone(), Cell::new(false));
@@ -228,7 +232,7 @@ impl Sandbox {
                 return reply;
             }
         }
-        let held_up = stalled().max(self.ward.time_frozen_since(time.start));
+        let held_up = stalled().max(self.ward.time_frozen_since(time.start)).max(output_held_up());
         Err(if held_up > MAX_HOLD_UP.max((time.end - time.start) / 100) {
             Failure::HeldUp
         } else {
@@ -359,7 +363,7 @@ impl Sandbox {
         // The sandbox may never read it, and so keep it after its keepers have gone.
         let _charge = self.ward.cgroup().charge(body.len() as u64);
         let read = async |this: &mut Self| this.read_reply_after(Vec::new(), Token::NONE).await;
-        let reply = self.exchange(&head, &body, began..end, read).await;
+        let reply = self.exchange(&head, &body, began..end, Duration::default, read).await;
         self.log.catch_up(end).await;
         reply
     }

@@ -1,6 +1,7 @@
 //! The sending end of a streamed response. [`lease::window`] explains the flow control.
 
 use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lease::message::{Reply, Ticket};
@@ -17,11 +18,22 @@ pub struct Outlet {
     /// `None` once nobody is reading. The run then goes on, and its output is discarded.
     credit: Cell<Option<usize>>,
     credit_changed: Notify,
+    /// While a write waits: when it began to, or last heard from the front-end.
+    silent_since: Cell<Option<Instant>>,
+    held_up_before: Cell<Duration>,
 }
 
 impl Outlet {
     pub fn new(link: Sender<Reply>, ticket: Ticket) -> Self {
-        Self { link, ticket, credit: Some(window::WINDOW_BYTES).into(), credit_changed: Notify::new() }
+        let (credit_changed, silent_since, held_up_before) = Default::default();
+        Self {
+            link,
+            ticket,
+            credit: Some(window::WINDOW_BYTES).into(),
+            credit_changed,
+            silent_since,
+            held_up_before,
+        }
     }
 
     pub fn add_credit(&self, bytes: usize) {
@@ -32,6 +44,14 @@ impl Outlet {
     pub fn abandon(&self) {
         self.credit.set(None);
         self.credit_changed.notify_one();
+    }
+
+    /// The wait still counts if the run's timeout cuts it short.
+    async fn wait(&self, until: impl Future<Output = ()>) {
+        self.silent_since.set(Some(Instant::now()));
+        until.await;
+        self.held_up_before.set(self.held_up());
+        self.silent_since.set(None);
     }
 }
 
@@ -45,12 +65,17 @@ impl ResponseSink for Outlet {
             let chunk = bytes.split_to(bytes.len().min(window::MAX_CHUNK_BYTES));
             let cost = window::cost(chunk.len());
             while self.credit.get().is_some_and(|credit| credit < cost) {
-                self.credit_changed.notified().await;
+                self.wait(self.credit_changed.notified()).await;
             }
-            until_room_for_large(&self.link, chunk.len()).await;
+            self.wait(until_room_for_large(&self.link, chunk.len())).await;
             let Some(credit) = self.credit.get() else { return };
             self.credit.set(Some(credit - cost));
             self.link.send_with_cargo(&Reply::Chunk(self.ticket), &chunk);
         }
+    }
+
+    fn held_up(&self) -> Duration {
+        let silence = self.silent_since.get().map_or(Duration::ZERO, |since| since.elapsed());
+        self.held_up_before.get() + silence.saturating_sub(2 * window::ZERO_CREDIT_INTERVAL)
     }
 }

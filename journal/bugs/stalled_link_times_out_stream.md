@@ -1,0 +1,13 @@
+# A stream that the platform held up was said to have timed out
+
+**Showed:** In the audit with seed 70233, a worker was cut off for 3 s of a stream's 4. The handler had finished after 0.7 s, and its client read eagerly. It got 7 pieces of 12, and `Sandbox.Timedout`.
+A front-end that was stopped did the same.
+
+**Cause:** A worker that waits for credit could not tell a slow client, which counts against the timeout, from a link or a front-end that stands still.
+
+**Fix:** While its client holds a window shut, a front-end sends a credit of nothing every 200 ms. A worker that waits and hears none for twice that counts the rest as its own delay,
+as it does its own stalls, and the run ends in `Lanternfish.OutcomeUnknown`.
+
+**Test:** `test_a_stream_that_its_front_end_held_up_is_not_said_to_have_timed_out` in `tests/test_streaming.py`. The test after it shows that a slow reader still times out.
+
+**Cost:** Five small messages a second for each blocked stream. No message is new. Behind an older front-end, a slow reader's run ends in `OutcomeUnknown`.
