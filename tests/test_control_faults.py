@@ -88,19 +88,38 @@ def test_a_repeated_call_is_refused_for_good_only_once_the_owner_has_the_first(o
         calls[1]()
 
 
-def test_a_grant_that_was_in_doubt_does_not_land_after_its_removal(own_cluster):
-    cluster = own_cluster("--workers", 1, "--partitions", 1)
-    is_armed, is_healed, held = threading.Event(), threading.Event(), []
+class HeldCommit:
+    """Leaves a large change in doubt: its commit is held on its way to etcd, and its control node dies."""
 
-    def hold_from_the_commit_on(connection, data):
-        if is_armed.is_set() and (held or len(data) > 3000) and not is_healed.is_set():
-            held.append(connection)
-            is_healed.wait()
-        if connection in held:
+    def __init__(self, cluster):
+        self.cluster, self.held = cluster, []
+        self.is_armed, self.is_healed = threading.Event(), threading.Event()
+        cluster.cli("node", "stop", "control-1")
+        relay(cluster, "control-0", "etcd", self.hold_from_the_commit_on)
+
+    def hold_from_the_commit_on(self, connection, data):
+        if self.is_armed.is_set() and (self.held or len(data) > 3000) and not self.is_healed.is_set():
+            self.held.append(connection)
+            self.is_healed.wait()
+        if connection in self.held:
             time.sleep(0.1)  # Or the commit would race with its own cancellation.
 
-    cluster.cli("node", "stop", "control-1")
-    relay(cluster, "control-0", "etcd", hold_from_the_commit_on)
+    def leave_in_doubt(self, change, **arguments):
+        self.is_armed.set()
+        with refused(503, "ServiceException", "may or may not"):
+            change(**arguments)
+        self.cluster.signal(self.cluster.node("control-0"), signal.SIGKILL)
+        self.cluster.cli("node", "start", "control-1")
+        self.cluster.until_ready("control-1")
+
+    def deliver(self):
+        self.is_healed.set()
+        eventually(lambda: all(connection.fileno() < 0 for connection in self.held))
+
+
+def test_a_grant_that_was_in_doubt_does_not_land_after_its_removal(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    commit = HeldCommit(cluster)
     tenant = cluster.new_tenant()
     tenant.deploy(Environment={"Variables": {"ENLARGES_THE_COMMIT": "x" * 3000}})
     url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
@@ -108,17 +127,11 @@ def test_a_grant_that_was_in_doubt_does_not_land_after_its_removal(own_cluster):
     tenant.client.add_permission(**SAMPLE, **public)
     tenant.client.remove_permission(**SAMPLE, StatementId="public")
 
-    is_armed.set()
-    with refused(503, "ServiceException", "may or may not"):
-        tenant.client.add_permission(**SAMPLE, **public)
-    cluster.signal(cluster.node("control-0"), signal.SIGKILL)
-    cluster.cli("node", "start", "control-1")
-    cluster.until_ready("control-1")
+    commit.leave_in_doubt(tenant.client.add_permission, **SAMPLE, **public)
     with refused(404, "ResourceNotFoundException"):
         tenant.client.remove_permission(**SAMPLE, StatementId="public")
-    is_healed.set()
+    commit.deliver()
 
-    eventually(lambda: all(connection.fileno() < 0 for connection in held))
     with refused(404, "ResourceNotFoundException"):
         tenant.client.get_policy(**SAMPLE)
     assert browse("GET", url).status == 403
@@ -126,30 +139,14 @@ def test_a_grant_that_was_in_doubt_does_not_land_after_its_removal(own_cluster):
 
 def test_what_is_read_back_after_a_change_in_doubt_stays_true(own_cluster):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
-    is_armed, is_healed, held = threading.Event(), threading.Event(), []
-
-    def hold_from_the_commit_on(connection, data):
-        if is_armed.is_set() and (held or len(data) > 3000) and not is_healed.is_set():
-            held.append(connection)
-            is_healed.wait()
-        if connection in held:
-            time.sleep(0.1)  # Or the commit would race with its own cancellation.
-
-    cluster.cli("node", "stop", "control-1")
-    relay(cluster, "control-0", "etcd", hold_from_the_commit_on)
+    commit = HeldCommit(cluster)
     tenant = cluster.new_tenant()
     tenant.deploy(Description="old", Environment={"Variables": {"ENLARGES_THE_COMMIT": "x" * 3000}})
 
-    is_armed.set()
-    with refused(503, "ServiceException", "may or may not"):
-        tenant.client.update_function_configuration(**SAMPLE, Description="new")
-    cluster.signal(cluster.node("control-0"), signal.SIGKILL)
-    cluster.cli("node", "start", "control-1")
-    cluster.until_ready("control-1")
+    commit.leave_in_doubt(tenant.client.update_function_configuration, **SAMPLE, Description="new")
     assert tenant.client.get_function_configuration(**SAMPLE)["Description"] == "old"
-    is_healed.set()
+    commit.deliver()
 
-    eventually(lambda: all(connection.fileno() < 0 for connection in held))
     assert tenant.client.get_function_configuration(**SAMPLE)["Description"] == "old"
 
 
