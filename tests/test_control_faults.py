@@ -2,6 +2,7 @@
 
 import base64
 import http.client
+import itertools
 import json
 import os
 import signal
@@ -18,6 +19,7 @@ from harness import ROLE, SAMPLE, Hold, at_once, browse, eventually, refused, re
 from harness.relay import relay
 
 LIVE = SAMPLE | {"Name": "live"}
+KEYS = "/lanternfish/v1/keys"
 
 
 @contextmanager
@@ -193,6 +195,74 @@ def test_a_change_that_reads_keep_cancelling_soon_gets_an_error(own_cluster):
     # 8 s, the read that then holds up the front-end, and room for a busy machine.
     assert time.monotonic() - began < 20
     assert len(tenant.http("GET", cluster.endpoints[1] + "/lanternfish/v1/keys").json()["keys"]) == 1
+
+
+def test_an_operators_revocation_that_was_saved_is_not_said_to_have_changed_nothing(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    writer, is_armed, is_stalled, is_over = set(), threading.Event(), threading.Event(), threading.Event()
+
+    def stall_all_but_the_writer(connection, data):
+        """A control node writes on connections of its own. A commit that is held up is sent on all three."""
+        if is_armed.is_set() and len(data) > 3000:
+            writer.add(connection)
+            eventually(lambda: len(writer) >= 3)
+        if is_stalled.is_set() and connection not in writer:
+            is_over.wait()
+
+    relay(cluster, "control-0", "etcd", stall_all_but_the_writer)
+    cluster.cli("node", "stop", "control-1")
+    tenant = cluster.new_tenant()
+    key = tenant.http("POST", KEYS).json()["access_key_id"]
+    is_armed.set()
+    tenant.deploy(Environment={"Variables": {"ENLARGES_THE_COMMIT": "x" * 3000}})
+    is_armed.clear()
+    # The probe, the call, and the word that its client still waits, which comes just before the commit.
+    messages = itertools.count(1)
+    before_each_message_to_control(cluster, lambda: next(messages) == 3 and is_stalled.set())
+
+    answer = cluster.operator.http("DELETE", f"{KEYS}/{key}?tenant={tenant.name}")
+
+    is_over.set()
+    keys = eventually(lambda: tenant.http("GET", KEYS).json().get("keys"))
+    assert answer.status == 503 and (len(keys) == 2 or b"nothing was changed" not in answer.data)
+
+
+def test_a_hand_over_that_was_asked_for_is_not_said_to_have_changed_nothing(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    [heir] = [
+        it for it in cluster.nodes("placement") if it["name"] != cluster.status()["partitions"][0]["owner"]
+    ]
+    cluster.signal(heir, signal.SIGSTOP)
+    # The probe, the call, and a word that its client still waits before each request to the heir.
+    messages = itertools.count(1)
+    before_each_message_to_control(cluster, lambda: next(messages) == 4 and cluster.kill_all("etcd"))
+
+    answer = cluster.operator.http(
+        "PUT", "/lanternfish/v1/partitions/0", {"owner": heir["name"], "force": True}
+    )
+
+    cluster.signal(heir, signal.SIGCONT)
+    assert answer.status == 503 and b"may or may not" in answer.data
+
+
+def test_a_command_that_fails_part_of_the_way_says_that_its_changes_stand(own_cluster, tmp_path):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, folder = cluster.new_tenant(), tmp_path / "shop"
+    folder.mkdir()
+    tenant.cli("init", "python", cwd=folder)
+    published = cluster.endpoints[1] + "/2015-03-31/functions/shop:1/invocations"
+
+    def lose_etcd_once_it_is_published():
+        if tenant.http("POST", published, {}, {"X-Amz-Invocation-Type": "DryRun"}).status == 204:
+            for member in cluster.nodes("etcd"):
+                cluster.signal(member, signal.SIGSTOP)
+
+    before_each_message_to_control(cluster, lose_etcd_once_it_is_published)
+
+    done = tenant.cli("deploy", cwd=folder, check=False)
+
+    cluster.kill_all("etcd")
+    assert done.returncode != 0 and "earlier changes stand" in done.stderr
 
 
 def start_call(tenant, method, path, body):

@@ -1,7 +1,18 @@
-# A revocation that was saved can be answered "nothing was changed"
+# A revocation that was saved could be answered "nothing was changed"
 
-Open. Found by reading. No fix was tried, and it has no test.
+**Showed:** Found by reading. If etcd failed just after an operator had revoked a tenant's key, the 503 said that nothing was changed.
 
-**Cause:** When an operator revokes a tenant's key, `revoke` in `crates/control/src/keys.rs` makes a second write. If that fails, its error is passed on as it is.
+**Cause:** That call makes a second write, and passed its error on as it was. Two others can fail after they have had an effect:
 
-**Fix:** That error should say that the key is gone, as the next one does.
+- A hand-over reads etcd until the heir has the partition. That read's error said the same, though the heir's bid might land.
+- A command that makes several calls, such as `deploy` or `events purge`, printed its last call's error and nothing else.
+
+Every other change ends with its one write and the wait for the owner, whose error says that the change is saved.
+
+**Fix:** The revocation says that the key is gone, and the hand-over that it may have happened. A command that has made a change says that its
+earlier changes stand.
+
+**Test:** The two tests that end in `is_not_said_to_have_changed_nothing`, and
+`test_a_command_that_fails_part_of_the_way_says_that_its_changes_stand`, in `tests/test_control_faults.py`.
+
+**Cost:** None.

@@ -1,6 +1,7 @@
 //! Signed calls to a cluster, as a tenant or as its operator.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -21,6 +22,7 @@ pub struct Api {
     endpoints: Vec<String>,
     signer: sigv4::Signer,
     pub access_key_id: String,
+    has_made_a_change: AtomicBool,
 }
 
 /// An error that the cluster answered with.
@@ -39,10 +41,13 @@ impl Refusal {
 
     /// True for any failure of the cluster's, or of a load balancer's, that does not say otherwise.
     pub fn may_have_changed_something(error: &anyhow::Error) -> bool {
-        error.downcast_ref().is_some_and(|Self { kind, message }| {
-            (kind == "ServiceException" || kind.starts_with('5'))
-                && !message.to_lowercase().contains("nothing was changed")
+        error.downcast_ref().is_some_and(|refusal @ Self { kind, .. }| {
+            (kind == "ServiceException" || kind.starts_with('5')) && !refusal.says_nothing_was_changed()
         })
+    }
+
+    fn says_nothing_was_changed(&self) -> bool {
+        self.message.to_lowercase().contains("nothing was changed")
     }
 }
 
@@ -69,6 +74,7 @@ impl Api {
             endpoints,
             signer: sigv4::Signer::new(key, region),
             access_key_id: key.access_key_id.clone(),
+            has_made_a_change: false.into(),
         })
     }
 
@@ -131,7 +137,7 @@ impl Api {
             let patience = Duration::from_secs(if Some(endpoint) == self.endpoints.last() { 50 } else { 10 });
             *signed.timeout_mut() = Some(if is_read { patience } else { longest_wait(&request) });
             match self.http.execute(signed).await {
-                Ok(answer) => return accept(answer).await,
+                Ok(answer) => return self.note_changes(is_read, accept(answer).await),
                 Err(error) if error.is_connect() || is_read => {
                     let cause = anyhow!(error).root_cause().to_string();
                     failure = Unreachable { endpoint: endpoint.clone(), cause }.into();
@@ -142,6 +148,21 @@ impl Api {
             }
         }
         Err(failure)
+    }
+
+    /// The cluster's "nothing was changed" is true of one call, and a command may have made others before it.
+    fn note_changes<T>(&self, is_read: bool, answer: Result<T>) -> Result<T> {
+        let has_made_a_change =
+            self.has_made_a_change.fetch_or(!is_read && answer.is_ok(), Ordering::Relaxed);
+        match &answer {
+            Err(error)
+                if has_made_a_change
+                    && error.downcast_ref().is_some_and(Refusal::says_nothing_was_changed) =>
+            {
+                answer.context("the command's earlier changes stand, but its last call failed")
+            }
+            _ => answer,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use axum::Json;
 use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
@@ -136,12 +136,15 @@ async fn revoke(holder: Holder, Path(id): Path<String>) -> Result<StatusCode> {
     if let Some(tenant) = &holder.tenant
         && is_gone
     {
-        if !holder.is_caller {
-            regardless_of_client(holder.control.transact(|catalog| Ok((touch(tenant, catalog)?, ()))))
-                .await?;
-        }
-        let confirmed = tenant.confirm_all().await;
-        confirmed
+        let confirm = async {
+            if !holder.is_caller {
+                let touched = holder.control.transact(|catalog| Ok((touch(tenant, catalog)?, ())));
+                regardless_of_client(touched).await.map_err(|error| anyhow!(error.message))?;
+            }
+            tenant.confirm_all().await
+        };
+        confirm
+            .await
             .map_err(|cause| unavailable("The key is gone, but invokes may not see that yet", &cause))?;
     }
     if holder.tenant.is_none() && is_gone {

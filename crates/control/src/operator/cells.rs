@@ -18,6 +18,7 @@ use crate::{Control, Routes};
 
 /// A bid loses if the owner has just written to its cell, and a host may be silent for only a moment.
 const TIME_TO_HAND_OVER: Duration = Duration::from_secs(10);
+const MAY_HAVE_MOVED: &str = "The partition may or may not have been handed over; read the status";
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -96,15 +97,20 @@ async fn hand_over(
     let found = nodes.find(|(_, node)| node.name == owner);
     let (heir, _) = found.ok_or_else(|| Error::not_found(format!("No placement node is named {owner}")))?;
     let (deadline, mut silent) = (Instant::now() + TIME_TO_HAND_OVER, None);
+    // Once the heir has been asked, its bid may land whatever becomes of this call.
+    let mut has_asked = false;
+    let failure = |error, has_asked| if has_asked { Error::unavailable(MAY_HAVE_MOVED) } else { error };
     while Instant::now() < deadline {
-        let cell = &control.catalog().await?.cell(partition).cell;
+        let catalog = control.catalog().await.map_err(|error| failure(error, has_asked))?;
+        let cell = &catalog.cell(partition).cell;
         if cell.owner == heir {
             return Ok(StatusCode::NO_CONTENT);
         }
         silent = if force { None } else { silent_host(&control, partition, cell).await };
         if silent.is_none() {
-            check_client_is_waiting().await?;
+            check_client_is_waiting().await.map_err(|error| failure(error, has_asked))?;
             control.owners.ask_to_take_over(partition, heir);
+            has_asked = true;
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
