@@ -105,7 +105,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [node_path_hides_layer_from_children](bugs/node_path_hides_layer_from_children.md): A folder on `NODE_PATH` hides a layer's package from a `Worker` or a child process
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
-- [queued_changes_get_their_errors_late](bugs/queued_changes_get_their_errors_late.md): One tenant's changes that wait in line get their errors late
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
@@ -264,6 +263,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [python314_clone_frees_live_values](bugs/python314_clone_frees_live_values.md): A Python 3.14 clone freed values that were still in use
 - [python_ignores_pth_files](bugs/python_ignores_pth_files.md): Python ignored `.pth` files and `sitecustomize`
 - [python_result_altered](bugs/python_result_altered.md): A Python result was altered on its way out
+- [queued_changes_get_their_errors_late](bugs/queued_changes_get_their_errors_late.md): One tenant's changes that waited in line got their errors late
 - [quick_hog_gets_neighbours_oom_killed](bugs/quick_hog_gets_neighbours_oom_killed.md): A tenant that grew quickly got a neighbour's run killed
 - [rate_refuses_parallel_deletions](bugs/rate_refuses_parallel_deletions.md): Being over a rate made parallel deletions fail
 - [reads_starve_a_slow_change](bugs/reads_starve_a_slow_change.md): Any tenant's reads could starve a slow change

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from harness import ROLE, SAMPLE, Hold, at_once, browse, eventually, refused, require, returning, zip_of
+from harness import ROLE, SAMPLE, Hold, at_once, browse, etcd, eventually, refused, require, returning, zip_of
 from harness.relay import relay
 
 LIVE = SAMPLE | {"Name": "live"}
@@ -47,6 +47,39 @@ def test_without_etcd_invokes_go_on_and_changes_are_refused(own_cluster):
 
     cluster.until_serving()
     assert tenant.invoke().result == 1
+
+
+@pytest.mark.parametrize("out", ["etcd", "placement", "control"])
+def test_changes_that_wait_in_line_get_their_errors_in_time(own_cluster, out):
+    # With one thread, they wait at the front-end too.
+    cluster = own_cluster(*etcd.SMALL, "--set=frontend_threads=1")
+    cluster.cli("node", "stop", "control-1")
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    if out == "control":
+        cluster.signal(cluster.node("control-0"), signal.SIGSTOP)
+    else:
+        cluster.kill_all(out)
+
+    began = time.monotonic()
+    statuses = at_once(12, lambda _: tenant.http("DELETE", "/2015-03-31/functions/sample").status)
+
+    took = time.monotonic() - began
+    cluster.signal(cluster.node("control-0"), signal.SIGCONT)
+    assert set(statuses) == {503} and took < 10
+
+
+def test_changes_that_wait_at_a_control_node_get_their_errors_in_time(own_cluster):
+    cluster = own_cluster(*etcd.SMALL, "--set=frontend_threads=12")
+    cluster.cli("node", "stop", "control-1")
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    etcd.kill(cluster, *etcd.MEMBERS)
+
+    began = time.monotonic()
+    statuses = at_once(12, lambda _: tenant.http("DELETE", "/2015-03-31/functions/sample").status)
+
+    assert set(statuses) == {503} and time.monotonic() - began < 10
 
 
 def test_a_change_that_no_owner_has_applied_is_not_acknowledged(own_cluster):

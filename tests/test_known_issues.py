@@ -1,12 +1,11 @@
 """Open bugs, each of which has a file in journal/bugs/. A test here says what should happen, and fails."""
 
 import re
-import time
 from signal import SIGCONT, SIGSTOP
 
 import pytest
 import urllib3
-from harness import at_once, etcd, eventually
+from harness import etcd, eventually
 from harness.links import Nats
 
 
@@ -77,16 +76,3 @@ def test_a_front_end_that_is_stopped_answers_within_the_timeout(cluster):
         )
     finally:
         cluster.signal(cluster.nodes("frontend")[0], SIGCONT)
-
-
-@known_issue("queued_changes_get_their_errors_late")
-def test_changes_that_wait_in_line_get_their_errors_in_time(cluster):
-    cluster.cli("node", "stop", "control-1")
-    tenant = cluster.new_tenant()
-    tenant.deploy()
-    etcd.kill(cluster, *etcd.MEMBERS)
-
-    began = time.monotonic()
-    statuses = at_once(12, lambda _: tenant.http("DELETE", "/2015-03-31/functions/sample").status)
-
-    assert set(statuses) == {503} and time.monotonic() - began < 10

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::Control;
 use crate::error::{Error, IN_DOUBT, Result, unavailable};
 use crate::keys::{self, check_unrevoked, signing_key};
+use crate::liveness::arrival;
 use crate::quotas::{Enforcement, Metered, Quotas};
 
 /// A tenant's calls in progress on one node. More get 429, except deletions, which have as many places again.
@@ -148,10 +149,13 @@ impl Caller {
     }
 
     async fn confirm_saved(&self, settled_in: Option<PartitionId>, revision: Revision) -> anyhow::Result<()> {
-        match settled_in {
-            Some(partition) => self.control.confirm_in(partition, self.id, revision).await,
-            None => self.confirm_all().await,
-        }
+        let confirm = async {
+            match settled_in {
+                Some(partition) => self.control.confirm_in(partition, self.id, revision).await,
+                None => self.confirm_all().await,
+            }
+        };
+        self.desk.owners_outage.wait(arrival(), confirm).await
     }
 
     /// A commit that got no answer stays valid until the tenant's record is next written. So this writes it as soon as it
@@ -329,6 +333,7 @@ pub struct Desks(Mutex<HashMap<TenantId, Arc<Desk>>>);
 #[derive(Default)]
 pub struct Desk {
     writing: tokio::sync::Mutex<()>,
+    owners_outage: wire::Outage,
     is_in_doubt: AtomicBool,
     ending_doubt: tokio::sync::Mutex<()>,
     pub reading_figures: tokio::sync::Mutex<()>,

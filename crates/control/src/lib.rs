@@ -37,7 +37,7 @@ use store::nats::{CodeStore, LogReader};
 use store::{Change, Etcd, Mirror};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::caller::Caller;
@@ -133,7 +133,16 @@ type Routes = Router<Arc<Control>>;
 impl Control {
     /// With every change that any node has acknowledged.
     async fn catalog(&self) -> Result<Arc<Catalog>> {
-        self.mirror.catch_up().await.map_err(out_of_reach)
+        // A call may have waited in line behind others that found etcd down. While etcd is up, any wait is allowed.
+        let overdue = async {
+            sleep_until(liveness::arrival() + wire::GIVE_UP_AFTER).await;
+            self.mirror.until_etcd_is_out_of_reach().await;
+        };
+        tokio::select! {
+            biased;
+            catalog = self.mirror.catch_up() => catalog.map_err(out_of_reach),
+            () = overdue => Err(out_of_reach(anyhow::anyhow!("the call has waited for as long as it may"))),
+        }
     }
 
     /// For a client's read. Any change to a relevant subject that was left in doubt before this call is in it, or will
@@ -167,6 +176,7 @@ impl Control {
                 let catalog = self.catalog().await?;
                 let (mut change, answer) = plan(&catalog)?;
                 fence(&mut change, &catalog)?;
+                change.asked_at = liveness::arrival();
                 // This comes first, so that it is on record by the time that the client is told anything, or gives up.
                 self.etcd.announce(&mut change, &catalog).await.map_err(out_of_reach)?;
                 drop(catalog);

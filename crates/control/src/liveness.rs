@@ -17,10 +17,10 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::serve::IncomingStream;
-use model::STILL_WAITING_HEADER;
+use model::{STILL_WAITING_HEADER, WAITED_HEADER};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::FrontEnds;
 use crate::error::{Error, INTERRUPTED, Result, unavailable};
@@ -33,6 +33,12 @@ type Question = oneshot::Sender<()>;
 tokio::task_local! {
     /// `None`, or unset, for the platform's own changes.
     static QUESTIONS: Option<mpsc::Sender<Question>>;
+    static ARRIVED: Instant;
+}
+
+/// When the call that this task serves reached its front-end. The platform's own changes have not waited.
+pub fn arrival() -> Instant {
+    ARRIVED.try_with(|arrived| *arrived).unwrap_or_else(|_| Instant::now())
 }
 
 /// Fails unless the client of the call that this task serves was still waiting at some moment after this began.
@@ -81,7 +87,11 @@ pub async fn run_call(
         }
         None => {
             let (sender, questions) = mpsc::channel(1);
-            Call { task: tokio::spawn(QUESTIONS.scope(Some(sender), next.run(request))), questions }
+            let waited = request.headers().get(WAITED_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+            let now = Instant::now();
+            let arrived = now.checked_sub(Duration::from_millis(waited.unwrap_or(0))).unwrap_or(now);
+            let call = ARRIVED.scope(arrived, QUESTIONS.scope(Some(sender), next.run(request)));
+            Call { task: tokio::spawn(call), questions }
         }
     };
     tokio::select! {

@@ -16,12 +16,12 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use model::{
     ApiError, KEY_HEADER, NodeConfig, ORIGIN_HEADER, PRINCIPAL_HEADER, Principal, RequestId, Role,
-    STILL_WAITING_HEADER, limits,
+    STILL_WAITING_HEADER, WAITED_HEADER, limits,
 };
 use rustc_hash::FxHashMap;
 use sigv4::NormalizedRequest;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateway::{REQUEST_ID, header_of};
 
@@ -53,6 +53,7 @@ pub(crate) struct Proxy {
     controls: Vec<Rc<Control>>,
     next: Cell<usize>,
     calls: Semaphore,
+    outage: wire::Outage,
     /// Deletions have a queue of their own, so that a tenant can revoke a key that is flooding it with other calls.
     turns: RefCell<FxHashMap<(Principal, IsDeletion), Weak<Semaphore>>>,
 }
@@ -79,6 +80,7 @@ impl Proxy {
             controls: config.topology.addresses(Role::Control).into_iter().map(control).collect(),
             next: Cell::new(0),
             calls: Semaphore::new(MOST_CALLS),
+            outage: wire::Outage::default(),
             turns: RefCell::default(),
         }
     }
@@ -92,6 +94,7 @@ impl Proxy {
         uses_tls: bool,
         body: Bytes,
     ) -> Result<Response<Bytes>, ApiError> {
+        let arrived = Instant::now();
         let mut outgoing = forwarded(request)?.map(|()| Full::new(body));
         let headers = outgoing.headers_mut();
         headers.insert(PRINCIPAL_HEADER, principal.to_string().try_into().expect("a principal is ASCII"));
@@ -123,12 +126,14 @@ impl Proxy {
             if request.method() == Method::GET { self.controls.len().saturating_sub(1) } else { 0 };
         let mut first = self.next.replace(self.next.get().wrapping_add(1));
         loop {
-            let (index, mut channel) = self.find_alive(first).await.map_err(|error| {
-                tracing::warn!(%request_id, "no control node answers: {error:#}");
-                ApiError::unavailable(
-                    "The control plane is out of reach, and nothing was changed; retry later.",
-                )
-            })?;
+            let (index, mut channel) =
+                self.outage.wait(arrived, self.find_alive(first)).await.map_err(|error| {
+                    tracing::warn!(%request_id, "no control node answers: {error:#}");
+                    ApiError::unavailable(
+                        "The control plane is out of reach, and nothing was changed; retry later.",
+                    )
+                })?;
+            outgoing.headers_mut().insert(WAITED_HEADER, (arrived.elapsed().as_millis() as u64).into());
             let answer = exchange(&mut channel, outgoing.clone()).await;
             if answer.is_ok() {
                 self.controls[index].keep(channel);

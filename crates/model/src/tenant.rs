@@ -59,6 +59,8 @@ pub const PRINCIPAL_HEADER: &str = "x-lanternfish-principal";
 pub const KEY_HEADER: &str = "x-lanternfish-key";
 /// The scheme and host that the client called, for links back to them.
 pub const ORIGIN_HEADER: &str = "x-lanternfish-origin";
+/// How many milliseconds a call has waited at its front-end.
+pub const WAITED_HEADER: &str = "x-lanternfish-waited";
 /// On control's response, it asks whether the call's client is still waiting. On a front-end's next request, it says yes.
 pub const STILL_WAITING_HEADER: &str = "x-lanternfish-still-waiting";
 

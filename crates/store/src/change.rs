@@ -2,23 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use etcd_client::{
     Compare, CompareOp, DeleteOptions, KeyValue, KvClient, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
 use model::*;
 use serde::Serialize;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use wire::GIVE_UP_AFTER;
 
 use crate::etcd::{Etcd, revision_of};
 use crate::etcd_space::is_full;
 use crate::layout::{self, Key};
-
-/// Outlasts a recovery that must wait for a new member to serve, and still gives a client its error within 8 s.
-const WAIT_FOR_ROOM: Duration = Duration::from_millis(7500);
 
 /// One transaction. It commits only if what it guards is still as its author saw it.
 pub struct Change {
@@ -28,7 +25,8 @@ pub struct Change {
     seen: Revision,
     /// Whose reads must not miss it.
     subject: Principal,
-    made_at: Instant,
+    /// The wait for a full etcd counts from this. It outlasts a recovery that must wait for a new member to serve.
+    pub asked_at: Instant,
     also_if: Vec<Compare>,
     writes: Vec<Write>,
 }
@@ -162,7 +160,7 @@ impl Change {
             guard: (key.to_string(), encode(value)),
             seen,
             subject,
-            made_at: Instant::now(),
+            asked_at: Instant::now(),
             also_if: Vec::new(),
             writes: Vec::new(),
         }
@@ -198,7 +196,7 @@ impl Etcd {
                     .when([is_unchanged, Compare::version(key, CompareOp::Equal, 0)])
                     .and_then([TxnOp::put(key, self.seal.seal(key, encode(&())), None)])
                     .or_else([TxnOp::get(key, None)]);
-                let answer = self.send(&create, change.made_at).await?;
+                let answer = self.send(&create, change.asked_at).await?;
                 match &answer.op_responses()[..] {
                     [TxnOpResponse::Get(found)] => found.kvs().first().map_or(-1, KeyValue::mod_revision),
                     _ => revision_of(answer.header()).0,
@@ -221,7 +219,7 @@ impl Etcd {
     /// The revision at which the change committed, or `None` if it lost a race and never will.
     /// After an error it may have committed, or may yet.
     pub async fn commit(&self, change: Change) -> Result<Option<Revision>> {
-        let Change { guard: (guard, value), seen, made_at, mut also_if, writes, .. } = change;
+        let Change { guard: (guard, value), seen, asked_at, mut also_if, writes, .. } = change;
         let value = self.seal.seal(&guard, value);
         // A search for our write need not go back beyond this, into history that may have been compacted.
         let before = if seen == Revision(0) { self.revision().await? } else { seen };
@@ -237,7 +235,7 @@ impl Etcd {
         }));
         let transaction = Txn::new().when(also_if).and_then(operations);
 
-        let answer = self.send(&transaction, made_at).await?;
+        let answer = self.send(&transaction, asked_at).await?;
         // The transaction is in every member's log now, but only two members together can say what came of it.
         let claimed = revision_of(answer.header());
         if answer.succeeded()
@@ -250,19 +248,30 @@ impl Etcd {
     }
 
     /// One member's answer. An etcd that is full is waited for, since control nodes are then making room.
-    async fn send(&self, transaction: &Txn, made_at: Instant) -> Result<TxnResponse> {
-        let was_full = &AtomicBool::new(false);
+    async fn send(&self, transaction: &Txn, asked_at: Instant) -> Result<TxnResponse> {
+        let was_full = &watch::Sender::new(false);
         let send = |mut member: KvClient| async move {
             let answer = member.txn(transaction.clone()).await;
-            was_full.fetch_or(answer.as_ref().is_err_and(is_full), Ordering::Relaxed);
+            was_full.send_modify(|was_full| *was_full |= answer.as_ref().is_err_and(is_full));
             Ok(answer?)
         };
-        let mut answer = self.ask_one(send).await;
-        while answer.is_err() && was_full.load(Ordering::Relaxed) {
-            let Ok(next) = timeout_at(made_at + WAIT_FOR_ROOM, self.ask_one(send)).await else { break };
-            answer = next;
+        let keep_sending = async {
+            loop {
+                let answer = self.ask_one(send).await;
+                if answer.is_ok() || !*was_full.borrow() {
+                    return answer;
+                }
+            }
+        };
+        let stays_full = async {
+            sleep_until(asked_at + GIVE_UP_AFTER).await;
+            _ = was_full.subscribe().wait_for(|was_full| *was_full).await;
+        };
+        tokio::select! {
+            biased;
+            answer = keep_sending => answer,
+            () = stays_full => bail!("etcd is full"),
         }
-        answer
     }
 
     /// A transaction that is said to have failed may have lost the race to a copy of itself, or have failed on a damaged

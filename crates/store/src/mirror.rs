@@ -76,6 +76,11 @@ impl Mirror {
         *self.reaches_etcd.borrow()
     }
 
+    /// Returns at once if the last probe was not answered.
+    pub async fn until_etcd_is_out_of_reach(&self) {
+        _ = self.reaches_etcd.clone().wait_for(|reaches| !reaches).await;
+    }
+
     pub fn subscribe(&self) -> watch::Receiver<Arc<Catalog>> {
         self.catalog.clone()
     }

@@ -123,6 +123,22 @@ async fn a_change_gives_up_on_an_etcd_that_stays_full() {
 }
 
 #[tokio::test]
+async fn a_change_that_has_used_up_its_time_in_line_is_saved_unless_etcd_is_full() {
+    let (cluster, etcd, _) = Cluster::start().await;
+    let overdue = |id: u64| {
+        let mut change =
+            Change::new_tenant(&Tenant { id: TenantId(id), name: id.to_string(), ..Tenant::default() });
+        change.asked_at -= wire::GIVE_UP_AFTER;
+        etcd.commit(change)
+    };
+    assert!(overdue(1).await.unwrap().is_some());
+
+    cluster.client().await.alarm(AlarmAction::Activate, AlarmType::Nospace, None).await.unwrap();
+
+    assert!(tokio::time::timeout(Duration::from_millis(2500), overdue(2)).await.unwrap().is_err());
+}
+
+#[tokio::test]
 async fn a_compaction_right_after_a_change_leaves_no_doubt_about_it() {
     let (cluster, etcd, _) = Cluster::start().await;
     let mut client = cluster.client().await;

@@ -1,0 +1,34 @@
+//! Keeps calls that wait in line from each waiting out the same outage.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout_at};
+
+/// From a management call's arrival. Its client then has the error within about 8 s.
+pub const GIVE_UP_AFTER: Duration = Duration::from_millis(7500);
+/// For a call that has used up its time in line, in case the outage has just ended.
+const LAST_CHANCE: Duration = Duration::from_millis(200);
+
+/// When a service last failed a call, unless it has answered one since.
+#[derive(Default)]
+pub struct Outage(Mutex<Option<Instant>>);
+
+impl Outage {
+    /// Waits for the service. If that has been failing since the call `arrived`, the call's time counts from then.
+    pub async fn wait<T>(
+        &self,
+        arrived: Instant,
+        answer: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let failed_at = || self.0.lock().expect("nothing panics while it is held");
+        let answer = if *failed_at() > Some(arrived) {
+            let deadline = (arrived + GIVE_UP_AFTER).max(Instant::now() + LAST_CHANCE);
+            timeout_at(deadline, answer).await.unwrap_or_else(|elapsed| Err(elapsed.into()))
+        } else {
+            answer.await
+        };
+        *failed_at() = answer.is_err().then(Instant::now);
+        answer
+    }
+}
