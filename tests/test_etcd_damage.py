@@ -138,8 +138,11 @@ def test_a_damaged_member_that_is_not_repaired_raises_an_alert(cluster, tenant, 
     # A member that is wholly idle does not always show what has changed on its disk.
     tenant.http("POST", "/lanternfish/v1/keys")
 
-    # This need not wait for the alert's `for`, but it is pending for a moment during any scrub.
-    eventually(lambda: query(f"time() - {alert} > 10"))
+    # This need not wait for the alert's `for`, but it is pending for a moment during any scrub. Its value is its start.
+    due = time.time() + 10
+    eventually(lambda: query(alert), within=10)
+    [pending] = eventually(lambda: query(f"{alert} < time() - 10"))
+    assert float(pending["value"][1]) <= due
 
 
 def test_a_database_that_is_deleted_under_its_member_is_replaced(own_cluster, tmp_path):

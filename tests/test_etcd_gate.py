@@ -126,6 +126,32 @@ def start_slowly(cluster, member):
         time.sleep(0.0005)
 
 
+def seconds_for_two_changes(tenant, arn):
+    began = time.monotonic()
+    for number in "first", "last":
+        tenant.client.tag_resource(Resource=arn, Tags={"number": number})
+    return time.monotonic() - began
+
+
+def test_changes_go_on_when_any_member_dies_just_after_another_has_rejoined(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    arn = tenant.deploy()["FunctionArn"]
+    for turn in range(12):
+        new, other = MEMBERS[turn % 3], MEMBERS[(turn + 1) % 3]
+        etcd.kill(cluster, new)
+        shutil.rmtree(etcd.disk(cluster, new))
+        cluster.cli("node", "start", new)
+        eventually(lambda: is_ready(cluster.node(new)), within=30)  # noqa: B023
+        etcd.kill(cluster, other)
+        time.sleep(1)  # It may have been the leader.
+
+        assert seconds_for_two_changes(tenant, arn) <= 2.5
+
+        cluster.cli("node", "start", other)
+        eventually(lambda: is_ready(cluster.node(other)), within=30)  # noqa: B023
+
+
 def test_a_member_that_has_rejoined_is_ready_only_once_it_serves(own_cluster):
     cluster = own_cluster(*SMALL)
     tenant = cluster.new_tenant()
@@ -143,7 +169,7 @@ def test_a_member_that_has_rejoined_is_ready_only_once_it_serves(own_cluster):
     cluster.until_ready(member)
     cluster.signal(cluster.node(other), signal.SIGKILL)
 
-    tenant.client.tag_resource(Resource=arn, Tags={"number": "last"})
+    assert seconds_for_two_changes(tenant, arn) <= 2.5
     # The listener that answers for it has no authentication.
     data = cluster.node(member)["metrics"].replace("/metrics", "/v3/kv/range")
     assert urllib3.request("POST", data, json={"key": "AA==", "range_end": "AA=="}).status == 404

@@ -17,7 +17,8 @@ listener has no gRPC and no gateway. Members that found a cluster or start from 
 read their metrics while they have no leader. And while a member does not answer, its companion has the others add an empty entry to the log.
 
 **Test:** `test_a_member_that_has_rejoined_is_ready_only_once_it_serves` in `tests/test_etcd_gate.py`. It slows the new member, so that
-the snapshot comes late, and failed four times of four without the fix.
+the snapshot comes late, and failed four times of four without the fix. The test before it replaces members twelve times, and may kill the leader.
+Both give two changes 2.5 s.
 
 **Cost:** Such a member still takes 6 s longer, and now says so: it answers nothing on its metrics port until it serves. That port
 also has etcd's `/version` and `/debug/vars`.

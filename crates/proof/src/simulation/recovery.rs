@@ -126,19 +126,23 @@ fn fill(world: &mut World, name: Name, may_wait: bool) {
 
     let mut failed = calls.iter().copied().filter(|&call| !world.judge.call(call).succeeded()).peekable();
     let found_no_seat = |call| matches!(world.judge.call(call).answer, Some(Err(InvokeError::OutOfCapacity)));
+    let is_refused = |call| {
+        let answer = &world.judge.call(call).answer;
+        matches!(answer, Some(Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit)))
+    };
+    // A call that finds no seat leaves its slot to the excess.
+    let took_its_place = |call| world.judge.call(call).succeeded() || found_no_seat(call);
     if may_wait
         && failed.peek().is_some()
         && failed.clone().all(found_no_seat)
+        && excess.is_none_or(|call| is_refused(call) || took_its_place(call))
         && has_all_that_others_leave(world, &account, &calls)
     {
         world.run_for(IN_USE_FOR + Duration::from_secs(1));
         return fill(world, name, false);
     }
     let failed = failed.next();
-    let let_through = excess.filter(|&call| {
-        let answer = &world.judge.call(call).answer;
-        !matches!(answer, Some(Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit)))
-    });
+    let let_through = excess.filter(|&call| !is_refused(call));
     if let Some(call) = failed.or(let_through) {
         let evidence =
             format!("{call} of {name}, whose limit is {limit}, got {:?}", world.judge.call(call).answer);

@@ -61,6 +61,24 @@ async fn a_flipped_bit_in_the_database_is_noticed_or_changes_no_record() {
     }
 }
 
+#[test]
+fn a_permit_waits_for_a_lock_that_lingers_and_is_refused_while_etcd_runs() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = disk::member_dir(dir.path()).join("snap");
+    fs::create_dir_all(&folder).unwrap();
+    let database = File::create(folder.join("db")).unwrap();
+    database.lock().unwrap();
+    let refusal = Permit::TrustPeer.grant(dir.path()).unwrap_err();
+    assert_eq!(refusal.to_string(), "this node is past its gate");
+
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(300));
+        database.unlock().unwrap();
+    });
+
+    Permit::TrustPeer.grant(dir.path()).unwrap();
+}
+
 /// Whatever two nodes hold is committed. One disk then loses any part of its end, or everything.
 #[test]
 fn every_pair_that_can_start_has_all_that_was_committed() {
