@@ -97,6 +97,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
+- [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
 - [late_build_tools_are_not_checked](bugs/late_build_tools_are_not_checked.md): `deploy` does not check a tool that a build asks for as it runs
 - [log_pages_overlap_in_time](bugs/log_pages_overlap_in_time.md): A log's lines can step back in time between two pages
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze

@@ -17,6 +17,30 @@ fn a_machine_that_is_frozen_with_its_clock_takes_no_function_over_its_limit() {
     world.wait(secs(2));
 }
 
+/// The owner, these nodes and one worker are parted from the rest, which take over and acknowledge a new version.
+fn thaw_after_a_deploy(frozen: &[Node]) {
+    let mut world = World::selling(workers(3), 3, 3);
+    world.separate(&[FIRST, CALLER, C], &[Node::Etcd, SECOND, THIRD, A, B], FOR_GOOD);
+    frozen.iter().for_each(|&node| world.inflict(Fault::Freeze(node, secs(5))));
+    world.deploy();
+    world.wait(ms(5500));
+    assert!(world.is_acknowledged());
+
+    _ = world.try_to_buy();
+}
+
+#[test]
+#[should_panic = "NothingStale"]
+fn an_owner_that_is_frozen_with_its_clock_serves_no_old_version() {
+    thaw_after_a_deploy(&[FIRST]);
+}
+
+#[test]
+#[should_panic = "NothingStale"]
+fn nor_does_one_that_is_frozen_together_with_a_front_end_and_a_worker() {
+    thaw_after_a_deploy(&[FIRST, CALLER, C]);
+}
+
 #[test]
 #[should_panic = "HostsSilent"]
 fn a_vanished_host_does_not_hold_a_slot_for_a_whole_timeout() {

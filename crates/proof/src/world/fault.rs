@@ -18,6 +18,8 @@ pub enum Fault {
     /// A worker is asked to stop. It goes on until it is killed.
     Stop(Node),
     Pause(Node, Duration),
+    /// A pause that the node's clock does not count. The protocol assumes that there is none.
+    Freeze(Node, Duration),
     /// Nothing passes from any of the first nodes to any of the second.
     Cut(Vec<Node>, Vec<Node>, Duration),
     Lag {
@@ -60,6 +62,10 @@ impl World {
                 self.workers.get_mut(&node).into_iter().for_each(|it| it.scheduler.begin_stopping())
             }
             Fault::Pause(node, span) => prolong(&mut self.machine(node).paused_until, span),
+            Fault::Freeze(node, span) => {
+                prolong(&mut self.machine(node).paused_until, span);
+                self.machine(node).clock_at_zero -= span.as_micros() as u64;
+            }
             Fault::Cut(senders, receivers, span) => {
                 for pair in senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))) {
                     prolong(self.net.cuts.entry(pair).or_default(), span);
