@@ -13,3 +13,6 @@
 **Cost:** With etcd out of reach, and no owner that both answers and has hosts (the only worker may be stopped), `/status` gets 503 after
 8 s, which is 4 s on each of two control nodes. The command `status` then shows only the nodes. While a partition that has hosts has no owner,
 revoking an operator's key gets 503, though the key is gone.
+
+That 503 has to be: an owner that has neither etcd nor its hosts can't tell whether it has been replaced, and the key revoked. Its 8 s are
+within what an error may take. They outlast an election or a takeover, during which a quicker refusal would deny the status needlessly.
