@@ -15,11 +15,12 @@ A stale refusal, or an event that is accepted with a revoked key, needs only the
    invokes waiting as it thaws, while those elsewhere already follow the successor.
 2. *Each request waits for proof that is newer than it is,* as in Raft's ReadIndex, by the next heartbeats or read of etcd. Both tests pass. Every invoke waits
    37 ms more, and 46 other stories fail.
-3. *The same, and etcd is asked at once.* Both tests pass, and so do the random seeds. Every invoke then waits for a read of etcd, or 39 ms
-   while that is down. Three stories fail.
+3. *The same, and etcd is asked at once.* Both tests pass, and so do the random seeds, but three stories fail. In a cluster the median invoke took 6 to 7 ms
+   in place of 2 to 3, and 45 ms with etcd down. It also fails invokes that now succeed: with etcd down, one of two workers was paused for 0.9 s, five times.
+   Every invoke with a timeout of 1 s then got 503, where all of about 1,880 succeed without this fix. That breaks P19 and P48.
 
-No cheaper fix is possible. What is frozen together can't tell the freeze from a cut that has just begun, so it must hear from etcd or from most of the
-roster after each invoke has arrived.
+**Fix:** None is possible that keeps those invokes. What is frozen together can't tell the freeze from a brief silence of etcd and half the roster. To be
+right after the first it must wait out the second. Today it rides out 2 s of that.
 
 **Test:** `an_owner_that_is_frozen_with_its_clock_serves_no_old_version` and the one after it, in
 `crates/proof/src/stories/known_issues.rs`, expected to fail.
