@@ -103,7 +103,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
-- [node_path_hides_layer_from_children](bugs/node_path_hides_layer_from_children.md): A folder on `NODE_PATH` hides a layer's package from a `Worker` or a child process
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
@@ -242,6 +241,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [node_internal_extension_hangs](bugs/node_internal_extension_hangs.md): An extension inside Node's own process hung every invoke
 - [node_invoke_starts_on_stale_state](bugs/node_invoke_starts_on_stale_state.md): A Node invoke began before its event loop had caught up
 - [node_output_given_to_next_invoke](bugs/node_output_given_to_next_invoke.md): A Node handler's output was given to the next invoke
+- [node_path_hides_layer_from_children](bugs/node_path_hides_layer_from_children.md): A folder on `NODE_PATH` hides a layer's package from a `Worker` or a child process
 - [node_path_hides_layers_package](bugs/node_path_hides_layers_package.md): A folder on `NODE_PATH` hid all of a layer's package of the same name
 - [node_trace_has_runtime_frames](bugs/node_trace_has_runtime_frames.md): A Node error's trace had the bootstrap's frames
 - [old_disk_with_bootstrap_permit_votes](bugs/old_disk_with_bootstrap_permit_votes.md): An etcd disk from the day of installation voted

@@ -71,7 +71,10 @@ async function main() {
   serveEvents(handler, compileCache);
 }
 
-/** Init links only the first folder of each name where Node looks by itself. This finds the rest of a layer's package. */
+/**
+ * Init links only the first folder of each name where Node looks by itself. This finds the rest of a layer's package, even in
+ * an added image, which lacks the built-in ones' link at /usr/lib/node.
+ */
 function searchLayersAfterNodePath() {
   const [layers, { NODE_PATH, LAMBDA_TASK_ROOT }] = ["/opt/nodejs/node_modules", SETTINGS];
   if (!NODE_PATH || NODE_PATH === LAMBDA_TASK_ROOT || NODE_PATH.split(":").includes(layers)) return;

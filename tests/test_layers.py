@@ -7,6 +7,7 @@ import zipfile
 
 import pytest
 from harness import refused, sample_code, zip_of
+from harness.code import NODES
 
 READS_OPT = zip_of({"index.py": "handler = lambda paths, _: [open('/opt/' + path).read() for path in paths]"})
 
@@ -82,19 +83,21 @@ def test_node_searches_node_path_before_other_layers_and_the_sdk(tenant, client,
         )
 
 
-def test_a_folder_on_node_path_does_not_hide_the_rest_of_a_layers_package(tenant, client):
-    layer = publish(client, "utils", zip_of({f"nodejs/node_modules/utils/{name}.js": "" for name in "ab"}))
-    handler = "exports.handler = async () => [require.resolve('utils/a'), require.resolve('utils/b'), process.env.NODE_PATH]"
-    code, variables = (
-        zip_of({"index.js": handler, "src/utils/a.js": ""}),
-        {"Variables": {"NODE_PATH": "./src"}},
-    )
+@pytest.mark.parametrize("node_path", ["./src", "./src:/opt/nodejs/node_modules"])
+def test_a_folder_on_node_path_does_not_hide_the_rest_of_a_layers_package(tenant, client, node_path):
+    files = {f"nodejs/node_modules/utils/{name}.js": "module.exports = 'layer'" for name in "ab"}
+    layer = publish(client, "utils", zip_of(files))
+    handler = """exports.handler = async () =>
+        [require.resolve('utils/a'), require.resolve('utils/b'), require('utils/b'), process.env.NODE_PATH]"""
+    code = zip_of({"index.js": handler, "src/utils/a.js": ""})
+    variables = {"Variables": {"NODE_PATH": node_path}}
     tenant.deploy(runtime="nodejs22.x", code=code, Layers=[layer], Environment=variables)
 
     assert tenant.invoke().result == [
         "/var/task/src/utils/a.js",
         "/opt/nodejs/node_modules/utils/b.js",
-        "./src",
+        "layer",
+        node_path,
     ]
 
 
@@ -109,13 +112,13 @@ exports.handler = async () => {
 """
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/node_path_hides_layer_from_children.md")
-def test_nor_does_it_in_a_worker_or_a_child_process(tenant, client):
+@pytest.mark.parametrize("runtime", NODES)
+def test_nor_does_it_in_a_worker_or_a_child_process(tenant, client, runtime):
     layer = publish(client, "utils", zip_of({f"nodejs/node_modules/utils/{name}.js": "" for name in "ab"}))
     code = zip_of({"index.js": RESOLVES_ELSEWHERE, "src/utils/a.js": ""})
     variables = {"Variables": {"NODE_PATH": "./src"}}
     tenant.deploy(
-        runtime="nodejs22.x", code=code, Layers=[layer], Environment=variables, MemorySize=512, Timeout=60
+        runtime=runtime, code=code, Layers=[layer], Environment=variables, MemorySize=512, Timeout=60
     )
 
     assert tenant.invoke().result == [["/var/task/src/utils/a.js", "/opt/nodejs/node_modules/utils/b.js"]] * 2

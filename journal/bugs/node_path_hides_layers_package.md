@@ -8,6 +8,6 @@
 
 **Test:** `test_a_folder_on_node_path_does_not_hide_the_rest_of_a_layers_package`.
 
-**Cost:** None. A `Worker` or a child process reads `NODE_PATH` for itself, so there [the folder still hides the package](node_path_hides_layer_from_children.md), unless the function adds the layers' folder.
+**Cost:** None. A `Worker` or a child process reads `NODE_PATH` for itself, and got [a fix of its own](node_path_hides_layer_from_children.md).
 
 **Tried:** Appending to the variable itself served those too, but broke functions that use their `NODE_PATH` as the name of one folder.

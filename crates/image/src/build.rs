@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail};
 use model::Language;
 
-use crate::recipe::{NODE_SDK, NODE_SDK_LOCK, PYTHON_SDK, Recipe};
+use crate::recipe::{NODE_LAYERS_LINK, NODE_SDK, NODE_SDK_LOCK, PYTHON_SDK, Recipe};
 use crate::tree::{self, BUNDLED_CA_CERTIFICATES};
 use crate::{Image, archive, download, java, run};
 
@@ -99,6 +99,7 @@ fn add_node(recipe: &Recipe, root: &Path, scratch: &Path, report: &dyn Fn(&str))
         fs::copy(scratch.join("package/bin/node"), tree::vacate(root, "/usr/bin/node")?)?;
         fs::copy(scratch.join("package/LICENSE"), tree::vacate(root, "/usr/share/doc/node/copyright")?)?;
     }
+    tree::link(root, NODE_LAYERS_LINK[0], NODE_LAYERS_LINK[1])?;
     report("installing the AWS SDK");
     let sdk = root.join("usr/lib/aws-sdk");
     fs::create_dir(&sdk)?;

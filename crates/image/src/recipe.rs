@@ -22,6 +22,8 @@ macro_rules! locks {
 pub const PYTHON_SDK: &str = source!("python-sdk.txt");
 pub const NODE_SDK: &str = source!("node-sdk/package.json");
 pub const NODE_SDK_LOCK: &str = source!("node-sdk/package-lock.json");
+/// A link from where `require` looks last, to the layers. It serves every `Worker` and child process, whatever `NODE_PATH` says.
+pub const NODE_LAYERS_LINK: [&str; 2] = ["/usr/lib/node", "/opt/nodejs/node_modules"];
 pub const JAVA_BOOTSTRAP: &str = source!("java-bootstrap");
 
 pub struct Recipe {
@@ -65,7 +67,7 @@ impl Recipe {
     pub fn image_name(&self) -> String {
         let other_inputs = match self.runtime.language() {
             Language::Python => PYTHON_SDK,
-            Language::Node => NODE_SDK_LOCK,
+            Language::Node => &[NODE_SDK_LOCK, &NODE_LAYERS_LINK.concat()].concat(),
             Language::Java => JAVA_BOOTSTRAP,
             Language::Provided | Language::Other => "",
         };
