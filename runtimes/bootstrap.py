@@ -12,6 +12,8 @@ import sys
 import time
 from _struct import Struct
 
+from _lanternfish_output import flush_after_each_call
+
 SimpleNamespace = type(sys.implementation)
 CHANNEL = 3
 READY, RESULT, ERROR, FATAL, EXITED, NOT_CLONEABLE = range(6)
@@ -409,6 +411,10 @@ def prepare_interpreter():
     sys.path[1:1] = [folder for folder in LAYER_FOLDERS if folder not in sys.path and os.path.isdir(folder)]
     sys.meta_path.insert(0, LoggingSetup)
     sys.stdout.reconfigure(line_buffering=True)
+    buffers = sys.stdout.buffer, sys.stderr.buffer
+    flush_after_each_call(
+        (print, sys.stdout.write, buffers[0].write, *FLUSHES, *(it.flush for it in buffers))
+    )
     # These come from the `site` module, which is skipped to save time.
     builtins.exit = builtins.quit = sys.exit
 

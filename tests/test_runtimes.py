@@ -152,11 +152,54 @@ def test_a_handler_answers_as_it_does_on_lambdas_own_client(tenant, runtime, han
     assert (answer.payload["errorType"] if "FunctionError" in answer.response else answer.payload) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the text is still in the buffer of the process that dies")
-def test_pythons_unfinished_line_is_logged_when_its_run_dies(tenant):
-    handler = "import os\ndef handler(event, context): print('charging...', end=''); os._exit(1)"
-    tenant.deploy(code=zip_of({"index.py": handler}))
+@pytest.mark.parametrize(
+    "runtime, statement",
+    [
+        *((runtime, "print('charging...', end='')") for runtime in PYTHONS),
+        *zip(
+            PYTHONS,
+            [
+                "sys.stdout.write('charging...')",
+                "sys.stderr.write('charging...')",
+                "sys.stdout.buffer.write(b'charging...')",
+            ],
+            strict=True,
+        ),
+        (PYTHONS[1], "ctypes.CDLL(None).printf(b'charging...')"),
+    ],
+)
+def test_pythons_unfinished_line_is_logged_when_its_run_dies(tenant, runtime, statement):
+    handler = f"import ctypes, os, sys\ndef handler(event, context): {statement}; os._exit(1)"
+    tenant.deploy(runtime=runtime, code=zip_of({"index.py": handler}))
 
     answer = tenant.invoke(LogType="Tail")
 
     assert b"charging..." in base64.b64decode(answer.response["LogResult"])
+
+
+def test_pythons_unfinished_line_is_logged_when_its_run_times_out(tenant):
+    handler = "import time\ndef handler(event, context): print('step', 3, end='...'); time.sleep(600)"
+    tenant.deploy(code=zip_of({"index.py": handler}), Timeout=3)
+
+    assert b"step 3..." in base64.b64decode(tenant.invoke(LogType="Tail").response["LogResult"])
+
+
+PRINTS_TOGETHER = """
+import multiprocessing, types
+def sell(till):
+    for seat in range(500): print("till", till, "sold", seat)
+def handler(event, context):
+    tills = [multiprocessing.get_context("fork").Process(target=sell, args=[till]) for till in range(4)]
+    for till in tills: till.start()
+    for till in tills: till.join()
+    return isinstance(print, types.BuiltinFunctionType)
+"""
+
+
+@pytest.mark.parametrize("runtime", PYTHONS)
+def test_python_processes_that_print_together_keep_their_lines_whole(tenant, runtime):
+    tenant.deploy(runtime=runtime, code=zip_of({"index.py": PRINTS_TOGETHER}), MemorySize=1024, Timeout=60)
+    sold = {f"till {till} sold {seat}" for till in range(4) for seat in range(500)}
+
+    assert tenant.invoke().result is True
+    eventually(lambda: sold <= {line["message"] for line in json_lines(tenant, "logs", "sample")})

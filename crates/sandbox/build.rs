@@ -20,7 +20,11 @@ const LIBRARIES: &[(&str, &[&[&str]])] = &[
     ("addon.node", &[&["node/napi.h", "node/addon.c"]]),
     ("cloning.node", &[&["node/napi.h", "node/threads.h", "node/threads.c", "node/cloning.c"], TEMPLATE]),
     ("preload.so", &[&["native/draws.h", "native/preload.c"]]),
-    ("python.so", &[&["native/python.c"], &["native/immortal.h", "native/immortal.c"], TEMPLATE]),
+    (
+        "python.so",
+        &[&["native/python.h", "native/python.c", "native/immortal.h", "native/immortal.c"], TEMPLATE],
+    ),
+    ("python_output.so", &[&["native/python.h", "native/python_output.c"]]),
 ];
 
 fn main() {

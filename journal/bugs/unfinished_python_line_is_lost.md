@@ -1,12 +1,17 @@
 # Python's output that lacks a line break is lost if its run times out or dies
 
-Open.
+**Showed:** `print("step 3...", end="")` logged nothing when the run then timed out, or called `os._exit`. Node keeps such text. What an extension prints with C's `printf` also waited in a buffer.
 
-**Showed:** `print("step 3...", end="")` logged nothing when the run then timed out, or called `os._exit`. Node keeps such text. What an extension prints with C's `printf` also waits in a buffer.
+**Cause:** Python's standard output was flushed at each line break and before each reply. Until then the text was in the process that is killed.
 
-**Cause:** Python's standard output is flushed at each line break and before each reply. Until then the text is in the process that is killed.
+**Fix:** Standard output and error are flushed when a call of `print` ends, and after each `write` that is no part of one. A small native module wraps those functions in their method tables, so `print` is still the
+built-in, and its pieces are still written together. C's standard output is unbuffered.
 
-**Test:** `test_pythons_unfinished_line_is_logged_when_its_run_dies` is expected to fail.
+**Test:** `test_pythons_unfinished_line_is_logged_when_its_run_dies`, the same for a timeout, and `test_python_processes_that_print_together_keep_their_lines_whole`.
+
+**Cost:** An ordinary start takes about 0.3 ms longer, and a `print` of a whole line about the same 3 µs. A line that is built by several calls, as by `pprint` or `print(..., end="")`, takes a system call for each:
+`json.dump` of 5,000 numbers to standard output took 10 to 25 ms, for 1 to 2. Such a line can now be mixed with
+what another thread or process prints meanwhile, as on Lambda and in Node.
 
 **Tried:** Unbuffered output, as on Lambda. `print` then writes each value and the line break separately, so processes that print together mix their lines: four that printed 20,000 gave about 17,000 broken ones, and
 none with the buffer. That is worse than the bug. A stream can't tell the first piece of a `print` from a last one. Replacing `print` with one that flushes would break a `file=` that has no `flush`, and miss `sys.stdout.write`.

@@ -1,38 +1,7 @@
 // The template library as a Python module, `_lanternfish_template`.
 #include "immortal.h"
+#include "python.h"
 #include "template.h"
-
-// The little that is needed of Python's stable ABI, so that building takes no Python headers.
-typedef struct {
-  const char *name;
-  PyObject *(*function)(PyObject *, PyObject *);
-  int flags;
-  const char *doc;
-} PyMethodDef;
-typedef struct {
-  ssize_t references;
-  void *type;
-  PyMethodDef *definition;
-} PyCFunctionObject;
-typedef struct {
-  ssize_t references;
-  void *type, *init;
-  ssize_t index;
-  void *copy;
-  const char *name, *doc;
-  ssize_t size;
-  PyMethodDef *methods;
-  void *slots, *traverse, *clear, *free;
-} PyModuleDef;
-#define METH_NOARGS 4
-#define METH_O 8
-#define PYTHON_ABI_VERSION 3
-PyObject *PyModule_Create2(PyModuleDef *, int), *Py_BuildValue(const char *, ...);
-PyObject *PyObject_CallNoArgs(PyObject *), *PyTuple_GetItem(PyObject *, ssize_t);
-ssize_t PyTuple_Size(PyObject *);
-long PyLong_AsLong(PyObject *);
-void Py_IncRef(PyObject *), Py_DecRef(PyObject *);
-void PyOS_BeforeFork(void), PyOS_AfterFork_Child(void);
 
 // Takes the descriptor of a connection that clones may find closed.
 static PyObject *allow_closing(PyObject *self, PyObject *fd) {

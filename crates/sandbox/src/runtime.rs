@@ -35,6 +35,7 @@ const PYTHON_FILES: &[(&str, &[u8])] = &[
     source!("lanternfish_template.py"),
     source!("lanternfish_threads.py"),
     source!("snapshot_restore_py.py"),
+    ("_lanternfish_output.so", library!("python_output.so")),
     ("_lanternfish_template.so", library!("python.so")),
 ];
 const NODE_FILES: &[(&str, &[u8])] = &[

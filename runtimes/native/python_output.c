@@ -1,0 +1,68 @@
+// The Python module `_lanternfish_output`. It flushes what a function prints at the end of each call, so none dies with the process.
+//
+// Unbuffered streams would write each piece of a `print` apart, and so mix the lines of threads and processes. The functions
+// are wrapped in the tables from which Python calls them, so that `print` stays the built-in one, which compilers look for.
+#include <stdio.h>
+
+#include "python.h"
+
+// Standard output and error, as text and as bytes.
+#define STREAMS 4
+
+// Python passes at most five arguments, all in registers.
+typedef PyObject *Method(void *, void *, void *, void *, void *);
+
+static PyObject *streams[STREAMS], *flushes[STREAMS];
+// How many wrapped calls this thread is in, and a bit for each stream that they have written to.
+static __thread unsigned depth, written;
+
+static PyObject *call_and_flush(Method *method, void *self, void *first, void *second, void *third, void *fourth) {
+  depth++;
+  PyObject *result = method(self, first, second, third, fourth);
+  for (int index = 0; result && index < STREAMS; index++) {
+    if (self == streams[index]) written |= 1 << index;
+    if (depth > 1 || !(written & 1 << index)) continue;
+    written &= ~(1 << index);
+    PyObject *flushed = PyObject_CallNoArgs(flushes[index]);
+    if (!flushed) Py_DecRef(result), result = NULL;
+    Py_DecRef(flushed);
+  }
+  if (--depth == 0) written = 0;
+  return result;
+}
+
+#define WRAPPER(name)                                                                         \
+  static Method *real_##name;                                                                 \
+  static PyObject *name(void *self, void *first, void *second, void *third, void *fourth) {   \
+    return call_and_flush(real_##name, self, first, second, third, fourth);                   \
+  }
+WRAPPER(print) WRAPPER(write_text) WRAPPER(write_bytes)
+
+static Method *replace(PyObject *function, Method *wrapper) {
+  PyMethodDef *definition = ((PyCFunctionObject *)function)->definition;
+  Method *real = (void *)definition->function;
+  definition->function = (void *)wrapper;
+  return real;
+}
+
+// Takes a tuple: `print`, the `write` of a text stream and that of its buffer, and then the `flush` of each of the streams.
+static PyObject *flush_after_each_call(PyObject *self, PyObject *functions) {
+  Py_IncRef(functions);
+  for (int index = 0; index < STREAMS; index++) {
+    flushes[index] = PyTuple_GetItem(functions, 3 + index);
+    streams[index] = ((PyCFunctionObject *)flushes[index])->self;
+  }
+  real_print = replace(PyTuple_GetItem(functions, 0), print);
+  real_write_text = replace(PyTuple_GetItem(functions, 1), write_text);
+  real_write_bytes = replace(PyTuple_GetItem(functions, 2), write_bytes);
+  // For extensions. Each `printf` is still one write.
+  setvbuf(stdout, NULL, _IONBF, 0);
+  return Py_BuildValue("");
+}
+
+static PyMethodDef methods[] = {{"flush_after_each_call", flush_after_each_call, METH_O, NULL}, {0}};
+static PyModuleDef module = {.references = 1, .name = "_lanternfish_output", .size = -1, .methods = methods};
+
+__attribute__((visibility("default"))) PyObject *PyInit__lanternfish_output(void) {
+  return PyModule_Create2(&module, PYTHON_ABI_VERSION);
+}
