@@ -44,7 +44,7 @@ or that starts a thread, as FastAPI's synchronous routes do, is cloned without p
 
 ## What it does not catch
 
-- A seed that came neither from a generator nor straight from the clock. [That bug's page](bugs/own_generator_repeats_unwarned.md) has the routes, and a test that is expected to fail.
+- A seed that can't be told from a setting, such as a server's answer. [That bug's page](bugs/fetched_seed_repeats_in_clones.md) has the routes, and a test that is expected to fail.
 - Work in a list of the function's own, or in a scheduler other than asyncio's and Node's.
 - A draw among over 2,000 accepted ones of its size from one function of Node's, of which only a sample is traced.
 - Whatever follows from a draw that the tenant has accepted.

@@ -47,6 +47,8 @@ const [RECORD_MARK, RECORD_LINE_BREAK] = [0xff, 0xfe];
 const hooks = { beforeSnapshot: [], afterRestore: [] };
 let current = { token: 0n, trace: "" };
 let whenLoopEmpties = () => {};
+/** Set during priming. */
+let watchContext;
 
 async function main() {
   searchLayersAfterNodePath();
@@ -126,7 +128,9 @@ function serveEvents(handler, readyBody, onEndOfPriming) {
 async function prime(template, handler) {
   const outsideInvokes = current;
   template.beginPriming();
+  watchContext = template.watchRequestId;
   await new Promise((resolve) => serveEvents(handler, "", resolve));
+  watchContext = undefined;
   current = outsideInvokes;
 }
 
@@ -139,7 +143,7 @@ async function initialize() {
 
   if (template && !isBeforeImport) {
     const snapshot = template.emulateStartupSnapshot();
-    template.recordInit(() => current.requestId);
+    template.recordInit();
     const handler = await template.withEagerCompilation(() => loadHandler(SETTINGS._HANDLER));
     if (templateMode === "after-priming") await prime(template, handler);
     await runHooks(hooks.beforeSnapshot, "BeforeSnapshotError");
@@ -234,6 +238,7 @@ function invoke(handler, event, done) {
     succeed: succeedNow,
     fail,
   };
+  watchContext?.(context);
   whenLoopEmpties = () => succeed(null);
   try {
     if (event.clientContext) context.clientContext = JSON.parse(event.clientContext);

@@ -40,10 +40,10 @@ def main():
     name = os.environ["_HANDLER"]
     try:
         if template_mode in ("after-import", "after-priming"):
-            template.record_init(running)
+            template.record_init()
             handler = load_handler(name)
             if template_mode == "after-priming":
-                template.begin_priming()
+                template.begin_priming(LambdaContext)
                 serve_events(handler, channel, read)
                 running.request_id = ""
             run_hooks("BeforeSnapshotError", template.before_snapshot_hooks())

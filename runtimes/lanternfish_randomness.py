@@ -28,6 +28,7 @@ HARMLESS_DRAWS = {
 HARMLESS_READINGS = {
     "aws_xray_sdk.core.sampling.local.reservoir": [b"self.this_sec = int(time.time())"],
     "botocore.compat": [b"datetime_now = datetime.datetime.now(datetime.timezone.utc)"],
+    "dateutil.parser._parser": [b"self._year = time.localtime().tm_year"],
     "httpcore._async.http11": [b"now = time.monotonic()"],
     "httpcore._sync.http11": [b"now = time.monotonic()"],
     "httpx._client": [b"start = time.perf_counter()", b"elapsed = time.perf_counter() - self._start"],
@@ -43,20 +44,25 @@ REASONS = {
     "unseen:": "it ran code during init that can draw random values unseen ({}). Run it",
 }
 OPENSSL_FAMILIES = ("RAND_", "BN_", "DH_", "DSA_", "EC_", "EVP_", "RSA_")
+C_SOURCES = ("getrandom", "getentropy", "clock", "clock_gettime", "gettimeofday", "time", "timespec_get")
+# These read the clock unless they are given a time, as the argument with this index.
+TIME_ARGUMENTS = {"asctime": 0, "ctime": 0, "gmtime": 0, "localtime": 0, "strftime": 1}
 STANDARD_FOLDER = os.path.dirname(os.__file__) + "/"
 OWN_FOLDER = os.path.dirname(__file__) + "/"
 MAX_NAMES = 4
 
 # `(module, file, line)` of each draw. It is None except between `record` and `finish`.
 draws = None
-# By the same, and again by that and its caller, the priming calls in which that line read the clock. The import has an empty ID.
-readings = {}
+# The same of each reading of a clock, and of each reading of a priming call's ID.
+readings, id_readings = set(), set()
+# `(class, name, what it had under that name)` of each attribute that is watched.
+watched_attributes = []
 # Weak references to the instances of `random.Random` that were given no seed. Each clone seeds them again.
 unseeded = []
 NativeRandom = _random.Random
 
 
-def record(running):
+def record():
     """This must come before `random` is imported, which takes its base class and `urandom` as it loads."""
     global draws
     draws = set()
@@ -66,35 +72,77 @@ def record(running):
     sys.meta_path.insert(0, ImportWatcher)
     native.record_draws()
     if {"*", "clock:*"}.isdisjoint(accepted_names()):
-        watch_clocks(running)
+        watch_clocks()
+        watch_file_times()
 
 
 def accepted_names():
     return os.environ.get(SETTING, "").replace(",", " ").split()
 
 
-def watch_clocks(running):
+def watch_clocks():
     from _datetime import datetime
+    from _frozen_importlib import BuiltinImporter, module_from_spec
+    from _frozen_importlib_external import PathFinder
 
-    def note_reading():
-        # The standard library reads the clock for its locks, timers and logs, and keeps no seed.
-        frame = sys._getframe().f_back
-        if (
-            frame
-            and not is_standard(frame)
-            and not str(frame.f_globals.get("__file__")).startswith(OWN_FOLDER)
-        ):
-            calls = readings.setdefault(place_of(frame), set())
-            # Work that priming left is neither a call nor the import.
-            if running.request_id or "LANTERNFISH_PRIMING" not in os.environ:
-                calls.add(running.request_id)
-            # One function may take the time for one caller in each call, and a seed for another.
-            if running.request_id and frame.f_back and not is_standard(frame.f_back):
-                readings.setdefault(place_of(frame) + place_of(frame.f_back), set()).add(running.request_id)
+    # An import would find, or else hide, a module of the function's that has this name.
+    spec = BuiltinImporter.find_spec("resource") or PathFinder.find_spec(
+        "resource", [STANDARD_FOLDER + "lib-dynload"]
+    )
+    getrusage = module_from_spec(spec).getrusage
 
-    names = "time", "monotonic", "perf_counter", "clock_gettime"
-    clocks = [getattr(time, name + unit) for name in names for unit in ("", "_ns")]
-    native.watch_clocks((note_reading, *clocks, datetime.now, datetime.utcnow))
+    def note_call(name, arguments):
+        if name not in TIME_ARGUMENTS or arguments[TIME_ARGUMENTS[name] :] in ((), (None,)):
+            note_reading(readings, sys._getframe().f_back)
+
+    names = "time", "monotonic", "perf_counter", "clock_gettime", "process_time", "thread_time"
+    names = *(name + unit for name in names for unit in ("", "_ns")), *TIME_ARGUMENTS
+    clocks = *(getattr(time, name) for name in names), datetime.now, datetime.utcnow, os.times, getrusage
+    native.watch_clocks((note_call, *clocks))
+
+
+def watch_file_times():
+    """Each sandbox has its own files in these folders, so their times are readings of the clock."""
+    devices = {os.stat(folder).st_dev for folder in ("/tmp", "/proc")}
+
+    def watch(name):
+        def read(status):
+            if status.st_dev in devices:
+                frame = sys._getframe(1)
+                # That is `os.path.getmtime` and its like.
+                note_reading(
+                    readings, frame.f_back if frame.f_globals.get("__name__") == "genericpath" else frame
+                )
+            return field.__get__(status)
+
+        field = watch_attribute(os.stat_result, name, property(read))
+
+    for name in "st_atime", "st_ctime", "st_mtime", "st_atime_ns", "st_ctime_ns", "st_mtime_ns":
+        watch(name)
+
+
+def watch_request_id(context_class):
+    """It is random, so a priming call may keep it as a seed or as the sandbox's name."""
+
+    def read(context):
+        note_reading(id_readings, sys._getframe(1))
+        return vars(context)["aws_request_id"]
+
+    watched = property(read, lambda context, value: vars(context).update(aws_request_id=value))
+    watch_attribute(context_class, "aws_request_id", watched)
+
+
+def watch_attribute(owner, name, watched):
+    original = vars(owner).get(name)
+    watched_attributes.append((owner, name, original))
+    setattr(owner, name, watched)
+    return original
+
+
+def note_reading(places, frame):
+    # The standard library reads the clock for its locks, timers and logs, and keeps no seed.
+    if frame and not is_standard(frame) and not str(frame.f_globals.get("__file__")).startswith(OWN_FOLDER):
+        places.add(place_of(frame))
 
 
 def review():
@@ -107,9 +155,12 @@ def review():
         prefix = next((prefix for prefix in REASONS if prefix and entry.startswith(prefix)), "")
         found[prefix][entry.removeprefix(prefix)] = entry.removeprefix(prefix)
     found[""] |= unrecognized(finish(), HARMLESS_DRAWS) | numpy_draws()
-    # A seed is taken once. A line that read the clock afresh in several calls does so in each clone too.
-    once = [place[:3] for place, calls in readings.items() if "" in calls or len(calls) < 2]
-    found["clock:"] |= unrecognized(once, HARMLESS_READINGS)
+    found["clock:"] |= unrecognized(readings, HARMLESS_READINGS)
+    for place in unrecognized(id_readings, {}).values():
+        found[""]["request-id"] = f"the request's ID at {place}"
+    # It looks its functions up in the C library itself, where they are not watched.
+    if "cffi" in sys.modules:
+        found["unseen:"]["cffi"] = "cffi"
 
     accepted = accepted_names()
     for prefix, places in found.items():
@@ -137,6 +188,8 @@ def finish():
     global draws
     found, draws = draws, None
     native.unwatch_clocks()
+    for owner, name, original in watched_attributes:
+        setattr(owner, name, original) if original else delattr(owner, name)
     del WatchedRandom.__init__
     del WatchedRandom.seed, WatchedRandom.setstate, WatchedRandom.random, WatchedRandom.getrandbits
     _random.Random = NativeRandom
@@ -251,7 +304,7 @@ class ImportWatcher:
 
             def watched(library, name):
                 # A function that is looked up in the C library itself bypasses the preloaded one.
-                if str(name).startswith((*OPENSSL_FAMILIES, "getrandom", "getentropy", "arc4random")):
+                if str(name).startswith((*OPENSSL_FAMILIES, "arc4random")) or name in C_SOURCES:
                     note_draw()
                 return look_up(library, name)
 

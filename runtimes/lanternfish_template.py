@@ -17,13 +17,17 @@ HOOK_ADVICE = (
 )
 
 must_reseed = False
-begin_priming = priming.begin
 
 
-def record_init(running):
+def record_init():
     """Starts to note what the function's code does that matters to clones."""
-    randomness.record(running)
+    randomness.record()
     connections.record()
+
+
+def begin_priming(context_class):
+    priming.begin()
+    randomness.watch_request_id(context_class)
 
 
 def before_snapshot_hooks():

@@ -54,21 +54,31 @@ def test_express_with_powertools(runtime, tenant):
 
 
 @pytest.mark.parametrize("runtime, probe", [("python3.13", "probe.py"), ("nodejs22.x", "probe.js")])
-def test_the_labs_checkout_is_primed_and_cloned(runtime, probe, tenant):
+@pytest.mark.parametrize("accepts_clock", [True, False])
+def test_the_labs_checkout_is_cloned_and_with_its_stopwatch_accepted_is_primed(
+    runtime, probe, accepts_clock, tenant
+):
     require("npm")
     handlers, language = ROOT / "crates/lab/handlers", "node" if "node" in runtime else "python"
     install = "npm ci --no-audit --no-fund".split() if language == "node" else pip_install(runtime)
     files = build(handlers / "checkout" / language, f"checkout-{language}", install)
     files["priming-event.json"] = (handlers / "checkout/priming-event.json").read_bytes()
     variables = dict.fromkeys(["PROBE_STAMP", "ORDERS_ACCESS_KEY_ID", "ORDERS_SECRET_ACCESS_KEY"], "1")
+    if accepts_clock:
+        own = "clock:probe.js,clock:checkout.js" if language == "node" else "clock:probe,clock:checkout"
+        variables["LANTERNFISH_ACCEPTED_DRAWS"] = own
     code = zip_of(files | {probe: (handlers / probe).read_bytes(), "stamp": "1"})
     settings = {"Handler": "checkout.handler", "MemorySize": 256, "Environment": {"Variables": variables}}
 
     tenant.deploy_with_snap_start(runtime=runtime, code=code, **settings)
 
     version = tenant.client.get_function_configuration(FunctionName="sample:1")
-    assert (version["SnapStart"]["OptimizationStatus"], version.get("StateReason")) == ("On", None)
-    eventually(lambda: "Primed with" in tenant.cli("logs", "sample").stdout)
+    assert version["SnapStart"]["OptimizationStatus"] == "On"
+    if accepts_clock:
+        assert version.get("StateReason") is None
+        eventually(lambda: "Primed with" in tenant.cli("logs", "sample").stdout)
+    else:
+        assert "priming would have prevented cloning: it read the clock" in version["StateReason"]
 
 
 @pytest.mark.parametrize("runtime", PYTHONS)

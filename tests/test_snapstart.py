@@ -248,9 +248,24 @@ def test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_
         *((runtime, "datetime.datetime.now(tz=datetime.UTC).microsecond") for runtime in PYTHONS),
         *zip(PYTHONS, ["time.time()", "time.perf_counter_ns()", "time.clock_gettime(1)"], strict=True),
         *((runtime, "+new Date()") for runtime in NODES),
+        *((runtime, "__import__('resource').getrusage(0).ru_utime + 1") for runtime in PYTHONS),
         (NODES[1], "Date().length"),
+        (NODES[0], "Intl.DateTimeFormat().format().length"),
+        (NODES[1], "performance.mark('a').startTime"),
+        (NODES[2], "new Event('a').timeStamp"),
         (NODES[0], "Date.now()"),
         *zip(NODES, ["performance.now()", "process.hrtime()[1]", "process.hrtime.bigint()"], strict=True),
+        *((runtime, "len(time.strftime('%s'))") for runtime in PYTHONS),
+        *zip(
+            PYTHONS, ["time.localtime().tm_year", "len(time.ctime(None))", "time.process_time()"], strict=True
+        ),
+        *((runtime, "__import__('os').stat('/tmp').st_mtime") for runtime in PYTHONS),
+        *((runtime, "+require('fs').statSync('/tmp').mtime") for runtime in NODES),
+        *zip(
+            NODES,
+            ["performance.timeOrigin", "process.cpuUsage().user + 1", "require('os').uptime()"],
+            strict=True,
+        ),
     ],
 )
 def test_a_reading_of_the_clock_at_import_prevents_cloning_until_it_is_accepted(tenant, runtime, reading):
@@ -273,32 +288,94 @@ def test_a_reading_of_the_clock_at_import_prevents_cloning_until_it_is_accepted(
 
 
 @pytest.mark.parametrize(
-    "kind, setup, expression, is_primed",
+    "runtime, setup",
     [
-        (Function, "seeds = []", "seeds.append(time.time_ns())", True),
-        (Function, "seeds = []", "seeds or seeds.append(time.time_ns())", False),
-        (Function, "seeds = []; now = lambda: time.time()", "[now(),\nseeds or seeds.append(now())]", False),
-        (NodeFunction, "let seed; const read = () => Date.now()", "seed = read()", True),
-        (
-            NodeFunction,
-            "let seed; const read = () => Date.now(), keep = () => read()",
-            "read(), seed ??= keep()",
-            False,
+        *(
+            (runtime, "import os, time; time.strftime('%Y', time.gmtime(0)); os.path.getmtime(__file__)")
+            for runtime in PYTHONS
         ),
-        (NodeFunction, "let seed; const read = () => Date.now()", "seed ??= read()", False),
+        (PYTHONS[0], "import os; os.path.isdir('/tmp'), os.stat('/tmp').st_size"),
+        *(
+            (runtime, "const { statSync } = require('fs'); statSync(__filename).mtime, statSync('/tmp').size")
+            for runtime in NODES
+        ),
     ],
 )
-def test_priming_may_read_the_clock_in_each_call_but_not_in_just_one(
-    tenant, kind, setup, expression, is_primed
-):
+def test_a_given_time_or_that_of_a_packaged_file_is_no_reading_of_the_clock(tenant, runtime, setup):
+    kind = Function if runtime in PYTHONS else NodeFunction
+    assert kind(tenant, setup, runtime=runtime).configuration().get("StateReason") is None
+
+
+@pytest.mark.parametrize("runtime", PYTHONS)
+def test_watching_cpu_time_does_not_change_which_resource_module_is_imported(tenant, runtime):
+    function = Function(tenant, "import resource", {"resource.py": "SEATS = 9"}, runtime=runtime)
+    clone, ordinary = (
+        function.invoke("hasattr(resource, 'SEATS')", qualifier=it).result for it in ("1", "$LATEST")
+    )
+
+    assert (clone["kind"], clone["value"]) == ("snap-start", ordinary["value"])
+
+
+@pytest.mark.parametrize("runtime", NODES)
+def test_a_vm_contexts_clock_is_watched_and_its_object_is_left_alone(tenant, runtime):
+    setup = """const box = {}; require("vm").runInNewContext("seed = new Date()", box, "dice.js");
+        require("assert").deepEqual(Reflect.ownKeys(box), ["seed"])"""
+    reason = NodeFunction(tenant, setup, runtime=runtime).configuration()["StateReason"]
+    assert "it read the clock during init (dice.js:1)" in reason
+
+
+@pytest.mark.parametrize(
+    "kind, setup, expression",
+    [
+        (Function, "seeds = []", "seeds.append(time.time_ns())"),
+        (Function, "seeds = []", "seeds or seeds.append(time.time_ns())"),
+        (Function, "seeds = []; now = lambda: time.time()", "[now(),\nseeds or seeds.append(now())]"),
+        (Function, "seeds = {}", "seeds.setdefault('dice', time.monotonic_ns() % 2147483647)"),
+        (NodeFunction, "let seeds; const read = () => Date.now()", "seeds = read()"),
+        (
+            NodeFunction,
+            "let seeds; const read = () => Date.now(), keep = () => read()",
+            "read(), seeds ??= keep()",
+        ),
+        (NodeFunction, "let seeds; const read = () => Date.now()", "seeds ??= read()"),
+    ],
+)
+def test_priming_that_reads_the_clock_is_left_out(tenant, kind, setup, expression):
     event = json.dumps({"nap": 0, "expression": expression})
     function = kind(tenant, setup, {"priming-event.json": event})
 
-    reason = function.configuration().get("StateReason")
     assert (
-        reason is None if is_primed else "priming would have prevented cloning: it read the clock" in reason
+        "priming would have prevented cloning: it read the clock" in function.configuration()["StateReason"]
     )
-    assert function.invoke().result["kind"] == "snap-start"
+    answer = function.invoke("seeds").result
+    assert answer["kind"] == "snap-start" and not answer["value"]
+
+
+@pytest.mark.parametrize(
+    "kind, setup, expression, name",
+    [
+        (Function, "seeds = []", "seeds.append(time.time_ns())", "clock:index"),
+        (Function, "seeds = []", "seeds.append(context.aws_request_id)", "request-id"),
+        (NodeFunction, "const seeds = [], read = () => Date.now()", "seeds.push(read())", "clock:index.js"),
+        (NodeFunction, "const seeds = []", "seeds.push(context.awsRequestId)", "request-id"),
+    ],
+)
+def test_priming_may_read_the_clock_or_its_requests_id_once_that_is_accepted(
+    tenant, kind, setup, expression, name
+):
+    function = kind(tenant, setup, {"priming-event.json": json.dumps({"nap": 0, "expression": expression})})
+    assert f"add {name} to the variable" in function.configuration()["StateReason"]
+    assert function.invoke("seeds").result["value"] == []
+
+    accepts = {"Variables": {"LANTERNFISH_ACCEPTED_DRAWS": name}}
+    tenant.client.update_function_configuration(**SAMPLE, Environment=accepts)
+    function.version = tenant.client.publish_version(**SAMPLE)["Version"]
+
+    eventually(lambda: function.configuration()["State"] != "Pending")
+    assert function.configuration().get("StateReason") is None
+    function.invoke(expression).result
+    answer = function.invoke("seeds").result
+    assert answer["kind"] == "snap-start" and answer["value"]
 
 
 def test_a_date_in_a_node_clone_is_an_ordinary_one(tenant):
@@ -345,6 +422,8 @@ seed = ctypes.c_long.in_dll(ctypes.CDLL("/var/task/dice.so"), "seed").value""",
             "unseen:dice",
         ),
         (Function, "seed = time(0)", "clock:dice"),
+        (Function, "seed = clock()", "clock:dice"),
+        (Function, "struct timespec now; timespec_get(&now, TIME_UTC); seed = now.tv_nsec", "clock:dice"),
         (NodeFunction, "struct timespec now; clock_gettime(1, &now); seed = now.tv_nsec", "clock:dice"),
         (Function, "seed = 7", None),
     ],
@@ -394,7 +473,28 @@ def test_a_draw_from_openssl_through_ctypes_prevents_cloning(tenant):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the clock is watched only where it is read directly")
+@pytest.mark.parametrize(
+    "kind, setup, reason",
+    [
+        (Function, "import ctypes; seed = ctypes.CDLL('libc.so.6').time(None)", "(index.py:1)"),
+        (Function, "import cffi", "add unseen:cffi to the variable"),
+        (NodeFunction, "require('node:wasi')", "add unseen:wasi to the variable"),
+    ],
+)
+def test_a_way_to_the_system_that_is_not_watched_prevents_cloning(tenant, kind, setup, reason):
+    files = package("cffi==2.0.0") if "cffi" in setup else {}
+    assert reason in kind(tenant, setup, files).configuration()["StateReason"]
+
+
+@pytest.mark.parametrize("kind, pid", [(Function, "os.getpid()"), (NodeFunction, "process.pid")])
+def test_the_pid_at_import_is_that_of_every_ordinary_start(tenant, kind, pid):
+    """So a seed that is taken from it repeats with or without `SnapStart`."""
+    function = kind(tenant, f"import os; seed = {pid}" if kind is Function else f"const seed = {pid}")
+    clone, ordinary = (function.invoke("seed", qualifier=it).result for it in ("1", "$LATEST"))
+
+    assert (clone["kind"], ordinary["kind"], clone["value"]) == ("snap-start", "on-demand", ordinary["value"])
+
+
 def test_a_seed_that_is_taken_from_the_time_of_a_new_file_differs_in_clones(tenant):
     function = Function(
         tenant, "import os; open('/tmp/a', 'w').close(); seed = os.stat('/tmp/a').st_mtime_ns"
@@ -403,12 +503,51 @@ def test_a_seed_that_is_taken_from_the_time_of_a_new_file_differs_in_clones(tena
     assert {answer["kind"] for answer in answers} == {"on-demand"}
 
 
-@pytest.mark.xfail(strict=True, reason="a reading that each call makes is taken for a timestamp")
 def test_a_seed_that_priming_kept_from_one_calls_timestamp_differs_in_clones(tenant):
     event = json.dumps({"nap": 0, "expression": "const now = read(); seed ??= now"})
     function = NodeFunction(tenant, "let seed; const read = () => Date.now()", {"priming-event.json": event})
 
     assert function.invoke("seed").result["value"] is None
+
+
+def fetches_a_token(tenant):
+    """Its import asks a service for a new token. Only a later invoke decides whether that is a credential or a seed."""
+    tenant.deploy(
+        "tokens", code=zip_of({"index.py": "import secrets; handler = lambda *_: secrets.randbits(48)"})
+    )
+    setup = (
+        "import boto3; token = int(boto3.client('lambda').invoke(FunctionName='tokens')['Payload'].read())"
+    )
+    return Function(tenant, setup, MemorySize=512, Timeout=60)
+
+
+def test_clones_share_a_credential_that_the_import_fetched(tenant):
+    answers = fetches_a_token(tenant).first_answers(3, "f'Bearer {token}'")
+
+    assert {answer["kind"] for answer in answers} == {"snap-start"}
+    assert len({answer["value"] for answer in answers}) == 1
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/fetched_seed_repeats_in_clones.md"
+)
+def test_a_seed_that_the_import_fetched_differs_in_clones(tenant):
+    """The template is that of the test above, so no rule for templates can pass both."""
+    answers = fetches_a_token(tenant).first_answers(3, "token * 48271 % 2147483647")
+
+    assert len({answer["value"] for answer in answers}) == len(answers)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/fetched_seed_repeats_in_clones.md"
+)
+@pytest.mark.parametrize(
+    "value", ["id(object())", "logging.makeLogRecord({}).created", "os.environ['AWS_LAMBDA_LOG_STREAM_NAME']"]
+)
+def test_a_seed_from_what_ordinary_imports_also_read_differs_in_clones(tenant, value):
+    answers = Function(tenant, f"import logging, os; seed = {value}").first_answers(3, "seed")
+
+    assert len({answer["value"] for answer in answers}) == len(answers)
 
 
 def test_a_version_whose_clones_die_as_they_start_falls_back_and_fails_no_invoke(tenant):

@@ -23,4 +23,4 @@ bytes of `RDRAND` occur in the offsets of 10 innocent libraries of 200, among th
 **Bugs in the fix:** A review found that version 2 of the AWS SDK, Fastify with nested plugins, `httpx`'s asynchronous client, `lambda-api` and `loguru` had lost their clones, that `String(Date)` had lost its name, and that a function which took the time in
 each call excused a caller that took a seed from it once. These are repaired.
 
-[Seeds from other sources](own_generator_repeats_unwarned.md) are still not seen.
+The excuse for a reading that several priming calls make, and with it the second call, [was later removed](priming_keeps_a_seed.md). [Some seeds](fetched_seed_repeats_in_clones.md) are still not seen.

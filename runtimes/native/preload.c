@@ -141,6 +141,18 @@ EXPORT time_t time(time_t *copy) {
   return copy ? *copy = now.tv_sec : now.tv_sec;
 }
 
+EXPORT int timespec_get(struct timespec *now, int base) {
+  NOTE_DRAW(DRAW_FROM_CLOCK, 0);
+  return ((int (*)(struct timespec *, int))dlsym(RTLD_NEXT, "timespec_get"))(now, base);
+}
+
+EXPORT clock_t clock(void) {
+  struct timespec used;
+  NOTE_DRAW(DRAW_FROM_CLOCK, 0);
+  read_clock(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return used.tv_sec * CLOCKS_PER_SEC + used.tv_nsec / (1000000000 / CLOCKS_PER_SEC);
+}
+
 static void note_opened(const void *caller, const char *path) {
   if (lanternfish_draw_observer && (!strcmp(path, "/dev/urandom") || !strcmp(path, "/dev/random")))
     lanternfish_draw_observer(caller, DRAW_FROM_DEVICE, 0);

@@ -31,22 +31,31 @@ static PyObject *clock_observer;
 static struct {
   PyMethodDef *definition;
   PyObject *(*function)(void *, void *, void *, void *);
-} clocks[10];
+} clocks[21];
 static int clock_count;
 
 // Python passes at most four arguments, all in registers.
-#define WATCHED_CLOCK(index)                                                             \
-  static PyObject *clock_##index(void *first, void *second, void *third, void *fourth) { \
-    PyObject *result = PyObject_CallNoArgs(clock_observer);                              \
-    Py_DecRef(result);                                                                   \
-    return result ? clocks[index].function(first, second, third, fourth) : NULL;         \
-  }
-WATCHED_CLOCK(0) WATCHED_CLOCK(1) WATCHED_CLOCK(2) WATCHED_CLOCK(3) WATCHED_CLOCK(4)
-WATCHED_CLOCK(5) WATCHED_CLOCK(6) WATCHED_CLOCK(7) WATCHED_CLOCK(8) WATCHED_CLOCK(9)
+static PyObject *read_clock(int index, void *first, void *second, void *third, void *fourth) {
+  const PyMethodDef *definition = clocks[index].definition;
+  PyObject *result = definition->flags == METH_VARARGS ? PyObject_CallFunction(clock_observer, "sO", definition->name, second)
+                                                       : PyObject_CallFunction(clock_observer, "s()", definition->name);
+  Py_DecRef(result);
+  return result ? clocks[index].function(first, second, third, fourth) : NULL;
+}
 
-// Takes a tuple: a function to call before each reading, and then up to ten built-in functions that read a clock.
+#define EACH_CLOCK(F) \
+  F(0) F(1) F(2) F(3) F(4) F(5) F(6) F(7) F(8) F(9) F(10) F(11) F(12) F(13) F(14) F(15) F(16) F(17) F(18) F(19) F(20)
+#define DEFINE_CLOCK(index)                                                              \
+  static PyObject *clock_##index(void *first, void *second, void *third, void *fourth) { \
+    return read_clock(index, first, second, third, fourth);                              \
+  }
+#define NAME_CLOCK(index) clock_##index,
+EACH_CLOCK(DEFINE_CLOCK)
+
+// Takes a tuple: a function to call before each reading, and then up to 21 built-in functions that read a clock. The first is
+// given the clock's name, and its arguments if Python passes those as a tuple.
 static PyObject *watch_clocks(PyObject *self, PyObject *functions) {
-  void *watched[] = {clock_0, clock_1, clock_2, clock_3, clock_4, clock_5, clock_6, clock_7, clock_8, clock_9};
+  void *watched[] = {EACH_CLOCK(NAME_CLOCK)};
   Py_IncRef(clock_observer = PyTuple_GetItem(functions, 0));
   for (; clock_count < PyTuple_Size(functions) - 1; clock_count++) {
     PyMethodDef *definition = ((PyCFunctionObject *)PyTuple_GetItem(functions, clock_count + 1))->definition;

@@ -25,11 +25,13 @@ typedef struct {
   PyMethodDef *methods;
   void *slots, *traverse, *clear, *free;
 } PyModuleDef;
+#define METH_VARARGS 1
 #define METH_NOARGS 4
 #define METH_O 8
 #define PYTHON_ABI_VERSION 3
 PyObject *PyModule_Create2(PyModuleDef *, int), *Py_BuildValue(const char *, ...);
-PyObject *PyObject_CallNoArgs(PyObject *), *PyTuple_GetItem(PyObject *, ssize_t);
+PyObject *PyObject_CallNoArgs(PyObject *), *PyObject_CallFunction(PyObject *, const char *, ...);
+PyObject *PyTuple_GetItem(PyObject *, ssize_t);
 ssize_t PyTuple_Size(PyObject *);
 long PyLong_AsLong(PyObject *);
 void Py_IncRef(PyObject *), Py_DecRef(PyObject *);

@@ -30,7 +30,7 @@ exports.framesBelow = function (callee, limit) {
     if (!name || name.startsWith(__dirname)) continue;
     const [file, position] = [name.startsWith("file:///") ? fileURLToPath(name) : name, call.getPosition()];
     const isBuiltIn = name.startsWith("node:");
-    frames.push({ file, position, line: call.getLineNumber(), site: `${file}@${position}`, isBuiltIn, isAsync: call.isAsync() });
+    frames.push({ file, position, line: call.getLineNumber(), site: `${file}@${position}`, isBuiltIn });
   }
   return frames;
 };

@@ -1,6 +1,8 @@
 // Notes which code reads the clock during a template's init, because the reading may have become a generator's seed.
 "use strict";
 
+const { Stats, statSync } = require("node:fs");
+const os = require("node:os");
 const { dirname } = require("node:path");
 const { framesBelow, matcher } = require("./callers.cjs");
 
@@ -20,6 +22,7 @@ const HARMLESS_READINGS = {
     after: /^[\w$]+\(\),\s*[\w$]+\s*=\s*[\w$]+\s*-\s*\([\w$]+\s*-\s*[\w$]+\)[^]{0,160}return arguments\[0\]/,
   },
   "OpenTelemetry's time of a span": { before: /millisToHrTime\(typeof performanceNow\b[^;]{0,80}performance\.$/ },
+  "its origin of time": { after: /^timeOrigin\)[^]{0,80}\(typeof performanceNow\b/ },
   "OpenTelemetry's deadline for an export": { after: /^now\(\)\s*\+\s*[\w$]+[^]{0,60}\._transport\.send\(/ },
   "pino's timestamp": { before: /`,"time":\$\{Date\.$/ },
   "pino's origin of time": { before: /BigInt\(Date\.$/, after: /^now\(\)\)\s*\*[^]{0,60}process\.hrtime\.bigint\(\)/ },
@@ -31,22 +34,39 @@ const BOOTSTRAP = `${dirname(__dirname)}/bootstrap.cjs`;
 // A reading through `call`, `map` or `Reflect` has frames without a file above its caller's.
 const MAX_FRAMES = 4;
 
-/** By the place that read the clock, and again by that and its caller: `{ frame, calls }`, the IDs of the priming calls in which it did. The import's is undefined. */
+/** By the place that read the clock, its frame. */
 const readings = new Map();
 const restorers = [];
-let currentCall;
+let isRecording = false;
 
 /** This must come before the function's code, which may keep references to these functions. */
-exports.record = function (getCurrentCall) {
+exports.record = function () {
   if (process.env.LANTERNFISH_ACCEPTED_DRAWS?.split(/[\s,]+/).some((name) => ["*", "clock:*"].includes(name))) return;
-  currentCall = getCurrentCall;
-  watch(Date, "now");
+  isRecording = true;
   watch(Object.getPrototypeOf(performance), "now");
+  replaceGetter(Object.getPrototypeOf(performance), "timeOrigin", watched);
+  replaceGetter(PerformanceEntry.prototype, "startTime", watched);
+  replaceGetter(Event.prototype, "timeStamp", watched);
   watch(process.hrtime, "bigint");
-  watch(process, "hrtime");
-  watch(process, "uptime");
+  for (const name of ["hrtime", "uptime", "cpuUsage", "resourceUsage"]) watch(process, name);
+  watch(os, "uptime");
+  watchFormats();
+  watchFileTimes();
+  watchDate(globalThis);
+};
+
+/** A `vm` context has a `Date` of its own, unless it was given one. */
+exports.watchContext = function (context, global) {
+  if (!isRecording || "Date" in context || !Object.isExtensible(context)) return;
+  watchDate(global);
+  // Node has copied the new global to the function's object.
+  delete context.Date;
+};
+
+function watchDate(global) {
+  const original = global.Date;
+  watch(original, "now");
   // Clones keep this proxy, since `date.constructor` must stay equal to every reference to `Date`.
-  const original = Date;
   const proxy = new Proxy(original, {
     apply: function apply() {
       noteReading(apply);
@@ -64,46 +84,72 @@ exports.record = function (getCurrentCall) {
     },
   };
   Object.defineProperty(original, "toString", { value: toString, writable: true, configurable: true });
-  globalThis.Date = Date.prototype.constructor = proxy;
-};
+  global.Date = original.prototype.constructor = proxy;
+}
 
-function watch(owner, name) {
-  const original = owner[name];
-  const proxy = new Proxy(original, {
+function watched(original, isReading = () => true) {
+  return new Proxy(original, {
     apply: function apply(_, receiver, values) {
-      noteReading(apply);
+      if (isReading(values[0])) noteReading(apply);
       return Reflect.apply(original, receiver, values);
     },
   });
-  owner[name] = proxy;
+}
+
+function watch(owner, name, isReading) {
+  const original = owner[name];
+  const proxy = (owner[name] = watched(original, isReading));
   restorers.push(() => owner[name] === proxy && Reflect.set(owner, name, original));
 }
 
+function replaceGetter(owner, name, replace) {
+  const original = Object.getOwnPropertyDescriptor(owner, name);
+  Object.defineProperty(owner, name, { get: replace(original.get) });
+  restorers.push(() => Reflect.defineProperty(owner, name, original));
+}
+
+/** These read the clock unless they are given a date. */
+function watchFormats() {
+  const lacksDate = (date) => date === undefined;
+  watch(Intl.DateTimeFormat.prototype, "formatToParts", lacksDate);
+  replaceGetter(Intl.DateTimeFormat.prototype, "format", (get) => {
+    return function () {
+      return watched(get.call(this), lacksDate);
+    };
+  });
+}
+
+/** Each sandbox has its own files in these folders, so their times are readings of the clock. */
+function watchFileTimes() {
+  const devices = ["/tmp", "/proc"].map((folder) => statSync(folder).dev);
+  // The constructor of every kind of `Stats` sets `dev` and then these fields.
+  const base = Object.getPrototypeOf(Stats.prototype);
+  const times = ["atime", "birthtime", "ctime", "mtime"];
+  for (const name of times.flatMap((time) => [time, `${time}Ms`, `${time}Ns`])) {
+    function set(value) {
+      const get = () => (noteReading(get), value);
+      const field = devices.includes(Number(this.dev)) ? { get, set: (other) => (value = other) } : { value, writable: true };
+      Object.defineProperty(this, name, { ...field, enumerable: true, configurable: true });
+    }
+    Object.defineProperty(base, name, { set, configurable: true });
+    restorers.push(() => delete base[name]);
+  }
+}
+
 function noteReading(callee) {
-  if (!currentCall) return;
-  const [frame, caller] = framesBelow(callee, MAX_FRAMES);
-  if (!frame || frame.isBuiltIn || frame.file === BOOTSTRAP) return;
-  const call = currentCall();
-  const calls = callsOf(frame.site, frame);
-  // Work that priming left is neither a call nor the import.
-  if (call || !process.env.LANTERNFISH_PRIMING) calls.add(call);
-  // One function may take the time for one caller in each call, and a seed for another.
-  if (call && caller && !caller.isBuiltIn && !caller.isAsync) callsOf(`${frame.site} ${caller.site}`, frame).add(call);
+  if (!isRecording) return;
+  // From Node 22 on, `stats.mtime` is a getter that reads `mtimeMs`.
+  const frame = framesBelow(callee, MAX_FRAMES).find(({ file }) => file !== "node:internal/fs/utils");
+  if (frame && !frame.isBuiltIn && frame.file !== BOOTSTRAP) readings.set(frame.site, frame);
 }
 
-function callsOf(key, frame) {
-  if (!readings.has(key)) readings.set(key, { frame, calls: new Set() });
-  return readings.get(key).calls;
-}
-
-/** The frames that may have taken a seed. That is done once: code that read afresh in several calls does so in each clone too. */
+/** The frames that may have taken a seed. Code that reads the clock in every priming call may still have kept one reading. */
 exports.suspects = function () {
-  const once = [...readings.values()].filter(({ calls }) => calls.has(undefined) || calls.size < 2);
   const isHarmless = (frame) => Object.values(HARMLESS_READINGS).some((code) => matcher(code)(frame));
-  return once.map(({ frame }) => frame).filter((frame) => !isHarmless(frame));
+  return [...readings.values()].filter((frame) => !isHarmless(frame));
 };
 
 exports.stopRecording = function () {
-  currentCall = undefined;
+  isRecording = false;
   for (const restore of restorers) restore();
 };

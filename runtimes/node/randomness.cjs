@@ -81,6 +81,8 @@ const pools = [];
 const kindOfPool = new WeakMap();
 let isRecording = false;
 let hasRunWorker = false;
+/** The first frame that read a priming call's ID. */
+let idReader;
 
 /** Starts to record draws. This must come before the function's code, which may keep references to these functions. */
 exports.record = function () {
@@ -138,6 +140,16 @@ function callersOf(callee) {
   return callers.length || frames[0]?.file.startsWith("node:internal/deps/") ? callers : [{ file: "callbacks", site: "" }];
 }
 
+/** It is random, so a priming call may keep it as a seed or as the sandbox's name. */
+exports.watchRequestId = function (context) {
+  let id = context.awsRequestId;
+  function get() {
+    if (isRecording) idReader ??= callersOf(get)[0];
+    return id;
+  }
+  Object.defineProperty(context, "awsRequestId", { get, set: (other) => (id = other) });
+};
+
 /** A Worker has generators of its own, which are not watched. */
 exports.noteWorker = () => (hasRunWorker = true);
 
@@ -156,6 +168,8 @@ exports.review = function () {
     add("", frames[0]);
   }
   if (contextState[3] !== contextStateAtFirst) found[""].set("vm", "a vm context");
+  if (idReader) found[""].set("request-id", `the request's ID at ${packageOf(idReader) ?? lineOf(idReader)}`);
+  if (process.moduleLoadList.includes("NativeModule wasi")) found["unseen:"].set("wasi", "wasi");
   if (hasRunWorker) found["unseen:"].set("workers", "workers");
   for (const frame of clock.suspects()) add("clock:", frame);
 
@@ -207,11 +221,13 @@ function replaceMathRandomInNewContexts() {
   const { createContext } = vm;
   const { runInContext } = vm.Script.prototype;
   const replacer = new vm.Script(`"use strict"; (${replaceMathRandom})`);
+  const globalGetter = new vm.Script("this");
   const prepared = new WeakSet();
   function prepare(context) {
     if (prepared.has(context) || !vm.isContext(context)) return context;
     prepared.add(context);
     runInContext.call(replacer, context)(contextState);
+    if (isRecording) clock.watchContext(context, runInContext.call(globalGetter, context));
     return context;
   }
   vm.createContext = (...options) => prepare(createContext(...options));

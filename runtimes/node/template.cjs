@@ -48,15 +48,16 @@ exports.checkPlatform = function () {
   return native.init();
 };
 
-/** Starts to note what the function's code does that matters to clones. `currentCall` returns the ID of a priming call. */
-exports.recordInit = function (currentCall) {
+/** Starts to note what the function's code does that matters to clones. */
+exports.recordInit = function () {
   randomness.record();
-  clock.record(currentCall);
+  clock.record();
   connections.record();
   subscribe("worker_threads", noteWorker);
 };
 
 exports.beginPriming = priming.begin;
+exports.watchRequestId = randomness.watchRequestId;
 
 function noteWorker({ worker }) {
   randomness.noteWorker();

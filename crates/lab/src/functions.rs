@@ -91,6 +91,10 @@ impl Spec {
                 variables[name] = value.into();
             }
         }
+        if self.primed {
+            // The probe reads the clock to time each call, and keeps no reading.
+            variables["LANTERNFISH_ACCEPTED_DRAWS"] = "clock:*".into();
+        }
         json!({ "Variables": variables })
     }
 }

@@ -21,9 +21,7 @@ use crate::{Sandbox, StartError};
 
 /// Python specializes its bytecode, and V8 compiles its own, only for functions that have run several times.
 const MAX_CALLS: u32 = 30;
-/// The runtime tells a timestamp from a seed by whether the handler reads the clock again in another call.
-const MIN_CALLS: u32 = 2;
-/// No further call begins later than this after the first, because a burst may be waiting for the template.
+/// No call begins later than this after the first, because a burst may be waiting for the template.
 const TIME_BUDGET: Duration = Duration::from_secs(1);
 /// A larger error is not parsed, because that would stall the worker's event loop.
 const MAX_PARSED_ERROR_BYTES: usize = 64 << 10;
@@ -58,7 +56,7 @@ pub(super) async fn prime(template: &mut Sandbox, event: Bytes) -> Result<String
     let function_timeout_s = replace(&mut template.timeout_s, timeout_s);
 
     let mut calls = 0;
-    while calls < MIN_CALLS || calls < MAX_CALLS && crate::now() - began < TIME_BUDGET {
+    while calls < MAX_CALLS && crate::now() - began < TIME_BUDGET {
         // One call's output is enough to debug with. No call is reported, because reports count as the function's invokes.
         let is_first = calls == 0;
         *template.log_writer() =

@@ -20,7 +20,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     ];
     let others = crate::trials![
         only_snap_start_templates_are_primed,
-        a_slow_handler_is_called_twice_and_one_that_hangs_is_not_primed,
+        a_slow_handler_is_called_once_and_one_that_hangs_is_not_primed,
         an_event_that_is_not_json_or_is_a_link_is_not_used,
         only_the_first_call_is_logged_and_not_as_an_invoke,
     ];
@@ -169,6 +169,7 @@ def handler(order, context):
     return charged";
     let node = "const charged = [], { access } = require('fs/promises'), { setTimeout: sleep } = require('timers/promises');
 const charge = (order) => process.env.LANTERNFISH_PRIMING || charged.push(order), pbkdf2 = require('util').promisify(require('crypto').pbkdf2);
+process.env.LANTERNFISH_ACCEPTED_DRAWS = 'clock:app.js';
 const repeat = async (step) => { for (const end = Date.now() + 500; Date.now() < end; ) await step() };
 let latest, ofImport = setTimeout(() => charge(latest), 500);
 exports.handler = async (order) => {
@@ -214,10 +215,10 @@ async fn the_timeout_of_a_request_that_has_ended_does_not_prevent_priming(bench:
     assert_eq!((first_answer(bench, &template).await, template.warning()), (json!("sold"), None));
 }
 
-async fn a_slow_handler_is_called_twice_and_one_that_hangs_is_not_primed(bench: &Bench) {
+async fn a_slow_handler_is_called_once_and_one_that_hangs_is_not_primed(bench: &Bench) {
     let slow = python_handler("__import__('time').sleep(1.1); return");
     let template = primed(bench, "app.py", &slow).await;
-    assert_eq!((&first_answer(bench, &template).await[1], template.warning()), (&json!([2]), None));
+    assert_eq!((&first_answer(bench, &template).await[1], template.warning()), (&json!([1]), None));
 
     let (version, code) = bench.deploy("app.py", &python_handler("__import__('time').sleep(600)"));
     let version = Version { snap_start: true, timeout_s: 1, ..version };
