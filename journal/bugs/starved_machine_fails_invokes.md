@@ -1,10 +1,16 @@
 # On a starved machine, invokes fail and answers come late
 
-Open. No fix was tried, and only the audit and the lab show it.
+Open, as far as a starved front-end answers late.
 
 **Showed:** The audit broke `answered_in_time`, `stores_and_routine_fail_nothing` and `lost_hosts_are_retried` with seed 70233 at bc9a960, and with seed 7 at e65098b.
-Both times other work had taken the load average over 200, on 32 cores. With seed 7 all the failures fell in that one minute, and none in the 690 s before it.
-Nothing was lost, and no result was wrong.
+Both times other work had taken the load average over 200, on 32 cores. Nothing was lost, and no result was wrong.
 
-**Cause:** The recorder itself was 6 s behind, and handlers wait for it, so the system's share can't be told from the machine's. With seed 7 it began 7 s after a worker
-had come back, and the load fell only when the calls stopped. So an overload that feeds itself, by timeouts and then cold starts, is not ruled out.
+**Cause:** The recorder itself was 6 s behind, so those records can't tell the system's share from the machine's. We therefore starved one core at a time, under steady load, for eight seconds.
+
+- The overload could outlast its cause, for good. [That is fixed](starved_inits_keep_a_worker_overloaded.md).
+- With only the worker starved, each of about 120 invokes was answered within 2.1 s of a timeout of 2, by its result or an explicit error. All succeeded again within 4 s.
+- When the front-end and the client could run on that core too, answers came up to 3 s late.
+
+**Fix:** None is possible for what is left. A run needs CPU to succeed, and [a front-end needs it to answer](stopped_frontend_answers_late.md).
+
+**Test:** `test_a_front_end_that_is_stopped_answers_within_the_timeout` in `tests/test_known_issues.py`, expected to fail.
