@@ -175,21 +175,25 @@ def test_no_more_starts_are_begun_for_inits_that_wait_for_a_core(own_cluster):
     eventually(lambda: status_of_a_cold_start() == 200)
 
 
-def test_a_version_beyond_its_tenants_share_of_templates_falls_back_until_there_is_room(with_1024_files):
-    tenant = with_1024_files.new_tenant()
+def test_a_version_beyond_its_tenants_share_of_templates_falls_back_until_there_is_room(own_cluster):
+    tenant = restart_worker(own_cluster(*ONE_WORKER), "prlimit", "--nofile=4096").new_tenant()
+    names = [f"shop-{count}" for count in range(45)]
 
-    def reason(name):
-        return tenant.client.get_function_configuration(FunctionName=name, Qualifier="1").get("StateReason")
+    def version(name):
+        return tenant.client.get_function_configuration(FunctionName=name, Qualifier="1")
 
-    for count in range(20):
-        tenant.deploy_with_snap_start(name := f"shop-{count}", code=returning(1))
-        if reason(name):
-            break
+    for name in names:
+        tenant.deploy(name, code=returning(1), SnapStart={"ApplyOn": "PublishedVersions"}, Publish=True)
+        eventually(lambda name=name: version(name)["State"] != "Pending", within=40)
 
-    assert "no worker has room for its template" in str(reason(name))
-    assert tenant.invoke(name, Qualifier="1").result == 1
-    tenant.client.delete_function(FunctionName="shop-0")
-    eventually(lambda: reason(name) is None, within=120)
+    first, *others = [name for name in names if "StateReason" in version(name)]
+    for name in first, *others:
+        assert "no worker has room for its template" in version(name)["StateReason"]
+    assert tenant.invoke(first, Qualifier="1").result == 1
+    # The others would compete for the room that the last leaves.
+    for name in *others, names[0]:
+        tenant.client.delete_function(FunctionName=name)
+    eventually(lambda: "StateReason" not in version(first), within=120)
 
 
 def test_broken_code_that_had_no_room_for_its_template_does_not_go_live(with_1024_files, tmp_path):

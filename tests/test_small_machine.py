@@ -1,6 +1,5 @@
 """On a machine that runs out of memory, the tenant that grows is the one that fails."""
 
-import itertools
 import os
 import re
 import subprocess
@@ -12,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import Hold, at_once, eventually, zip_of
+from harness import Hold, at_once, events, eventually, zip_of
 from harness.events import dead_letters, send
 
 SOURCE = """
@@ -46,6 +45,32 @@ def handler(event, context):
     time.sleep(event.get("sleep", 0))
     return "finished"
 """
+KEEPS = """
+import time
+
+held = []
+
+def handler(event, context):
+    while len(held) < 6:
+        held.append(b"x" * (4 << 20))
+        time.sleep(0.06)
+"""
+OUTGROWS = """
+import time
+
+def handler(event, context):
+    print("ran {}", flush=True)
+    time.sleep(0.2)
+    held = [b"x" * (8 << 20) for _ in range(80)]
+"""
+BUYS = """
+import time
+
+def handler(event, context):
+    held = b"x" * (5 << 20)
+    time.sleep(0.4)
+    return 1
+"""
 
 
 @pytest.fixture
@@ -77,6 +102,18 @@ def small_machine(own_cluster):
     for cluster in clusters:
         cluster.down()
     eventually(is_removed)
+
+
+def cgroup_of_machine(cluster):
+    memberships = Path(f"/proc/{cluster.node('worker-0')['pid']}/cgroup").read_text()
+    return Path("/sys/fs/cgroup/memory" + re.search(r":memory:(.*/small-\w+)", memberships)[1])
+
+
+def held_mb(cluster):
+    """Without the cached files, which the kernel can drop."""
+    machine = cgroup_of_machine(cluster)
+    files = re.findall(r"total_(?:in)?active_file (\d+)", (machine / "memory.stat").read_text())
+    return (int((machine / "memory.usage_in_bytes").read_text()) - sum(map(int, files))) >> 20
 
 
 def tenant_in(cluster, partition=0):
@@ -145,28 +182,24 @@ def test_a_new_tenant_is_not_killed_on_a_worker_that_is_full_of_idle_sandboxes(s
 
 def test_bursts_of_cold_starts_lose_no_run_on_a_worker_that_is_full_of_idle_sandboxes(small_machine):
     cluster = small_machine(800)
-    idle, shop, numbers = cluster.new_tenant(), cluster.new_tenant(), itertools.count()
-    keeps = zip_of({"index.py": "kept = b'x' * (24 << 20)\nhandler = lambda *_: 1"})
+    idle, shop, kept = cluster.new_tenant(), cluster.new_tenant(), []
 
-    def evictions():
-        return cluster.metric("worker", "lanternfish_sandboxes_evicted_for_memory_total")
-
-    def is_lost(name):
-        # One that is refused has not run.
-        with suppress(shop.client.exceptions.ClientError):
-            return shop.invoke(name, {"mb": 10, "sleep": 0.4}).result != "finished"
+    def keep_24_mb(name):
+        idle.deploy(name, code=zip_of({"index.py": KEEPS}), Timeout=10)
+        # Whether it lives is not the point: the next one fills its place.
+        with suppress(idle.client.exceptions.ClientError):
+            idle.invoke(name)
 
     for name in "first", "second", "third":
-        shop.deploy(name, code=zip_of({"index.py": SOURCE}), Timeout=100)
-        before = evictions()
-        while evictions() == before:
-            for tenant in idle, shop:
-                tenant.deploy(function := f"f{next(numbers)}", code=keeps, Timeout=100)
-                tenant.invoke(function)
+        shop.deploy(name, code=zip_of({"index.py": BUYS}), Timeout=10, MemorySize=256)
+        while (held := held_mb(cluster)) < 690 and len(kept) < 110:
+            count = 4 if held < 540 else 1
+            kept += [f"f{len(kept) + more}" for more in range(count)]
+            at_once(count, lambda index: keep_24_mb(kept[-1 - index]))
+        # So that the limits on growth have followed.
+        time.sleep(1.5)
 
-        lost = at_once(30, lambda _, name=name: is_lost(name))
-
-        assert False in lost and True not in lost
+        assert at_once(30, lambda _, name=name: shop.invoke(name).result) == [1] * 30
 
 
 @pytest.mark.parametrize("pause", [0, 0.05], ids=["quickly", "slowly"])
@@ -181,13 +214,22 @@ def test_an_event_that_outgrows_its_worker_uses_an_attempt(small_machine, pause)
     assert "more memory than its worker could give" in letter["error"]
 
 
+def test_an_event_without_retries_that_outgrows_its_worker_runs_once(small_machine):
+    tenant = small_machine(400).new_tenant()
+    tenant.deploy(code=zip_of({"index.py": OUTGROWS}), MemorySize=1024, Timeout=20)
+    tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
+
+    send(tenant, name="sample")
+
+    [letter] = eventually(lambda: dead_letters(tenant), within=70)
+    assert letter["attempts"] == len(eventually(lambda: events.runs(tenant, "sample"))) == 1
+
+
 def test_but_not_one_that_another_process_left_no_room(small_machine):
     cluster = small_machine(600)
     tenant = tenant_in(cluster)
     tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
-    memberships = Path(f"/proc/{cluster.node('worker-0')['pid']}/cgroup").read_text()
-    machine = "/sys/fs/cgroup/memory" + re.search(r":memory:(.*/small-\w+)", memberships)[1]
-    join = ["sh", "-c", 'echo 0 >"$0" && exec "$@"', f"{machine}/cgroup.procs"]
+    join = ["sh", "-c", 'echo 0 >"$0" && exec "$@"', cgroup_of_machine(cluster) / "cgroup.procs"]
     ballast = [
         sys.executable,
         "-c",

@@ -8,6 +8,7 @@ and `connect`.
 **Fix:** Such a call has not begun, so the library that every dynamically linked program loads makes it again. A lock that may wait is first tried without
 waiting. [Static programs](signal_interrupts_static_programs.md) do not load it.
 
-**Test:** `test_a_signal_interrupts_no_call_on_its_way_to_init`.
+**Test:** `test_a_signal_interrupts_none_of_80_000_flocks_that_do_not_wait`, of which 300 to 540 fail without the library, and
+`test_a_signal_interrupts_no_call_on_its_way_to_init` for the other calls.
 
 **Cost:** One more round trip to init for a lock that has to wait.

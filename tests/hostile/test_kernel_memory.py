@@ -71,6 +71,12 @@ def test_locks_no_longer_count_once_their_file_is_closed(ask):
     assert ask("close_files_that_have_locks").result is None
 
 
+def test_a_signal_interrupts_none_of_80_000_flocks_that_do_not_wait(tenant, snap_start):
+    (tenant.deploy_with_snap_start if snap_start else tenant.deploy)(code=CODE, Timeout=60)
+    event = {"do": "try_locks_under_signals", "with": [40_000]}
+    assert tenant.invoke(event=event, Qualifier="1" if snap_start else "$LATEST").result == 0
+
+
 def test_a_signal_interrupts_no_call_on_its_way_to_init(ask):
     assert ask("call_init_under_signals", 500, None).result == []
 

@@ -155,6 +155,17 @@ def call_init_under_signals(times, library):
     return sorted(failed)
 
 
+def try_locks_under_signals(times):
+    """Gives how many calls failed. Nothing else has the file, so on Linux none does."""
+    libc, fd = ctypes.CDLL(None), os.open("/tmp/tried", os.O_WRONLY | os.O_CREAT)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
+    operations = [fcntl.LOCK_EX | fcntl.LOCK_NB, fcntl.LOCK_UN] * times
+    failed = sum(libc.flock(fd, operation) != 0 for operation in operations)
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    return failed
+
+
 def wait_for_locks_under_signals(restarts, library):
     """Gives the error of each wait: on the main thread, and on another that the signals don't go to."""
     libc, errors = ctypes.CDLL(library, use_errno=True), []
