@@ -9,6 +9,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from signal import SIGCONT, SIGSTOP
 
 import pytest
 from harness import Hold, at_once, events, eventually, zip_of
@@ -33,6 +34,11 @@ def handler(event, context):
             os._exit(0)
     for _ in range(event.get("children", 0)):
         os.wait()
+    for _ in range(event.get("sleepers", 0)):
+        if not os.fork():
+            held = take(20)
+            time.sleep(100)
+        time.sleep(0.1)
     for _ in range(event.get("reads", 0)):
         with open("/var/task/data", "rb", buffering=0) as data:
             while data.read(1 << 20):
@@ -43,7 +49,7 @@ def handler(event, context):
         while os.path.exists(file):
             time.sleep(0.02)
     time.sleep(event.get("sleep", 0))
-    return "finished"
+    return handler(event["then"], context) if "then" in event else "finished"
 """
 KEEPS = """
 import time
@@ -140,6 +146,30 @@ def test_a_steady_run_outlives_a_tenant_that_grows(small_machine, workers, stead
                 hog.invoke(event=growth)
 
     assert run.result().result == "finished"
+
+
+@pytest.mark.parametrize(
+    "runs", [1, pytest.param(2, marks=pytest.mark.xfail(reason="journal/bugs/memory_is_overcommitted.md"))]
+)
+def test_a_quick_run_outlives_those_that_have_filled_the_worker_with_small_processes(small_machine, runs):
+    cluster = small_machine(800)
+    hog, shop, worker = tenant_in(cluster), tenant_in(cluster), cluster.node("worker-0")
+
+    with ThreadPoolExecutor() as pool, Hold() as asleep, Hold() as before, Hold() as after:
+        pool.submit(shop.invoke, event=before.event | {"then": after.event | {"mb": 170}})
+        eventually(lambda: before.runs)
+        for _ in range(runs):
+            pool.submit(hog.invoke, event=asleep.event | {"sleepers": 30 // runs})
+        eventually(lambda: asleep.runs == runs)
+        (pid,) = before.pids
+        # However slow the machine is, the growth is then too quick for the worker.
+        cluster.signal(worker, SIGSTOP)
+        try:
+            before.release()
+            eventually(lambda: after.runs or not Path(f"/proc/{pid}/root").exists())
+            assert after.runs
+        finally:
+            cluster.signal(worker, SIGCONT)
 
 
 def test_a_large_run_outlives_a_larger_tenants_many_small_ones(small_machine):
