@@ -9,5 +9,5 @@
 
 **Test:** `a_node_that_has_just_lost_a_partition_takes_it_back_from_an_owner_that_is_cut_off` in `crates/lease/tests/balance.rs`.
 
-**Cost:** If the nodes are cut off in turn, for over 5 s each, the partition moves each time. So it did if
-[its own load made each owner look cut off](load_that_looks_like_a_cut_moves_a_partition.md), which has since been fixed.
+**Cost:** If the nodes are cut off in turn, for over 5 s each, the partition moves each time. So it does if
+[its own load makes each owner look cut off](load_that_looks_like_a_cut_moves_a_partition.md).

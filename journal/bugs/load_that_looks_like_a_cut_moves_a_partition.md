@@ -1,21 +1,20 @@
-# Load that looked like a cut could keep a partition moving
+# Load that looks like a cut can keep a partition moving
 
-**Showed:** Only in a model, where whichever node owns the partition gets no answer from etcd. The partition then moved about every 6 s.
+Open
+
+**Showed:** Only in a model, where whichever node owns the partition gets no answer from etcd. The partition then moves about every 6 s.
 It has not been seen in a cluster.
 
-**Cause:** An owner that is loaded badly enough may miss etcd's answers for 3 s, or drop a caller's link. It then counts as cut off, and
+**Cause:** An owner that is starved badly enough may miss etcd's answers for 3 s, or drop a caller's link. It then counts as cut off, and
 such an owner [is relieved without a hold-down](hold_down_refuses_cut_off_owners_partition.md).
 
-**Tried:** A hold-down for all cuts is what there was before. It left a partition with an owner that really was cut off for up to
+**Tried:** A hold-down for cuts too is what there was before. It left a partition with an owner that really was cut off for up to
 ten minutes, which is worse.
 
 Next, an owner that was both cut off and starved proposed as a starved one. That settled the partition (7 moves in ten minutes) only if the
-load stalled the very thread that is measured. Otherwise it still moved 92 times, or 85 for want of a caller. And a starved owner that really was cut off
-again waited for the hold-down.
+load stalled the very thread that is measured. Otherwise it still moved 92 times. And a starved owner that really was cut off again waited for the hold-down.
 
-**Fix:** A cut that load causes ends when the load leaves. A node whose cut has ended within 5 s of giving up its partition, for the second
-time in half an hour, begins a hold-down that covers cuts too. In the model the partition moves 9 times in ten minutes, starved or not.
+Then 2d1da00 held a node down when its cut had twice ended within 5 s of its partition's leaving, as one that load causes does. The model's partition moved 9 times. But so does any real cut of 6 to 11 s end.
+After a few drops of one link, an owner that was cut off for good kept its partition for 35 s in a cluster, and up to 483 s in the model, in place of 6. It was undone, since that is worse than a bug that no cluster has shown.
 
-**Test:** The two tests that end in `comes_to_rest` in `crates/lease/tests/balance.rs`, and the two after them, of real cuts.
-
-**Cost:** After two real cuts that each happen to end just then, that node relieves no cut-off owner for 30 s, and twice as long after each further one.
+**Test:** `a_partition_whose_load_cuts_each_owner_off_from_etcd_comes_to_rest` in `crates/lease/tests/balance.rs`, expected to fail.

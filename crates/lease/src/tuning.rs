@@ -135,10 +135,6 @@ pub const MAX_TRIAL_BACKOFF: Duration = ms(30_000);
 /// A node that loses a partition, other than a surplus one, accepts no hand-over for a time that doubles within these bounds.
 pub const MIN_HOLD_DOWN: Duration = ms(30_000);
 pub const MAX_HOLD_DOWN: Duration = ms(600_000);
-/// A cut that ends this soon after its partition has left may have been caused by that partition's load.
-pub const CUT_ENDS_WITHIN: Duration = ms(5000);
-/// A node's second such cut within this time begins a hold-down for cuts too.
-pub const CUT_MEMORY: Duration = ms(1_800_000);
 
 const _: () = {
     // A node with fewer partitions must finish its trial before the next begins one.

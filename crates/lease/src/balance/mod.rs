@@ -30,15 +30,9 @@ pub struct Balancer {
     /// The stalled percentage of each sample of the trial so far.
     trial: Option<Vec<u8>>,
     next_trial: Backoff,
-    /// A node that has lost a partition takes none for a while, which is what prevents flapping. An owner that is cut off is
-    /// relieved all the same.
+    /// A node that has lost a partition takes none for a while, which is what prevents flapping. Load can follow a partition
+    /// from node to node. A cut does so only if load is its cause, so an owner that is cut off is relieved all the same.
     hold_down: Backoff,
-    /// Holds for cuts too. It begins when this node's own cuts keep ending as their partition leaves, so that load is their cause.
-    cut_hold_down: Backoff,
-    /// The last proposal that was made because of a cut, with the node's callers and the time.
-    last_cut: Option<(HandOver, u32, Time)>,
-    /// When a cut last ended as its partition left.
-    cut_left_at: Option<Time>,
     is_cut_from_etcd: bool,
 }
 
@@ -65,9 +59,6 @@ impl Default for Balancer {
             trial: None,
             next_trial: Backoff::new(MIN_TRIAL_BACKOFF, MAX_TRIAL_BACKOFF),
             hold_down: Backoff::new(MIN_HOLD_DOWN, MAX_HOLD_DOWN),
-            cut_hold_down: Backoff::new(MIN_HOLD_DOWN, MAX_HOLD_DOWN),
-            last_cut: None,
-            cut_left_at: None,
             is_cut_from_etcd: false,
         }
     }
@@ -101,7 +92,6 @@ impl Balancer {
         self.peers.retain(|_, (_, heard_at)| now - *heard_at < NODE_REPORT_LIFE);
         self.note_changes(owned, now);
         self.proposal = self.choose_proposal(owned, links, catalog);
-        self.follow_cut(links, now);
         let report = NodeReport { partitions: owned.len() as u16, links, proposal: self.proposal };
         (report, self.consider_proposals(links, catalog, now))
     }
@@ -115,27 +105,6 @@ impl Balancer {
         }
         if !self.owned.is_subset(&before) {
             self.next_trial = Backoff::new(MIN_TRIAL_BACKOFF, MAX_TRIAL_BACKOFF);
-        }
-    }
-
-    /// A cut in the network ends at a time of its own, which may once be just then by chance.
-    fn follow_cut(&mut self, links: LinkCounts, now: Time) {
-        if let Some((cut, callers, proposed_at)) = self.last_cut {
-            let has_ended = match cut.reason {
-                HandOverReason::LacksCaller => links.callers > callers,
-                _ => !self.is_cut_from_etcd,
-            };
-            if has_ended && !self.owned.contains(&cut.partition) && now - proposed_at < CUT_ENDS_WITHIN {
-                self.last_cut = None;
-                if self.cut_left_at.replace(now).is_some_and(|before| now - before < CUT_MEMORY) {
-                    self.cut_hold_down.begin(now);
-                }
-            }
-        }
-        let is_cut =
-            |it: &HandOver| matches!(it.reason, HandOverReason::CutOff | HandOverReason::LacksCaller);
-        if let Some(cut) = self.proposal.filter(is_cut) {
-            self.last_cut = Some((cut, links.callers, now));
         }
     }
 
@@ -208,7 +177,7 @@ impl Balancer {
         if is_overloaded || self.is_cut_from_etcd {
             return None;
         }
-        let (is_rested, relieves_cuts) = (self.hold_down.is_over(now), self.cut_hold_down.is_over(now));
+        let is_rested = self.hold_down.is_over(now);
         let acceptable = self.peers.values().filter_map(|(peer, _)| {
             let proposal = peer
                 .proposal
@@ -217,8 +186,8 @@ impl Balancer {
             let is_as_connected = links.hosts >= peer.links.hosts && links.callers >= peer.links.callers;
             let helps = match proposal.reason {
                 HandOverReason::Starved { .. } => is_rested,
-                HandOverReason::CutOff => relieves_cuts,
-                HandOverReason::LacksCaller => relieves_cuts && links.callers > peer.links.callers,
+                HandOverReason::CutOff => true,
+                HandOverReason::LacksCaller => links.callers > peer.links.callers,
                 HandOverReason::Surplus => is_rested && self.owned.len() + 2 <= usize::from(peer.partitions),
             };
             (is_as_connected && helps).then_some(((is_urgent, peer.partitions), proposal))
