@@ -69,6 +69,22 @@ def test_changes_that_wait_in_line_get_their_errors_in_time(own_cluster, out):
     assert set(statuses) == {503} and took < 10
 
 
+def test_long_lines_of_changes_and_revocations_get_their_errors_in_time(own_cluster):
+    cluster = own_cluster(*etcd.SMALL, "--set=frontend_threads=1")
+    cluster.cli("node", "stop", "control-1")
+    deleter, revoker = cluster.new_tenant(), cluster.new_tenant()
+    deleter.deploy()
+    keys = [revoker.http("POST", "/lanternfish/v1/keys").json()["access_key_id"] for _ in range(8)]
+    calls = [(deleter, "/2015-03-31/functions/sample")] * 80
+    calls += [(revoker, f"/lanternfish/v1/keys/{key}") for key in keys]
+    cluster.kill_all("placement")
+
+    began = time.monotonic()
+    statuses = at_once(len(calls), lambda index: calls[index][0].http("DELETE", calls[index][1]).status)
+
+    assert set(statuses) == {503} and time.monotonic() - began < 11
+
+
 def test_changes_that_wait_at_a_control_node_get_their_errors_in_time(own_cluster):
     cluster = own_cluster(*etcd.SMALL, "--set=frontend_threads=12")
     cluster.cli("node", "stop", "control-1")

@@ -149,13 +149,14 @@ impl Caller {
     }
 
     async fn confirm_saved(&self, settled_in: Option<PartitionId>, revision: Revision) -> anyhow::Result<()> {
-        let confirm = async {
-            match settled_in {
-                Some(partition) => self.control.confirm_in(partition, self.id, revision).await,
-                None => self.confirm_all().await,
-            }
-        };
-        self.desk.owners_outage.wait(arrival(), confirm).await
+        match settled_in {
+            Some(partition) => self.confirm_in(partition, revision).await,
+            None => self.confirm_all().await,
+        }
+    }
+
+    async fn confirm_in(&self, partition: PartitionId, revision: Revision) -> anyhow::Result<()> {
+        self.desk.owners_outage.wait(arrival(), self.control.confirm_in(partition, self.id, revision)).await
     }
 
     /// A commit that got no answer stays valid until the tenant's record is next written. So this writes it as soon as it
@@ -191,9 +192,9 @@ impl Caller {
 
     /// Returns once the tenant's owner has all that was saved before this call.
     pub async fn confirm_all(&self) -> anyhow::Result<()> {
-        let catalog = self.control.mirror.catch_up().await?;
+        let catalog = self.control.catalog().await.map_err(|error| anyhow::anyhow!(error.message))?;
         let account = catalog.accounts.get(&self.id).context("the tenant is gone")?;
-        self.control.confirm_in(account.home(), self.id, catalog.revision).await
+        self.confirm_in(account.home(), catalog.revision).await
     }
 
     /// It may be out of date, which matters only to the fields that can change. It needs etcd only if the tenant is new.

@@ -9,6 +9,8 @@ use tokio::time::{Instant, timeout_at};
 pub const GIVE_UP_AFTER: Duration = Duration::from_millis(7500);
 /// For a call that has used up its time in line, in case the outage has just ended.
 const LAST_CHANCE: Duration = Duration::from_millis(200);
+/// Such calls share one chance in this time, or a long line would wait for the sum of theirs.
+const LAST_CHANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// When a service last failed a call, unless it has answered one since.
 #[derive(Default)]
@@ -22,8 +24,14 @@ impl Outage {
         answer: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
         let failed_at = || self.0.lock().expect("nothing panics while it is held");
-        let answer = if *failed_at() > Some(arrived) {
-            let deadline = (arrived + GIVE_UP_AFTER).max(Instant::now() + LAST_CHANCE);
+        let failure = failed_at().filter(|at| *at > arrived);
+        let answer = if let Some(failure) = failure {
+            let (deadline, now) = (arrived + GIVE_UP_AFTER, Instant::now());
+            anyhow::ensure!(
+                now < deadline || now > failure + LAST_CHANCE_INTERVAL,
+                "it has just failed another call"
+            );
+            let deadline = deadline.max(now + LAST_CHANCE);
             timeout_at(deadline, answer).await.unwrap_or_else(|elapsed| Err(elapsed.into()))
         } else {
             answer.await
