@@ -5,10 +5,8 @@ import { clock, dateAndTime, every, h } from "./dom.js";
 
 const PAGE = 300;
 const MOST_LINES = 2000;
-/** Each store delivers a line of its own accord, so lines are remembered for this long, by their workers' clocks. */
-const REMEMBERED_MS = 180_000;
-/** None is forgotten until there are this many, since a batch that was being sent when its worker was cut off keeps its time. */
-const REMEMBERED_LINES = 250_000;
+/** Each store delivers a line separately, so the IDs of two generations of this many lines are remembered. */
+const LINES_IN_GENERATION = 250_000;
 const FOLLOW_FROM_MS = 600_000;
 const RANGES = { Live: 0, "From an hour ago": 3_600_000, "From a day ago": 86_400_000, "From a week ago": 604_800_000 };
 
@@ -50,19 +48,17 @@ export function logs(name, signal) {
 }
 
 function follow(list, read, line, signal) {
-  const [query, seen] = [{ from: now() - FOLLOW_FROM_MS, arrived_since: "0", sent_since: 0 }, new Map()];
+  const query = { from: now() - FOLLOW_FROM_MS, arrived_since: "0" };
+  let [seen, seenEarlier] = [new Set(), new Set()];
   every(1000, signal, async () => {
     const { lines, next, arrived } = await read(query);
     const wasAtEnd = list.scrollTop + list.clientHeight >= list.scrollHeight - 20;
-    list.append(...lines.filter(({ id }) => !seen.has(id)).map(line));
+    list.append(...lines.filter(({ id }) => !seen.has(id) && !seenEarlier.has(id)).map(line));
     if (next)
       list.append(h("p.amber", "Too many lines to follow, so some are skipped. Filter them, or choose a range."));
-    for (const { id, sent_ms } of lines) seen.set(id, sent_ms);
+    for (const { id } of lines) seen.add(id);
     query.arrived_since = arrived;
-    if (seen.size > REMEMBERED_LINES) {
-      query.sent_since = Math.max(query.sent_since, ...lines.map(({ sent_ms }) => sent_ms - REMEMBERED_MS));
-      for (const [id, sent_ms] of seen) if (sent_ms < query.sent_since) seen.delete(id);
-    }
+    if (seen.size > LINES_IN_GENERATION) [seen, seenEarlier] = [new Set(), seen];
     while (list.children.length > MOST_LINES) list.firstChild.remove();
     if (wasAtEnd) list.scrollTop = list.scrollHeight;
   });

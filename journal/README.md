@@ -223,6 +223,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [logs_follow_skips_late_lines](bugs/logs_follow_skips_late_lines.md): Following a log skipped lines that were delivered late
 - [logs_lost_when_stores_are_replaced](bugs/logs_lost_when_stores_are_replaced.md): Replacing the stores' disks one at a time lost all logs
 - [logs_skip_lines_when_clocks_differ](bugs/logs_skip_lines_when_clocks_differ.md): Reading logs skipped lines when clocks differed
+- [long_follow_skips_resent_lines](bugs/long_follow_skips_resent_lines.md): After 250,000 lines, following a log skipped a batch that was sent again late
 - [long_log_line_loses_characters](bugs/long_log_line_loses_characters.md): A long log line lost characters
 - [long_loop_is_never_stopped](bugs/long_loop_is_never_stopped.md): A loop through more than 24 functions was never stopped
 - [lost_page_passes_gate](bugs/lost_page_passes_gate.md): A write that one etcd disk dropped deleted a layer's code

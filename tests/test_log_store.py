@@ -361,3 +361,40 @@ def test_following_shows_lines_that_a_worker_delivers_late(own_cluster, tmp_path
             following.kill()
 
     assert len(output.read_text().splitlines()) == 3
+
+
+def test_following_shows_a_resent_batch_however_much_it_has_shown(own_cluster, tmp_path):
+    cluster = own_cluster(*SMALL)
+    tenant = printer(cluster)
+    say(tenant, "first")
+    stores = [Nats(cluster, cluster.credentials("control"), index) for index in range(len(STORES))]
+    subjects = "$JS.API.STREAM.INFO.LOGS", b'{"subjects_filter":">"}'
+    log = eventually(lambda: re.search(rb"(\d+)\.sample", stores[0].request(*subjects)))[1].decode()
+    output, then = tmp_path / "output", int(time.time() * 1000) - 300_000
+
+    def deliver(number, text, lines, sent_ms=then):
+        line = varint(sent_ms) + b"\x00" + varint(len(text)) + text.encode()
+        batch = varint(sent_ms) + varint(number) + varint(lines) + line * lines
+        for store in stores:
+            store.request(f"log.late.{log}.sample.{1 << len(batch).bit_length()}", batch)
+
+    def until_shown(text, times=1):
+        eventually(lambda: output.read_text().count(text) >= times, within=120)
+
+    command = [cluster.binary, "logs", "sample", "--follow"]
+    with output.open("w") as file, subprocess.Popen(command, env=tenant.env, stdout=file) as following:
+        try:
+            for number in range(26):
+                deliver(number, "many", 10_000, then + 1000 * number)
+            until_shown("many", 260_000)
+            say(tenant, "recent")
+            until_shown("recent")
+
+            deliver(0, "many", 10_000)
+            deliver(26, "belated", 1)
+            say(tenant, "last")
+            until_shown("last")
+        finally:
+            following.kill()
+
+    assert [output.read_text().count(text) for text in ("belated", "many")] == [1, 260_000]

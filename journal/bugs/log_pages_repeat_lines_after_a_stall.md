@@ -6,11 +6,10 @@
 place in the log is its batch's time, so it had two places, and doubles were removed only within one page.
 
 **Fix:** A batch gets its time once. A copy that is sent much later is stored as late, as it already was when one store had answered.
-Following would have skipped such a batch after three minutes, so it now forgets no line until it has shown 250,000.
+Following would have skipped such a batch after three minutes, which is [fixed too](long_follow_skips_resent_lines.md).
 
 **Test:** `test_pages_have_each_line_once_though_all_stores_stalled` in `tests/test_log_store.py`, and the `resent` case of
 `test_following_shows_lines_that_a_worker_delivers_late` there.
 
 **Cost:** After an outage of the stores, up to 128 of each worker's batches are late ones, which every page of their function reads.
-Doubles that were stored before this fix stay until they expire. Following takes up to some 30 MB more. Past 250,000 lines it can
-miss the one flush that was under way when a worker was cut off for over three minutes; reading the log shows it.
+Doubles that were stored before this fix stay until they expire.

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use jiff::Timestamp;
-use model::{MAX_CLOCK_SKEW_MS, RequestId};
+use model::RequestId;
 use serde::{Deserialize, Serialize};
 
 use super::lambda::Target;
@@ -15,11 +15,8 @@ use crate::exit;
 use crate::output::{note, try_line};
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
-/// Each store delivers a line of its own accord, so following remembers what it has printed for this long, by the clocks
-/// of the workers that sent the lines. It asks for nothing older.
-const REMEMBERED_MS: u64 = 3 * MAX_CLOCK_SKEW_MS;
-/// It forgets nothing until it has this many, since a batch that was being sent when its worker was cut off keeps its time.
-const REMEMBERED_LINES: usize = 250_000;
+/// They take 35 MB.
+const BATCHES_IN_GENERATION: usize = 900_000;
 
 #[derive(Args)]
 pub struct Logs {
@@ -57,7 +54,6 @@ struct Query<'a> {
     reports: bool,
     next: Option<String>,
     arrived_since: Option<String>,
-    sent_since: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -71,13 +67,34 @@ struct Page {
 struct Line {
     #[serde(skip_serializing)]
     id: String,
-    #[serde(default, skip_serializing)]
-    sent_ms: u64,
     time: String,
     request_id: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     level: Option<String>,
     message: String,
+}
+
+/// The IDs of the lines that have been printed, since each store delivers a line separately, at any time. A line's age
+/// says nothing of whether it has been printed: a worker that was cut off sends lines of any age.
+///
+/// The IDs in a batch are consecutive, so one bitmap holds up to 128. When a generation is full, the one before it is dropped.
+#[derive(Default)]
+struct Printed {
+    current: HashMap<u128, u128>,
+    previous: HashMap<u128, u128>,
+}
+
+impl Printed {
+    /// Returns whether the line is new.
+    fn insert(&mut self, id: &str) -> Result<bool> {
+        let id = u128::from_str_radix(id, 16).context("a line's ID is not a number")?;
+        let (key, bit) = (id / 128, 1 << (id % 128));
+        if self.current.len() == BATCHES_IN_GENERATION {
+            self.previous = std::mem::take(&mut self.current);
+        }
+        let bits = self.current.entry(key).or_insert_with(|| self.previous.get(&key).copied().unwrap_or(0));
+        Ok(std::mem::replace(bits, *bits | bit) & bit == 0)
+    }
 }
 
 impl Logs {
@@ -94,42 +111,35 @@ impl Logs {
             reports: self.reports,
             next: None,
             arrived_since: self.follow.then(String::new),
-            sent_since: None,
         };
-        let mut printed = HashMap::new();
+        let mut printed = Printed::default();
         loop {
             match self.print_new(&api, &function, query.clone(), &mut printed).await {
                 outcome if !self.follow => return outcome.map(drop),
                 Err(error) if exit::is_temporary(&error) => note!("still following: {error:#}"),
-                outcome => {
-                    query.arrived_since = outcome?;
-                    if printed.len() > REMEMBERED_LINES {
-                        query.sent_since =
-                            printed.values().max().map(|newest| newest.saturating_sub(REMEMBERED_MS));
-                        printed.retain(|_, sent_ms| Some(*sent_ms) >= query.sent_since);
-                    }
-                }
+                outcome => query.arrived_since = outcome?,
             }
             tokio::time::sleep(POLL_EVERY).await;
         }
     }
 
-    /// `printed` has each line's `sent_ms` by its ID. Returns how far the stores had come when the first page was read.
+    /// Returns how far the stores had come when the first page was read.
     async fn print_new(
         &self,
         api: &Api,
         function: &str,
         mut query: Query<'_>,
-        printed: &mut HashMap<String, u64>,
+        printed: &mut Printed,
     ) -> Result<Option<String>> {
         let mut arrived = None;
         loop {
             let path =
                 format!("/lanternfish/v1/functions/{function}/logs?{}", serde_urlencoded::to_string(&query)?);
             let page: Page = api.get(&path).await?;
-            for line in
-                page.lines.iter().filter(|line| printed.insert(line.id.clone(), line.sent_ms).is_none())
-            {
+            for line in &page.lines {
+                if !printed.insert(&line.id)? {
+                    continue;
+                }
                 let text = match self.json {
                     true => serde_json::to_string(line)?,
                     false => format!(

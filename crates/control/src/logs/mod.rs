@@ -11,7 +11,7 @@ use axum::routing::get;
 use model::{Account, RequestId};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use store::nats::{LogCursor, LogPage, LogPattern, LogQuery, LogStreamSpan, StoredLine};
+use store::nats::{LogPage, LogPattern, LogQuery, LogStreamSpan, StoredLine};
 
 use crate::Routes;
 use crate::caller::Caller;
@@ -36,8 +36,6 @@ struct Wanted {
     next: Option<String>,
     /// For following: the `arrived` of the first page of the last read, or empty.
     arrived_since: Option<String>,
-    /// Leaves out lines with an earlier `sent_ms`.
-    sent_since: Option<u64>,
 }
 
 async fn lines(
@@ -53,17 +51,16 @@ async fn lines(
         pattern: pattern(&wanted.pattern)?,
         with_reports: wanted.reports,
         limit: wanted.limit,
-        after: wanted.next.as_deref().map(cursor).transpose()?.max(wanted.sent_since.map(LogCursor::at)),
+        after: wanted.next.as_deref().map(cursor).transpose()?,
         arrived_since: wanted.arrived_since.as_deref().map(cursor).transpose()?,
         ..LogQuery::default()
     };
     let page = read_page(&caller, query).await?;
-    let describe = |StoredLine { id, cursor, line }| {
+    let describe = |StoredLine { id, line, .. }| {
         json!({
             "id": id,
             "time": model::log_time(line.unix_ms),
             "unix_ms": line.unix_ms,
-            "sent_ms": cursor.sent_ms,
             "request_id": line.request_id,
             "level": line.level,
             "message": line.message,

@@ -115,13 +115,6 @@ impl PageBuilder {
     }
 }
 
-impl LogCursor {
-    /// It comes before all lines that were sent from this time on.
-    pub fn at(sent_ms: u64) -> Self {
-        Self { sent_ms, ..Self::default() }
-    }
-}
-
 impl fmt::Display for LogArrivals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0.iter().map(u64::to_string).collect::<Vec<_>>().join("-"))
