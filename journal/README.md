@@ -325,7 +325,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stranger_chooses_urls_host](bugs/stranger_chooses_urls_host.md): A stranger could choose the host that a handler was told
 - [stranger_spends_url_owners_share](bugs/stranger_spends_url_owners_share.md): A caller of a public URL could use up its owner's memory
 - [stranger_without_key_refuses_everyone](bugs/stranger_without_key_refuses_everyone.md): A stranger with no key could make a front-end refuse every tenant
-- [streamed_body_is_read_as_a_response](bugs/streamed_body_is_read_as_a_response.md): Over HTTP/1.0 a streamed document was obeyed as a response
+- [streamed_body_is_read_as_a_response](bugs/streamed_body_is_read_as_a_response.md): A streamed document was obeyed as a response
 - [successor_never_calls_again](bugs/successor_never_calls_again.md): A new owner whose call was lost never called again
 - [survivor_of_restore_deletes_code](bugs/survivor_of_restore_deletes_code.md): A control node that slept through a restore deleted new code
 - [tcp_fragments_pin_uncharged_pages](bugs/tcp_fragments_pin_uncharged_pages.md): Unread TCP bytes pinned pages that nobody was charged for

@@ -288,7 +288,7 @@ function adaptStreamingHandler(handler) {
     const event = current;
     // A write that comes after the run's reply must not reach a later run's client.
     const send = (kind) => (body) => event === current && reply(kind, body);
-    const caller = event.acceptsStream ? { sendContentType: send(CONTENT_TYPE), sendChunk: send(CHUNK) } : null;
+    const caller = { takesStream: event.acceptsStream, sendContentType: send(CONTENT_TYPE), sendChunk: send(CHUNK) };
     return run(handler, payload, context, caller);
   };
   return Object.assign(adapted, { returnsBytes: true });

@@ -167,6 +167,41 @@ def test_a_streamed_document_is_not_obeyed_over_http_1_0(cluster, tenant):
         assert (response.length, response.read().decode()) == (len(document), document)
 
 
+ECHO_RUNTIME = r"""#!/bin/bash
+api=http://$AWS_LAMBDA_RUNTIME_API/2018-06-01/runtime/invocation
+while id=$(curl -sS -o /tmp/event -w '%header{lambda-runtime-aws-request-id}' $api/next); do
+    field() { grep -o "\"$1\":\"[^\"]*" /tmp/event | cut -d'"' -f4; }
+    field body | base64 -d | curl -sS -X POST -T - -H "$(field rawQueryString | tr = :)" $api/$id/response
+done
+"""
+ECHO_STREAM = """exports.handler = awslambda.streamifyResponse(async (event, stream) => {
+  if (event.queryStringParameters) stream.setContentType(event.queryStringParameters["content-type"]);
+  stream.end(Buffer.from(event.body, "base64"));
+});"""
+
+
+def test_a_buffered_url_obeys_a_result_but_not_a_streamed_document(tenant):
+    document = json.dumps({"statusCode": 201, "cookies": ["session=planted"], "body": "another page"})
+    tenant.deploy("node", runtime="nodejs20.x", code=zip_of({"index.js": ECHO_STREAM}))
+    tenant.deploy("custom", runtime="provided.al2023", code=zip_of({"bootstrap": ECHO_RUNTIME}))
+    urls = {
+        name: tenant.client.create_function_url_config(FunctionName=name, AuthType="NONE")["FunctionUrl"]
+        for name in ("node", "custom")
+    }
+
+    def echo(name, query, body=document):
+        page = browse("POST", f"{urls[name]}?{query}", body=body)
+        return page.status, page.headers["Content-Type"], page.headers.get("Set-Cookie"), page.data.decode()
+
+    for name, unnamed in ("node", ""), ("custom", "lambda-runtime-function-response-mode=streaming"):
+        assert echo(name, "content-type=text/plain") == (200, "text/plain", None, document)
+        for body in document, document + "\0" * 8:
+            assert echo(name, unnamed, body) == (200, "application/octet-stream", None, body)
+    # Go's runtime sends its results in this way.
+    for kind in "application/json", "application/octet-stream":
+        assert echo("custom", f"content-type={kind}")[::2] == (201, "session=planted")
+
+
 def test_a_cookie_cannot_be_set_for_other_functions_urls(url):
     result = {
         "statusCode": 200,

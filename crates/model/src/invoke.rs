@@ -52,6 +52,8 @@ pub struct Outcome {
     /// The run has only started its response, and `payload` is that response's content type. Another outcome
     /// follows its last chunk.
     pub is_streaming: bool,
+    /// Set if `payload` is a stream that was collected for a caller that takes none: its content type, which may be empty.
+    pub stream_type: Option<Box<str>>,
     pub log_tail: Option<Bytes>,
     /// How long it waited on its worker for a sandbox to start, if it had to.
     pub cold_start_us: Option<u32>,
@@ -90,6 +92,7 @@ impl Outcome {
             ending: Ending::Success,
             payload,
             is_streaming: false,
+            stream_type: None,
             log_tail: None,
             cold_start_us: None,
             timed_out_after_ms: None,

@@ -67,7 +67,7 @@ pub enum Kind {
     Exited,
     /// In place of `Ready`, from a template that can't be cloned safely. The body is the reason.
     NotCloneable,
-    /// That of a streamed response, before its first chunk.
+    /// That of a streamed response: before its first chunk, or before the result if the caller takes no stream.
     ContentType,
     /// Part of a streamed response. The run goes on until one of the other replies.
     Chunk,

@@ -25,6 +25,18 @@ pub trait ResponseSink {
 }
 
 impl Sandbox {
+    /// Reads the reply that ends a run whose caller takes no stream, and notes the content type if one comes first.
+    pub(crate) async fn read_collected(&mut self, token: Token) -> Result<(Kind, Bytes), Failure> {
+        let mut unread = Vec::new();
+        let Reply { kind, body, length } = self.read_whole_reply(&mut unread, token).await?;
+        if kind == Kind::ContentType {
+            let name = Some(&unread[body]).filter(|name| name.len() <= MAX_CONTENT_TYPE_BYTES);
+            self.stream_type = Some(String::from_utf8_lossy(name.unwrap_or_default()).into());
+            unread.drain(..length);
+        }
+        self.read_reply_after(unread, token).await
+    }
+
     /// Passes chunks on until the reply that ends the run, and returns that.
     pub(crate) async fn read_stream(
         &mut self,

@@ -60,6 +60,8 @@ pub struct Sandbox {
     channel: Socket,
     /// What arrived together with an early result, and after it.
     unread: Vec<u8>,
+    /// For this run's [`Outcome::stream_type`].
+    pub(crate) stream_type: Option<Box<str>>,
     log: Log,
     ward: Ward,
     _account: OpenAccount,
@@ -105,7 +107,7 @@ impl Sandbox {
         deadlines: impl Into<Deadlines>,
     ) -> impl Future<Output = Outcome> {
         self.run(invocation, deadlines.into(), Duration::default, async |this, token| {
-            this.read_reply_after(Vec::new(), token).await
+            this.read_collected(token).await
         })
     }
 
@@ -181,6 +183,7 @@ impl Sandbox {
                 }
                 Err(failure) => self.explain(failure, Some(id)).await,
             };
+        outcome.stream_type = self.stream_type.take();
         if outcome.ending == Ending::PlatformError && self.has_outgrown_worker() {
             outcome = Outcome::outgrew_worker();
         }
@@ -289,6 +292,7 @@ impl Sandbox {
             stalls: Stalls::of_this_thread(),
             channel: Socket::new(channel)?,
             unread: Vec::new(),
+            stream_type: None,
             log: Log::follow(output, log, version.tenant)?,
             ward,
             _account: account,
@@ -396,12 +400,7 @@ impl Sandbox {
         mut bytes: Vec<u8>,
         token: Token,
     ) -> Result<(Kind, Bytes), Failure> {
-        let Reply { kind, body, length } = loop {
-            if let Some(reply) = Reply::parse(&bytes, token).map_err(Failure::Garbled)? {
-                break reply;
-            }
-            self.read_more(&mut bytes).await?;
-        };
+        let Reply { kind, body, length } = self.read_whole_reply(&mut bytes, token).await?;
         if kind == Kind::Exited {
             // Init always gives a status. `Exited(None)` means that init has ended, and with it all of the tenant's code.
             let status = bytes[body].try_into().map_err(|_| Failure::Garbled(Garbled::UnknownKind))?;
@@ -412,6 +411,16 @@ impl Sandbox {
             self.unread = bytes[length..].to_vec();
         }
         Ok((kind, Bytes::from(bytes).slice(body)))
+    }
+
+    /// Reads until `bytes` starts with a whole reply.
+    pub(crate) async fn read_whole_reply(&self, bytes: &mut Vec<u8>, token: Token) -> Result<Reply, Failure> {
+        loop {
+            if let Some(reply) = Reply::parse(bytes, token).map_err(Failure::Garbled)? {
+                return Ok(reply);
+            }
+            self.read_more(bytes).await?;
+        }
     }
 
     /// The buffer grows with what arrives, not with what the sandbox says it will send. It counts as the sandbox's

@@ -201,8 +201,12 @@ impl Urls<'_> {
             response.extensions_mut().insert(FromHandler);
             return Ok((response, body));
         }
+        let respond = move |payload| match outcome.stream_type {
+            Some(content_type) => stream::collected(content_type.as_bytes(), payload),
+            None => event::response(payload),
+        };
         let response = match outcome.ending {
-            Ending::Success => off_thread_if_large(outcome.payload, event::response).await.ok().flatten(),
+            Ending::Success => off_thread_if_large(outcome.payload, respond).await.ok().flatten(),
             Ending::FunctionError | Ending::PlatformError => None,
         };
         let mut response = response.unwrap_or_else(failed);

@@ -11,6 +11,8 @@ use crate::streaming::{STREAM_BYTES, StreamBody};
 
 /// The content type by which a runtime says that its stream starts with a JSON prelude of status and headers.
 const WITH_PRELUDE: &[u8] = b"application/vnd.awslambda.http-integration-response";
+/// A shell script's runtime that names no content type sends this one. It may have a prelude all the same.
+const CURLS_DEFAULT: &[u8] = b"application/x-www-form-urlencoded";
 const MAX_PRELUDE_BYTES: usize = 32 << 10;
 
 /// Returns the response, with whatever of its body came with the prelude, and the rest of the body if it can have one.
@@ -55,9 +57,7 @@ pub fn has_body(method: &Method, status: StatusCode) -> bool {
 
 async fn read_head(content_type: Bytes, body: &mut StreamBody) -> Option<Response<Bytes>> {
     if content_type != WITH_PRELUDE {
-        let content_type = HeaderValue::from_bytes(&content_type).ok().filter(|name| !name.is_empty());
-        let response = Response::builder().header(CONTENT_TYPE, content_type.unwrap_or(OCTET_STREAM));
-        return response.body(Bytes::new()).ok();
+        return without_prelude(&content_type, Bytes::new());
     }
     let mut searched = 0_usize;
     let has_prelude = |bytes: &[u8]| {
@@ -66,4 +66,18 @@ async fn read_head(content_type: Bytes, body: &mut StreamBody) -> Option<Respons
     };
     let start = body.read_until(MAX_PRELUDE_BYTES, has_prelude).await?;
     event::after_prelude(&start)?
+}
+
+/// The response for a stream that the runtime has collected. `None` if its prelude is malformed.
+pub fn collected(content_type: &[u8], bytes: Bytes) -> Option<Response<Bytes>> {
+    match content_type {
+        WITH_PRELUDE => event::after_prelude(&bytes)?,
+        CURLS_DEFAULT if let Some(response) = event::after_prelude(&bytes) => response,
+        _ => without_prelude(content_type, bytes),
+    }
+}
+
+fn without_prelude(content_type: &[u8], body: Bytes) -> Option<Response<Bytes>> {
+    let content_type = HeaderValue::from_bytes(content_type).ok().filter(|name| !name.is_empty());
+    Response::builder().header(CONTENT_TYPE, content_type.unwrap_or(OCTET_STREAM)).body(body).ok()
 }

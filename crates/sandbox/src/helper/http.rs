@@ -18,6 +18,8 @@ pub struct Request {
     pub method: String,
     pub path: String,
     pub content_type: Option<String>,
+    /// Whether `Lambda-Runtime-Function-Response-Mode` says so.
+    pub is_streaming: bool,
     pub extension_name: Option<String>,
     pub extension_id: Option<String>,
     /// From a header or, if the runtime failed while it sent the body, from a trailer.
@@ -48,6 +50,7 @@ impl Request {
             method: parsed.method.unwrap_or_default().into(),
             path: parsed.path.unwrap_or_default().into(),
             content_type: header("content-type"),
+            is_streaming: says("lambda-runtime-function-response-mode", "streaming"),
             error_body: None,
             length: if says("transfer-encoding", "chunked") { None } else { Some(length()?) },
             extension_name: header("lambda-extension-name"),
@@ -56,6 +59,17 @@ impl Request {
             body: Some(Vec::new()),
             is_last: says("connection", "close") || parsed.version == Some(0),
         })
+    }
+
+    /// Whether a response is surely a stream, and not a result. Go's runtime sends both in chunks and names no mode, so
+    /// there only a content type that no result has can tell.
+    pub fn is_surely_a_stream(&self) -> bool {
+        let of_results =
+            ["", "application/json", "application/octet-stream", "application/x-www-form-urlencoded"];
+        let kind =
+            self.content_type.as_deref().and_then(|it| it.split(';').next()).unwrap_or_default().trim();
+        self.is_streaming
+            || self.length.is_none() && !of_results.iter().any(|it| kind.eq_ignore_ascii_case(it))
     }
 
     pub fn read_body(&mut self, input: &mut impl BufRead) -> io::Result<()> {

@@ -299,6 +299,10 @@ impl RuntimeApi {
                 token,
             },
             (Some(result), None) => {
+                if request.is_surely_a_stream() && !result.is_empty() {
+                    let content_type = request.content_type.as_deref().unwrap_or_default();
+                    self.reply(Kind::ContentType, content_type.as_bytes(), token)?;
+                }
                 self.reply(Kind::EarlyResult, result, token).map(|()| State::Answered(token))?
             }
         };
