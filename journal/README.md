@@ -178,6 +178,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [empty_store_hides_logs](bugs/empty_store_hides_logs.md): A store with a new disk hid lines from a read
 - [etcd_scrub_reads_the_cache](bugs/etcd_scrub_reads_the_cache.md): etcd's scrub did not see decay on the disk, or a deleted database
 - [event_checks_take_no_turns](bugs/event_checks_take_no_turns.md): A flood of events could queue without bound at an owner
+- [event_outlives_its_maximum_age](bugs/event_outlives_its_maximum_age.md): After a change of dispatcher or a suspension, an event ran past its maximum age
 - [event_that_outgrows_its_worker_runs_again](bugs/event_that_outgrows_its_worker_runs_again.md): An event that needed more memory than its worker has ran ten times
 - [failed_grant_lands_after_its_removal](bugs/failed_grant_lands_after_its_removal.md): A grant that had failed opened a URL after its removal
 - [few_bytes_pin_megabytes](bugs/few_bytes_pin_megabytes.md): A few bytes kept megabytes in a front-end, uncharged

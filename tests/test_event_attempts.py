@@ -377,3 +377,29 @@ def test_a_front_ends_slow_clock_does_not_make_an_event_older(own_cluster):
 
     eventually(lambda: queued(tenant) == 0)
     assert dead_letters(tenant) == []
+
+
+def test_neither_a_new_dispatcher_nor_a_suspension_adds_to_an_events_maximum_age(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    _, suspended = tenants = cluster.new_tenant(), cluster.new_tenant()
+    for tenant in tenants:
+        deploy(tenant)
+        tenant.client.put_function_event_invoke_config(FunctionName="mail", MaximumEventAgeInSeconds=60)
+        reserve(tenant, "mail", 0)
+    for tenant in tenants:
+        send(tenant)
+    for command in "suspend", "resume":
+        cluster.cli("tenant", command, suspended.name)
+    too_old_at = time.monotonic() + 61
+
+    time.sleep(10)
+    names = [node["name"] for node in cluster.nodes("dispatcher")]
+    for command in "stop", "start":
+        for name in names:
+            cluster.cli("node", command, name)
+    time.sleep(max(0, too_old_at - time.monotonic()))
+    for tenant in tenants:
+        reserve(tenant, "mail", 1)
+
+    eventually(lambda: not any(map(queued, tenants)))
+    assert [[it["cause"] for it in dead_letters(tenant)] for tenant in tenants] == [["EventAgeExceeded"]] * 2

@@ -5,9 +5,8 @@
 **Cause:** Its age was the dispatcher's time of day less the front-end's. The times of a redrive and of the end of a suspension
 come from other nodes too.
 
-**Fix:** An event's age counts from when the dispatcher first read it or its redrive, or from a minute after the recorded time if
-that is earlier. After a suspension it gets the whole minute.
+**Fix:** Every such time is now taken from [one clock](event_outlives_its_maximum_age.md), the stores'.
 
 **Test:** `test_a_front_ends_slow_clock_does_not_make_an_event_older` in `tests/test_event_attempts.py`.
 
-**Cost:** After a change of dispatcher or a suspension, an event may run up to a minute past its maximum age.
+**Cost:** See there.

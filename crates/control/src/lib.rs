@@ -33,7 +33,7 @@ use axum::response::Response;
 use axum::routing::post;
 use model::{Catalog, NodeConfig, Principal, Revision, Role, Topology};
 use store::nats::events::Bus;
-use store::nats::{CodeStore, LogReader};
+use store::nats::{CodeStore, LogReader, StoreClock};
 use store::{Change, Etcd, Mirror};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
@@ -57,13 +57,15 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let identity = wire::Identity::load(&config)?;
     let code = CodeStore::connect(&config)?;
     let mirror = Mirror::start(&config).await?;
+    let dispatchers = Bus::connect(&config)?;
     let control = Arc::new(Control {
         quotas: Arc::new(quotas::Quotas::new(config.settings.clone(), code.watch_room())),
         owners: owners::Owners::link(&config.topology, &identity),
         code,
         logs: LogReader::connect(&config)?,
         log_retention_hours: config.settings.log_retention_hours,
-        dispatchers: Bus::connect(&config)?,
+        store_clock: dispatchers.follow_clock(),
+        dispatchers,
         etcd: mirror.writer(&config).await?,
         mirror,
         desks: caller::Desks::default(),
@@ -118,6 +120,7 @@ struct Control {
     logs: LogReader,
     log_retention_hours: u32,
     dispatchers: Bus,
+    store_clock: StoreClock,
     owners: owners::Owners,
     quotas: Arc<quotas::Quotas>,
     desks: caller::Desks,

@@ -102,7 +102,8 @@ impl Attempt<'_> {
             Ok(terms) => terms,
             Err(error) => return not_started(error),
         };
-        if let Some(cause) = policy::reason_not_to_run(&self.event, &self.progress, &terms, unix_ms()) {
+        let now_ms = self.desk.services.queue.clock.now_at_least();
+        if let Some(cause) = policy::reason_not_to_run(&self.event, &self.progress, &terms, now_ms) {
             return self.give_up(self.progress.clone(), cause, &terms, None).await;
         }
         let has_destination = terms.policy.on_success.is_some() || terms.policy.on_failure.is_some();
@@ -124,8 +125,7 @@ impl Attempt<'_> {
     async fn terms(&self, partition: PartitionId, pass: &Pass) -> Result<Terms, InvokeError> {
         let terms = timeout(VET_TIMEOUT, self.ask_owner(partition, &self.event.target, pass));
         let terms = terms.await.unwrap_or(Err(InvokeError::Unavailable))?;
-        let queued_by = self.desk.ledger.borrow().event(self.slot).map_or(0, |it| it.queued_by_unix_ms);
-        Ok(Terms::new(partition, terms, queued_by))
+        Ok(Terms::new(partition, terms))
     }
 
     /// The policy may have changed during the run, and so may the version that an alias leads to.
@@ -217,7 +217,8 @@ impl Attempt<'_> {
     async fn pass_on(&self, terms: &Terms, report: Report<'_>) -> bool {
         let services = &self.desk.services;
         let region = &services.config.topology.region;
-        let Some(mut record) = report.for_destination(&self.event, &terms.policy, region) else {
+        let now_ms = services.queue.clock.now_at_most();
+        let Some(mut record) = report.for_destination(&self.event, &terms.policy, region, now_ms) else {
             return true;
         };
         policy::count_in_chain(&services.mirror.catalog(), &self.event, &mut record);

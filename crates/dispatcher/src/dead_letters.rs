@@ -10,7 +10,6 @@ use model::{Catalog, Cause, DeadLetter, DeadLetterPage, Qualifier, TenantId};
 use store::nats::events::{
     Action, BatchId, Inquiry, LetterRef, Progress, Purpose, Record, Reply, Responder, Search, Slot, Writer,
 };
-use wire::unix_ms;
 
 use crate::bodies::load_event;
 use crate::desk::Desk;
@@ -59,9 +58,9 @@ async fn answer(desk: &Desk, Inquiry { tenant, action }: Inquiry) -> Result<Repl
         Action::Redrive { letters, to_new_function } => {
             // A redrive must know of a function that was created or deleted just before it.
             let catalog = desk.services.mirror.catch_up().await?;
-            let mut skipped = 0;
+            let (mut skipped, now_ms) = (0, desk.services.queue.clock.now_at_most());
             let redrive = |ledger: &mut Ledger, slot| {
-                let note = redrive(ledger, slot, &catalog, to_new_function);
+                let note = redrive(ledger, slot, &catalog, to_new_function, now_ms);
                 skipped += u64::from(note.is_none());
                 note
             };
@@ -153,7 +152,13 @@ fn parse_token(token: &str) -> Option<DeadKey> {
 
 /// Queues a dead letter again, with fresh counts. Returns `None`, and changes nothing, if its function has been
 /// deleted, unless another has taken the name and the tenant has asked for that one.
-fn redrive(ledger: &mut Ledger, slot: Slot, catalog: &Catalog, to_new_function: bool) -> Option<Record> {
+fn redrive(
+    ledger: &mut Ledger,
+    slot: Slot,
+    catalog: &Catalog,
+    to_new_function: bool,
+    now_ms: u64,
+) -> Option<Record> {
     let event = ledger.event(slot)?;
     let current = policy::function_named(catalog, &event.target)?;
     // For an event that was stored without a function ID, the cause is all that there is to go by.
@@ -164,7 +169,7 @@ fn redrive(ledger: &mut Ledger, slot: Slot, catalog: &Catalog, to_new_function: 
     }
     let revision = event.progress.revision.saturating_add(REDRIVE_LEAD);
     let fresh =
-        Progress { revision, redriven_unix_ms: unix_ms(), redriven_to: Some(current), ..Progress::default() };
+        Progress { revision, redriven_unix_ms: now_ms, redriven_to: Some(current), ..Progress::default() };
     ledger.progress(slot, |progress| *progress = fresh)
 }
 

@@ -6,7 +6,6 @@ use model::{
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
-use wire::unix_ms;
 
 /// Stands for a destination that did not exist when its record was made. No function has this ID.
 pub const NO_FUNCTION: FunctionId = FunctionId(0);
@@ -34,14 +33,20 @@ struct Record {
 
 impl Report<'_> {
     /// An event that carries the record, if the policy has a destination for it. It has no function ID yet.
-    pub fn for_destination(&self, event: &Event, policy: &EventPolicy, region: &str) -> Option<Event> {
+    pub fn for_destination(
+        &self,
+        event: &Event,
+        policy: &EventPolicy,
+        region: &str,
+        now_ms: u64,
+    ) -> Option<Event> {
         let destination = if self.failure.is_some() { &policy.on_failure } else { &policy.on_success };
         let Destination { function, qualifier } = destination.clone()?;
         Some(Event {
             id: RequestId::random(),
             target: Target { tenant: event.target.tenant, function, qualifier },
             function_id: Some(NO_FUNCTION),
-            accepted_unix_ms: unix_ms(),
+            accepted_unix_ms: now_ms,
             trace: event.trace.clone(),
             hops: event.hops.saturating_add(1),
             payload: serde_json::to_vec(&self.record(event, region)).expect("it is JSON").into(),

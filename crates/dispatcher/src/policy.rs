@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use invoker::lineage::{Hop, has_lineage};
 use model::{
-    Catalog, Cause, Ending, Event, EventPolicy, EventTerms, FunctionId, MAX_CLOCK_SKEW_MS, Outcome,
-    PartitionId, Pass, Qualifier, Settings, Target, TenantId,
+    Catalog, Cause, Ending, Event, EventPolicy, EventTerms, FunctionId, Outcome, PartitionId, Pass,
+    Qualifier, Settings, Target, TenantId,
 };
 use store::nats::events::Progress;
 
@@ -33,21 +33,14 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// The event was accepted or redriven no later than `queued_by_unix_ms`.
-    pub fn new(partition: PartitionId, terms: EventTerms, queued_by_unix_ms: u64) -> Self {
+    pub fn new(partition: PartitionId, terms: EventTerms) -> Self {
         Self {
             partition,
             timeout: Duration::from_secs(terms.timeout_s.into()),
             policy: terms.policy,
-            // A suspension ends by a control node's clock.
-            ages_from_unix_ms: queued_by_unix_ms.max(terms.resumed_unix_ms + MAX_CLOCK_SKEW_MS),
+            ages_from_unix_ms: terms.resumed_unix_ms,
         }
     }
-}
-
-/// The latest that something can have happened by our clock, if we learn of it now and another node's clock said `unix_ms`.
-pub fn at_the_latest(unix_ms: u64) -> u64 {
-    wire::unix_ms().min(unix_ms.saturating_add(MAX_CLOCK_SKEW_MS))
 }
 
 /// The partition of an event's tenant. `None` if its function, version or alias does not exist, even if another function has
@@ -93,6 +86,7 @@ pub fn room(catalog: &Catalog, tenant: TenantId, function: &str) -> Room {
     function.map_or(gone, |function| function.reserved_concurrency.map_or_else(shared, Room::Reserved))
 }
 
+/// `now_ms` is by the stores' clock.
 pub fn reason_not_to_run(event: &Event, progress: &Progress, terms: &Terms, now_ms: u64) -> Option<Cause> {
     // Only the tenant can let an event expire that has never run.
     let has_run = progress.attempts > 0 || progress.interruptions >= INTERRUPTIONS_BEFORE_AGE_LIMIT;

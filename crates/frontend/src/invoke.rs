@@ -255,7 +255,7 @@ impl Invokes {
             return Err(ApiError::too_large(limits::ASYNC_REQUEST_BYTES));
         }
         let function_id = Some(self.vet(directory, sender, target, id).await?);
-        let accepted_unix_ms = wire::unix_ms();
+        let accepted_unix_ms = self.events.clock.now_at_most();
         let event =
             Event { id, target: target.clone(), function_id, accepted_unix_ms, trace, hops: 0, payload };
         self.events.accept(event).await.map_err(|error| match error {

@@ -14,6 +14,7 @@ pub struct Event {
     /// The function that had the target's name when the event was accepted. The event never runs on a later
     /// function of that name. `None` only for an event that was stored before this field existed.
     pub function_id: Option<FunctionId>,
+    /// By the stores' clock, like every time from which an age is counted.
     pub accepted_unix_ms: u64,
     pub trace: Option<String>,
     /// How many destinations lie between this event and the one that a client sent.

@@ -115,7 +115,7 @@ async fn set_suspension(
 ) -> Result<Json<TenantSummary>> {
     let edit = |account: &mut Account| {
         if account.tenant.is_suspended && !suspended {
-            account.tenant.resumed_unix_ms = wire::unix_ms();
+            account.tenant.resumed_unix_ms = control.store_clock.now_at_most();
         }
         account.tenant.is_suspended = suspended;
         Ok(Json(summary(account)))

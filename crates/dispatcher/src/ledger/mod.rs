@@ -20,7 +20,6 @@ use store::nats::events::{BatchId, Depth, Progress, Record, Slot};
 use view::REPAIR_AFTER;
 pub use view::View;
 
-use crate::policy::at_the_latest;
 use crate::record_quota::RecordQuota;
 
 const CLEARED_AT_ONCE: usize = 4096;
@@ -55,8 +54,6 @@ pub struct Unfinished {
     /// Whether it carries a record for a destination.
     pub is_record: bool,
     pub accepted_unix_ms: u64,
-    /// By this dispatcher's clock, it was accepted or last redriven no later than this.
-    pub queued_by_unix_ms: u64,
     pub weight: u64,
     pub progress: Progress,
     pub running: bool,
@@ -351,7 +348,6 @@ impl Ledger {
             function_id,
             is_record,
             accepted_unix_ms,
-            queued_by_unix_ms: at_the_latest(accepted_unix_ms),
             weight,
             progress,
             running: false,
@@ -378,9 +374,6 @@ impl Ledger {
     fn advance(&mut self, slot: Slot, progress: &Progress) {
         let event = self.events.get_mut(&slot).filter(|event| event.progress.revision < progress.revision);
         let Some(event) = event else { return };
-        if progress.redriven_unix_ms != event.progress.redriven_unix_ms {
-            event.queued_by_unix_ms = at_the_latest(progress.redriven_unix_ms);
-        }
         event.progress = progress.clone();
         let dead = &mut self.tenants.entry(event.target.tenant).or_default().dead;
         if progress.failure.is_some() {

@@ -111,9 +111,11 @@ fn permissions(role: Role, inboxes: &str) -> Value {
     let publish: &[&str] = match role {
         Role::Worker => &[FOR_WORKERS[0], FOR_WORKERS[1], CLOCK_SUBJECT],
         Role::Nats => &[room::SUBJECT, "$JS.API.STREAM.INFO.*"],
-        Role::Control => &["$JS.API.>", "code.>", "log.>", "dispatcher.inquiry.*"],
-        Role::Dispatcher => &["$JS.API.>", "event.>", "dispatcher.heartbeat", "inbox.control.>"],
-        _ => &["$JS.API.STREAM.CREATE.*", "event.*.new"],
+        Role::Control => &["$JS.API.>", "code.>", "log.>", "dispatcher.inquiry.*", CLOCK_SUBJECT],
+        Role::Dispatcher => {
+            &["$JS.API.>", "event.>", "dispatcher.heartbeat", "inbox.control.>", CLOCK_SUBJECT]
+        }
+        _ => &["$JS.API.STREAM.CREATE.*", "event.*.new", CLOCK_SUBJECT],
     };
     let subscribe: &[&str] = match role {
         Role::Dispatcher => &["stored.>", "dispatcher.>"],

@@ -6,6 +6,7 @@
 //! an old or empty disk could cast. `journal/replication.md` has the measurements behind this.
 
 mod blocks;
+mod clock;
 mod code;
 mod code_collection;
 mod code_upkeep;
@@ -23,6 +24,7 @@ mod upkeep;
 mod warden;
 mod wholeness;
 
+pub use clock::StoreClock;
 pub use code::CodeStore;
 pub use code_collection::unused_code_lifetime;
 pub use failures::report_failure;

@@ -10,6 +10,7 @@ use model::{DeadLetterPage, NodeConfig, Qualifier, RequestId, TenantId};
 use serde::{Deserialize, Serialize};
 
 use super::{Shard, Slot};
+use crate::nats::StoreClock;
 use crate::nats::servers::{Server, Servers, within};
 use crate::nats::session::Session;
 
@@ -111,6 +112,10 @@ impl Bus {
     /// Returns at once, whether or not the servers are up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
         Ok(Self { servers: Servers::connect(config)? })
+    }
+
+    pub fn follow_clock(&self) -> StoreClock {
+        StoreClock::follow(&self.servers)
     }
 
     /// Says whether it went out by a majority of the servers.

@@ -14,6 +14,7 @@ use super::fair_queue::{FairQueue, Position};
 use super::{
     BatchId, Bus, MAX_EVENT_BYTES, MessageSize, Progress, Purpose, Record, Shard, Slot, Writer, record,
 };
+use crate::nats::StoreClock;
 use crate::nats::servers::{Servers, spawn};
 use crate::nats::session::Session;
 
@@ -28,6 +29,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
 pub struct EventQueue {
     shards: Arc<[Arc<Intake>]>,
     limits: BacklogLimits,
+    pub clock: StoreClock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -95,8 +97,9 @@ impl EventQueue {
             intake
         };
         let shards: Arc<[_]> = Shard::all().map(intake).collect();
+        let clock = StoreClock::follow(&servers);
         spawn(follow_backlogs(Bus { servers }, shards.clone()));
-        Ok(Self { shards, limits: BacklogLimits::new(&config.settings) })
+        Ok(Self { shards, limits: BacklogLimits::new(&config.settings), clock })
     }
 
     /// Returns once a majority of the servers has synced the event to disk.

@@ -2,7 +2,6 @@
 //! [`LogReader`]. Each function has subjects of its own in one stream.
 
 mod batch;
-mod clock;
 mod json_pattern;
 mod page;
 mod pattern;

@@ -16,8 +16,8 @@ use tokio::sync::{Notify, oneshot};
 use wire::unix_ms;
 
 use super::batch::{BATCH_BYTES, Batch};
-use super::clock::ServerClock;
-use super::subject::Subject;
+use super::subject::{Order, Subject};
+use crate::nats::clock::ServerClock;
 use crate::nats::servers::{Servers, spawn, within};
 
 const LINES: Policy = Policy {
@@ -40,6 +40,8 @@ const TENANT_BYTES: usize = 8 << 20;
 const TOTAL_BYTES: FairShare = FairShare { capacity: 64 << 20, guaranteed: 256 << 10 };
 /// A tenant may print this much of its rate limit at once.
 const BURST: Duration = Duration::from_secs(2);
+/// How far a batch's time may be from a server's clock, when it is sent there, for it to count as on time.
+const ON_TIME_MS: u64 = 1000;
 /// How long a server may take to store a batch.
 pub(super) const WRITE_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -242,7 +244,10 @@ async fn store(servers: &Servers, clocks: &[ServerClock], log: LogId, function: 
     loop {
         let write = |&index: &usize| {
             let (session, payload) = (servers[index].current()?, payload.clone());
-            let subject = Subject { order: clocks[index].order_of(batch.sent_ms), ..subject }.to_string();
+            let is_on_time =
+                clocks[index].now_ms().is_some_and(|now| now.abs_diff(batch.sent_ms) <= ON_TIME_MS);
+            let order = if is_on_time { Order::OnTime } else { Order::Late };
+            let subject = Subject { order, ..subject }.to_string();
             let write = async move { session.append(subject, payload).await.map(|_| index) };
             Some(spawn(within(WRITE_PATIENCE, write)))
         };
