@@ -99,7 +99,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
-- [late_build_tools_are_not_checked](bugs/late_build_tools_are_not_checked.md): `deploy` does not check a tool that a build asks for as it runs
 - [load_that_looks_like_a_cut_moves_a_partition](bugs/load_that_looks_like_a_cut_moves_a_partition.md): Load that looks like a cut can keep a partition moving
 - [log_pages_overlap_in_time](bugs/log_pages_overlap_in_time.md): A log's lines can step back in time between two pages
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
@@ -217,6 +216,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [killed_template_build_fails_version](bugs/killed_template_build_fails_version.md): A killed build failed a sound version
 - [large_flood_fails_neighbours](bugs/large_flood_fails_neighbours.md): The promises page said that a large flood breaks promise 10
 - [large_refused_call_gets_500](bugs/large_refused_call_gets_500.md): A large call that was refused could get 500
+- [late_build_tools_are_not_checked](bugs/late_build_tools_are_not_checked.md): `deploy` did not check a tool that a build asks for as it runs
 - [listed_name_finds_no_dead_letters](bugs/listed_name_finds_no_dead_letters.md): Dead letters were not found by the name under which they were listed
 - [log_pages_repeat_lines_after_a_stall](bugs/log_pages_repeat_lines_after_a_stall.md): After the stores had stalled, paging through a log gave lines twice
 - [log_trim_deletes_far_below_quota](bugs/log_trim_deletes_far_below_quota.md): Logs were trimmed far below their quota

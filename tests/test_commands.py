@@ -634,6 +634,46 @@ def test_deploy_builds_no_package_with_a_strangers_tool(tenant, cli, folder, tmp
     assert cli("deploy")["version"] == "1" and ran.exists()
 
 
+@pytest.mark.parametrize("route", ["late", "dependency", "built dependency", "own pip"])
+def test_deploy_checks_the_tools_that_a_build_gets_later(tenant, cli, folder, tmp_path, route):
+    cli("init")
+    source, ran = tmp_path / "client", tmp_path / "ran"
+    write_wheel(tmp_path, "prices", f"open('{ran}', 'w')")
+    tenant.env |= {"PIP_NO_INDEX": "1", "PIP_NO_CACHE_DIR": "1", "PIP_FIND_LINKS": str(tmp_path)}
+    write(folder, {"requirements.txt": str(source)})
+
+    def write_source(source, tools, settings, late_tools=(), before=""):
+        backend = f"""import runpy, shutil, subprocess, sys
+def get_requires_for_build_wheel(*_, **__): return {list(late_tools)}
+def build_wheel(folder, *_, **__):
+    {before}
+    import prices
+    return shutil.copy("{write_wheel(tmp_path, source.name)}", folder).split("/")[-1]"""
+        build = f'build-system = {{ requires = {tools}, build-backend = "backend", backend-path = ["."] }}\n'
+        write(source, {"pyproject.toml": build + settings, "backend.py": backend})
+
+    if route == "own pip":
+        # As setuptools does, but with the pip that a build in isolation can reach.
+        pip = run("python3", "-c", "import pip; print(pip.__path__[0], end='')").stdout + "/__pip-runner__.py"
+        install = f"subprocess.run([sys.executable, '{pip}', 'install', '--target=.', 'prices'])"
+        write_source(source, [], REDIRECTS_PRICES, before=install)
+        assert "No module named 'prices'" in refusal(tenant, folder)
+    elif route == "built dependency":
+        write_source(tmp_path / "plugin", ["prices"], REDIRECTS_PRICES)
+        write_wheel(tmp_path, "tool", requires=[f"plugin @ {(tmp_path / 'plugin').as_uri()}"])
+        write_source(source, ["tool"], "")
+        assert "has to be built too" in refusal(tenant, folder)
+    else:
+        write_wheel(tmp_path, "tool", requires=["prices"])
+        tools, late_tools = ([], ["prices"]) if route == "late" else (["tool"], [])
+        write_source(source, tools, REDIRECTS_PRICES, late_tools)
+        assert "names other sources of packages" in refusal(tenant, folder)
+    assert not ran.exists()
+
+    write_source(source, [], "", ["prices"])
+    assert cli("deploy")["version"] == "1" and ran.exists()
+
+
 def test_deploy_takes_the_version_that_a_workspace_locks_for_the_runtimes_python(
     tenant, cli, folder, tmp_path
 ):

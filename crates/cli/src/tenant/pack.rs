@@ -118,6 +118,8 @@ fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &Prog
     let version = runtime.version();
     pip.args(["-c", include_str!("run_pip.py"), version]);
     pip.args(["install", "--no-compile", "--target"]).arg(stage).args(wanted);
+    // So that a `setup.py` asks pip for its `setup_requires`, and does not fetch them itself.
+    pip.arg("--use-pep517");
     // Wheels for the sandbox's Python, whatever this machine's is.
     pip.args([&format!("--python-version={version}"), "--implementation=cp", "--only-binary=:all:"]);
     for glibc in ["_2_34", "_2_28", "_2_17", "2014"] {
@@ -142,10 +144,14 @@ fn install_python(folder: &Path, runtime: Runtime, stage: &Path, progress: &Prog
     pyproject::check_installed(folder, &report)
 }
 
-/// Answers `run_pip.py`, which asks before each build.
+/// Answers `run_pip.py`, which asks about the tools of each build.
 fn permit_builds(folder: &Path, mut pip: &UnixStream) -> Result<()> {
     for line in BufReader::new(pip).lines() {
         let (name, source, tools): (String, PathBuf, Vec<String>) = serde_json::from_str(&line?)?;
+        if pyproject::names_index(folder)? {
+            pip.write_all(b"*")?;
+            continue;
+        }
         pyproject::check_build(folder, &source, &tools).with_context(|| format!("{name} was not built"))?;
         pip.write_all(b"y")?;
     }

@@ -114,13 +114,14 @@ pub fn check_exported(folder: &Path) -> Result<()> {
     check_not_redirected(folder, &wanted)
 }
 
+/// Whether the project says where every package comes from. Hashes are not enough for tools, since pip checks none of theirs.
+pub fn names_index(folder: &Path) -> Result<bool> {
+    Ok(folder.join("requirements.txt").exists()
+        && unsourced_requirements(folder, is_source_option)?.is_none())
+}
+
 /// Fails if pip would build the package in `source` with `tools` that should come from elsewhere.
 pub fn check_build(folder: &Path, source: &Path, tools: &[String]) -> Result<()> {
-    // Hashes are not enough, since pip checks none of a tool.
-    if folder.join("requirements.txt").exists() && unsourced_requirements(folder, is_source_option)?.is_none()
-    {
-        return Ok(());
-    }
     // Another pip would build that, without asking.
     if let Some(tool) = tools.iter().find(|tool| tool.contains('/') && !tool.contains(".whl")) {
         bail!("its tool {tool} has to be built too, with tools that can't be checked");

@@ -3,8 +3,9 @@
 pip's --python-version chooses wheels, but markers such as `python_version < "3.12"` are always evaluated for the
 interpreter that runs pip. It has no option to change that.
 
-Nor does it report the tools that it fetches and runs to build a package. So before each build this names them on its
-standard input, which is a socket, and goes on only if it gets an answer.
+Nor does it report the tools that it fetches and runs to build a package. So this names them on its standard input, which is a
+socket, and goes on only if it gets an answer: before it fetches the ones that a build asks for, and again with all that they
+depend on, before any of them runs. A build itself is given no index.
 """
 
 import sys
@@ -12,10 +13,12 @@ import sys
 # The current folder is the project, whose modules must not hide pip's or the standard library's.
 sys.path = [folder for folder in sys.path if folder]
 
+import importlib.metadata  # noqa: E402
 import json  # noqa: E402
 import os  # noqa: E402
 import runpy  # noqa: E402
 import socket  # noqa: E402
+import tempfile  # noqa: E402
 
 from pip._vendor.packaging import markers  # noqa: E402
 
@@ -32,21 +35,62 @@ environment = {
 }
 markers.default_environment = environment.copy
 
+from pip._internal.build_env import BuildEnvironment  # noqa: E402
 from pip._internal.req.req_install import InstallRequirement  # noqa: E402
 
 deploy = socket.socket(fileno=os.dup(0))
 # A prompt, as for a password, must not wait on the socket.
 os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
 load_pyproject_toml = InstallRequirement.load_pyproject_toml
+users_settings = {name: os.environ.get(name, "") for name in ("PIP_NO_INDEX", "PIP_FIND_LINKS")}
+# setuptools, for one, runs a pip of its own for what it finds missing.
+NO_INDEX = {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": ""}
+# Tools are installed by a second pip, which can't ask, and so must build nothing.
+PIP_WITHOUT_BUILDS = """
+import runpy, sys
+from pip._internal.req.req_install import InstallRequirement
+InstallRequirement.load_pyproject_toml = lambda it: sys.exit(f"{it} has to be built too, with tools that can't be checked")
+runpy.run_module("pip", run_name="__main__", alter_sys=True)
+"""
+scratch = tempfile.TemporaryDirectory()
+building = None
+
+
+def ask(package, tools):
+    """Returns whether tools may come from any index that pip has."""
+    question = [str(package), package.unpacked_source_directory, list(tools)]
+    deploy.sendall(json.dumps(question).encode() + b"\n")
+    return (deploy.recv(1) or sys.exit(1)) == b"*"
 
 
 def load_and_ask(package):
+    global building
+    building = package
     load_pyproject_toml(package)
-    question = [str(package), package.unpacked_source_directory, package.pyproject_requires or []]
-    deploy.sendall(json.dumps(question).encode() + b"\n")
-    if not deploy.recv(1):
-        sys.exit(1)
+    if not ask(package, package.pyproject_requires or []):
+        with open(os.path.join(scratch.name, "without_builds.py"), "w") as script:
+            script.write(PIP_WITHOUT_BUILDS)
+        for name, module in list(sys.modules.items()):
+            if name.startswith("pip._internal.build_env"):
+                module.get_runnable_pip = lambda: script.name
+    os.environ.update(NO_INDEX)
+
+
+def asking(install_requirements):
+    def install(build, *arguments, **options):
+        package = building
+        ask(package, next(it for it in arguments if isinstance(it, (list, set))))
+        os.environ.update(users_settings)
+        install_requirements(build, *arguments, **options)
+        os.environ.update(NO_INDEX)
+        folders = build.lib_dirs if hasattr(build, "lib_dirs") else build._lib_dirs
+        ask(package, [tool.metadata["Name"] for tool in importlib.metadata.distributions(path=folders)])
+
+    return install
 
 
 InstallRequirement.load_pyproject_toml = load_and_ask
+for kind in BuildEnvironment, *BuildEnvironment.__subclasses__():
+    if "install_requirements" in vars(kind):
+        kind.install_requirements = asking(kind.install_requirements)
 runpy.run_module("pip", run_name="__main__", alter_sys=True)
