@@ -133,6 +133,27 @@ def handler(event, context):
     eventually(lambda: [line["message"] for line in json_lines(tenant, "logs", "sample")] == ["run"] * 16)
 
 
+TOO_MANY = pytest.mark.xfail(strict=True, reason="journal/bugs/long_chain_is_stopped_early.md")
+
+
+@pytest.mark.parametrize("functions", [24, 999, pytest.param(1000, marks=TOO_MANY)])
+def test_a_chain_through_many_functions_is_not_taken_for_a_loop(tenant, functions):
+    """The handler stands in for a chain in which so many functions have each run 16 times."""
+    evaluate = deploy(tenant)
+    counts = ",".join(f"{number:08x}:16" for number in range(functions))
+    chain = f"os.environ.update(_X_AMZN_TRACE_ID='Root=1-00000000-{'0' * 24};Lineage={counts}')"
+    own_trace = "os.environ['_X_AMZN_TRACE_ID']"
+
+    assert evaluate(f"{chain} or invoke('prices')") == 90
+    assert evaluate(f"{chain} or invoke('sample', {own_trace!r})").endswith(
+        f"{counts},{zlib.crc32(b'sample'):08x}:1"
+    )
+    evaluate(f"{chain} or invoke('sample', {f'print(len({own_trace}))'!r}, InvocationType='Event')")
+    eventually(
+        lambda: [it for it in json_lines(tenant, "logs", "sample") if int(it["message"]) > len(counts)]
+    )
+
+
 def test_a_stranger_cannot_make_a_call_look_like_a_loop(tenant, client):
     tenant.deploy("prices", code=returning(90))
     shop = """

@@ -12,4 +12,4 @@ recursion are not counted. A record counts as a run of its destination, and one 
 **Test:** `no_function_of_a_loop_runs_more_than_sixteen_times` in `crates/invoker`, which used to expect a ring of 100 to go on,
 and `test_a_run_as_a_destination_counts_in_a_loop` in `tests/test_calls_from_functions.py`.
 
-**Cost:** A chain through more than 24 functions is stopped after 384 runs at the latest, even if no function has run 16 times.
+**Cost:** [A very long chain can be stopped early](long_chain_is_stopped_early.md).

@@ -7,9 +7,10 @@ use http::StatusCode;
 use model::{ApiError, RequestId};
 
 const MAX_RUNS_IN_CHAIN: u32 = 16;
-/// Keeps the header short. A further function takes over the lowest count, as in the Space-Saving algorithm (Metwally and
-/// others, 2005). So no count is ever too low, and none is too high before a chain has had more functions than this.
-const MAX_FUNCTIONS: usize = 24;
+/// Keeps the header within 12 KiB, since a runtime's HTTP client may take as little as 16. A further function takes over the
+/// lowest count, as in the Space-Saving algorithm (Metwally and others, 2005). So no count is ever too low, and none is too
+/// high before a chain has had more functions than this.
+const MAX_FUNCTIONS: usize = 1000;
 const KEPT_FIELDS: [&str; 3] = ["Root=", "Parent=", "Sampled="];
 const MAX_FIELD_BYTES: usize = 48;
 
@@ -86,21 +87,35 @@ fn hash(function: &str) -> u32 {
 mod tests {
     use super::*;
 
-    /// How many runs a chain has, up to a thousand, if it goes round these functions.
+    /// How many runs a chain has, up to two thousand, if it goes round these functions.
     fn runs_in_loop(functions: usize) -> usize {
         let name = |run: usize| format!("f{}", run % functions);
         let mut trace = String::new();
         let is_refused = |run: &usize| {
             let (caller, callee) = (&name(run - 1), &name(*run));
             let hop = Hop { caller, callee, callee_allows_recursion: false, request_id: RequestId::random() };
-            assert!(trace.len() <= 512);
+            assert!(trace.len() <= 512.max(13 * functions));
             hop.trace(&trace).map(|next| trace = next).is_err()
         };
-        (1..1000).find(is_refused).unwrap_or(1000)
+        (1..2000).find(is_refused).unwrap_or(2000)
     }
 
     #[test]
     fn no_function_of_a_loop_runs_more_than_sixteen_times() {
-        assert_eq!([1, 2, 24, 100].map(runs_in_loop), [16, 32, 384, 384]);
+        assert_eq!([1, 2, 24, 100].map(runs_in_loop), [16, 32, 384, 1600]);
+    }
+
+    #[test]
+    fn a_loop_through_more_functions_than_the_header_holds_is_stopped_too() {
+        let counts: Vec<_> = (0..MAX_FUNCTIONS).map(|function| format!("{function:08x}:15")).collect();
+        let mut trace = format!("Lineage={}", counts.join(","));
+        let is_refused = |run: &usize| {
+            let callee = &format!("f{run}");
+            let hop =
+                Hop { caller: "", callee, callee_allows_recursion: false, request_id: RequestId::random() };
+            assert!(trace.len() <= 12 << 10);
+            hop.trace(&trace).map(|next| trace = next).is_err()
+        };
+        assert_eq!((0..2 * MAX_FUNCTIONS).find(is_refused), Some(MAX_FUNCTIONS));
     }
 }

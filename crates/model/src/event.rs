@@ -23,9 +23,11 @@ pub struct Event {
 }
 
 impl Event {
-    /// What it counts against its tenant's backlog: its payload, and the most that we keep beside it.
+    /// What it counts against its tenant's backlog: its payload, and the most that we keep beside it. Only a long chain
+    /// of invokes makes a trace too long for that allowance.
     pub fn weight(&self) -> u64 {
-        self.payload.len() as u64 + 1024
+        let long_trace = self.trace.as_ref().map_or(0, |trace| trace.len().saturating_sub(512));
+        (self.payload.len() + long_trace) as u64 + 1024
     }
 }
 
