@@ -47,22 +47,6 @@ def test_a_worker_that_has_been_broken_into_leaves_room_for_anothers_lines(own_c
     assert [has_room_after_a_flood(store) for store in range(3)] == [True] * 3
 
 
-@known_issue("log_pages_overlap_in_time")
-def test_a_logs_pages_are_in_order_of_time(cluster):
-    tenant = cluster.new_tenant()
-    tenant.deploy()
-    for event in [{"print": "loud"}, {}] * 5:
-        tenant.invoke(event=event)
-    pages = tenant.connect("logs").get_paginator("filter_log_events")
-
-    def times_of_reports():
-        found = pages.paginate(logGroupName="/aws/lambda/sample", filterPattern="REPORT", limit=2)
-        return [event["timestamp"] for event in found.build_full_result()["events"]]
-
-    eventually(lambda: len(times_of_reports()) == 10)
-    assert times_of_reports() == sorted(times_of_reports())
-
-
 @known_issue("stopped_frontend_answers_late")
 def test_a_front_end_that_is_stopped_answers_within_the_timeout(cluster):
     tenant = cluster.new_tenant()

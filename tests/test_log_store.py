@@ -363,6 +363,22 @@ def test_following_shows_lines_that_a_worker_delivers_late(own_cluster, tmp_path
     assert len(output.read_text().splitlines()) == 3
 
 
+def test_a_logs_pages_are_in_order_of_time(own_cluster):
+    cluster = own_cluster(*SMALL)
+    tenant = cluster.new_tenant()
+    tenant.deploy()
+    for event in [{"print": "loud"}, {}] * 5:
+        tenant.invoke(event=event)
+    pages = tenant.connect("logs").get_paginator("filter_log_events")
+
+    def times_of_reports():
+        found = pages.paginate(logGroupName="/aws/lambda/sample", filterPattern="REPORT", limit=2)
+        return [event["timestamp"] for event in found.build_full_result()["events"]]
+
+    eventually(lambda: len(times_of_reports()) == 10)
+    assert times_of_reports() == sorted(times_of_reports())
+
+
 def test_following_shows_a_resent_batch_however_much_it_has_shown(own_cluster, tmp_path):
     cluster = own_cluster(*SMALL)
     tenant = printer(cluster)

@@ -1,15 +1,17 @@
-# A log's lines can step back in time between two pages
-
-Open.
+# A log's lines stepped back in time between two pages
 
 **Showed:** With four sandboxes printing on two workers, a page began up to 63 ms before the last one ended. With one sandbox, every other run of which
 printed nothing, pages of ten lines stepped back by up to 4 s. Each run's lines were in order, and none was lost or repeated.
 
-**Cause:** A log is paged in the order in which workers sent their batches, and only a page is sorted by the time of its lines. Routine
-reports are sent up to 40 s after their runs.
+**Cause:** A log was paged in the order in which workers sent their batches, and only a page was sorted by the time of its lines. Routine
+reports are sent up to 40 s after their runs, a `START` up to 15 minutes after its time, and a worker that was cut off sends lines of any age.
 
-**Fix:** None. Order by time is impossible for a log that is still being written: `START` is sent up to 15 minutes after its time, and a worker that was cut
-off sends lines of any age. For a finished log it is possible, but nothing bounds how much later a line may be stored, so every page
-would have to read all the rest of the log: 256 pages of a full log would read 32 GiB from each store. That is calculated, and was not built.
+**Fix:** Pages go by the lines' times. No fixed look-ahead would do, so the first page scans to the end of the log, and puts in its token where that was and the longest that any matching
+line had lagged. Later pages look that far ahead, and leave out what was sent after that end. GetLogEvents' forward token then goes on with those lines, sorted among themselves.
+Whoever follows a log must get a late line after newer ones, or not at all.
 
-**Test:** `test_a_logs_pages_are_in_order_of_time` in `tests/test_known_issues.py`, expected to fail.
+**Test:** `test_a_logs_pages_are_in_order_of_time` in `tests/test_log_store.py`, and two tests of growing logs in `crates/store/src/nats/logs/page.rs`.
+
+**Cost:** A first page reads the whole rest of its range, as a filter that matches little always did. On a busy machine it took 0.49 s in place of 0.34 for 35 MB of short
+lines, and later pages 0.32 s in place of 0.27; a full log was not measured. One line that was sent very late makes every page of that read look as far ahead.
+A read no longer takes in lines that are sent while it pages. Tokens are longer, and those from before an upgrade are refused.

@@ -99,7 +99,7 @@ impl Request {
 async fn filter_events(caller: &Caller, request: Request) -> Result<Value> {
     let after = request.next_token.as_deref().map(cursor).transpose()?;
     let page = read_page(caller, LogQuery { after, ..request.query()? }).await?;
-    let describe = |StoredLine { id, line, .. }| {
+    let describe = |StoredLine { id, line }| {
         let mut event = describe_event(&line);
         event["eventId"] = Value::String(id);
         event["logStreamName"] = stream_name(line.stream).into();
@@ -125,14 +125,11 @@ async fn get_events(caller: &Caller, request: Request) -> Result<Value> {
         Some((_, Some(backward))) => query.before = Some(cursor(backward)?),
         Some((forward, None)) => query.after = Some(cursor(forward.trim_start_matches("f/"))?),
     }
-    query.from_end |= query.before.is_some();
-    let given = query.after.or(query.before).unwrap_or_default();
-    let lines = read_page(caller, query).await?.lines;
-    let cursors = || lines.iter().map(|stored| stored.cursor);
+    let page = read_page(caller, query).await?;
     Ok(json!({
-        "events": lines.iter().map(|stored| describe_event(&stored.line)).collect::<Vec<_>>(),
-        "nextForwardToken": format!("f/{}", cursors().max().unwrap_or(given)),
-        "nextBackwardToken": format!("b/{}", cursors().min().unwrap_or(given)),
+        "events": page.lines.iter().map(|stored| describe_event(&stored.line)).collect::<Vec<_>>(),
+        "nextForwardToken": format!("f/{}", page.forward),
+        "nextBackwardToken": format!("b/{}", page.backward),
     }))
 }
 

@@ -56,7 +56,7 @@ async fn lines(
         ..LogQuery::default()
     };
     let page = read_page(&caller, query).await?;
-    let describe = |StoredLine { id, line, .. }| {
+    let describe = |StoredLine { id, line }| {
         json!({
             "id": id,
             "time": model::log_time(line.unix_ms),

@@ -1,10 +1,14 @@
 //! One page of a function's log.
+//!
+//! Lines are stored in the order in which workers send them, which may be long after their times. So the first page
+//! of a read scans to the end of the log. Its cursor then says where that was, and the longest that any line had lagged.
+//! Further pages have only the lines up to there, in order of time, and scan no further ahead than that lag.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use model::LogLine;
 
 use super::LogQuery;
@@ -18,6 +22,9 @@ pub struct LogPage {
     pub lines: Vec<StoredLine>,
     /// Where the next page starts, in the direction of reading, if there is one.
     pub next: Option<LogCursor>,
+    /// For the lines before this page, and for those after it, stored yet or not. At either end, it is the cursor that was given.
+    pub backward: LogCursor,
+    pub forward: LogCursor,
     /// For a query with `arrived_since`: all that had arrived by now is on this page or the following ones.
     pub arrived: Option<LogArrivals>,
 }
@@ -30,87 +37,168 @@ pub struct LogArrivals(pub(super) Vec<u64>);
 pub struct StoredLine {
     /// Unique, and the same in every read.
     pub id: String,
-    pub cursor: LogCursor,
     pub line: LogLine,
 }
 
-/// A line's place in its function's log.
+/// A line's place in the order of sending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LogCursor {
+pub(super) struct Position {
     /// When its worker sent it to the stores, by the worker's clock.
     pub sent_ms: u64,
-    pub(super) batch: u64,
-    pub(super) index: usize,
+    pub batch: u64,
+    pub index: usize,
+}
+
+/// A line's place in the order of reading.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    /// Whether it was sent after the cursor's `start`. Such lines come last whatever their times, so that none is skipped.
+    is_new: bool,
+    /// Its time, or its `sent_ms` if that is earlier.
+    unix_ms: u64,
+    position: Position,
+}
+
+/// How far a read has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogCursor {
+    /// Where the log ended when a client that follows it last reached its end.
+    start: Position,
+    /// Where the log ended at the first page since. Until then it equals `start`.
+    end: Position,
+    /// No line up to `end` was sent longer than this after its time.
+    lag_ms: u64,
+    key: Key,
+}
+
+impl LogCursor {
+    /// It lies between the lines that were sent up to there and all others.
+    fn at(start: Position) -> Self {
+        Self { start, end: start, lag_ms: 0, key: Key { is_new: true, ..Key::default() } }
+    }
+
+    /// No line after it was sent before this.
+    pub(super) fn first_sent_ms(self) -> u64 {
+        if self.key.is_new { self.key.unix_ms.max(self.start.sent_ms) } else { self.key.unix_ms }
+    }
+
+    fn known_end(self) -> Option<Position> {
+        (self.end > self.start).then_some(self.end)
+    }
 }
 
 /// Keeps the first of the lines that it is given, or the last, as far as they fit in a page.
 pub(super) struct PageBuilder {
-    lines: BTreeMap<LogCursor, LogLine>,
+    given: Option<LogCursor>,
+    /// The given cursor, with the end and the lag of the lines that have been seen.
+    seen: LogCursor,
+    lines: BTreeMap<Key, LogLine>,
     bytes: usize,
     limit: usize,
     from_end: bool,
     /// The nearest line that did not fit. Nothing beyond it may be kept, or the page would have a gap.
-    left_out: Option<LogCursor>,
+    left_out: Option<Key>,
 }
 
 impl Collector for PageBuilder {
     fn new(query: &LogQuery) -> Self {
-        let limit = query.limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_LINES);
-        Self { lines: BTreeMap::new(), bytes: 0, limit, from_end: query.from_end, left_out: None }
+        let given = query.before.or(query.after);
+        Self {
+            given,
+            seen: given.unwrap_or(LogCursor::at(Position::default())),
+            lines: BTreeMap::new(),
+            bytes: 0,
+            limit: query.limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_LINES),
+            from_end: query.from_end || query.before.is_some(),
+            left_out: None,
+        }
     }
 
-    fn insert(&mut self, cursor: LogCursor, line: LogLine) {
-        if self.is_left_out(cursor) || self.lines.contains_key(&cursor) {
+    fn insert(&mut self, position: Position, line: LogLine) {
+        if self.known_end().is_some_and(|end| position > end) {
             return;
         }
-        self.bytes += line.message.len();
-        self.lines.insert(cursor, line);
-        self.trim();
+        let unix_ms = line.unix_ms.min(position.sent_ms);
+        let key = Key { is_new: position > self.seen.start, unix_ms, position };
+        if self.given.is_none_or(|given| if self.from_end { key < given.key } else { key > given.key }) {
+            self.see(position, position.sent_ms - unix_ms);
+            self.keep(key, line);
+        }
     }
 
     fn merge(&mut self, other: Self) {
-        if other.left_out.is_some_and(|cursor| !self.is_left_out(cursor)) {
+        self.see(other.seen.end, other.seen.lag_ms);
+        if other.left_out.is_some_and(|key| !self.is_left_out(key)) {
             self.left_out = other.left_out;
             self.trim();
         }
-        other.lines.into_iter().for_each(|(cursor, line)| self.insert(cursor, line));
+        other.lines.into_iter().for_each(|(key, line)| self.keep(key, line));
     }
 
     fn is_complete_at(&self, sent_ms: u64) -> bool {
-        !self.from_end && self.left_out.is_some_and(|cursor| cursor.sent_ms < sent_ms)
+        let last_needed =
+            |key: Key| key.unix_ms.saturating_add(self.seen.lag_ms).max(self.seen.start.sent_ms);
+        let is_full = !self.from_end && self.left_out.is_some_and(|key| last_needed(key) < sent_ms);
+        self.known_end().is_some_and(|end| is_full || end.sent_ms < sent_ms)
     }
 }
 
 impl PageBuilder {
     pub fn finish(self) -> LogPage {
-        let next = self.left_out.and(self.farthest());
+        let cursor = |key: Key| LogCursor { key, ..self.seen };
+        let next = self.left_out.and(self.farthest()).map(cursor);
+        let given = self.given.unwrap_or(LogCursor::at(Position::default()));
+        let backward = self.lines.keys().next().copied().map_or(given, cursor);
+        let has_reached_end = if self.from_end { self.given.is_none() } else { next.is_none() };
+        let forward = match has_reached_end {
+            true => LogCursor::at(self.seen.end),
+            false => self.lines.keys().next_back().copied().map_or(given, cursor),
+        };
         // A trim's notice may be here with several times, and so may a batch that an older release sent again.
         let mut seen = HashSet::new();
-        let once = self.lines.into_iter().filter(|(cursor, _)| seen.insert((cursor.batch, cursor.index)));
-        let id = |cursor: LogCursor| format!("{:016x}{:04x}", cursor.batch, cursor.index);
-        let mut lines: Vec<_> =
-            once.map(|(cursor, line)| StoredLine { id: id(cursor), cursor, line }).collect();
+        let lines = self.lines.into_iter().map(|(key, line)| (key.position, line));
+        let once = lines.filter(|(position, _)| seen.insert((position.batch, position.index)));
+        let id = |position: Position| format!("{:016x}{:04x}", position.batch, position.index);
+        let mut lines: Vec<_> = once.map(|(position, line)| StoredLine { id: id(position), line }).collect();
         lines.sort_by_key(|stored| stored.line.unix_ms);
-        LogPage { lines, next, arrived: None }
+        LogPage { lines, next, backward, forward, arrived: None }
     }
 
-    fn is_left_out(&self, cursor: LogCursor) -> bool {
-        self.left_out.is_some_and(|edge| if self.from_end { cursor <= edge } else { cursor >= edge })
+    fn known_end(&self) -> Option<Position> {
+        self.given.and_then(LogCursor::known_end)
     }
 
-    fn farthest(&self) -> Option<LogCursor> {
+    fn see(&mut self, position: Position, lag_ms: u64) {
+        self.seen.end = self.seen.end.max(position);
+        self.seen.lag_ms = self.seen.lag_ms.max(lag_ms);
+    }
+
+    fn keep(&mut self, key: Key, line: LogLine) {
+        if self.is_left_out(key) || self.lines.contains_key(&key) {
+            return;
+        }
+        self.bytes += line.message.len();
+        self.lines.insert(key, line);
+        self.trim();
+    }
+
+    fn is_left_out(&self, key: Key) -> bool {
+        self.left_out.is_some_and(|edge| if self.from_end { key <= edge } else { key >= edge })
+    }
+
+    fn farthest(&self) -> Option<Key> {
         if self.from_end { self.lines.keys().next() } else { self.lines.keys().next_back() }.copied()
     }
 
     fn trim(&mut self) {
-        while let Some(cursor) = self.farthest() {
-            if !self.is_left_out(cursor) {
+        while let Some(key) = self.farthest() {
+            if !self.is_left_out(key) {
                 if self.bytes <= MAX_PAGE_BYTES && self.lines.len() <= self.limit {
                     return;
                 }
-                self.left_out = Some(cursor);
+                self.left_out = Some(key);
             }
-            self.bytes -= self.lines.remove(&cursor).map_or(0, |line| line.message.len());
+            self.bytes -= self.lines.remove(&key).map_or(0, |line| line.message.len());
         }
     }
 }
@@ -131,7 +219,10 @@ impl FromStr for LogArrivals {
 
 impl fmt::Display for LogCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}-{}", self.sent_ms, self.batch, self.index)
+        for Position { sent_ms, batch, index } in [self.start, self.end, self.key.position] {
+            write!(f, "{sent_ms}-{batch}-{index}-")?;
+        }
+        write!(f, "{}-{}-{}", self.lag_ms, u8::from(self.key.is_new), self.key.unix_ms)
     }
 }
 
@@ -139,8 +230,109 @@ impl FromStr for LogCursor {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut parts = text.splitn(3, '-');
-        let mut part = || parts.next().context("the token is cut short");
-        Ok(Self { sent_ms: part()?.parse()?, batch: part()?.parse()?, index: part()?.parse()? })
+        let numbers: Vec<u64> = text.split('-').map(str::parse).collect::<Result<_, _>>()?;
+        let (&[start, end, position, [lag_ms, is_new, unix_ms]], []) = numbers.as_chunks() else {
+            bail!("the token has the wrong length");
+        };
+        let [start, end, position] = [start, end, position].map(|[sent_ms, batch, index]| Position {
+            sent_ms,
+            batch,
+            index: index as usize,
+        });
+        Ok(Self { start, end, lag_ms, key: Key { is_new: is_new != 0, unix_ms, position } })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::LogEntry;
+    use rand::prelude::*;
+
+    use super::*;
+
+    type Log = Vec<(Position, LogLine)>;
+
+    /// Adds lines, some of which were sent long after their times.
+    fn grow(log: &mut Log, lines: usize, luck: &mut StdRng) {
+        for _ in 0..lines {
+            let (batch, sent_ms) = (log.len() as u64, 1000 + log.len() as u64 / 2);
+            let most_ms = *[0, 3, 3, 30].choose(luck).unwrap();
+            let lag_ms = luck.random_range(0..=most_ms);
+            let line = LogEntry::notice(sent_ms - lag_ms, &batch.to_string()).into_lines().remove(0);
+            log.push((Position { sent_ms, batch, index: 0 }, line));
+        }
+    }
+
+    /// Scans no more than a reader does.
+    fn read(log: &Log, query: LogQuery) -> LogPage {
+        let from_ms = query.after.map_or(0, LogCursor::first_sent_ms);
+        let mut page = PageBuilder::new(&query);
+        for (position, line) in log.iter().filter(|(position, _)| position.sent_ms >= from_ms) {
+            if page.is_complete_at(position.sent_ms) {
+                break;
+            }
+            page.insert(*position, line.clone());
+        }
+        page.finish()
+    }
+
+    /// Reads until it gets its own cursor back, as clients of GetLogEvents do.
+    fn walk(log: &Log, cursor: &mut LogCursor, is_forward: bool) -> Vec<LogLine> {
+        let mut pages = Vec::new();
+        loop {
+            let given = Some(cursor.to_string().parse().unwrap());
+            let (after, before) = if is_forward { (given, None) } else { (None, given) };
+            let page = read(log, LogQuery { after, before, limit: Some(4), ..LogQuery::default() });
+            *cursor = if is_forward { page.forward } else { page.backward };
+            pages.insert(if is_forward { pages.len() } else { 0 }, page.lines);
+            if Some(*cursor) == given {
+                return pages.into_iter().flatten().map(|stored| stored.line).collect();
+            }
+        }
+    }
+
+    fn assert_is_all(log: &Log, mut lines: Vec<LogLine>) {
+        let mut all: Vec<_> = log.iter().map(|(_, line)| line.clone()).collect();
+        [&mut all, &mut lines].into_iter().for_each(|it| it.sort_by_key(|line| line.message.clone()));
+        assert_eq!(lines, all);
+    }
+
+    #[test]
+    fn a_read_has_what_was_stored_when_it_began_in_order_of_time() {
+        for seed in 0..100 {
+            let (mut log, mut lines, luck) = (Log::new(), Vec::new(), &mut StdRng::seed_from_u64(seed));
+            grow(&mut log, 100, luck);
+            let (stored, mut after) = (log.clone(), None);
+            while after.is_some() || lines.is_empty() {
+                let page = read(&log, LogQuery { after, limit: Some(3), ..LogQuery::default() });
+                lines.extend(page.lines.into_iter().map(|stored| stored.line));
+                after = page.next;
+                grow(&mut log, 2, luck);
+            }
+            assert!(lines.is_sorted_by_key(|line| line.unix_ms));
+            assert_is_all(&stored, lines);
+        }
+    }
+
+    #[test]
+    fn any_page_of_a_growing_log_has_every_other_line_once_before_or_after_it() {
+        for seed in 0..100 {
+            let (mut log, luck) = (Log::new(), &mut StdRng::seed_from_u64(seed));
+            let mut query = LogQuery { from_end: luck.random(), ..LogQuery::default() };
+            for _ in 0..30 {
+                grow(&mut log, luck.random_range(0..8), luck);
+                let page = read(&log, LogQuery { limit: Some(5), ..query });
+                let mut lines: Vec<_> = page.lines.into_iter().map(|stored| stored.line).collect();
+                if !lines.is_empty() {
+                    lines.extend(walk(&log, &mut { page.backward }, false));
+                    lines.extend(walk(&log, &mut { page.forward }, true));
+                    assert_is_all(&log, lines);
+                }
+                query = match luck.random_ratio(1, 4) {
+                    true => LogQuery { before: Some(page.backward), ..LogQuery::default() },
+                    false => LogQuery { after: Some(page.forward), ..LogQuery::default() },
+                };
+            }
+        }
     }
 }

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use model::{LogContent, LogEntry, LogId, LogLine, MAX_CLOCK_SKEW_MS, NodeConfig, RequestId, stream_name};
 
 use super::batch::Batch;
-use super::page::PageBuilder;
+use super::page::{PageBuilder, Position};
 use super::sink::WRITE_PATIENCE;
 use super::streams::Streams;
 use super::subject::Order;
@@ -21,7 +21,7 @@ use crate::nats::wholeness::Wholeness;
 /// How far the `sent_ms` of a batch that is [on time](Order::OnTime) may be from a server's clock when it is sent.
 const SKEW_MS: u64 = 2000;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(20);
-/// One page of a burst takes reading the whole burst.
+/// A first page takes reading the log to its end.
 const READ_PATIENCE: Duration = Duration::from_secs(40);
 /// How long to wait for the last server once a majority has answered that is known to lack nothing.
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
@@ -49,6 +49,7 @@ pub struct LogQuery {
     pub with_reports: bool,
     /// The most lines in a page.
     pub limit: Option<usize>,
+    /// At most one of these is given.
     pub after: Option<LogCursor>,
     pub before: Option<LogCursor>,
     /// For following a log: leaves out what each server had stored before this. A line may still come twice.
@@ -61,7 +62,7 @@ pub struct LogQuery {
 pub(super) trait Collector {
     fn new(query: &LogQuery) -> Self;
 
-    fn insert(&mut self, cursor: LogCursor, line: LogLine);
+    fn insert(&mut self, position: Position, line: LogLine);
 
     fn merge(&mut self, other: Self);
 
@@ -153,7 +154,7 @@ impl LogReader {
             () = session.closed() => bail!("the connection was lost"),
             };
         }
-        let from_ms = query.from_ms.max(query.after.map(|cursor| cursor.sent_ms)).unwrap_or(0);
+        let from_ms = query.from_ms.max(query.after.map(LogCursor::first_sent_ms)).unwrap_or(0);
         let mut page = C::new(query);
         // The server holds batches in order of arrival. For those that are on time that is near to the order of
         // `sent_ms`, so the scan starts a little early and ends a little late. The others may be anywhere further on.
@@ -172,7 +173,7 @@ impl LogReader {
                 }
                 let is_kept = |batch: &Batch| order == Order::OnTime || !batch.has_expired(self.retention);
                 if let Some(batch) = Batch::decode(&message.payload).filter(is_kept) {
-                    query.lines_in(batch).for_each(|(cursor, line)| page.insert(cursor, line));
+                    query.lines_in(batch).for_each(|(position, line)| page.insert(position, line));
                 }
             }
         }
@@ -181,14 +182,14 @@ impl LogReader {
 }
 
 impl LogQuery {
-    fn lines_in(&self, batch: Batch) -> impl Iterator<Item = (LogCursor, LogLine)> {
+    fn lines_in(&self, batch: Batch) -> impl Iterator<Item = (Position, LogLine)> {
         let Batch { sent_ms, id, entries } = batch;
         let wanted = entries.into_iter().enumerate().filter(|(_, entry)| self.may_match(entry));
-        let lines = wanted.flat_map(move |(position, entry)| {
-            let indexes = position * LogEntry::MAX_LINES..;
-            indexes.map(move |index| LogCursor { sent_ms, batch: id, index }).zip(entry.into_lines())
+        let lines = wanted.flat_map(move |(number, entry)| {
+            let indexes = number * LogEntry::MAX_LINES..;
+            indexes.map(move |index| Position { sent_ms, batch: id, index }).zip(entry.into_lines())
         });
-        lines.filter(|(cursor, line)| self.matches(*cursor, line))
+        lines.filter(|(_, line)| self.matches(line))
     }
 
     /// The checks that can be made before an entry is turned into text.
@@ -201,10 +202,8 @@ impl LogQuery {
             })
     }
 
-    fn matches(&self, cursor: LogCursor, line: &LogLine) -> bool {
-        Some(cursor) > self.after
-            && self.before.is_none_or(|before| cursor < before)
-            && (self.from_ms.unwrap_or(0)..=self.until_ms.unwrap_or(u64::MAX)).contains(&line.unix_ms)
+    fn matches(&self, line: &LogLine) -> bool {
+        (self.from_ms.unwrap_or(0)..=self.until_ms.unwrap_or(u64::MAX)).contains(&line.unix_ms)
             && (self.pattern.is_empty() || self.pattern.matches(&line.lambda_text()))
     }
 }

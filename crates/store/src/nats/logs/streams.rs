@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use model::{LogLine, LogStream};
 
+use super::LogQuery;
+use super::page::Position;
 use super::reader::Collector;
-use super::{LogCursor, LogQuery};
 
 /// The list may grow to twice this before the streams that ended longest ago are dropped.
 const MAX_STREAMS: usize = 10_000;
@@ -24,7 +25,7 @@ impl Collector for Streams {
         Self(BTreeMap::new())
     }
 
-    fn insert(&mut self, _: LogCursor, line: LogLine) {
+    fn insert(&mut self, _: Position, line: LogLine) {
         self.add(LogStreamSpan { stream: line.stream, first_ms: line.unix_ms, last_ms: line.unix_ms });
     }
 
