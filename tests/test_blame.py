@@ -1,7 +1,9 @@
 """A function is blamed only for its own limit, its own exit, or time that it really had."""
 
+import ctypes
 import os
 import re
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -9,10 +11,12 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
-from harness import Hold, eventually, zip_of
+from harness import Hold, eventually, skip_unless, zip_of
 from harness.events import dead_letters, send
 from harness.hostile import worker
 
+LIBC = ctypes.CDLL(None)
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, PIDFD_GETFD = 17, 0x4206, 0x4207, 438
 UNKNOWN = "Lanternfish.OutcomeUnknown"
 SOURCE = """
 import os, struct, time
@@ -122,23 +126,67 @@ def test_an_event_whose_worker_is_stopped_while_sending_it_still_runs(cluster):
     assert dead_letters(tenant) == []
 
 
+def children_of(pid):
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if f"\nPPid:\t{pid}\n" in (process / "status").read_text():
+                yield int(process.name)
+
+
+def states_of_threads(pid, name=""):
+    stats = (file.read_text() for file in Path(f"/proc/{pid}/task").glob("*/stat"))
+    return {stat.rpartition(")")[2].split()[0] for stat in stats if name in stat}
+
+
+@contextmanager
+def guard_held(cluster):
+    """Only a tracer can hold it, since it undoes a `SIGSTOP`."""
+    [guard] = (it for it in children_of(worker(cluster)) if "helper" in Path(f"/proc/{it}/comm").read_text())
+    skip_unless(LIBC.ptrace(PTRACE_SEIZE, guard, None, None) == 0, "it takes the right to trace a process")
+    try:
+        assert LIBC.ptrace(PTRACE_INTERRUPT, guard, None, None) == 0
+        os.waitpid(guard, 0)
+        yield
+    finally:
+        LIBC.ptrace(PTRACE_DETACH, guard, None, None)
+
+
+def has_unread(pid, text):
+    """Whether one of the process's sockets has received this, and it has not been read."""
+    with open(os.pidfd_open(pid)) as process:
+        for number in os.listdir(f"/proc/{pid}/fd"):
+            with suppress(OSError):
+                if os.readlink(f"/proc/{pid}/fd/{number}").startswith("socket:"):
+                    copy = LIBC.syscall(PIDFD_GETFD, process.fileno(), int(number), 0)
+                    assert copy >= 0
+                    buffer = ctypes.create_string_buffer(4096)
+                    LIBC.recv(copy, buffer, len(buffer), socket.MSG_PEEK | socket.MSG_DONTWAIT)
+                    os.close(copy)
+                    if text.encode() in buffer.raw:
+                        return True
+
+
+def is_asleep(pid):
+    """With all its descendants, in the order in which an event reaches them."""
+    return states_of_threads(pid) == {"S"} and all(map(is_asleep, children_of(pid)))
+
+
 def test_an_invoke_that_is_still_on_its_way_when_its_caller_is_answered_never_begins(cluster):
-    """Stopping init holds the event up just after the worker's last look at the clock."""
+    """Stopping init holds the event up just after the worker's last look at the clock. The guard is held, or it would
+    kill the sandbox for a run that has outlived its lease, perhaps before init had seen the event."""
     tenant, hold = deploy(cluster.new_tenant(), Timeout=3), Hold()
     init = init_of_idle_sandbox(tenant)
-    runs = cluster.metric("worker", "lanternfish_worker_runs_total")
 
-    with ThreadPoolExecutor() as pool, stopped(init):
+    with ThreadPoolExecutor() as pool, guard_held(cluster), stopped(init):
         answer = pool.submit(tenant.invoke, event=hold.event)
-        eventually(lambda: cluster.metric("worker", "lanternfish_worker_runs_total") > runs)
+        eventually(lambda: has_unread(init, hold.event["hold"]))
+        # If the sandbox was frozen, this thread is thawing it.
+        eventually(lambda: states_of_threads(worker(cluster), "warden") == {"S"})
         with stopped(worker(cluster)):
             assert "FunctionError" in answer.result().response
-            # Until the guard kills the sandbox, for a run that has outlived its lease.
-            with suppress(OSError):
-                os.kill(init, SIGCONT)
-                while Path(f"/proc/{init}/root/tmp").exists():
-                    assert not Path(f"/proc/{init}/root/tmp", hold.event["hold"]).exists()
-                    time.sleep(0.01)
+            os.kill(init, SIGCONT)
+            eventually(lambda: not has_unread(init, hold.event["hold"]) and is_asleep(init))
+            assert hold.event["hold"] not in os.listdir(f"/proc/{init}/root/tmp")
 
 
 @pytest.mark.parametrize("event", [{"heap_mb": 300}, {"child_mb": 300, "needs_child": True}])
