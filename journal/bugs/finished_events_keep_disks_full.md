@@ -10,3 +10,6 @@ And a compaction copied for as long as there was garbage, up to 8 MiB, even if t
 **Test:** `test_finished_events_behind_dead_letters_do_not_keep_the_disks_full` in `tests/test_event_faults.py`.
 
 **Cost:** A shard's oldest events are copied forward sooner. It is still no more than a byte copied for each byte that is freed.
+
+**Bugs in the fix:** An error that was not UTF-8 was kept at three times its size. So 6,000 such letters looked like garbage, and an idle cluster compacted them for ever, at 160 MB a second. It had taken some 130,000 before.
+The error is now cut after its conversion (`an_error_that_is_not_text_takes_no_more_room_than_one_that_is`). Letters that an older version stored keep their size until they are purged.

@@ -31,6 +31,7 @@ const OWNER_TIMEOUT: Duration = Duration::from_secs(8);
 const STORE_RETRY: Duration = Duration::from_secs(1);
 /// How often a record whose write was not confirmed is looked at.
 const UNCONFIRMED_POLL: Duration = Duration::from_millis(250);
+/// A dead letter that took over twice its weight would look like garbage, and be compacted for ever.
 const ERROR_BYTES: usize = 512;
 
 pub async fn attempt(desk: &Desk, slot: Slot) -> End {
@@ -205,9 +206,7 @@ impl Attempt<'_> {
     }
 
     fn keep_as_dead_letter(&self, progress: Progress, cause: Cause, answer: Option<&Answer>) -> End {
-        let start =
-            |error: &[u8]| String::from_utf8_lossy(&error[..error.len().min(ERROR_BYTES)]).into_owned();
-        let failure = Failure { cause, error: answer.map(|answer| start(&answer.outcome.payload)) };
+        let failure = Failure { cause, error: answer.map(|answer| start_of(&answer.outcome.payload)) };
         self.save(Progress { failure: Some(Box::new(failure)), ..progress });
         count("dead", End::Done)
     }
@@ -295,4 +294,21 @@ fn not_started(error: InvokeError) -> End {
 fn count(result: &'static str, end: End) -> End {
     metrics::counter!("lanternfish_event_attempts_total", "result" => result).increment(1);
     end
+}
+
+/// It is cut twice, since each byte that is not UTF-8 becomes three.
+fn start_of(error: &[u8]) -> String {
+    let text = String::from_utf8_lossy(&error[..error.len().min(ERROR_BYTES)]);
+    text[..text.floor_char_boundary(ERROR_BYTES)].to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_that_is_not_text_takes_no_more_room_than_one_that_is() {
+        assert_eq!(start_of(&[b'x'; 2000]).len(), ERROR_BYTES);
+        assert_eq!(start_of(&[0xff; 2000]), "\u{fffd}".repeat(ERROR_BYTES / 3));
+    }
 }
