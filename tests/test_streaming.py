@@ -5,6 +5,7 @@ import functools
 import hashlib
 import json
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
@@ -315,6 +316,24 @@ def test_a_stream_that_its_front_end_held_up_is_not_said_to_have_timed_out(own_c
 
     assert stream.rest()[1]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
     eventually(lambda: "was held up" in tenant.cli("logs", "sample").stdout)
+
+
+def test_nor_is_one_that_was_held_up_a_little_at_a_time(own_cluster):
+    cluster = own_cluster("--frontends", 1, "--workers", 1, "--partitions", 1)
+    tenant, [frontend] = cluster.new_tenant(), cluster.nodes("frontend")
+    deploy(tenant, Timeout=6)
+    eventually(lambda: Stream(tenant).rest()[1] == {})
+    with ThreadPoolExecutor() as pool:
+        with Hold() as hold:
+            rest = pool.submit(Stream(tenant, hold.event | {"megabytes": 190}).rest)
+            eventually(lambda: hold.runs)
+        while not rest.done():
+            cluster.signal(frontend, SIGSTOP)
+            time.sleep(0.3)
+            cluster.signal(frontend, SIGCONT)
+            time.sleep(0.02)
+
+    assert rest.result()[1]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
 
 
 def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(tenant):

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// While its client holds a window shut, a front-end sends a credit of nothing this often. So a worker can tell a slow
 /// client, which counts against the function's timeout, from a link or a front-end that stands still.
-pub const ZERO_CREDIT_INTERVAL: Duration = Duration::from_millis(200);
+pub const ZERO_CREDIT_INTERVAL: Duration = Duration::from_millis(50);
 
 pub const WINDOW_BYTES: usize = 64 << 10;
 pub const MAX_CHUNK_BYTES: usize = 16 << 10;

@@ -12,6 +12,9 @@ use wire::Sender;
 
 use crate::links::until_room_for_large;
 
+/// A front-end that is late by no more than this is only busy.
+const USUAL_SILENCE: Duration = window::ZERO_CREDIT_INTERVAL.saturating_add(Duration::from_millis(100));
+
 pub struct Outlet {
     link: Sender<Reply>,
     ticket: Ticket,
@@ -76,6 +79,6 @@ impl ResponseSink for Outlet {
 
     fn held_up(&self) -> Duration {
         let silence = self.silent_since.get().map_or(Duration::ZERO, |since| since.elapsed());
-        self.held_up_before.get() + silence.saturating_sub(2 * window::ZERO_CREDIT_INTERVAL)
+        self.held_up_before.get() + silence.saturating_sub(USUAL_SILENCE)
     }
 }
