@@ -156,7 +156,9 @@ def test_no_more_starts_are_begun_for_inits_that_wait_for_a_core(own_cluster):
         return all(status_of_a_cold_start() == 503 for _ in range(3))
 
     def add_an_init_that_spins():
-        code = zip_of({"index.py": f"{SOURCE}\nos.mknod('/tmp/spin')\nhandler({inits.event}, None)"})
+        """It first blocks, as one that fetches a secret does."""
+        init = f"time.sleep(0.3)\nos.mknod('/tmp/spin')\nhandler({inits.event}, None)"
+        code = zip_of({"index.py": SOURCE + init})
         tenant.deploy(name := uuid.uuid4().hex, code=code, Timeout=200)
         before = inits.runs
         invoke = pool.submit(tenant.invoke, name)
@@ -165,8 +167,8 @@ def test_no_more_starts_are_begun_for_inits_that_wait_for_a_core(own_cluster):
     with ThreadPoolExecutor() as pool, Hold() as run, Hold() as inits:
         pool.submit(tenant.invoke, "busy", run.event)
         [busy] = eventually(lambda: run.pids)
-        # On a busy machine an init may block on its way there, and give its permit back.
-        eventually(lambda: add_an_init_that_spins() or (inits.runs >= 2 and refuses_starts()))
+        eventually(lambda: add_an_init_that_spins() or inits.runs == 2)
+        eventually(refuses_starts)
         (cgroup_of(busy, "cpu") / "cpu.shares").write_text("262144")
         Path(f"/proc/{busy}/root/tmp/spin").touch()
 

@@ -11,3 +11,6 @@ could finish before its time was up. This may be what took [the failed audits](s
 **Test:** `test_no_more_starts_are_begun_for_inits_that_wait_for_a_core` in `tests/test_scarce_worker.py`.
 
 **Cost:** The states of an init's threads are read when it seems blocked. On a starved worker more invokes get 503, and fewer time out.
+
+**Bugs in the fix:** An init that waited once, as for a secret, and then computed had given its permit back for good, so the overload still fed itself. It now counts against its tenant again when it goes on.
+Those that are begun while it waits still compete with it afterwards, but no more are added to them.

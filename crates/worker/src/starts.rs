@@ -13,7 +13,7 @@ use crate::backend::{Backend, Monitor, Sandbox, Template};
 use crate::effects::Body;
 use crate::{Worker, now};
 
-/// An init that uses under 2% of a core for this long, and wants none, is taken to be blocked, and gives its permit back.
+/// An init that uses under 2% of a core for this long, and wants none, is taken to be blocked, and gives its permit back meanwhile.
 const BLOCKED_AFTER: Duration = Duration::from_millis(50);
 
 impl<B: Backend> Worker<B> {
@@ -60,7 +60,7 @@ impl<B: Backend> Worker<B> {
         let result = tokio::select! {
             biased;
             result = start => result,
-            never = self.release_permit_when_blocked(id) => never,
+            never = self.release_permit_while_blocked(id) => never,
         };
         let labels = [("runtime", version.runtime.to_string()), ("kind", kind.to_owned())];
         match result {
@@ -89,24 +89,28 @@ impl<B: Backend> Worker<B> {
         });
     }
 
-    async fn release_permit_when_blocked<Never>(self: &Rc<Self>, id: SandboxId) -> Never {
+    async fn release_permit_while_blocked<Never>(self: &Rc<Self>, id: SandboxId) -> Never {
         let monitor = || self.state.borrow().entries.get(&id)?.monitor.clone();
-        // A starved init uses as little. To begin more for that would starve them all, for as long as invokes kept coming.
-        let is_starved = async || {
+        // A starved init uses as little CPU. To begin more for that would starve them all, for as long as invokes kept coming.
+        let is_runnable = async || {
             let monitor = monitor();
             spawn_blocking(|| monitor.is_some_and(|it| it.is_runnable())).await.unwrap_or(false)
         };
-        let mut before = None;
+        let (mut before, mut blocked_at) = (None, None::<Instant>);
         loop {
-            sleep(BLOCKED_AFTER).await;
-            let used = monitor().map(|it| it.cpu_time());
-            if before.zip(used).is_some_and(|(before, used)| used < before + BLOCKED_AFTER / 50)
-                && !is_starved().await
-            {
+            // A tenant may have thousands that hang, so those are looked at less and less often.
+            sleep(blocked_at.map_or(BLOCKED_AFTER, |at| (at.elapsed() / 4).max(BLOCKED_AFTER))).await;
+            let now_used = monitor().map(|it| it.cpu_time());
+            let Some((before, used)) = std::mem::replace(&mut before, now_used).zip(now_used) else {
+                continue;
+            };
+            if blocked_at.is_none() && used < before + BLOCKED_AFTER / 50 && !is_runnable().await {
+                blocked_at = Some(Instant::now());
                 self.schedule(|scheduler, now, out| scheduler.init_blocked(id, now, out));
-                return std::future::pending().await;
+            } else if blocked_at.is_some() && used > before && is_runnable().await {
+                blocked_at = None;
+                self.state.borrow_mut().scheduler.init_resumed(id);
             }
-            before = used;
         }
     }
 }

@@ -93,6 +93,14 @@ impl Ledger {
         was_in_use.then_some(start.began)
     }
 
+    /// It counts only against its own tenant, since others may have been given the permit meanwhile.
+    pub fn retake_permit(&mut self, id: SandboxId) {
+        if let Some(start) = self.starts.get_mut(&id).filter(|start| start.permit == Permit::Released) {
+            start.permit = Permit::Overdue;
+            self.permits_held.increment(self.processes[&id].tenant);
+        }
+    }
+
     pub fn expire_permit(&mut self, id: SandboxId) {
         if let Some(start) = self.starts.get_mut(&id).filter(|start| start.permit == Permit::InUse) {
             start.permit = Permit::Overdue;

@@ -113,6 +113,11 @@ impl Scheduler {
         self.begin_starts(now, out);
     }
 
+    /// An init that had blocked wants the CPU again.
+    pub fn init_resumed(&mut self, id: SandboxId) {
+        self.ledger.retake_permit(id);
+    }
+
     /// A start is slow because its tenant has a CPU quota. The quota protects the others, so they need not wait for it.
     pub fn init_throttled(&mut self, id: SandboxId, now: Time, out: &mut Vec<WorkerEffect>) {
         self.ledger.expire_permit(id);
