@@ -12,7 +12,7 @@ import sys
 import time
 from _struct import Struct
 
-from _lanternfish_output import flush_after_each_call
+from _lanternfish_output import flush_after_each_call, forget_forks
 
 SimpleNamespace = type(sys.implementation)
 CHANNEL = 3
@@ -194,6 +194,7 @@ def become_clone(template):
     if isinstance(outcome, bytes):
         reply(NOT_CLONEABLE, outcome, NO_TOKEN)
         os._exit(0)
+    forget_forks()
     os.environ["AWS_LAMBDA_LOG_STREAM_NAME"] = LambdaContext.log_stream_name = outcome
 
 

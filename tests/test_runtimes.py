@@ -152,6 +152,9 @@ def test_a_handler_answers_as_it_does_on_lambdas_own_client(tenant, runtime, han
     assert (answer.payload["errorType"] if "FunctionError" in answer.response else answer.payload) == expected
 
 
+STILL_BUFFERED = pytest.mark.xfail(strict=True, reason="journal/bugs/unfinished_python_line_is_lost.md")
+
+
 @pytest.mark.parametrize(
     "runtime, statement",
     [
@@ -165,7 +168,14 @@ def test_a_handler_answers_as_it_does_on_lambdas_own_client(tenant, runtime, han
             ],
             strict=True,
         ),
-        (PYTHONS[1], "ctypes.CDLL(None).printf(b'charging...')"),
+        (PYTHONS[1], r"ctypes.CDLL(None).printf(b'charging...\n')"),
+        *(
+            pytest.param(PYTHONS[1], statement, marks=STILL_BUFFERED)
+            for statement in (
+                "ctypes.CDLL(None).printf(b'charging...')",
+                "__import__('threading').Thread().start(); print('charging...', end='')",
+            )
+        ),
     ],
 )
 def test_pythons_unfinished_line_is_logged_when_its_run_dies(tenant, runtime, statement):
@@ -184,22 +194,39 @@ def test_pythons_unfinished_line_is_logged_when_its_run_times_out(tenant):
     assert b"step 3..." in base64.b64decode(tenant.invoke(LogType="Tail").response["LogResult"])
 
 
+def test_a_python_clones_unfinished_line_is_logged_too(tenant):
+    handler = """import os
+def handler(event, context): print(os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"], end="..."); os._exit(1)"""
+    tenant.deploy_with_snap_start(code=zip_of({"index.py": handler}))
+
+    def tail():
+        return base64.b64decode(tenant.invoke(Qualifier="1", LogType="Tail").response["LogResult"])
+
+    eventually(lambda: b"snap-start..." in tail())
+
+
 PRINTS_TOGETHER = """
-import multiprocessing, types
+import json, multiprocessing, sys, threading, types
 def sell(till):
-    for seat in range(500): print("till", till, "sold", seat)
-def handler(event, context):
-    tills = [multiprocessing.get_context("fork").Process(target=sell, args=[till]) for till in range(4)]
+    for seat in range(500):
+        if seat % 2: print(f"[{till},", f"{seat}]")
+        else: json.dump([till, seat], sys.stdout); sys.stdout.write("\\n")
+def handler(kind, context):
+    start = threading.Thread if kind == "threads" else multiprocessing.get_context("fork").Process
+    tills = [start(target=sell, args=[till]) for till in range(4)]
+    sys.setswitchinterval(60)  # Otherwise a thread can be preempted in the middle of a line.
     for till in tills: till.start()
     for till in tills: till.join()
     return isinstance(print, types.BuiltinFunctionType)
 """
 
 
-@pytest.mark.parametrize("runtime", PYTHONS)
-def test_python_processes_that_print_together_keep_their_lines_whole(tenant, runtime):
+@pytest.mark.parametrize(
+    "runtime, kind", [*((runtime, "processes") for runtime in PYTHONS), (PYTHONS[1], "threads")]
+)
+def test_python_processes_or_threads_that_print_together_keep_their_lines_whole(tenant, runtime, kind):
     tenant.deploy(runtime=runtime, code=zip_of({"index.py": PRINTS_TOGETHER}), MemorySize=1024, Timeout=60)
-    sold = {f"till {till} sold {seat}" for till in range(4) for seat in range(500)}
+    sold = {f"[{till}, {seat}]" for till in range(4) for seat in range(500)}
 
-    assert tenant.invoke().result is True
+    assert tenant.invoke(event=kind).result is True
     eventually(lambda: sold <= {line["message"] for line in json_lines(tenant, "logs", "sample")})

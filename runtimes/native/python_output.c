@@ -2,7 +2,11 @@
 //
 // Unbuffered streams would write each piece of a `print` apart, and so mix the lines of threads and processes. The functions
 // are wrapped in the tables from which Python calls them, so that `print` stays the built-in one, which compilers look for.
+// Once the process has started a thread or has forked, an unfinished line waits for its end, or another's text could land in it.
+#include <pthread.h>
+#include <stdbool.h>
 #include <stdio.h>
+#include <sys/single_threaded.h>
 
 #include "python.h"
 
@@ -15,11 +19,14 @@ typedef PyObject *Method(void *, void *, void *, void *, void *);
 static PyObject *streams[STREAMS], *flushes[STREAMS];
 // How many wrapped calls this thread is in, and a bit for each stream that they have written to.
 static __thread unsigned depth, written;
+static bool has_forked;
+
+static void note_fork(void) { has_forked = true; }
 
 static PyObject *call_and_flush(Method *method, void *self, void *first, void *second, void *third, void *fourth) {
   depth++;
   PyObject *result = method(self, first, second, third, fourth);
-  for (int index = 0; result && index < STREAMS; index++) {
+  for (int index = 0; result && __libc_single_threaded && !has_forked && index < STREAMS; index++) {
     if (self == streams[index]) written |= 1 << index;
     if (depth > 1 || !(written & 1 << index)) continue;
     written &= ~(1 << index);
@@ -55,12 +62,23 @@ static PyObject *flush_after_each_call(PyObject *self, PyObject *functions) {
   real_print = replace(PyTuple_GetItem(functions, 0), print);
   real_write_text = replace(PyTuple_GetItem(functions, 1), write_text);
   real_write_bytes = replace(PyTuple_GetItem(functions, 2), write_bytes);
-  // For extensions. Each `printf` is still one write.
-  setvbuf(stdout, NULL, _IONBF, 0);
+  pthread_atfork(note_fork, NULL, NULL);
+  // For extensions. Without a buffer, `puts` would write its line in two pieces.
+  setvbuf(stdout, NULL, _IOLBF, 0);
   return Py_BuildValue("");
 }
 
-static PyMethodDef methods[] = {{"flush_after_each_call", flush_after_each_call, METH_O, NULL}, {0}};
+// A clone is a fork, but shares its output with no other process.
+static PyObject *forget_forks(PyObject *self, PyObject *unused) {
+  has_forked = false;
+  return Py_BuildValue("");
+}
+
+static PyMethodDef methods[] = {
+    {"flush_after_each_call", flush_after_each_call, METH_O, NULL},
+    {"forget_forks", forget_forks, METH_NOARGS, NULL},
+    {0},
+};
 static PyModuleDef module = {.references = 1, .name = "_lanternfish_output", .size = -1, .methods = methods};
 
 __attribute__((visibility("default"))) PyObject *PyInit__lanternfish_output(void) {
