@@ -317,6 +317,24 @@ def test_watching_cpu_time_does_not_change_which_resource_module_is_imported(ten
 
 
 @pytest.mark.parametrize("runtime", NODES)
+def test_watching_contexts_keeps_none_alive_and_leaves_a_proxy_alone(tenant, runtime):
+    setup = """const vm = require("vm"), assigned = [];
+        vm.runInNewContext("a + 1", new Proxy({ a: 1 }, { get: (box, name) => box[name] }));
+        vm.runInNewContext("price = 1", new Proxy({}, { set: (_, name) => assigned.push(name) }));
+        for (let count = 0; count < 200; count++) vm.runInNewContext("0")"""
+    function = NodeFunction(tenant, setup, runtime=runtime, MemorySize=1024)
+
+    answer = function.invoke("[assigned, require('v8').getHeapStatistics().number_of_native_contexts]").result
+    assigned, contexts = answer["value"]
+    assert answer["kind"] == "snap-start" and "Date" not in assigned and contexts < 100
+
+
+def test_a_clock_function_is_the_same_key_in_a_clone(tenant):
+    answer = Function(tenant, "import time; units = {time.time: 's'}").invoke("units.get(time.time)").result
+    assert (answer["kind"], answer["value"]) == ("snap-start", "s")
+
+
+@pytest.mark.parametrize("runtime", NODES)
 def test_a_vm_contexts_clock_is_watched_and_its_object_is_left_alone(tenant, runtime):
     setup = """const box = {}; require("vm").runInNewContext("seed = new Date()", box, "dice.js");
         require("assert").deepEqual(Reflect.ownKeys(box), ["seed"])"""

@@ -11,6 +11,7 @@ The count of calls for each line is gone, and so is the second call that a slow 
 
 **Cost:** A handler that takes the time, or logs its request's ID by itself or through Powertools, is not primed until it accepts the name that the reason gives. Its template is built twice, and each clone's
 first invoke is [as slow as without priming](../priming.md), by some 5 ms in Python and 15 in Node for the lab's checkouts. Those time each call, so the lab now sets `clock:*` with `--prime`. Their code is unchanged, and without the setting they are cloned unprimed.
+Priming is also left out for a handler that uses aiohttp, morgan, Fastify's `inject` with its logger, the AWS SDK's presigner or Powertools' metrics for Node. All of them are still cloned.
 
 **Tried:** Two ways to excuse a reading that is not kept were weighed, and not built. Looking for the value in the heap misses `now % 2147483647`, which is how a seed is usually made. Priming twice under different clocks and comparing the heaps
 refuses the checkouts all the same, since they keep their last signed request, with its time and its ID.

@@ -36,6 +36,7 @@ static int clock_count;
 
 // Python passes at most four arguments, all in registers.
 static PyObject *read_clock(int index, void *first, void *second, void *third, void *fourth) {
+  if (!clock_observer) return clocks[index].function(first, second, third, fourth);
   const PyMethodDef *definition = clocks[index].definition;
   PyObject *result = definition->flags == METH_VARARGS ? PyObject_CallFunction(clock_observer, "sO", definition->name, second)
                                                        : PyObject_CallFunction(clock_observer, "s()", definition->name);
@@ -67,7 +68,8 @@ static PyObject *watch_clocks(PyObject *self, PyObject *functions) {
 }
 
 static PyObject *unwatch_clocks(PyObject *self, PyObject *unused) {
-  for (int index = 0; index < clock_count; index++) clocks[index].definition->function = (void *)clocks[index].function;
+  // The wrappers stay, because a built-in function's hash is made from its address.
+  clock_observer = NULL;
   return Py_BuildValue("");
 }
 

@@ -4,6 +4,7 @@
 const { Stats, statSync } = require("node:fs");
 const os = require("node:os");
 const { dirname } = require("node:path");
+const { isProxy } = require("node:util").types;
 const { framesBelow, matcher } = require("./callers.cjs");
 
 // Code that uses its reading only as a time. It is recognized as in randomness.cjs, and a test runs a pinned release of each.
@@ -52,12 +53,16 @@ exports.record = function () {
   watch(os, "uptime");
   watchFormats();
   watchFileTimes();
+  watch(Date, "now");
   watchDate(globalThis);
 };
 
-/** A `vm` context has a `Date` of its own, unless it was given one. */
+/** A `vm` context has a `Date` of its own, unless it was given one. Only a plain object is sure not to notice its replacement. */
 exports.watchContext = function (context, global) {
-  if (!isRecording || "Date" in context || !Object.isExtensible(context)) return;
+  if (!isRecording || isProxy(context) || ![Object.prototype, null].includes(Object.getPrototypeOf(context))) return;
+  if ("Date" in context || !Object.isExtensible(context)) return;
+  // This is never restored, since that would keep every context alive.
+  global.Date.now = watched(global.Date.now);
   watchDate(global);
   // Node has copied the new global to the function's object.
   delete context.Date;
@@ -65,7 +70,6 @@ exports.watchContext = function (context, global) {
 
 function watchDate(global) {
   const original = global.Date;
-  watch(original, "now");
   // Clones keep this proxy, since `date.constructor` must stay equal to every reference to `Date`.
   const proxy = new Proxy(original, {
     apply: function apply() {
