@@ -317,6 +317,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [small_tenants_growth_kills_large_run](bugs/small_tenants_growth_kills_large_run.md): A smaller tenant's growth got a large run killed
 - [smaller_open_defects](bugs/smaller_open_defects.md): Smaller defects that a review of the fixes found
 - [socket_errors_escape_memory_limit](bugs/socket_errors_escape_memory_limit.md): Queued ICMP errors escaped the memory limit
+- [sockets_are_not_counted_without_root](bugs/sockets_are_not_counted_without_root.md): Without root, a sandbox's sockets could pass its memory limit
 - [stale_revision_reopens_url](bugs/stale_revision_reopens_url.md): An outdated RevisionId reopened a URL
 - [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused
 - [status_and_doctor_report_health_falsely](bugs/status_and_doctor_report_health_falsely.md): `status` and `doctor` misreported nodes

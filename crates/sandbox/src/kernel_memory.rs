@@ -14,10 +14,8 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
-
 use crate::cgroup::OwnedCgroup;
-use crate::helper::{SOCK_DIAG_FD, SOCKSTAT_FD, count_sockets, max_sockets};
+use crate::helper::{count_sockets, max_sockets};
 use crate::locks;
 use crate::machine::Init;
 use crate::sock_diag::{self, Queue, Socket};
@@ -213,7 +211,7 @@ impl Auditor {
                 };
                 let outbound = cgroup.id().ok().and_then(|id| outbound.remove(&id)).unwrap_or_default();
                 let charged = cgroup.socket_bytes();
-                // A dying init has none to lend, and without root it lends nothing.
+                // A dying init has none to lend.
                 let inner = record.init.upgrade().and_then(|init| inner_sockets(&init, charged).ok());
                 let (count, inner) = inner.unwrap_or_default();
                 let holding = Holding::of(&inner, &outbound, charged);
@@ -276,12 +274,11 @@ fn by_cgroup(sockets: Vec<Socket>) -> HashMap<u64, Vec<Socket>> {
 
 /// Also returns how many it has, with those that the kernel does not list.
 fn inner_sockets(init: &Init, charged: u64) -> io::Result<(u64, Vec<Socket>)> {
-    let borrow = |fd| pidfd_getfd(init, fd, PidfdGetfdFlags::empty());
-    let count = count_sockets(&File::from(borrow(SOCKSTAT_FD)?))?;
+    let [sockstat, diag] = init.network_figures()?;
+    let count = count_sockets(&File::from(sockstat))?;
     if charged <= PAGE_BYTES && count <= FEW_SOCKETS {
         return Ok((count, Vec::new()));
     }
-    let diag = borrow(SOCK_DIAG_FD)?;
     Ok((
         count,
         [sock_diag::list(&diag, libc::IPPROTO_TCP)?, sock_diag::list(&diag, libc::IPPROTO_UDP)?].concat(),

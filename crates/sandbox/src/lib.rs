@@ -52,7 +52,7 @@ pub use confined::confined_command;
 pub use helper::{RuntimeApi, enter_if_helper};
 pub use launch::Folders;
 pub use log_writer::LogWriter;
-pub use machine::{Blank, Machine, StartError, clean_up};
+pub use machine::{Blank, Machine, StartError, clean_up, descriptors_per_sandbox};
 pub use monitor::Monitor;
 pub use response_stream::ResponseSink;
 pub use runtime::InstalledRuntime;

@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream as BlockingStream;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -15,7 +15,7 @@ use image::Image;
 use model::{NodeConfig, Outcome, Runtime, TenantId, Version, limits};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{PidfdGetfdFlags, Resource, Rlimit, getrlimit, pidfd_getfd, setrlimit};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncWriteExt, Interest};
@@ -107,7 +107,7 @@ impl Machine {
         let lock = File::open(&dir)?;
         lock.try_lock().with_context(|| format!("another worker is using {}", dir.display()))?;
 
-        // Each sandbox takes three descriptors.
+        // Each sandbox takes several descriptors.
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
 
@@ -285,7 +285,7 @@ impl Machine {
         let Ordered { cgroup, channel, output } = ordered;
         channel.set_nonblocking(true)?;
         let channel = UnixStream::from_std(channel)?;
-        let pidfd = receipt(&channel).await?.context("the sandbox did not name its init")?;
+        let pidfd = receipt(&channel).await?.pop().context("the sandbox did not name its init")?;
         let init = Arc::new(Init::new(pidfd, self.0.spawners.keeper())?);
         Ok(Blank { machine: self.clone(), tenant, is_template, init, channel, output, cgroup })
     }
@@ -365,6 +365,11 @@ impl Machine {
 /// Kills what a dead worker left running, and removes its cgroups. Sandboxes' mounts go with their namespaces.
 pub fn clean_up(data_dir: &Path) -> anyhow::Result<()> {
     state_dir(data_dir).canonicalize().map_or(Ok(()), |dir| cgroup::remove_recorded(&dir))
+}
+
+/// How many of the worker's open files a sandbox takes. Without root, those include its network's figures.
+pub fn descriptors_per_sandbox() -> u64 {
+    if helper::can_give_out_user_ids() { 3 } else { 5 }
 }
 
 fn listen_on_loopback() -> io::Result<TcpListener> {
@@ -495,7 +500,7 @@ impl Blank {
             launch.make_template(version, is_primed);
         }
         self.channel.write_all(&message::encode(&launch)).await.context("the blank sandbox is dead")?;
-        receipt(&self.channel).await?;
+        self.init.keep_network_figures(receipt(&self.channel).await?);
 
         if !self.is_template {
             // A template's clones would inherit its score, and keep it.
@@ -514,11 +519,29 @@ impl Blank {
 pub(crate) struct Init {
     pidfd: AsyncFd<OwnedFd>,
     pub keeper: Keeper,
+    /// Only a worker without root keeps them.
+    network_figures: OnceLock<[OwnedFd; 2]>,
 }
 
 impl Init {
     pub fn new(pidfd: OwnedFd, keeper: Keeper) -> io::Result<Self> {
-        Ok(Self { pidfd: sys::watch(pidfd)?, keeper })
+        Ok(Self { pidfd: sys::watch(pidfd)?, keeper, network_figures: OnceLock::new() })
+    }
+
+    /// Takes what came with its last receipt.
+    pub fn keep_network_figures(&self, received: Vec<OwnedFd>) {
+        if let Ok(figures) = received.try_into() {
+            self.network_figures.get_or_init(|| figures);
+        }
+    }
+
+    /// The sandbox's `/proc/net/sockstat`, and its `sock_diag` socket.
+    pub fn network_figures(&self) -> io::Result<[OwnedFd; 2]> {
+        if let Some([sockstat, sock_diag]) = self.network_figures.get() {
+            return Ok([sockstat.try_clone()?, sock_diag.try_clone()?]);
+        }
+        let borrow = |fd| pidfd_getfd(self, fd, PidfdGetfdFlags::empty());
+        Ok([borrow(helper::SOCKSTAT_FD)?, borrow(helper::SOCK_DIAG_FD)?])
     }
 
     pub fn kill(&self) {
@@ -556,17 +579,17 @@ impl Drop for Init {
 }
 
 /// Waits for init to say that it has done a step. Tenant code runs only after the last, so can't forge one.
-pub(crate) async fn receipt(channel: &UnixStream) -> anyhow::Result<Option<OwnedFd>> {
+pub(crate) async fn receipt(channel: &UnixStream) -> anyhow::Result<Vec<OwnedFd>> {
     let read = channel.async_io(Interest::READABLE, || read_receipt(channel));
     tokio::time::timeout(limits::INIT_TIMEOUT, read).await.context("building a sandbox")??
 }
 
-/// A receipt is one zero byte, perhaps with a descriptor. Anything else is the text of an error.
-fn read_receipt(channel: impl AsFd) -> io::Result<anyhow::Result<Option<OwnedFd>>> {
+/// A receipt is one zero byte, perhaps with descriptors. Anything else is the text of an error.
+fn read_receipt(channel: impl AsFd) -> io::Result<anyhow::Result<Vec<OwnedFd>>> {
     let mut text = [0; 1024];
-    let (length, mut fds) = message::receive_bytes(&channel, &mut text[..1])?;
+    let (length, fds) = message::receive_bytes(&channel, &mut text[..1])?;
     if length == 1 && text[0] == 0 {
-        return Ok(Ok(fds.pop()));
+        return Ok(Ok(fds));
     }
     let rest = rustix::io::read(&channel, &mut text[1..]).unwrap_or(0);
     Ok(match length {

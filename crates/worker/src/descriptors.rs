@@ -7,11 +7,10 @@ use model::{FairShare, NodeConfig, TenantId};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
 
-const PER_SEAT: u64 = 3;
 /// For links, spares, and what starts and loads have open for a moment.
 const RESERVE: u64 = 500;
-/// With its spare clone.
-const PER_TEMPLATE: u64 = 9;
+/// A template and its spare clone take no more than this many sandboxes do.
+const SANDBOXES_PER_TEMPLATE: u64 = 3;
 const PER_API_CONNECTION: u64 = 2;
 /// Each also has buffers in the worker and in a front-end.
 const MAX_API_CONNECTIONS: u64 = 8192;
@@ -25,16 +24,20 @@ pub struct Budget {
 impl Budget {
     pub fn of(config: &NodeConfig) -> Self {
         let seats = config.node.hosts.len() as u64 * u64::from(config.settings.sandboxes_per_host);
-        Self::new(getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX), seats)
+        Self::new(
+            getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX),
+            seats,
+            sandbox::descriptors_per_sandbox(),
+        )
     }
 
-    fn new(limit: u64, seats: u64) -> Self {
+    fn new(limit: u64, seats: u64, per_sandbox: u64) -> Self {
         // A worker that has more seats than it could fill must still have some. `lanternfish doctor` warns of it.
-        let left = limit.saturating_sub(PER_SEAT * seats + RESERVE).max(limit / 4);
+        let left = limit.saturating_sub(per_sandbox * seats + RESERVE).max(limit / 4);
         // Each has half, of which half is a `FairShare`'s reserve.
         let capacity = |each| left / 4 / each;
         Self {
-            templates: FairShare { capacity: capacity(PER_TEMPLATE), guaranteed: 2 },
+            templates: FairShare { capacity: capacity(SANDBOXES_PER_TEMPLATE * per_sandbox), guaranteed: 2 },
             api_connections: FairShare {
                 capacity: capacity(PER_API_CONNECTION).min(MAX_API_CONNECTIONS),
                 guaranteed: 16,
@@ -93,7 +96,7 @@ mod tests {
 
     #[test]
     fn a_tenant_that_holds_too_many_connections_leaves_room_for_others() {
-        let connections = Quota::new(Budget::new(1 << 20, 400).api_connections);
+        let connections = Quota::new(Budget::new(1 << 20, 400, 3).api_connections);
 
         let mut held = take_all(&connections, 1);
 
@@ -105,15 +108,12 @@ mod tests {
 
     #[test]
     fn any_number_of_tenants_leave_enough_for_the_seats() {
-        let Budget { templates, api_connections } = Budget::new(4096, 400);
+        let Budget { templates, api_connections } = Budget::new(4096, 400, 3);
         let most = |share| {
             let quota = Quota::new(share);
             (0..1000).flat_map(|tenant| take_all(&quota, tenant)).collect::<Vec<_>>().len() as u64
         };
 
-        assert!(
-            most(templates) * PER_TEMPLATE + most(api_connections) * PER_API_CONNECTION
-                <= 4096 - 1200 - RESERVE
-        );
+        assert!(most(templates) * 9 + most(api_connections) * PER_API_CONNECTION <= 4096 - 1200 - RESERVE);
     }
 }

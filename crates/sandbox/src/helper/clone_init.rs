@@ -99,7 +99,7 @@ fn build(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) ->
         return Err(anyhow!("{FAILED_CHECK}{fault}"));
     }
     bridge.spawn().context("starting init's thread")?;
-    message::send_bytes(channel, &[0], &[])?;
+    message::send_bytes(channel, &[0], &sockets.for_worker(mould.setup.rootless))?;
 
     // The worker answers once it has checked the cgroups. Until the clone has the channel, it can't forge a receipt.
     let ((log_stream, pages_to_prefetch, key), []) = message::receive::<(String, Vec<u8>, _), 0>(channel)?;

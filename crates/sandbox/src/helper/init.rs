@@ -168,7 +168,7 @@ fn build(
         api = Some((api_listener.into(), served));
     }
     // The second must come before any tenant code runs, which this message to the runtime's process starts.
-    message::send_bytes(channel, &[0], &[])?;
+    message::send_bytes(channel, &[0], &network.sockets.for_worker(mould.setup.rootless))?;
     bridge.open();
     message::send(&jail, &launch, &[])?;
     if let (Some(relay), Some(relayed_channel)) = (&relay, relayed_channel) {

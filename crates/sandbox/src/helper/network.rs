@@ -64,7 +64,7 @@ pub struct Network {
     calls: Intercepted,
     name_server: UdpSocket,
     api_proxy: ApiProxy,
-    sockets: SocketBudget,
+    pub sockets: SocketBudget,
     file_locks: FileLocks,
     /// Tells the sandbox's sockets from the machine's.
     inner_namespace: Vec<u8>,

@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::FileExt;
 
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
@@ -42,7 +42,7 @@ pub fn max_sockets(memory_mb: u32) -> u64 {
 
 pub struct SocketBudget {
     sockstat: File,
-    _sock_diag: OwnedFd,
+    sock_diag: OwnedFd,
     max_sockets: u64,
 }
 
@@ -54,9 +54,14 @@ impl SocketBudget {
         };
         Ok(Self {
             sockstat: move_to(sockstat, SOCKSTAT_FD)?.into(),
-            _sock_diag: move_to(sock_diag, SOCK_DIAG_FD)?,
+            sock_diag: move_to(sock_diag, SOCK_DIAG_FD)?,
             max_sockets: max_sockets(memory_mb),
         })
+    }
+
+    /// What init sends with its last receipt. A worker without root can't borrow from a process that is not dumpable.
+    pub fn for_worker(&self, rootless: bool) -> Vec<BorrowedFd<'_>> {
+        if rootless { vec![self.sockstat.as_fd(), self.sock_diag.as_fd()] } else { Vec::new() }
     }
 
     pub fn check_room_for_socket(&self) -> io::Result<()> {

@@ -70,7 +70,7 @@ pub(super) async fn make_clone(
         .context("the template has ended")?;
     drop((far_channel, far_output));
 
-    let init = receipt(&channel).await?.context("the clone's init did not name itself")?;
+    let init = receipt(&channel).await?.pop().context("the clone's init did not name itself")?;
     let init = Arc::new(Init::new(init, family.init.keeper.clone())?);
     let membership = Membership::new(family.clone(), init.clone());
     family.make_room().await?;
@@ -84,8 +84,9 @@ pub(super) async fn make_clone(
 
 /// Returns the clone's pidfd.
 async fn check(channel: &UnixStream, init: &Init, cgroup: &Arc<OwnedCgroup>) -> anyhow::Result<OwnedFd> {
-    let clone = receipt(channel).await?.context("the clone's init did not name the clone")?;
-    timeout(ENTRY_TIMEOUT, receipt(channel)).await.context("waiting for a clone to enter its sandbox")??;
+    let clone = receipt(channel).await?.pop().context("the clone's init did not name the clone")?;
+    let entered = timeout(ENTRY_TIMEOUT, receipt(channel)).await;
+    init.keep_network_figures(entered.context("waiting for a clone to enter its sandbox")??);
     let (cgroup, pidfds): (_, [RawFd; 2]) = (cgroup.clone(), [init.as_fd().as_raw_fd(), clone.as_raw_fd()]);
     let is_alone = move || {
         let [init, clone] = [sys::pid_of(pidfds[0])?, sys::pid_of(pidfds[1])?];

@@ -34,6 +34,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_second_worker_in_one_directory_is_refused,
         a_worker_that_cannot_isolate_says_why,
         a_worker_without_root_kills_only_the_sandbox_that_hoards_locks,
+        a_worker_without_root_kills_a_sandbox_that_hoards_sockets,
     ]
 }
 
@@ -302,6 +303,14 @@ async fn a_worker_that_cannot_isolate_says_why(bench: &Bench) {
 }
 
 async fn a_worker_without_root_kills_only_the_sandbox_that_hoards_locks(bench: &Bench) {
+    without_root(bench, "meet lock hoarders").await;
+}
+
+async fn a_worker_without_root_kills_a_sandbox_that_hoards_sockets(bench: &Bench) {
+    without_root(bench, "meet socket hoarders").await;
+}
+
+async fn without_root(bench: &Bench, then: &str) {
     const USER: u32 = 0x6fff_fff0;
     let (memberships, name) = (fs::read_to_string("/proc/self/cgroup").unwrap(), unique_name());
     let own = |line: &str| {
@@ -325,7 +334,7 @@ async fn a_worker_without_root_kills_only_the_sandbox_that_hoards_locks(bench: &
 
     // By this name the program can be run even if that user can't reach its folder.
     let mut command = Command::new("/proc/self/exe");
-    command.args(["worker", "here", "meet hoarders"]).current_dir(&home).uid(USER).gid(USER);
+    command.args(["worker", "here", then]).current_dir(&home).uid(USER).gid(USER);
     let mut worker = command.stdin(Stdio::piped()).spawn().unwrap();
     cgroups.iter().for_each(|dir| fs::write(dir.join("cgroup.procs"), worker.id().to_string()).unwrap());
     let status = worker.wait().unwrap();
@@ -338,7 +347,7 @@ async fn a_worker_without_root_kills_only_the_sandbox_that_hoards_locks(bench: &
     assert!(status.success());
 }
 
-async fn meet_hoarders(bench: &Bench) {
+async fn meet_lock_hoarders(bench: &Bench) {
     let splits_a_lock = "import fcntl, time
 file = open('/tmp/split', 'w')
 def handler(holes, context):
@@ -354,6 +363,16 @@ def handler(holes, context):
     // The busiest are counted first, so the innocent one has been by then.
     eventually("both hoarders are dead", || sandboxes[1..].iter_mut().all(|it| !it.is_usable())).await;
     result(&invoke(&mut sandboxes[0], json!(0)).await);
+}
+
+async fn meet_socket_hoarders(bench: &Bench) {
+    const HOARDS: &str = include_str!("../../../../tests/functions/hostile/kernel_memory.py");
+    for clones in [None, Some(false)] {
+        bench.clones_with_snap_start.set(clones);
+        let mut sandbox = bench.start("app.py", HOARDS).await;
+        let outcome = invoke(&mut sandbox, json!({"do": "leave_datagrams_unfinished", "with": []})).await;
+        assert_eq!(error_type(&outcome), "Runtime.OutOfMemory");
+    }
 }
 
 async fn a_second_worker_in_one_directory_is_refused(bench: &Bench) {
@@ -373,10 +392,15 @@ async fn start_worker(bench: &Bench, name: &str, then: &str) -> (Child, PathBuf)
 pub fn enter_if_worker() {
     let arguments: Vec<_> = std::env::args().collect();
     let [_, role, name, then] = &arguments[..] else { return };
-    if role == "worker" && then == "meet hoarders" {
+    if role == "worker" && then.starts_with("meet") {
         // The input ends when it has been moved into its cgroups.
         std::io::read_to_string(std::io::stdin()).unwrap();
-        Bench::run_in(&std::path::absolute(name).unwrap(), Default::default(), meet_hoarders);
+        Bench::run_in(&std::path::absolute(name).unwrap(), Default::default(), async |bench| {
+            match then.as_str() {
+                "meet lock hoarders" => meet_lock_hoarders(bench).await,
+                _ => meet_socket_hoarders(bench).await,
+            }
+        });
         std::process::exit(0);
     } else if role == "worker" {
         Bench::run_in(Path::new(name), Default::default(), async |bench| {
