@@ -17,6 +17,7 @@ from harness.hostile import worker
 
 LIBC = ctypes.CDLL(None)
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, PIDFD_GETFD = 17, 0x4206, 0x4207, 438
+LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 UNKNOWN = "Lanternfish.OutcomeUnknown"
 SOURCE = """
 import os, struct, time
@@ -211,7 +212,9 @@ def test_a_child_that_ran_out_of_memory_in_an_earlier_run_explains_no_later_deat
     with ThreadPoolExecutor() as pool, Hold() as hold:
         answer = pool.submit(tenant.invoke, event=hold.event)
         os.kill(eventually(lambda: init_of(hold)), SIGKILL)
-        assert answer.result().error["errorType"] == UNKNOWN
+        # An older kernel does not say that init was killed.
+        expected = UNKNOWN if LINUX >= (6, 15) else "Runtime.ExitError"
+        assert answer.result().error["errorType"] == expected
 
     assert tenant.invoke(event={"child_mb": 200}).result == SIGKILL
     assert tenant.invoke(event={"heap_mb": 200}).error["errorType"] == "Runtime.OutOfMemory"

@@ -68,8 +68,8 @@ def test_no_socket_can_make_the_worker_linger(intruder):
 
 def test_descriptors_sent_with_a_reply_do_not_reach_the_worker(fresh, cluster):
     answer = fresh().attack("pass_descriptors").payload
-    # Linux 6.16 and later refuse to carry them at all. test_old_kernel.py has more.
-    assert answer.get("error") == "EPERM" or answer["errorType"] == "Runtime.InvalidResponse"
+    # Linux 6.16 and later refuse to carry them at all. Before that, init passes on only the bytes. test_old_kernel.py has more.
+    assert answer.get("error") == "EPERM" or answer == {"got": "passed"}
     held = [os.path.realpath(fd) for fd in Path(f"/proc/{worker(cluster)}/fd").iterdir()]
     assert held.count("/dev/null") < 250
 

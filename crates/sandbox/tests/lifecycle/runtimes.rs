@@ -7,6 +7,7 @@ use sandbox::Deadlines;
 use serde_json::json;
 
 use crate::bench::{Bench, PATIENCE, error_type, eventually, invocation, invoke, result};
+use crate::machine::{cgroup_of, unique_name};
 use crate::templates::{eval, evaluating};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
@@ -319,16 +320,29 @@ async fn a_custom_runtime_is_busy_until_it_asks_for_another_event(bench: &Bench)
 
 async fn a_runtime_may_ask_again_for_an_event_that_it_gave_up_waiting_for(bench: &Bench) {
     // Init answers `Expect` just before it takes a request up.
-    let asks_twice = r#"import socket
+    let asks_twice = r#"import socket, subprocess
+subprocess.Popen(['NAME', '600'], executable='sleep')
 for _ in range(2):
     api.close(); api.request('GET', '/2018-06-01/runtime/invocation/next', headers={'Expect': '100-continue'})
     api.sock.recv(1, socket.MSG_PEEK); os.system('sleep 0.1')
 print('asked twice', flush=True)
 post('invocation/' + (response := api.getresponse()).headers['Lambda-Runtime-Aws-Request-Id'] + '/response', response.read())
 while True:"#;
-    let mut sandbox = bench.start("bootstrap", &custom_runtime("").replace("while True:", asks_twice)).await;
-    eventually("it has asked twice", || !bench.printed.borrow().is_empty()).await;
+    let name = unique_name();
+    let source = custom_runtime("").replace("while True:", &asks_twice.replace("NAME", &name));
+    let mut sandbox = bench.start("bootstrap", &source).await;
+    until_idle_sandbox_prints(bench, &name).await;
     assert_eq!(result(&invoke(&mut sandbox, json!("sold")).await), "sold");
+}
+
+/// It is idle from its first request for an event, so on a slow machine it is frozen before it gets that far.
+async fn until_idle_sandbox_prints(bench: &Bench, child: &str) {
+    let freeze = cgroup_of(child).await.join("cgroup.freeze");
+    eventually("it has printed", || {
+        std::fs::write(&freeze, "0").unwrap();
+        !bench.printed.borrow().is_empty()
+    })
+    .await;
 }
 
 async fn a_file_lock_holds_within_its_sandbox_and_reaches_no_other(bench: &Bench) {
