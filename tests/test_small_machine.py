@@ -2,17 +2,18 @@
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 import pytest
-from harness import Hold, at_once, events, eventually, zip_of
+from harness import Hold, at_once, events, eventually, support, zip_of
 from harness.events import dead_letters, send
 
 SOURCE = """
@@ -80,46 +81,69 @@ def handler(event, context):
 
 
 @pytest.fixture
-def small_machine(own_cluster):
-    """Starts a cluster whose workers, one for each partition, share a cgroup of so many MB."""
+def small_machine(own_cluster, tmp_path):
+    """Starts a cluster whose workers, one for each partition, share a cgroup of so many MB.
+
+    The cluster gets that `cgroup`, and as `join` a command that runs another in it.
+    """
     paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
-    if "memory" not in paths or os.geteuid() != 0:
-        pytest.skip("it takes root, and the memory controller of cgroup v1")
-    cgroup, clusters = Path(f"/sys/fs/cgroup/memory{paths['memory']}/small-{uuid.uuid4().hex}"), []
+    if os.geteuid() != 0 or not ("memory" in paths or os.path.exists("/run/systemd/private")):
+        pytest.skip("it takes root, and systemd or the memory controller of cgroup v1")
+    name, clusters = f"small{uuid.uuid4().hex}", []
 
-    def start(mb, workers=1):
-        cgroup.mkdir()
-        (cgroup / "memory.limit_in_bytes").write_text(f"{mb}M")
-        clusters.append(
-            cluster := own_cluster("--workers", workers, "--partitions", workers, "--hosts-per-worker", 1)
-        )
-        join = ["sh", "-c", 'echo 0 >"$0" && exec "$@"', cgroup / "cgroup.procs"]
-        for node in cluster.nodes("worker"):
-            cluster.cli("node", "restart", node["name"], through=join)
-        cluster.until_serving()
-        return cluster
+    with ExitStack() as stack:
 
+        def start(mb, workers=1):
+            cluster = own_cluster("--workers", workers, "--partitions", workers, "--hosts-per-worker", 1)
+            clusters.append(cluster)
+            cluster.cgroup, cluster.join = stack.enter_context(
+                v1_cgroup(Path(f"/sys/fs/cgroup/memory{paths['memory']}/{name}"), mb)
+                if "memory" in paths
+                else systemd_slice(f"{name}.slice", mb, tmp_path)
+            )
+            for node in cluster.nodes("worker"):
+                cluster.cli("node", "restart", node["name"], through=cluster.join)
+            cluster.until_serving()
+            return cluster
+
+        yield start
+        for cluster in clusters:
+            cluster.down()
+
+
+@contextmanager
+def v1_cgroup(cgroup, mb):
     def is_removed():
         with suppress(OSError):
             cgroup.rmdir()
         return not cgroup.exists()
 
-    yield start
-    for cluster in clusters:
-        cluster.down()
+    cgroup.mkdir()
+    (cgroup / "memory.limit_in_bytes").write_text(f"{mb}M")
+    yield cgroup, ["sh", "-c", 'echo 0 >"$0" && exec "$@"', cgroup / "cgroup.procs"]
     eventually(is_removed)
 
 
-def cgroup_of_machine(cluster):
-    memberships = Path(f"/proc/{cluster.node('worker-0')['pid']}/cgroup").read_text()
-    return Path("/sys/fs/cgroup/memory" + re.search(r":memory:(.*/small-\w+)", memberships)[1])
+@contextmanager
+def systemd_slice(name, mb, folder):
+    """A worker asks `systemd-run` for a scope of its own, so the one that it finds puts that in the slice."""
+    wrapper = folder / "systemd-run"
+    wrapper.write_text(f'#!/bin/sh\nexec {shutil.which("systemd-run")} --slice {name} "$@"\n')
+    wrapper.chmod(0o755)
+    support.run("systemctl", "set-property", "--runtime", name, f"MemoryMax={mb}M")
+    join = ["env", f"PATH={folder}:{os.environ['PATH']}", "systemd-run", "--scope", "--quiet"]
+    yield Path("/sys/fs/cgroup", name), join
+    support.run("systemctl", "stop", name)
 
 
 def held_mb(cluster):
     """Without the cached files, which the kernel can drop."""
-    machine = cgroup_of_machine(cluster)
-    files = re.findall(r"total_(?:in)?active_file (\d+)", (machine / "memory.stat").read_text())
-    return (int((machine / "memory.usage_in_bytes").read_text()) - sum(map(int, files))) >> 20
+    is_v2 = (cluster.cgroup / "memory.current").exists()
+    usage, prefix = ("memory.current", "") if is_v2 else ("memory.usage_in_bytes", "total_")
+    files = re.findall(
+        rf"^{prefix}(?:in)?active_file (\d+)", (cluster.cgroup / "memory.stat").read_text(), re.M
+    )
+    return (int((cluster.cgroup / usage).read_text()) - sum(map(int, files))) >> 20
 
 
 def tenant_in(cluster, partition=0):
@@ -259,14 +283,13 @@ def test_but_not_one_that_another_process_left_no_room(small_machine):
     cluster = small_machine(600)
     tenant = tenant_in(cluster)
     tenant.client.put_function_event_invoke_config(FunctionName="sample", MaximumRetryAttempts=0)
-    join = ["sh", "-c", 'echo 0 >"$0" && exec "$@"', cgroup_of_machine(cluster) / "cgroup.procs"]
     ballast = [
         sys.executable,
         "-c",
         "import sys; held = b'x' * (330 << 20); print(flush=True); sys.stdin.read()",
     ]
 
-    with subprocess.Popen(join + ballast, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+    with subprocess.Popen(cluster.join + ballast, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         process.stdout.readline()
         send(tenant, {"mb": 300, "pause": 0.05}, "sample")
         eventually(
