@@ -16,6 +16,7 @@ from pathlib import Path
 
 import pytest
 from harness import ROOT, eventually, zip_of
+from harness.hostile import CODE
 
 LINGER = (socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 600))
 
@@ -81,3 +82,14 @@ def test_a_descriptor_that_is_slow_to_close_does_not_hold_up_the_worker(through,
 
         assert neighbour.invoke(event={}).result == "served"
         assert is_closing(init) and not is_closing(worker)
+
+
+def test_init_is_hidden_from_its_sandbox(own_cluster):
+    cluster = own_cluster("--workers", 1, through=[sys.executable, ROOT / "tests/harness/old_kernel.py"])
+    # The wrapper keeps its sandbox from being a clone.
+    tenant, wrapped = cluster.new_tenant(), {"Variables": {"AWS_LAMBDA_EXEC_WRAPPER": "/usr/bin/env"}}
+    tenant.deploy(code=CODE, Environment=wrapped)
+
+    assert (
+        tenant.invoke(event={"attack": "read", "arguments": ["/proc/1/cmdline"]}).result["error"] == "ENOENT"
+    )

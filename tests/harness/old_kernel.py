@@ -1,4 +1,4 @@
-"""Runs a command as if on Linux before 6.16, which can't be told to keep descriptors off a socket.
+"""Runs a command as if on Linux before 6.4, which can't be told to keep descriptors off a socket, and lacks PR_GET_AUXV.
 
 Usage: old_kernel.py COMMAND...
 """
@@ -10,13 +10,18 @@ import platform
 import struct
 import sys
 
-SETSOCKOPT, GETSOCKOPT = {"x86_64": (54, 55), "aarch64": (208, 209)}[platform.machine()]
-SO_PASSRIGHTS = 83
+SETSOCKOPT, GETSOCKOPT, PRCTL = {"x86_64": (54, 55, 157), "aarch64": (208, 209, 167)}[platform.machine()]
+SO_PASSRIGHTS, PR_GET_AUXV = 83, 0x41555856
 LOAD, IF_EQUAL, RETURN, ALLOW, FAIL = 0x20, 0x15, 0x06, 0x7FFF0000, 0x50000
-CALL, THIRD_ARGUMENT = 0, 32
+CALL, FIRST_ARGUMENT, THIRD_ARGUMENT = 0, 16, 32
 NO_NEW_PRIVS, SET_SECCOMP, FILTER = 38, 22, 2
 
 rules = [
+    (LOAD, 0, 0, CALL),
+    (IF_EQUAL, 0, 3, PRCTL),
+    (LOAD, 0, 0, FIRST_ARGUMENT),
+    (IF_EQUAL, 0, 1, PR_GET_AUXV),
+    (RETURN, 0, 0, FAIL | errno.EINVAL),
     (LOAD, 0, 0, CALL),
     (IF_EQUAL, 1, 0, SETSOCKOPT),
     (IF_EQUAL, 0, 3, GETSOCKOPT),

@@ -181,6 +181,8 @@ impl Mould {
     fn new(setup: Setup) -> anyhow::Result<Self> {
         // In each small process a huge page would be mostly waste.
         sys::disable_huge_pages()?;
+        // Before Linux 6.4 the first reading opens /proc/self/auxv. If an init did that, its sandbox could see /proc/1.
+        crate::now();
         process::umask(0o022.into());
         if setup.rootless {
             let (user, group) = (process::geteuid().as_raw(), process::getegid().as_raw());
