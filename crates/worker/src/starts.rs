@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lease::{SandboxId, StartError};
-use model::Version;
+use model::{Version, VersionId};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -60,7 +60,7 @@ impl<B: Backend> Worker<B> {
         let result = tokio::select! {
             biased;
             result = start => result,
-            never = self.release_permit_while_blocked(id) => never,
+            never = self.release_permit_while_blocked(id, version.id) => never,
         };
         let labels = [("runtime", version.runtime.to_string()), ("kind", kind.to_owned())];
         match result {
@@ -89,12 +89,18 @@ impl<B: Backend> Worker<B> {
         });
     }
 
-    async fn release_permit_while_blocked<Never>(self: &Rc<Self>, id: SandboxId) -> Never {
+    async fn release_permit_while_blocked<Never>(
+        self: &Rc<Self>,
+        id: SandboxId,
+        version: VersionId,
+    ) -> Never {
         let monitor = || self.state.borrow().entries.get(&id)?.monitor.clone();
         // A starved init uses as little CPU. To begin more for that would starve them all, for as long as invokes kept coming.
-        let is_runnable = async || {
-            let monitor = monitor();
-            spawn_blocking(|| monitor.is_some_and(|it| it.is_runnable())).await.unwrap_or(false)
+        // But one that no invoke awaits, such as a prewarm, must not keep out one that is needed.
+        let needs_cpu = async || {
+            let (monitor, is_awaited) =
+                (monitor(), self.state.borrow().request_awaiting(version, id).is_some());
+            is_awaited && spawn_blocking(|| monitor.is_some_and(|it| it.is_runnable())).await.unwrap_or(false)
         };
         let (mut before, mut blocked_at) = (None, None::<Instant>);
         loop {
@@ -104,10 +110,10 @@ impl<B: Backend> Worker<B> {
             let Some((before, used)) = std::mem::replace(&mut before, now_used).zip(now_used) else {
                 continue;
             };
-            if blocked_at.is_none() && used < before + BLOCKED_AFTER / 50 && !is_runnable().await {
+            if blocked_at.is_none() && used < before + BLOCKED_AFTER / 50 && !needs_cpu().await {
                 blocked_at = Some(Instant::now());
                 self.schedule(|scheduler, now, out| scheduler.init_blocked(id, now, out));
-            } else if blocked_at.is_some() && used > before && is_runnable().await {
+            } else if blocked_at.is_some() && used > before && needs_cpu().await {
                 blocked_at = None;
                 self.state.borrow_mut().scheduler.init_resumed(id);
             }
