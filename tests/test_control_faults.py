@@ -85,6 +85,22 @@ def test_long_lines_of_changes_and_revocations_get_their_errors_in_time(own_clus
     assert set(statuses) == {503} and time.monotonic() - began < 11
 
 
+def test_uploads_that_wait_in_line_get_their_errors_in_time(own_cluster):
+    cluster = own_cluster(*etcd.SMALL)
+    cluster.cli("node", "stop", "control-1")
+    tenant = cluster.new_tenant()
+    cluster.kill_all("nats")
+
+    def upload(number):
+        with refused(503, "ServiceException", "nothing was changed"):
+            tenant.deploy(f"f{number}", code=returning(number))
+
+    began = time.monotonic()
+    at_once(4, upload)
+
+    assert time.monotonic() - began < 11
+
+
 def test_changes_that_wait_at_a_control_node_get_their_errors_in_time(own_cluster):
     cluster = own_cluster(*etcd.SMALL, "--set=frontend_threads=12")
     cluster.cli("node", "stop", "control-1")

@@ -335,6 +335,7 @@ pub struct Desks(Mutex<HashMap<TenantId, Arc<Desk>>>);
 pub struct Desk {
     writing: tokio::sync::Mutex<()>,
     owners_outage: wire::Outage,
+    pub code_stores_outage: wire::Outage,
     is_in_doubt: AtomicBool,
     ending_doubt: tokio::sync::Mutex<()>,
     pub reading_figures: tokio::sync::Mutex<()>,

@@ -17,6 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::caller::{Caller, Saved};
 use crate::compile::{attach, compile_latest};
 use crate::error::{Error, Result, unavailable};
+use crate::liveness::arrival;
 use crate::liveness::regardless_of_client;
 use crate::quotas::Quotas;
 use crate::request;
@@ -205,7 +206,8 @@ pub async fn store_and_edit<T>(
 
 async fn store_all(caller: &Caller, zips: &[(Code, Bytes)]) -> Result<()> {
     for (code, zip) in zips {
-        caller.control.code.put(*code, zip.clone()).await.map_err(|cause| {
+        let put = caller.control.code.put(*code, zip.clone());
+        caller.desk.code_stores_outage.wait(arrival(), put).await.map_err(|cause| {
             unavailable("The code could not be stored and nothing was changed; retry later", &cause)
         })?;
     }
