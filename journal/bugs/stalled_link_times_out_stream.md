@@ -10,7 +10,7 @@ as it does its own stalls, and the run ends in `Lanternfish.OutcomeUnknown`.
 
 **Test:** `test_a_stream_that_its_front_end_held_up_is_not_said_to_have_timed_out` in `tests/test_streaming.py`, and the one after it. The next shows that a slow reader still times out.
 
-**Cost:** Twenty small messages a second for each blocked stream. No message is new. Behind an older front-end, a slow reader's run ends in `OutcomeUnknown`.
+**Cost:** Twenty small messages a second for each blocked stream.
 
 **Tried:** At first 400 ms of each silence were forgiven, so a front-end that was stopped for 250 ms again and again still got the function blamed. Delays of under 150 ms each still count as the function's time,
 like a worker's of under 100 ms.

@@ -16,3 +16,5 @@ a result, here as on Lambda, and has to be read as one. A stream with curl's def
 
 **Cost:** An HTTP/1.0 call reserves a stream's memory. An outcome has one more field. A handler that streamed a description to a `BUFFERED` URL on purpose must
 return it, or use a prelude. Lambda serves such a URL by a plain `Invoke`, so it probably obeys the document; we could not try that.
+
+The new field of an outcome raises the protocol's version to 7, so this upgrade needs a full stop.
