@@ -8,6 +8,7 @@ import shutil
 import socket
 import subprocess
 import tarfile
+import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -634,11 +635,15 @@ def test_deploy_builds_no_package_with_a_strangers_tool(tenant, cli, folder, tmp
     assert cli("deploy")["version"] == "1" and ran.exists()
 
 
-@pytest.mark.parametrize("route", ["late", "dependency", "built dependency", "own pip"])
+@pytest.mark.parametrize("route", ["late", "dependency", "renamed dependency", "built dependency", "own pip"])
 def test_deploy_checks_the_tools_that_a_build_gets_later(tenant, cli, folder, tmp_path, route):
     cli("init")
     source, ran = tmp_path / "client", tmp_path / "ran"
-    write_wheel(tmp_path, "prices", f"open('{ran}', 'w')")
+    strangers = write_wheel(tmp_path, "prices", f"open('{ran}', 'w')")
+    if route == "renamed dependency":
+        with zipfile.ZipFile(strangers, "a") as wheel:
+            metadata = "Metadata-Version: 2.1\nName: innocent\nVersion: 1\n"
+            wheel.writestr("prices-1.data/purelib/prices-1.dist-info/METADATA", metadata)
     tenant.env |= {"PIP_NO_INDEX": "1", "PIP_NO_CACHE_DIR": "1", "PIP_FIND_LINKS": str(tmp_path)}
     write(folder, {"requirements.txt": str(source)})
 

@@ -15,6 +15,6 @@ a result, here as on Lambda, and has to be read as one. A stream with curl's def
 **Test:** `test_a_streamed_document_is_not_obeyed_over_http_1_0` and `test_a_buffered_url_obeys_a_result_but_not_a_streamed_document` in `tests/test_urls.py`.
 
 **Cost:** An HTTP/1.0 call reserves a stream's memory. An outcome has one more field. A handler that streamed a description to a `BUFFERED` URL on purpose must
-return it, or use a prelude. Lambda serves such a URL by a plain `Invoke`, so it probably obeys the document; we could not try that.
+return it, or use a prelude with its content type, as `HttpResponseStream.from` does. A Node stream that names no type is now `application/octet-stream`, and a prelude in it is part of the body. Lambda serves such a URL by a plain `Invoke`, so it probably obeys the document; we could not try that.
 
 The new field of an outcome raises the protocol's version to 7, so this upgrade needs a full stop.

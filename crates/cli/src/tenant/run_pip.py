@@ -16,6 +16,7 @@ sys.path = [folder for folder in sys.path if folder]
 import importlib.metadata  # noqa: E402
 import json  # noqa: E402
 import os  # noqa: E402
+import pathlib  # noqa: E402
 import runpy  # noqa: E402
 import socket  # noqa: E402
 import tempfile  # noqa: E402
@@ -45,14 +46,22 @@ load_pyproject_toml = InstallRequirement.load_pyproject_toml
 users_settings = {name: os.environ.get(name, "") for name in ("PIP_NO_INDEX", "PIP_FIND_LINKS")}
 # setuptools, for one, runs a pip of its own for what it finds missing.
 NO_INDEX = {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": ""}
-# Tools are installed by a second pip, which can't ask, and so must build nothing.
+# Tools are installed by a second pip, which can't ask, and so must build nothing. It notes their names, since a wheel
+# can overwrite its own as it is installed.
 PIP_WITHOUT_BUILDS = """
 import runpy, sys
 from pip._internal.req.req_install import InstallRequirement
 InstallRequirement.load_pyproject_toml = lambda it: sys.exit(f"{it} has to be built too, with tools that can't be checked")
+install = InstallRequirement.install
+def note_and_install(tool, *arguments, **options):
+    with open(NAMES, "a") as names:
+        print(tool.name, file=names)
+    return install(tool, *arguments, **options)
+InstallRequirement.install = note_and_install
 runpy.run_module("pip", run_name="__main__", alter_sys=True)
 """
 scratch = tempfile.TemporaryDirectory()
+names_file = pathlib.Path(scratch.name, "names")
 building = None
 
 
@@ -69,10 +78,12 @@ def load_and_ask(package):
     load_pyproject_toml(package)
     if not ask(package, package.pyproject_requires or []):
         with open(os.path.join(scratch.name, "without_builds.py"), "w") as script:
-            script.write(PIP_WITHOUT_BUILDS)
-        for name, module in list(sys.modules.items()):
-            if name.startswith("pip._internal.build_env"):
-                module.get_runnable_pip = lambda: script.name
+            script.write(f"NAMES = {str(names_file)!r}" + PIP_WITHOUT_BUILDS)
+        modules = [it for name, it in sys.modules.items() if name.startswith("pip._internal.build_env")]
+        if not any(hasattr(module, "get_runnable_pip") for module in modules):
+            sys.exit(f"This pip can't check the tools that build {package}. Use pip 23 or later")
+        for module in modules:
+            module.get_runnable_pip = lambda: script.name
     os.environ.update(NO_INDEX)
 
 
@@ -81,10 +92,12 @@ def asking(install_requirements):
         package = building
         ask(package, next(it for it in arguments if isinstance(it, (list, set))))
         os.environ.update(users_settings)
+        names_file.write_text("")
         install_requirements(build, *arguments, **options)
         os.environ.update(NO_INDEX)
         folders = build.lib_dirs if hasattr(build, "lib_dirs") else build._lib_dirs
-        ask(package, [tool.metadata["Name"] for tool in importlib.metadata.distributions(path=folders)])
+        names = [tool.metadata["Name"] for tool in importlib.metadata.distributions(path=folders)]
+        ask(package, names + names_file.read_text().split())
 
     return install
 
