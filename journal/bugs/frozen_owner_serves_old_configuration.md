@@ -10,9 +10,15 @@ A stale refusal, or an event that is accepted with a revoked key, needs only the
 
 **Tried:** Three fixes were built.
 
-1. *A front-end that has just linked is answered only on newer proof.* A long freeze closes the owner's links, so this passes the first test, and
-   costs nothing. It fails the second, where the front-end is frozen too. That is the likely case: one on the owner's machine has
+1. *A front-end that has just linked is answered only on newer proof.* A long freeze closes the owner's links, so this passes the first test.
+   It fails the second, where the front-end is frozen too. That is the likely case: one on the owner's machine has
    invokes waiting as it thaws, while those elsewhere already follow the successor.
+
+   It is left out because it fails invokes that now succeed. In the simulator, with etcd down, one of two workers was paused, and a front-end
+   restarted or had its link reset. An invoke sent 0.2 s later succeeds in 1 ms today. With this fix it waits for the silence to end: it got 503 with a timeout
+   of 1 s and a pause of 1.8 s, and with 3 s and 10 s. After a pause of 0.9 s it succeeded, 0.75 s late. That breaks P19 and P48 under faults that the
+   protocol does promise to bear. The owner can't tell this from a thaw: in both, a new link comes while its proof is recent and can't be renewed.
+   An earlier takeover made no difference, nor did the pause with etcd up.
 2. *Each request waits for proof that is newer than it is,* as in Raft's ReadIndex, by the next heartbeats or read of etcd. Both tests pass. Every invoke waits
    37 ms more, and 46 other stories fail.
 3. *The same, and etcd is asked at once.* Both tests pass, and so do the random seeds, but three stories fail. In a cluster the median invoke took 6 to 7 ms
@@ -23,4 +29,5 @@ A stale refusal, or an event that is accepted with a revoked key, needs only the
 right after the first it must wait out the second. Today it rides out 2 s of that.
 
 **Test:** `an_owner_that_is_frozen_with_its_clock_serves_no_old_version` and the one after it, in
-`crates/proof/src/stories/known_issues.rs`, expected to fail.
+`crates/proof/src/stories/known_issues.rs`, expected to fail. `a_front_end_that_links_while_etcd_and_half_the_roster_are_silent_is_served`,
+in `succeeding.rs`, passes, and fails with the first attempt.

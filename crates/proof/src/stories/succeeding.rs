@@ -260,3 +260,18 @@ fn a_restarted_worker_runs_nothing_that_a_successor_would_miss_though_all_others
         assert_eq!(world.outcome(second), Ok(Success));
     }
 }
+
+/// To the owner this looks like the moment after a freeze, so it bounds what can be done about one.
+#[test]
+fn a_front_end_that_links_while_etcd_and_half_the_roster_are_silent_is_served() {
+    for fault in [Fault::Kill(CALLER, ms(10)), Fault::Break(CALLER, FIRST)] {
+        let mut world = World::selling(workers(2), 100, 1);
+        world.inflict(Fault::Pause(Node::Etcd, FOR_GOOD));
+        world.inflict(Fault::Pause(B, ms(1800)));
+
+        world.inflict(fault);
+
+        world.wait(ms(200));
+        assert_eq!(world.try_to_buy(), Ok(Success));
+    }
+}
