@@ -310,6 +310,21 @@ def test_a_hand_over_that_was_asked_for_is_not_said_to_have_changed_nothing(own_
     assert answer.status == 503 and b"may or may not" in answer.data
 
 
+def test_a_hand_over_to_a_paused_heir_is_not_said_to_have_failed(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    owner = eventually(lambda: cluster.status()["partitions"][0]["owner"])
+    [heir] = [it for it in cluster.nodes("placement") if it["name"] != owner]
+    cluster.signal(heir, signal.SIGSTOP)
+
+    answer = cluster.operator.http(
+        "PUT", "/lanternfish/v1/partitions/0", {"owner": heir["name"], "force": True}
+    )
+
+    # It may find the request as it wakes.
+    cluster.signal(heir, signal.SIGCONT)
+    assert answer.status == 503 and b"may still" in answer.data
+
+
 def test_a_command_that_fails_part_of_the_way_says_that_its_changes_stand(own_cluster, tmp_path):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenant, folder = cluster.new_tenant(), tmp_path / "shop"

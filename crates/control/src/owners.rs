@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lease::message::{AliasMove, Answer, PartitionStatus, Query, TemplateState, Ticket};
-use model::{Figures, PartitionId, PlacementId, Revision, Role, Seen, TenantId, Topology, VersionId};
+use model::{Epoch, Figures, PartitionId, PlacementId, Revision, Role, Seen, TenantId, Topology, VersionId};
 use tokio::sync::broadcast;
 use tokio::time::timeout;
 
@@ -84,9 +84,9 @@ impl Owners {
         }
     }
 
-    /// The node bids once, if it is linked.
-    pub fn ask_to_take_over(&self, partition: PartitionId, node: PlacementId) {
-        _ = self.queries.send(Query::TakeOver { partition, node });
+    /// The node bids once, if it is linked and the partition is still in that epoch.
+    pub fn ask_to_take_over(&self, partition: PartitionId, epoch: Epoch, node: PlacementId) {
+        _ = self.queries.send(Query::TakeOver { partition, epoch, node });
     }
 
     /// How many of a version's sandboxes are initialized. With no owner to say, none count.

@@ -473,6 +473,8 @@ pub enum Query {
     /// An operator wants this node, and no other that hears this, to bid for the partition.
     TakeOver {
         partition: PartitionId,
+        /// The one that is to end. A paused node may read this long after it has.
+        epoch: Epoch,
         node: PlacementId,
     },
     /// Has this key of the tenant's been revoked? Only the tenant's owner answers.

@@ -241,9 +241,18 @@ impl Placement {
     }
 
     /// A hand-over is a takeover that nobody had to wait for, so it needs no rule of its own.
-    pub fn take_over(&mut self, partition: PartitionId, node: PlacementId, now: Time, out: &mut Vec<Effect>) {
+    /// It ends `epoch` and no other, since a bid wins only if the cell is still as its bidder saw it.
+    pub fn take_over(
+        &mut self,
+        partition: PartitionId,
+        epoch: Epoch,
+        node: PlacementId,
+        now: Time,
+        out: &mut Vec<Effect>,
+    ) {
         let turn = &mut Turn { now, awake: self.awake.now, unreachable: &self.unreachable, out };
         if node == self.config.id
+            && epoch == self.catalog.cell(partition).cell.epoch
             && let Some(Standing::Candidate(candidate)) = self.partitions.get_mut(usize::from(partition.0))
         {
             candidate.bid(&self.config, &self.catalog, turn);

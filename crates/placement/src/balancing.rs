@@ -86,7 +86,8 @@ impl Balancing {
                     HandOverReason::CutOff | HandOverReason::LacksCaller => "cut_off",
                 };
                 counter!("lanternfish_hand_over_bids_total", "reason" => reason).increment(1);
-                placement.take_over(partition, self.node.id, now, out);
+                let epoch = placement.catalog().cell(partition).cell.epoch;
+                placement.take_over(partition, epoch, self.node.id, now, out);
             } else if was_on_trial && !balancer.is_on_trial() {
                 tracing::info!(sample.stalled_percent, "a trial for a hand-over ended without a bid");
             }

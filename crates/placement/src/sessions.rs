@@ -121,8 +121,8 @@ pub async fn control(node: Rc<Node>, stream: Stream) {
                     sender.send(&Answer::KeyChecked { ticket, is_revoked });
                 }
             }
-            Query::TakeOver { partition, node: heir } => {
-                node.step(|placement, now, out| placement.take_over(partition, heir, now, out));
+            Query::TakeOver { partition, epoch, node: heir } => {
+                node.step(|placement, now, out| placement.take_over(partition, epoch, heir, now, out));
             }
         }
     }

@@ -109,18 +109,21 @@ async fn hand_over(
         silent = if force { None } else { silent_host(&control, partition, cell).await };
         if silent.is_none() {
             check_client_is_waiting().await.map_err(|error| failure(error, has_asked))?;
-            control.owners.ask_to_take_over(partition, heir);
+            control.owners.ask_to_take_over(partition, cell.epoch, heir);
             has_asked = true;
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    Err(Error::conflict(match silent {
-        Some(host) => format!(
+    Err(match silent {
+        Some(host) if !has_asked => Error::conflict(format!(
             "Host {host} is silent, so a new owner would refuse functions with small limits until their timeouts \
              had passed. Start its worker or retire it, or use --force"
-        ),
-        None => format!("{owner} did not take the partition; is it up?"),
-    }))
+        )),
+        _ => Error::unavailable(format!(
+            "{owner} was asked to take the partition, and may still do so unless another node does first. \
+             Is it up? Read the status"
+        )),
+    })
 }
 
 /// Also `None` if the owner does not answer, since a hand-over is then the cure.
