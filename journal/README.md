@@ -82,6 +82,7 @@ gone from the tree; where it was built, its file names the commit.
 - [long-audit](long-audit.md): faults of over a minute and half-alive nodes, and why a planted violation was once missed.
 - [random-damage](random-damage.md): twenty seeds of random damage to the NATS stores' disks, and to etcd's.
 - [flaky-tests](flaky-tests.md): finding the tests that depend on luck, by pausing nodes under them.
+- [emulated-runs](emulated-runs.md): the latest runs on cgroup v2, as root and not, and the cause of each failure.
 - [fuzzing](fuzzing.md): each parser, what is asserted of it, and for how long it ran.
 - [security-review](security-review.md): what an independent reviewer broke, and what is still open.
 - [template-review](template-review.md): attacking templates and clones, and the lock that a tenant could hold.
@@ -96,6 +97,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still count once it is closed
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
+- [early_signal_misses_a_wait_for_a_lock](bugs/early_signal_misses_a_wait_for_a_lock.md): A signal that comes as a wait for a lock begins does not end it
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration

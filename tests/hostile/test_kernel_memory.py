@@ -93,6 +93,11 @@ def test_a_signal_ends_a_wait_for_a_lock_only_if_its_handler_asks_for_that(ask, 
     assert ask("wait_for_locks_under_signals", False, library).result == ["EINTR"] * 2
 
 
+@pytest.mark.xfail(strict=False, reason="journal/bugs/early_signal_misses_a_wait_for_a_lock.md")
+def test_a_signal_that_comes_as_a_wait_for_a_lock_begins_ends_it(ask):
+    assert ask("miss_early_alarms", "/var/task/index.py").result <= 1
+
+
 def test_a_signal_interrupts_no_call_that_never_waits_on_linux(ask):
     assert ask("use_sqlite_and_sockets_under_signals", 3000).result == 3000
 

@@ -136,6 +136,22 @@ def close_files_that_have_locks():
                     return refusal
 
 
+def miss_early_alarms(path):
+    """Waits for a lock twenty times, with an alarm that comes at once. Gives how often only the next alarm ended the wait."""
+    holder, waiter, missed = open(path), open(path), 0  # noqa: SIM115
+    fcntl.flock(holder, fcntl.LOCK_EX)
+    signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
+    for attempt in range(20):
+        began = time.monotonic()
+        try:
+            signal.setitimer(signal.ITIMER_REAL, (30 + 5 * attempt) / 1e6, 0.3)
+            fcntl.flock(waiter, fcntl.LOCK_EX)
+        except ZeroDivisionError:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+        missed += time.monotonic() - began > 0.3
+    return missed
+
+
 def call_init_under_signals(times, library):
     """Gives the calls that failed. Python's own forms would try again."""
     libc, failed = ctypes.CDLL(library), set()
