@@ -1,0 +1,51 @@
+# The latest runs on cgroup v2
+
+`make test-vm` runs on Linux 6.1 with pure cgroup v2, under QEMU. [Earlier runs](sandbox-processes.md#on-users-machines) used one machine for each user, which no longer finished within its hour, and stopped at the
+first part that failed. Now each part has a machine of its own, and pytest prints each failure at once. `test_small_machine.py`, `test_blame.py` and `test_cpu_shares.py` are new there.
+
+**There is still no pass in one run.** These were parts, on a host with a load of 40 to 140, where a machine got three or four cores. That starves a cluster, so the runner now allows six for each.
+
+| Code | Part | As root | As an ordinary user |
+|---|---|---|---|
+| 6816c4d | `hostile`, stopped after 116 of 250 | | 102 passed, 8 failed, 6 expected failures |
+| 6816c4d | `test_blame.py` | 9 passed, 1 failed | |
+| 6816c4d | `test_small_machine.py` | 10 passed, 1 failed | |
+| 91e5ec2, with the fix for sockets | `lifecycle`, 27 minutes | 380 passed, 1 failed | 380 passed, 1 failed |
+| The same | `test_cpu_shares.py` | | Passed |
+| The same | `hostile`, four machines at once | Starved from the third test on, and stopped | The same, from the second |
+| The same | `hostile`, other files first, stopped near the half | 115 passed, 2 failed, 3 errors | 128 passed, 6 failed, 8 errors |
+| Just before 641b18d | Tests that had failed, and new ones for memory. In a first try no cluster came up | 3 passed, 1 failed, 1 not finished | 8 passed, 1 not finished |
+| The same | `units` | Passed | |
+
+Between them, these reached every hostile test as the ordinary user but most of the clones' in `test_stalling.py`. As root, `test_bombs.py`, `test_kernel_memory.py`, `test_lies.py` and `test_stalling.py` were hardly run.
+
+## Bugs
+
+- [Sockets were not counted without root](bugs/sockets_are_not_counted_without_root.md). Fixed, and its four tests then passed.
+- [`/proc/1` was visible before Linux 6.4](bugs/init_is_visible_on_old_kernels.md). Fixed, and its test then passed.
+- [An early signal can miss a wait for a lock](bugs/early_signal_misses_a_wait_for_a_lock.md). Open.
+
+## Tests that were wrong
+
+| Test | Why | Now |
+|---|---|---|
+| `a_runtime_may_ask_again_for_an_event...`, 7 failures in an earlier run | By reading: its sandbox is idle while it asks, and is frozen if that takes over 0.4 s | It thaws the sandbox while it waits. All 18 passed |
+| `test_descriptors_sent_with_a_reply...` | Before Linux 6.16 it expected an invalid response. Since a6e33f3 init passes on the bytes and drops the descriptors | It expects exactly that reply, and still counts the worker's files |
+| `test_a_child_that_ran_out_of_memory...` | It needs the kernel to say that init was killed, which [takes Linux 6.15](../docs/security.md) | Before that it expects `Runtime.ExitError` |
+
+## Failures that depend on speed
+
+No limit was changed.
+
+| Test | What happened |
+|---|---|
+| Clusters that did not come up, and deploys that got 503 | etcd or an owner was starved. `test_memory_that_a_template_keeps...` runs two clusters at once, and `test_a_steady_run...[quickly]` failed so twice. Neither has passed here |
+| `no_size_of_nodes_pool_hides_a_thread`, 1 of 6 | The template was refused, but for work that had not ended in its 3 s |
+| `test_the_tenant_pays_for_waking...` | The worker's thread was 16% and 17% busy, where 12% is allowed. That includes the neighbour's invokes. With `api` the connection was closed, probably at the 20 s that an unsigned one gets. Each has also passed |
+| `a_node_clone_can_do_all...`, `a_small_template_has_hundreds...`, `a_node_handlers_first_answer...`, `a_run_is_stopped_at_its_end...` | Failed in an earlier, more crowded run, whose messages were lost. Every case passed in all three runs here |
+
+## Not explained
+
+- `test_a_sandbox_that_is_slow_to_die...[ordinary]` failed two of three times, once with `OutcomeUnknown` in place of a timeout. The neighbour lived. We don't know whether the host or the attack held the worker up.
+- `test_a_fork_bomb_dies_with_its_invoke[clone]` failed one of three times, and its message was lost.
+- As root, the neighbour's invokes once stopped during `test_system_calls.py`, at about the time that the other machine lost etcd.
