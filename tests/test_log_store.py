@@ -414,3 +414,23 @@ def test_following_shows_a_resent_batch_however_much_it_has_shown(own_cluster, t
             following.kill()
 
     assert [output.read_text().count(text) for text in ("belated", "many")] == [1, 260_000]
+
+
+def test_a_read_says_so_if_a_trim_deletes_lines_between_its_pages(own_cluster):
+    tenant = printer(own_cluster(*SMALL, "--set", "log_quota_mb=4"))
+    logs, group = tenant.connect("logs"), {"logGroupName": "/aws/lambda/sample"}
+    print_bursts(tenant, 30, kilobytes=100)
+    say(tenant, "stored")
+    page = logs.filter_log_events(**group, limit=100)
+
+    # Long enough for the notice to lie beyond what a page scans for other reasons.
+    tenant.invoke(event={"text": "later", "bursts": 70}).result
+    tenant.invoke(event={"text": "later" * 200, "lines": 100, "bursts": 21}).result
+    eventually(lambda: was_trimmed(tenant) and kept(tenant) < 2.8 * MB)
+
+    rest = []
+    while "nextToken" in page:
+        page = logs.filter_log_events(**group, nextToken=page["nextToken"])
+        rest += [event["message"] for event in page["events"]]
+    assert "oldest lines were deleted" in rest[-1]
+    assert not any("later" in line for line in rest)

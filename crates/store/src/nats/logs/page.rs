@@ -3,6 +3,7 @@
 //! Lines are stored in the order in which workers send them, which may be long after their times. So the first page
 //! of a read scans to the end of the log. Its cursor then says where that was, and the longest that any line had lagged.
 //! Further pages have only the lines up to there, in order of time, and scan no further ahead than that lag.
+//! The last page also has the notices of trims since then, which may have deleted lines that the read had yet to reach.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
@@ -12,6 +13,7 @@ use anyhow::{Result, bail};
 use model::LogLine;
 
 use super::LogQuery;
+use super::quota::notice_id;
 use super::reader::Collector;
 
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -96,6 +98,8 @@ pub(super) struct PageBuilder {
     bytes: usize,
     limit: usize,
     from_end: bool,
+    /// Not in a read of streams: a trim's notice is in no sandbox's, and a forward token would give it again.
+    wants_later_trims: bool,
     /// The nearest line that did not fit. Nothing beyond it may be kept, or the page would have a gap.
     left_out: Option<Key>,
 }
@@ -110,18 +114,22 @@ impl Collector for PageBuilder {
             bytes: 0,
             limit: query.limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_LINES),
             from_end: query.from_end || query.before.is_some(),
+            wants_later_trims: query.after.is_some() && query.streams.is_empty(),
             left_out: None,
         }
     }
 
     fn insert(&mut self, position: Position, line: LogLine) {
-        if self.known_end().is_some_and(|end| position > end) {
+        let is_later = self.known_end().is_some_and(|end| position > end);
+        if is_later && !(self.wants_later_trims && position.batch == notice_id(position.sent_ms)) {
             return;
         }
         let unix_ms = line.unix_ms.min(position.sent_ms);
         let key = Key { is_new: position > self.seen.start, unix_ms, position };
         if self.given.is_none_or(|given| if self.from_end { key < given.key } else { key > given.key }) {
-            self.see(position, position.sent_ms - unix_ms);
+            if !is_later {
+                self.see(position, position.sent_ms - unix_ms);
+            }
             self.keep(key, line);
         }
     }
@@ -139,7 +147,8 @@ impl Collector for PageBuilder {
         let last_needed =
             |key: Key| key.unix_ms.saturating_add(self.seen.lag_ms).max(self.seen.start.sent_ms);
         let is_full = !self.from_end && self.left_out.is_some_and(|key| last_needed(key) < sent_ms);
-        self.known_end().is_some_and(|end| is_full || end.sent_ms < sent_ms)
+        let may_stop_at_end = !self.wants_later_trims || self.left_out.is_some();
+        self.known_end().is_some_and(|end| is_full || (may_stop_at_end && end.sent_ms < sent_ms))
     }
 }
 

@@ -320,10 +320,14 @@ fn fair_share(mut sizes: Vec<u64>, mut room: u64) -> u64 {
 }
 
 /// Those of one minute have one ID, so that readers show them once, whichever servers hold them.
+pub(super) fn notice_id(sent_ms: u64) -> u64 {
+    sent_ms / 60_000
+}
+
 fn notice(limit: u64) -> Batch {
     let (now, limit_mb) = (unix_ms(), limit.div_ceil(1 << 20));
     let message = format!("your oldest lines were deleted: your logs are limited to {limit_mb} MB");
-    Batch { sent_ms: now, id: now / 60_000, entries: vec![LogEntry::notice(now, &message)] }
+    Batch { sent_ms: now, id: notice_id(now), entries: vec![LogEntry::notice(now, &message)] }
 }
 
 #[cfg(test)]
