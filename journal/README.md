@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
 - [early_signal_misses_a_wait_for_a_lock](bugs/early_signal_misses_a_wait_for_a_lock.md): A signal that comes as a wait for a lock begins does not end it
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
+- [forward_token_skips_late_lines](bugs/forward_token_skips_late_lines.md): GetLogEvents' forward token skips a batch that is stored after a newer one
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
 - [load_that_looks_like_a_cut_moves_a_partition](bugs/load_that_looks_like_a_cut_moves_a_partition.md): Load that looks like a cut can keep a partition moving

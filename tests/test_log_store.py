@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+import uuid
 from contextlib import contextmanager, suppress
 from threading import Thread
 
@@ -434,3 +435,27 @@ def test_a_read_says_so_if_a_trim_deletes_lines_between_its_pages(own_cluster):
         rest += [event["message"] for event in page["events"]]
     assert "oldest lines were deleted" in rest[-1]
     assert not any("later" in line for line in rest)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/forward_token_skips_late_lines.md")
+def test_a_forward_token_gives_a_batch_that_is_sent_again_late(cluster):
+    tenant = cluster.new_tenant()
+    tenant.deploy("followed")
+    tenant.invoke("followed", {"print": "first"})
+    logs, group = tenant.connect("logs"), {"logGroupName": "/aws/lambda/followed"}
+    stores = [Nats(cluster, cluster.credentials("control"), index) for index in range(len(STORES))]
+    subjects = "$JS.API.STREAM.INFO.LOGS", b'{"subjects_filter":">"}'
+    log = eventually(lambda: re.search(rb"(\d+)\.followed", stores[0].request(*subjects)))[1].decode()
+    start = eventually(lambda: logs.filter_log_events(**group, filterPattern="START")["events"])[0]
+    request_id = start["message"].split()[2]
+
+    def get(**token):
+        return logs.get_log_events(**group, logStreamName=request_id, startFromHead=True, **token)
+
+    token, then = get()["nextForwardToken"], varint(start["timestamp"] - 10_000)
+    batch = then + b"\x01\x01" + then + b"\x01" + b"\x10" + uuid.UUID(request_id).bytes + b"\x07belated"
+    for store in stores:
+        store.request(f"log.late.{log}.followed.128", batch)
+
+    assert "belated" in str(get()["events"])
+    assert "belated" in str(get(nextToken=token)["events"])
