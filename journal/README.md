@@ -114,6 +114,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
 - [small_disks_cut_logs_below_their_floor](bugs/small_disks_cut_logs_below_their_floor.md): On disks that lack the room, logs are cut below their floor
 - [starved_machine_fails_invokes](bugs/starved_machine_fails_invokes.md): On a starved machine, invokes fail and answers come late
+- [stolen_frontend_writes_code](bugs/stolen_frontend_writes_code.md): A front-end that has been broken into can have a store write code and logs
 - [stolen_worker_fills_log_store](bugs/stolen_worker_fills_log_store.md): A worker that has been broken into can keep the log store full
 - [stopped_frontend_answers_late](bugs/stopped_frontend_answers_late.md): A front-end that is stopped answers only when it wakes
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read

@@ -1,8 +1,10 @@
 """What a stranger, or whoever has broken into a worker, can do with the cluster's internal ports."""
 
 import http.client
+import json
 import re
 import ssl
+import time
 
 import pytest
 from harness import Caller, run, zip_of
@@ -98,6 +100,25 @@ def test_a_worker_cannot_have_nats_overwrite_code_with_a_reply(cluster, callers,
         assert subjects and nats_says(cluster, callers["worker"], attack, index).startswith("PONG")
 
     assert tenant.invoke().result
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/stolen_frontend_writes_code.md")
+@pytest.mark.parametrize("route", ["reply", "republish"])
+def test_a_front_end_cannot_have_nats_write_code(own_cluster, route):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    cluster.new_tenant().deploy()
+    thief, control = (Nats(cluster, cluster.credentials(role)) for role in ("frontend", "control"))
+
+    relay = {"name": "RELAY", "subjects": ["stored.>"], "republish": {"src": ">", "dest": "code.forged.>"}}
+
+    for _ in range(100):
+        if route == "reply":
+            thief.heard(b"PUB $JS.API.STREAM.CREATE.RELAY code.forged.0 2\r\n{}\r\n")
+        else:
+            thief.request("$JS.API.STREAM.CREATE.RELAY", json.dumps(relay).encode())
+            thief.request("event.0.new", b"junk")
+        time.sleep(0.2)
+        assert b"forged" not in control.request("$JS.API.STREAM.INFO.CODE", b'{"subjects_filter": ">"}')
 
 
 def test_a_front_end_that_has_not_heard_of_a_revocation_lets_no_new_key_be_made(cluster, tenant):

@@ -1,0 +1,17 @@
+# A front-end that has been broken into can have a store write code and logs
+
+Open.
+
+**Showed:** With a front-end's certificate, a request whose reply subject was under `code.` or `log.` had its reply stored there. The code stream keeps one message for each subject, so this should overwrite
+a tenant's sealed code on that store (not tried). A stream made with `republish` writes there too. [security.md](../../docs/security.md#internal-links) says that each role is admitted to its own subjects. It promises no more of a
+stolen front-end, which can read and write etcd, and so can already change any function.
+
+**Cause:** NATS's permissions cover neither reply subjects nor what a stream's configuration says. A front-end creates the event streams, which is how an empty disk gets them.
+
+**Tried:** Front-ends were given an account of their own, as workers have, importing only the creation of streams, new events and the dispatchers' heartbeat. That closed the route by replies. But the server answered
+each creation with "JetStream not enabled for account" as well, and events were refused. And a stream with `republish` still wrote under `code.`, so it was undone. A fix must also take the creation of streams
+from front-ends, and then a store with an empty disk takes no event until another role has reached it. Dispatchers have all of JetStream's API, and so the same reach.
+
+**Test:** `test_a_front_end_cannot_have_nats_write_code` in `tests/test_links.py`, expected to fail by both routes.
+
+**Cost:** None.
