@@ -208,9 +208,32 @@ async fn a_run_is_stopped_at_its_end_and_never_begun_after_it(bench: &Bench) {
     result(&invoke(&mut sandbox, json!(0)).await);
     assert!(bench.printed.borrow().iter().all(|(_, line)| line == "0"));
 
-    let spinning = sandbox.invoke(&invocation(json!(1)), sandbox::now() + Duration::from_millis(300)).await;
-    assert_eq!(error_type(&spinning), "Sandbox.Timedout");
-    assert!(!sandbox.is_usable());
+    let (spin, end) = (invocation(json!(1)), sandbox::now() + Duration::from_millis(300));
+    let (spinning, stalled) = with_stalls(sandbox.invoke(&spin, end)).await;
+    // This thread is the worker's loop, and one that has stood still for so long must not blame the function.
+    let is_held_up = stalled > Duration::from_millis(200)
+        && spinning.ending == model::Ending::PlatformError
+        && String::from_utf8_lossy(&spinning.payload).contains("its worker was held up");
+    if !is_held_up {
+        assert_eq!(error_type(&spinning), "Sandbox.Timedout", "after stalls of {stalled:?}");
+    }
+    assert!(sandbox::now() >= end && !sandbox.is_usable());
+}
+
+/// Also returns how long this thread stood still meanwhile, by a count that owes nothing to the worker's.
+async fn with_stalls<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    let (mut work, mut stalled) = (std::pin::pin!(work), Duration::ZERO);
+    loop {
+        let began = sandbox::now();
+        let done = tokio::time::timeout(Duration::from_millis(5), &mut work).await;
+        let turn = sandbox::now() - began;
+        if turn > Duration::from_millis(90) {
+            stalled += turn;
+        }
+        if let Ok(output) = done {
+            return (output, stalled);
+        }
+    }
 }
 
 async fn init_drops_an_event_that_reaches_it_late(bench: &Bench) {
