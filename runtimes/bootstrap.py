@@ -20,7 +20,8 @@ READY, RESULT, ERROR, FATAL, EXITED, NOT_CLONEABLE = range(6)
 NO_TOKEN = bytes(8)
 EVENT_HEADER = Struct("<II8sQ36s")
 REPLY_HEADER = Struct("<II")
-FLUSHES = (sys.stdout.flush, sys.stderr.flush)
+STREAMS = (sys.stdout, sys.stderr)
+FLUSHES = (*(it.flush for it in STREAMS), *(it.buffer.flush for it in STREAMS))
 LOGS_JSON = os.environ.get("AWS_LAMBDA_LOG_FORMAT") == "JSON"
 LAYER_FOLDERS = ("/opt/python/lib/python{}.{}/site-packages".format(*sys.version_info), "/opt/python")
 MAX_PTH_BYTES = 64 << 10
@@ -335,6 +336,14 @@ def json_record(level, unix_time, fields):
 
 
 def flush_output():
+    for stream in getattr(sys, "stdout", None), getattr(sys, "stderr", None):
+        # The function may have wrapped the output anew. A class of its own is left alone, since its `flush` may log.
+        if type(stream) is type(STREAMS[0]) and stream not in STREAMS:
+            try:
+                if stream.fileno() in (1, 2):
+                    stream.flush()
+            except Exception:
+                pass  # It is closed, or writes to no file.
     for flush in FLUSHES:
         try:
             flush()
@@ -412,10 +421,7 @@ def prepare_interpreter():
     sys.path[1:1] = [folder for folder in LAYER_FOLDERS if folder not in sys.path and os.path.isdir(folder)]
     sys.meta_path.insert(0, LoggingSetup)
     sys.stdout.reconfigure(line_buffering=True)
-    buffers = sys.stdout.buffer, sys.stderr.buffer
-    flush_after_each_call(
-        (print, sys.stdout.write, buffers[0].write, *FLUSHES, *(it.flush for it in buffers))
-    )
+    flush_after_each_call((print, sys.stdout.write, sys.stdout.buffer.write, *FLUSHES))
     # These come from the `site` module, which is skipped to save time.
     builtins.exit = builtins.quit = sys.exit
 

@@ -230,3 +230,48 @@ def test_python_processes_or_threads_that_print_together_keep_their_lines_whole(
 
     assert tenant.invoke(event=kind).result is True
     eventually(lambda: sold <= {line["message"] for line in json_lines(tenant, "logs", "sample")})
+
+
+@pytest.mark.parametrize(
+    "runtime, stream, wrapper",
+    [
+        *((runtime, "stdout", "io.TextIOWrapper(sys.stdout.buffer)") for runtime in PYTHONS),
+        (PYTHONS[0], "stderr", "io.TextIOWrapper(sys.stderr.detach())"),
+        (PYTHONS[1], "stdout", "open(1, 'w', closefd=False)"),
+        (PYTHONS[2], "stdout", "codecs.getwriter('utf8')(sys.stdout.detach())"),
+    ],
+)
+def test_what_python_prints_to_a_new_stream_is_logged_by_its_own_run(tenant, runtime, stream, wrapper):
+    handler = f"""import codecs, io, sys, threading
+threading.Thread().start()
+sys.{stream} = {wrapper}
+def handler(event, context): print("card of", event, file=sys.{stream})"""
+    tenant.deploy(runtime=runtime, code=zip_of({"index.py": handler}))
+
+    for buyer in "alice", "bob":
+        tail = base64.b64decode(tenant.invoke(event=buyer, LogType="Tail").response["LogResult"]).decode()
+        assert f"card of {buyer}" in tail and tail.count("card of") == 1
+
+
+@pytest.mark.parametrize(
+    "stream",
+    ["None", "io.TextIOWrapper(io.BytesIO())", "open(1, 'w', closefd=False); sys.stdout.close()", "Logs()"],
+)
+def test_a_stream_that_cannot_be_flushed_fails_no_run(tenant, stream):
+    handler = f"""import io, logging, sys
+class Logs:
+    def flush(self): logging.warning("flushed")
+sys.stdout = {stream}
+def handler(event, context): return logging.warning("sold") or 1"""
+    tenant.deploy(code=zip_of({"index.py": handler}))
+
+    assert tenant.invoke().result == 1
+
+
+@pytest.mark.parametrize("runtime", NODES)
+def test_node_lists_the_loopback_interface(tenant, runtime):
+    handler = "const found = require('os').networkInterfaces(); exports.handler = async () => found"
+    tenant.deploy(runtime=runtime, code=zip_of({"index.js": handler}))
+
+    ((name, [address]),) = tenant.invoke().result.items()
+    assert (name, address["cidr"], address["internal"]) == ("lo", "127.0.0.1/8", True)

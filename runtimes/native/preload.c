@@ -4,6 +4,7 @@
 // - Standard output is a socket, which the kernel won't open by name, so /dev/stdout and its like are duplicated.
 // - /proc has only processes, so meminfo, cpuinfo and stat are written here, from the function's own limits.
 // - The counts of processors and pages are the function's, not the machine's.
+// - Netlink is refused, so the list of network interfaces is made here. It has only the loopback.
 // - A call that is passed to init can be interrupted by a signal until init takes it up, so it is then made again.
 // - A template is told of each request for random bytes or for the time, since its clones would share what was made from them.
 #undef _FORTIFY_SOURCE
@@ -11,6 +12,9 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netinet/in.h>
 #include <sched.h>
 #include <stdarg.h>
 #include <stdint.h>
@@ -275,6 +279,23 @@ ALIAS("open") int open64(const char *, int, ...);
 ALIAS("openat") int openat64(int, const char *, int, ...);
 ALIAS("__open_2") int __open64_2(const char *, int);
 ALIAS("fopen") FILE *fopen64(const char *, const char *);
+
+// It is one block, since glibc's `freeifaddrs` is only `free`.
+EXPORT int getifaddrs(struct ifaddrs **list) {
+  struct {
+    struct ifaddrs entry;
+    struct sockaddr_in address, mask;
+    char name[IF_NAMESIZE];
+  } *loopback = calloc(1, sizeof *loopback);
+  if (!loopback) return -1;
+  loopback->address = (struct sockaddr_in){.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  loopback->mask = (struct sockaddr_in){.sin_family = AF_INET, .sin_addr = {htonl(IN_CLASSA_NET)}};
+  loopback->entry.ifa_name = strcpy(loopback->name, "lo");
+  loopback->entry.ifa_flags = IFF_UP | IFF_RUNNING | IFF_LOOPBACK;
+  loopback->entry.ifa_addr = (struct sockaddr *)&loopback->address;
+  loopback->entry.ifa_netmask = (struct sockaddr *)&loopback->mask;
+  return *list = &loopback->entry, 0;
+}
 
 // Init never fails these with EINTR, so that error means that the call has not begun.
 EXPORT int connect(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {

@@ -164,7 +164,7 @@ fn process_controls() -> Code {
 fn socket_kinds() -> Code {
     let tcp_or_udp = if_one_of(2, &[0, IPPROTO_TCP, IPPROTO_UDP], allow(), fail(EPROTONOSUPPORT));
     let stream_or_datagram = if_any_bit(1, 0xc, fail(ESOCKTNOSUPPORT), tcp_or_udp);
-    // Node takes ENOSYS to mean that there are no interfaces to list, and throws on any other error.
+    // Programs want netlink to list the interfaces. preload.c answers `getifaddrs` without it.
     let other_family = if_one_of(0, &[AF_NETLINK], fail(ENOSYS), fail(EAFNOSUPPORT));
     let internet = if_one_of(0, &[AF_INET, AF_INET6], stream_or_datagram, other_family);
     if_one_of(0, &[AF_UNIX], allow(), internet)
