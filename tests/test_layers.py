@@ -124,6 +124,40 @@ def test_nor_does_it_in_a_worker_or_a_child_process(tenant, client, runtime):
     assert tenant.invoke().result == [["/var/task/src/utils/a.js", "/opt/nodejs/node_modules/utils/b.js"]] * 2
 
 
+@pytest.mark.parametrize(
+    "runtime, others",
+    [
+        *((runtime, []) for runtime in NODES),
+        pytest.param(
+            NODES[1],
+            ["nodejs/node_modules/utils/c.js"],
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="journal/bugs/node_path_hides_versioned_layer.md"
+            ),
+        ),
+    ],
+)
+def test_nor_does_it_hide_a_layers_folder_for_one_version_of_node(tenant, client, runtime, others):
+    folder = f"nodejs/node{runtime.removeprefix('nodejs').removesuffix('.x')}/node_modules"
+    files = [f"{folder}/{name}.js" for name in ("utils/a", "utils/b", "prices/index")] + others
+    layer = publish(
+        client, "utils", zip_of(dict.fromkeys([*files, "nodejs/node_modules/older/index.js"], ""))
+    )
+    here = """const elsewhere = exports.handler;
+        exports.handler = async () => (await import("prices/index.js"), require("older"),
+            [JSON.parse(eval(resolve)), ...(await elsewhere())])"""
+    code = zip_of({"index.js": RESOLVES_ELSEWHERE + here, "src/utils/a.js": ""})
+    variables = {"Variables": {"NODE_PATH": "./src"}}
+    tenant.deploy_with_snap_start(
+        runtime=runtime, code=code, Layers=[layer], Environment=variables, MemorySize=512, Timeout=60
+    )
+
+    for function in ("sample", "sample:1"):
+        assert (
+            tenant.invoke(function).result == [["/var/task/src/utils/a.js", f"/opt/{folder}/utils/b.js"]] * 3
+        )
+
+
 def test_python_runs_pth_files_and_sitecustomize(tenant, client):
     def with_pth(folder, name):
         lines = f"vendor\nimport sys; sys.ran.append('{name}')\n"

@@ -207,7 +207,8 @@ fn move_in(runtime: Pid, launch: &Launch) -> anyhow::Result<()> {
             .with_context(|| format!("mounting {}", place.display()))?;
     }
     if let Some(node_path) = launch.environment.get("NODE_PATH") {
-        super::node_modules::merge(node_path)?;
+        let execution_env = launch.environment.get("AWS_EXECUTION_ENV");
+        super::node_modules::merge(node_path, execution_env.map(String::as_str))?;
     }
     mount_tmp(launch)
 }
