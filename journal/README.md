@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [long_chain_is_stopped_early](bugs/long_chain_is_stopped_early.md): A chain through over 1,000 functions can be stopped before any has run 16 times
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
+- [node_path_hides_versioned_layer](bugs/node_path_hides_versioned_layer.md): A `NODE_PATH` of the function's own hid a layer's folder for one version of Node
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
@@ -238,6 +239,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lowered_retries_still_retry](bugs/lowered_retries_still_retry.md): An event was retried after its retries had been turned off
 - [machines_oom_kill_is_blamed_on_function](bugs/machines_oom_kill_is_blamed_on_function.md): A kill by the machine was blamed on the function
 - [many_logs_are_cut_below_their_floor](bugs/many_logs_are_cut_below_their_floor.md): With very many tenants, logs were cut below the 256 KiB that they are promised
+- [more_seeds_repeat_in_clones](bugs/more_seeds_repeat_in_clones.md): Seeds from seven more routes repeated in clones
 - [moved_node_leaves_its_secrets](bugs/moved_node_leaves_its_secrets.md): A node that was moved left its secrets behind
 - [moved_reservation_escapes_tenant_limit](bugs/moved_reservation_escapes_tenant_limit.md): An account's limit could be passed by moving a reservation
 - [neighbours_clones_get_busy_tenant_penalized](bugs/neighbours_clones_get_busy_tenant_penalized.md): Any tenant could bring the CPU penalty down on another
@@ -247,6 +249,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [no_content_breaks_http2](bugs/no_content_breaks_http2.md): A 204 with a body broke HTTP/2
 - [no_page_when_every_frontend_is_down](bugs/no_page_when_every_frontend_is_down.md): Nobody was paged when every front-end was down
 - [node_callback_error_reported_as_success](bugs/node_callback_error_reported_as_success.md): A Node handler's error was reported as a success
+- [node_cannot_list_interfaces](bugs/node_cannot_list_interfaces.md): Node's `os.networkInterfaces()` threw
 - [node_ignores_versioned_layer](bugs/node_ignores_versioned_layer.md): Node ignored a layer's versioned folder
 - [node_internal_extension_hangs](bugs/node_internal_extension_hangs.md): An extension inside Node's own process hung every invoke
 - [node_invoke_starts_on_stale_state](bugs/node_invoke_starts_on_stale_state.md): A Node invoke began before its event loop had caught up
@@ -298,6 +301,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [revoked_key_reads_through_cut_off_nodes](bugs/revoked_key_reads_through_cut_off_nodes.md): A revoked key could read logs and dead letters through nodes that were cut off
 - [revoked_operator_key_reads_status](bugs/revoked_operator_key_reads_status.md): An operator's revoked key read the status through nodes that were cut off
 - [revoked_operator_key_still_changes](bugs/revoked_operator_key_still_changes.md): A revoked operator's calls went on being saved
+- [rewrapped_output_given_to_later_invoke](bugs/rewrapped_output_given_to_later_invoke.md): What Python printed to a stream of its own was logged under a later request
 - [rollback_retry_goes_back_twice](bugs/rollback_retry_goes_back_twice.md): `rollback` asked for another try, which went back twice
 - [rollback_to_latest_keeps_bad_code](bugs/rollback_to_latest_keeps_bad_code.md): A rollback to `$LATEST` kept the bad code live
 - [rolling_restart_spreads_etcd_damage](bugs/rolling_restart_spreads_etcd_damage.md): Restarting etcd's members in turn spread the leader's damage to all three
@@ -340,6 +344,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [tcp_fragments_pin_uncharged_pages](bugs/tcp_fragments_pin_uncharged_pages.md): Unread TCP bytes pinned pages that nobody was charged for
 - [templates_use_up_workers_descriptors](bugs/templates_use_up_workers_descriptors.md): Templates used up a worker's descriptors
 - [tenants_threads_abort_worker_in_container](bugs/tenants_threads_abort_worker_in_container.md): A tenant's threads aborted a worker in a container
+- [timeout_test_assumed_no_stall](bugs/timeout_test_assumed_no_stall.md): A test of timeouts assumed that its thread never stalls
 - [trim_after_repair_deletes_newest](bugs/trim_after_repair_deletes_newest.md): After a repair, trimming deleted a log's newest lines and kept its oldest
 - [trim_between_pages_is_silent](bugs/trim_between_pages_is_silent.md): A trim between two pages left a hole in a read, and nothing said so
 - [trust_peer_refuses_deadly_disk](bugs/trust_peer_refuses_deadly_disk.md): `trust-peer` refused a disk that etcd dies of, and advised `trust-disk`

@@ -128,7 +128,7 @@ function serveEvents(handler, readyBody, onEndOfPriming) {
 async function prime(template, handler) {
   const outsideInvokes = current;
   template.beginPriming();
-  watchContext = template.watchRequestId;
+  watchContext = template.watchContext;
   await new Promise((resolve) => serveEvents(handler, "", resolve));
   watchContext = undefined;
   current = outsideInvokes;

@@ -47,14 +47,17 @@ OPENSSL_FAMILIES = ("RAND_", "BN_", "DH_", "DSA_", "EC_", "EVP_", "RSA_")
 C_SOURCES = ("getrandom", "getentropy", "clock", "clock_gettime", "gettimeofday", "time", "timespec_get")
 # These read the clock unless they are given a time, as the argument with this index.
 TIME_ARGUMENTS = {"asctime": 0, "ctime": 0, "gmtime": 0, "localtime": 0, "strftime": 1}
+# Where a file's status, taken as a tuple, has its times.
+TIME_INDEXES = {7, 8, 9}
+LOG_STREAM = "AWS_LAMBDA_LOG_STREAM_NAME"
 STANDARD_FOLDER = os.path.dirname(os.__file__) + "/"
 OWN_FOLDER = os.path.dirname(__file__) + "/"
 MAX_NAMES = 4
 
 # `(module, file, line)` of each draw. It is None except between `record` and `finish`.
 draws = None
-# The same of each reading of a clock, and of each reading of a priming call's ID.
-readings, id_readings = set(), set()
+# The same of each reading of a clock, of a priming call's ID, and of the log stream's name.
+readings, id_readings, stream_readings = set(), set(), set()
 # `(class, name, what it had under that name)` of each attribute that is watched.
 watched_attributes = []
 # Weak references to the instances of `random.Random` that were given no seed. Each clone seeds them again.
@@ -71,6 +74,7 @@ def record():
         os.getrandom = Watched(os.getrandom)
     sys.meta_path.insert(0, ImportWatcher)
     native.record_draws()
+    watch_log_stream()
     if {"*", "clock:*"}.isdisjoint(accepted_names()):
         watch_clocks()
         watch_file_times()
@@ -117,19 +121,55 @@ def watch_file_times():
 
         field = watch_attribute(os.stat_result, name, property(read))
 
+    def read_by_index(status, key):
+        value = tuple.__getitem__(status, key)
+        indexes = range(len(status))[key]
+        if status.st_dev in devices and not TIME_INDEXES.isdisjoint(
+            indexes if type(key) is slice else [indexes]
+        ):
+            note_reading(readings, sys._getframe().f_back)
+        return value
+
+    def unpack(status):
+        if status.st_dev in devices:
+            note_reading(readings, sys._getframe().f_back)
+        return tuple.__iter__(status)
+
+    watch_attribute(os.stat_result, "__getitem__", read_by_index)
+    watch_attribute(os.stat_result, "__iter__", unpack)
     for name in "st_atime", "st_ctime", "st_mtime", "st_atime_ns", "st_ctime_ns", "st_mtime_ns":
         watch(name)
 
 
-def watch_request_id(context_class):
-    """It is random, so a priming call may keep it as a seed or as the sandbox's name."""
+def watch_log_stream():
+    """Its name is random. Only code that names the variable counts, since a copy of the environment reads them all."""
 
-    def read(context):
-        note_reading(id_readings, sys._getframe(1))
-        return vars(context)["aws_request_id"]
+    def read(environment, key):
+        if type(key) is str and key == LOG_STREAM:
+            frame = sys._getframe().f_back
+            while frame and frame.f_globals.get("__name__") in ("os", "collections.abc", "_collections_abc"):
+                frame = frame.f_back
+            if frame and LOG_STREAM in frame.f_code.co_consts:
+                note_reading(stream_readings, frame)
+        return look_up(environment, key)
 
-    watched = property(read, lambda context, value: vars(context).update(aws_request_id=value))
-    watch_attribute(context_class, "aws_request_id", watched)
+    look_up = watch_attribute(type(os.environ), "__getitem__", read)
+
+
+def watch_context(context_class):
+    """A priming call may keep its ID as a seed or as the sandbox's name, and its remaining time follows the clock."""
+
+    def read(context, name):
+        if name in ("aws_request_id", "__dict__"):
+            note_reading(id_readings, sys._getframe().f_back)
+        return object.__getattribute__(context, name)
+
+    def get_remaining_time_in_millis(context):
+        note_reading(readings, sys._getframe().f_back)
+        return remaining(context)
+
+    watch_attribute(context_class, "__getattribute__", read)
+    remaining = watch_attribute(context_class, "get_remaining_time_in_millis", get_remaining_time_in_millis)
 
 
 def watch_attribute(owner, name, watched):
@@ -158,8 +198,10 @@ def review():
     found["clock:"] |= unrecognized(readings, HARMLESS_READINGS)
     for place in unrecognized(id_readings, {}).values():
         found[""]["request-id"] = f"the request's ID at {place}"
+    for place in unrecognized(stream_readings, {}).values():
+        found[""]["log-stream"] = f"the log stream's name at {place}"
     # It looks its functions up in the C library itself, where they are not watched.
-    if "cffi" in sys.modules:
+    if "cffi" in sys.modules or has_generated_cffi_module():
         found["unseen:"]["cffi"] = "cffi"
 
     accepted = accepted_names()
@@ -173,6 +215,14 @@ def review():
                 f" {','.join(prefix + name for name in names)} to the variable {SETTING}"
             )
     return None
+
+
+def has_generated_cffi_module():
+    """One that cffi has compiled, as `cryptography` has, is linked as usual, and so is watched."""
+    return "_cffi_backend" in sys.modules and any(
+        type(module) is type(sys) and {"_cffi_backend", "ffi"} <= vars(module).keys()
+        for module in list(sys.modules.values())
+    )
 
 
 def unrecognized(places, harmless):

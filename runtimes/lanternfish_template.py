@@ -27,7 +27,7 @@ def record_init():
 
 def begin_priming(context_class):
     priming.begin()
-    randomness.watch_request_id(context_class)
+    randomness.watch_context(context_class)
 
 
 def before_snapshot_hooks():

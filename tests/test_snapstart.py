@@ -249,6 +249,12 @@ def test_a_generator_of_the_functions_own_that_is_seeded_from_the_clock_differs_
         *zip(PYTHONS, ["time.time()", "time.perf_counter_ns()", "time.clock_gettime(1)"], strict=True),
         *((runtime, "+new Date()") for runtime in NODES),
         *((runtime, "__import__('resource').getrusage(0).ru_utime + 1") for runtime in PYTHONS),
+        *((runtime, "__import__('os').stat('/tmp')[8]") for runtime in PYTHONS),
+        (PYTHONS[0], "__import__('os').stat('/tmp')[-3:][0]"),
+        (PYTHONS[1], "[*__import__('os').stat('/tmp')][8]"),
+        *((runtime, "performance.toJSON().timeOrigin") for runtime in NODES),
+        *((runtime, "performance.nodeTiming.duration") for runtime in NODES),
+        *((runtime, "new File([], 'a').lastModified") for runtime in NODES),
         (NODES[1], "Date().length"),
         (NODES[0], "Intl.DateTimeFormat().format().length"),
         (NODES[1], "performance.mark('a').startTime"),
@@ -295,6 +301,7 @@ def test_a_reading_of_the_clock_at_import_prevents_cloning_until_it_is_accepted(
             for runtime in PYTHONS
         ),
         (PYTHONS[0], "import os; os.path.isdir('/tmp'), os.stat('/tmp').st_size"),
+        (PYTHONS[2], "import os; os.stat('/tmp')[6], os.stat('/tmp')[:7], os.stat(__file__)[8]"),
         *(
             (runtime, "const { statSync } = require('fs'); statSync(__filename).mtime, statSync('/tmp').size")
             for runtime in NODES
@@ -376,6 +383,14 @@ def test_priming_that_reads_the_clock_is_left_out(tenant, kind, setup, expressio
         (Function, "seeds = []", "seeds.append(context.aws_request_id)", "request-id"),
         (NodeFunction, "const seeds = [], read = () => Date.now()", "seeds.push(read())", "clock:index.js"),
         (NodeFunction, "const seeds = []", "seeds.push(context.awsRequestId)", "request-id"),
+        (Function, "seeds = []", "seeds.append(vars(context)['aws_request_id'])", "request-id"),
+        (Function, "seeds = []", "seeds.append(context.get_remaining_time_in_millis())", "clock:index"),
+        (
+            NodeFunction,
+            "const seeds = [], read = (context) => context.getRemainingTimeInMillis()",
+            "seeds.push(read(context))",
+            "clock:index.js",
+        ),
     ],
 )
 def test_priming_may_read_the_clock_or_its_requests_id_once_that_is_accepted(
@@ -504,6 +519,37 @@ def test_a_way_to_the_system_that_is_not_watched_prevents_cloning(tenant, kind, 
     assert reason in kind(tenant, setup, files).configuration()["StateReason"]
 
 
+def test_a_module_that_cffi_has_generated_prevents_cloning(tenant):
+    """This is what cffi writes for `long time(void *);`. It does not import `cffi`."""
+    generated = r"""import _cffi_backend
+ffi = _cffi_backend.FFI('_libc', _version=0x2601,
+    _types=b'\x00\x00\x03\x0D\x00\x00\x04\x03\x00\x00\x00\x0F\x00\x00\x09\x01\x00\x00\x00\x01',
+    _globals=(b'\x00\x00\x00\x23time', 0))"""
+    setup = "from _libc import ffi; seed = ffi.dlopen('libc.so.6').time(ffi.NULL)"
+    function = Function(tenant, setup, package("cffi==2.0.0") | {"_libc.py": generated})
+
+    assert "add unseen:cffi to the variable" in function.configuration()["StateReason"]
+
+
+@pytest.mark.parametrize(
+    "runtime, reading", [*zip(PYTHONS, ["environ[%r]", "environ.get(%r)", "getenv(%r)"], strict=True)]
+)
+def test_the_log_streams_name_at_import_prevents_cloning(tenant, runtime, reading):
+    function = Function(
+        tenant, "import os; seed = os." + reading % "AWS_LAMBDA_LOG_STREAM_NAME", runtime=runtime
+    )
+
+    assert "add log-stream to the variable" in function.configuration()["StateReason"]
+
+
+def test_a_copy_of_the_environment_does_not(tenant):
+    setup = (
+        "import os; dict(os.environ), {**os.environ}, os.environ.copy(), [os.getenv(it) for it in os.environ]"
+    )
+
+    assert Function(tenant, setup).configuration().get("StateReason") is None
+
+
 @pytest.mark.parametrize("kind, pid", [(Function, "os.getpid()"), (NodeFunction, "process.pid")])
 def test_the_pid_at_import_is_that_of_every_ordinary_start(tenant, kind, pid):
     """So a seed that is taken from it repeats with or without `SnapStart`."""
@@ -560,10 +606,19 @@ def test_a_seed_that_the_import_fetched_differs_in_clones(tenant):
     raises=AssertionError, strict=True, reason="journal/bugs/fetched_seed_repeats_in_clones.md"
 )
 @pytest.mark.parametrize(
-    "value", ["id(object())", "logging.makeLogRecord({}).created", "os.environ['AWS_LAMBDA_LOG_STREAM_NAME']"]
+    "kind, value",
+    [
+        (Function, "id(object())"),
+        (Function, "logging.makeLogRecord({}).created"),
+        (Function, "str(os.environ.copy())"),
+        (Function, "hash('a')"),
+        (NodeFunction, "process.env.AWS_LAMBDA_LOG_STREAM_NAME"),
+        (NodeFunction, "require('vm').runInNewContext('Date.now()', new Proxy({}, {}))"),
+    ],
 )
-def test_a_seed_from_what_ordinary_imports_also_read_differs_in_clones(tenant, value):
-    answers = Function(tenant, f"import logging, os; seed = {value}").first_answers(3, "seed")
+def test_a_seed_from_what_ordinary_imports_also_read_differs_in_clones(tenant, kind, value):
+    prelude = "import logging, os; " if kind is Function else "const "
+    answers = kind(tenant, f"{prelude}seed = {value}").first_answers(3, "seed")
 
     assert len({answer["value"] for answer in answers}) == len(answers)
 

@@ -1,6 +1,7 @@
 // Notes which code reads the clock during a template's init, because the reading may have become a generator's seed.
 "use strict";
 
+const { File } = require("node:buffer");
 const { Stats, statSync } = require("node:fs");
 const os = require("node:os");
 const { dirname } = require("node:path");
@@ -48,6 +49,13 @@ exports.record = function () {
   replaceGetter(Object.getPrototypeOf(performance), "timeOrigin", watched);
   replaceGetter(PerformanceEntry.prototype, "startTime", watched);
   replaceGetter(Event.prototype, "timeStamp", watched);
+  replaceGetter(File.prototype, "lastModified", watched);
+  const { nodeTiming } = performance;
+  for (const [name, { get, configurable }] of Object.entries(Object.getOwnPropertyDescriptors(nodeTiming))) {
+    if (get && configurable) replaceGetter(nodeTiming, name, watched);
+  }
+  for (const owner of [performance, nodeTiming]) watch(Object.getPrototypeOf(owner), "toJSON");
+  watch(PerformanceEntry.prototype, "toJSON");
   watch(process.hrtime, "bigint");
   for (const name of ["hrtime", "uptime", "cpuUsage", "resourceUsage"]) watch(process, name);
   watch(os, "uptime");
@@ -66,6 +74,10 @@ exports.watchContext = function (context, global) {
   watchDate(global);
   // Node has copied the new global to the function's object.
   delete context.Date;
+};
+
+exports.watchRemainingTime = function (context) {
+  if (isRecording) context.getRemainingTimeInMillis = watched(context.getRemainingTimeInMillis);
 };
 
 function watchDate(global) {

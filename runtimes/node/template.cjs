@@ -57,7 +57,10 @@ exports.recordInit = function () {
 };
 
 exports.beginPriming = priming.begin;
-exports.watchRequestId = randomness.watchRequestId;
+exports.watchContext = function (context) {
+  randomness.watchRequestId(context);
+  clock.watchRemainingTime(context);
+};
 
 function noteWorker({ worker }) {
   randomness.noteWorker();
