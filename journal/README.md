@@ -306,7 +306,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [rollback_to_latest_keeps_bad_code](bugs/rollback_to_latest_keeps_bad_code.md): A rollback to `$LATEST` kept the bad code live
 - [rolling_restart_spreads_etcd_damage](bugs/rolling_restart_spreads_etcd_damage.md): Restarting etcd's members in turn spread the leader's damage to all three
 - [rot_under_the_cache_is_never_mended](bugs/rot_under_the_cache_is_never_mended.md): Damage beneath the page cache was found for ever and never mended
-- [run_in_many_processes_gets_neighbour_killed](bugs/run_in_many_processes_gets_neighbour_killed.md): A run that filled its worker with small processes got a neighbour's run killed
 - [running_store_drops_events_unnoticed](bugs/running_store_drops_events_unnoticed.md): A running store dropped events, and nobody noticed
 - [sandbox_outlives_its_keep_alive](bugs/sandbox_outlives_its_keep_alive.md): Sandboxes outlived their keep-alive
 - [saved_change_is_answered_429](bugs/saved_change_is_answered_429.md): A change that was saved could be answered with 429

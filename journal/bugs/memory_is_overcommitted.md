@@ -3,8 +3,7 @@
 Open.
 
 **Showed:** Two scripts in `tests/known_bugs/worker/`, on 800 MB. `hog_that_grows_again_and_again_kills_neighbours_runs`: a
-neighbour whose invokes each take 60 MB loses one or two in 3 tries of 32 (28% of them at 7454c13), [since the kernel prefers a
-sandbox that holds half of the worker](run_in_many_processes_gets_neighbour_killed.md). A hog that has several smaller sandboxes escapes that. `much_smaller_tenants_growth_kills_large_tenants_runs`: a sale
+neighbour whose invokes each take 60 MB loses 3 to 7% of them (28% at 7454c13). `much_smaller_tenants_growth_kills_large_tenants_runs`: a sale
 that holds 575 MB loses some runs when another tenant grows to 300. Three or four tenants that grow at once do the same. And a run that grows is
 killed once its tenant holds three quarters of what the largest does: beside twelve runs of 40 MB, at 326 MB.
 
@@ -14,7 +13,7 @@ each holds. A small tenant that is quicker than the worker is killed by the kern
 **Fix:** Not fixed. Reserving every run's `MemorySize` would fix them, and would leave room for a small part of the sandboxes that the
 main job needs. Stalling a tenant in place of killing it needs `memory.high`, which cgroup v1 lacks.
 
-**Test:** Those scripts, and the second case of `test_a_quick_run_outlives_those_that_have_filled_the_worker_with_small_processes`, all expected to fail.
+**Test:** Those scripts, and `test_a_quick_run_outlives_those_that_have_filled_the_worker_with_small_processes`, all expected to fail.
 
 **Tried:** Stopping every large tenant at a floor [made worse bugs](quick_hog_gets_neighbours_oom_killed.md). Then 8e2e119 and 8065cbd made both
 scripts hold, and were undone, because each of their three parts killed runs that had lived:
@@ -26,5 +25,7 @@ scripts hold, and were undone, because each of their three parts killed runs tha
 | The largest tenant's processes get a higher `oom_score_adj` than the others' | A worker that inherits a high score ranked before its tenants. Without root, a hog could hide from it by `PR_SET_DUMPABLE` |
 
 The third part was then tried alone, with scores above the worker's own. The first script held 3 times of 3, but a sale of 23 runs of 20 MB lost four
-of them in each of 6 tries to another tenant's run that took 300 MB at once. Without it, the sale lost 14 in 9 tries, and none in four of those.
-Choosing the largest tenant only for 10 s after the kernel had stopped its growth held too, but cost that sale 12 runs in 3 tries, against 9, once one of its own had grown too far.
+of them in each of 6 tries to another tenant's run that took 300 MB at once. Without it, the sale lost 14 in 9 tries.
+
+Last, 907ec10 gave the higher score only to a sandbox that held over half of its worker, until 2 s after it last did. The first script held in 29 tries of 32, against 1 of 10.
+But a sandbox that had freed its memory kept the score, and its next run, of 1 MB, was killed for two neighbours' growth, 5 times of 6 against none. It was undone.

@@ -14,7 +14,6 @@ use model::TenantId;
 
 use crate::cgroup::{Memory, OwnedCgroup};
 use crate::cpu_shares::TenantCgroups;
-use crate::oom_victim::OomVictim;
 
 /// Of the worker's memory, what one burst must leave to others.
 const FLOOR_PERCENT: u64 = 15;
@@ -29,7 +28,6 @@ const FULL_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct GrowthLimits {
     for_new_tenant: AtomicU64,
     state: Mutex<State>,
-    pub oom_victim: OomVictim,
 }
 
 #[derive(Default)]
@@ -47,7 +45,7 @@ struct Tenant {
 
 impl Default for GrowthLimits {
     fn default() -> Self {
-        Self { for_new_tenant: u64::MAX.into(), state: Mutex::default(), oom_victim: OomVictim::default() }
+        Self { for_new_tenant: u64::MAX.into(), state: Mutex::default() }
     }
 }
 
@@ -97,9 +95,6 @@ impl GrowthLimits {
         for (tenant, cgroup) in measured {
             tenant.is_growing |= cgroup.limit_total_memory(next_limit(tenant.held, largest, memory)).is_err();
         }
-        // That can be slow, and must not hold up the next round.
-        drop(state);
-        self.oom_victim.choose(memory.total, largest);
     }
 }
 

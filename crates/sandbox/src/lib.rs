@@ -30,7 +30,6 @@ mod machine;
 mod message;
 mod monitor;
 mod oom;
-mod oom_victim;
 mod output;
 mod peak_memory;
 mod response_stream;

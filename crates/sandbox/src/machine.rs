@@ -29,7 +29,6 @@ use crate::growth::GrowthLimits;
 use crate::helper::{self, EgressPolicy, Keeper, Order, PlatformAccess, Setup, Spawners};
 use crate::kernel_memory::KernelMemory;
 use crate::launch::{Folders, Launch, find_extensions};
-use crate::oom_victim::OomVictim;
 use crate::output::Log;
 use crate::runtime::InstalledRuntime;
 use crate::template::Cgroups;
@@ -268,10 +267,6 @@ impl Machine {
         &self.0.kernel_memory
     }
 
-    pub(crate) fn oom_victim(&self) -> &OomVictim {
-        &self.0.growth_limits.oom_victim
-    }
-
     pub(crate) fn warden(&self) -> &Warden {
         &self.0.warden
     }
@@ -503,8 +498,6 @@ impl Blank {
         self.init.keep_network_figures(receipt(&self.channel).await?);
 
         if !self.is_template {
-            // A template's clones would inherit its score, and keep it.
-            machine.growth_limits.oom_victim.watch(&self.cgroup, version.memory_mb);
             let cgroup = self.cgroup.clone();
             // If this fails, only the tenant's own sandboxes suffer.
             tokio::task::spawn_blocking(move || cgroup.set_cpu_weight(1.0));

@@ -89,8 +89,8 @@ fn shut_in(mould: &Mould, template: Option<&Cgroup>) -> anyhow::Result<[OwnedFd;
     template.map_or(Ok(()), Cgroup::join_legacy)?;
     // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
     process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
-    let (proc, score) = (File::open("/proc/self")?, crate::oom_victim::USUAL_SCORE.to_string());
-    write_at(&proc, "oom_score_adj", &score).context("volunteering for the machine's OOM killer")?;
+    let proc = File::open("/proc/self")?;
+    write_at(&proc, "oom_score_adj", "1000").context("volunteering for the machine's OOM killer")?;
 
     // These come before the user namespace, so that no capability in that one can ever apply to them.
     thread::move_into_link_name_space(mould.root.as_fd(), Some(LinkNameSpaceType::Mount))?;

@@ -312,7 +312,6 @@ impl Inner {
             let clone = checked.inspect_err(|error| inner.retire(error))?;
             inner.machine.kernel_memory().admit(&clone.cgroup, Some(&clone.init), inner.version.memory_mb);
             // A hostile template's spare may not be waiting, so it is frozen like any idle sandbox that uses CPU.
-            inner.machine.oom_victim().watch(&clone.cgroup, inner.version.memory_mb);
             let ward = inner.machine.warden().admit(clone.cgroup.clone(), inner.version.memory_mb, false);
             ward.rest();
             Ok((clone, ward))
