@@ -97,7 +97,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still count once it is closed
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
-- [early_signal_misses_a_wait_for_a_lock](bugs/early_signal_misses_a_wait_for_a_lock.md): A signal that comes as a wait for a lock begins does not end it
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
 - [forward_token_skips_late_lines](bugs/forward_token_skips_late_lines.md): GetLogEvents' forward token skips a batch that is stored after a newer one
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
@@ -178,6 +177,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [down_kills_runs_and_stops_nothing](bugs/down_kills_runs_and_stops_nothing.md): `down` killed runs, stopped nothing, and exited 0
 - [download_bodies_bloat_frontend](bugs/download_bodies_bloat_frontend.md): Bodies of waiting downloads were held uncharged
 - [drained_sick_worker_fails_others_cold_starts](bugs/drained_sick_worker_fails_others_cold_starts.md): A drained worker that reached no store failed other workers' cold starts
+- [early_signal_misses_a_wait_for_a_lock](bugs/early_signal_misses_a_wait_for_a_lock.md): A signal that comes as a wait for a lock begins did not end it
 - [eased_limits_on_refusals](bugs/eased_limits_on_refusals.md): Two tests had stopped bounding how long a refusal takes
 - [empty_partition_never_gets_owner](bugs/empty_partition_never_gets_owner.md): An emptied partition never got an owner again
 - [empty_store_hides_logs](bugs/empty_store_hides_logs.md): A store with a new disk hid lines from a read
@@ -188,6 +188,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [failed_grant_lands_after_its_removal](bugs/failed_grant_lands_after_its_removal.md): A grant that had failed opened a URL after its removal
 - [few_bytes_pin_megabytes](bugs/few_bytes_pin_megabytes.md): A few bytes kept megabytes in a front-end, uncharged
 - [file_locks_shared_between_sandboxes](bugs/file_locks_shared_between_sandboxes.md): File locks were shared between sandboxes
+- [finished_events_keep_disks_full](bugs/finished_events_keep_disks_full.md): Finished events behind a dead letter kept small disks full
 - [flipped_key_deletes_code](bugs/flipped_key_deletes_code.md): One flipped bit in one etcd member deleted a function's code
 - [flipped_revision_splits_etcd](bugs/flipped_revision_splits_etcd.md): A flipped revision made one etcd member skip a tenant's changes
 - [flood_outruns_log_trim](bugs/flood_outruns_log_trim.md): Logs that outran trimming pushed out other tenants' lines
@@ -327,7 +328,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [socket_errors_escape_memory_limit](bugs/socket_errors_escape_memory_limit.md): Queued ICMP errors escaped the memory limit
 - [sockets_are_not_counted_without_root](bugs/sockets_are_not_counted_without_root.md): Without root, a sandbox's sockets could pass its memory limit
 - [stale_revision_reopens_url](bugs/stale_revision_reopens_url.md): An outdated RevisionId reopened a URL
+- [stalled_link_times_out_stream](bugs/stalled_link_times_out_stream.md): A stream that the platform held up was said to have timed out
 - [stalled_uploads_fill_a_proxys_share](bugs/stalled_uploads_fill_a_proxys_share.md): Behind a load balancer, one stranger could get every tenant's larger calls refused
+- [starved_inits_keep_a_worker_overloaded](bugs/starved_inits_keep_a_worker_overloaded.md): Starved inits kept a worker overloaded for good
 - [status_and_doctor_report_health_falsely](bugs/status_and_doctor_report_health_falsely.md): `status` and `doctor` misreported nodes
 - [stolen_worker_erases_logs](bugs/stolen_worker_erases_logs.md): A worker that was broken into could erase everyone's logs
 - [stopped_worker_blocks_next_owner](bugs/stopped_worker_blocks_next_owner.md): A worker that was stopped in the ordinary way blocked functions after the next takeover

@@ -16,6 +16,7 @@
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -308,10 +309,36 @@ EXPORT int bind(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {
 
 EXPORT int listen(int fd, int backlog) { return TEMP_FAILURE_RETRY(syscall(SYS_listen, fd, backlog)); }
 
-// As on Linux, a signal interrupts only a call that has to wait for a lock.
+// As on Linux, a signal interrupts only a call that has to wait for a lock. So such a call first tries without waiting.
+// A handler that ran meanwhile would be over before the wait began, so signals are held back until it is known to be needed.
+static sigset_t hold_signals(void) {
+  sigset_t all, before;
+  sigfillset(&all);
+  sigprocmask(SIG_BLOCK, &all, &before);
+  return before;
+}
+
+// Lets them go, and says whether to wait for the lock. If a signal has ended that wait already, `errno` is then EINTR.
+static int must_wait(int result, const sigset_t *before) {
+  int error = errno;
+  sigset_t pending;
+  if (result < 0 && error == EAGAIN && sigpending(&pending) == 0) {
+    for (int number = 1; number < NSIG; number++) {
+      struct sigaction action;
+      if (sigismember(&pending, number) != 1 || sigismember(before, number) || sigaction(number, NULL, &action)) continue;
+      if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN && !(action.sa_flags & SA_RESTART)) error = EINTR;
+    }
+  }
+  sigprocmask(SIG_SETMASK, before, NULL);
+  errno = error;
+  return result < 0 && error == EAGAIN;
+}
+
 EXPORT int flock(int fd, int operation) {
+  if (operation & LOCK_NB) return TEMP_FAILURE_RETRY(syscall(SYS_flock, fd, operation));
+  sigset_t before = hold_signals();
   int result = TEMP_FAILURE_RETRY(syscall(SYS_flock, fd, operation | LOCK_NB));
-  return result < 0 && errno == EWOULDBLOCK && !(operation & LOCK_NB) ? syscall(SYS_flock, fd, operation) : result;
+  return must_wait(result, &before) ? syscall(SYS_flock, fd, operation) : result;
 }
 
 EXPORT int fcntl(int fd, int command, ...) {
@@ -319,9 +346,11 @@ EXPORT int fcntl(int fd, int command, ...) {
   va_start(rest, command);
   void *argument = va_arg(rest, void *);
   va_end(rest);
-  if (command == F_OFD_SETLK || command == F_OFD_SETLKW) {
+  if (command == F_OFD_SETLK) return TEMP_FAILURE_RETRY(__fcntl(fd, command, argument));
+  if (command == F_OFD_SETLKW) {
+    sigset_t before = hold_signals();
     int result = TEMP_FAILURE_RETRY(__fcntl(fd, F_OFD_SETLK, argument));
-    if (result == 0 || errno != EAGAIN || command == F_OFD_SETLK) return result;
+    if (!must_wait(result, &before)) return result;
   }
   return __fcntl(fd, command, argument);
 }

@@ -93,7 +93,6 @@ def test_a_signal_ends_a_wait_for_a_lock_only_if_its_handler_asks_for_that(ask, 
     assert ask("wait_for_locks_under_signals", False, library).result == ["EINTR"] * 2
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/early_signal_misses_a_wait_for_a_lock.md")
 def test_a_signal_that_comes_as_a_wait_for_a_lock_begins_ends_it(ask):
     assert ask("miss_early_alarms", "/var/task/index.py").result <= 1
 
