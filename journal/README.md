@@ -104,9 +104,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [load_that_looks_like_a_cut_moves_a_partition](bugs/load_that_looks_like_a_cut_moves_a_partition.md): Load that looks like a cut can keep a partition moving
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [long_chain_is_stopped_early](bugs/long_chain_is_stopped_early.md): A chain through over 1,000 functions can be stopped before any has run 16 times
+- [long_runs_keep_borrowed_seats](bugs/long_runs_keep_borrowed_seats.md): Long runs keep a neighbour from its share of seats
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [node_path_hides_versioned_layer](bugs/node_path_hides_versioned_layer.md): A `NODE_PATH` of the function's own hid a layer's folder for one version of Node
+- [payloads_or_templates_get_steady_run_killed](bugs/payloads_or_templates_get_steady_run_killed.md): A neighbour's payloads or templates can get a steady run killed
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
@@ -120,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
 - [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Two tenants can take all of the pids that tenants share
 - [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
+- [unpacking_takes_uncounted_memory](bugs/unpacking_takes_uncounted_memory.md): Unpacking zips of many files takes memory that is charged to no tenant
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
 
 **Fixed, or found to be no bug**

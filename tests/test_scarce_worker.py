@@ -219,3 +219,18 @@ def test_broken_code_that_had_no_room_for_its_template_does_not_go_live(with_102
 
     tenant.client.delete_function(FunctionName="shop-0")
     eventually(lambda: version("broken")["State"] == "Failed", within=120)
+
+
+@pytest.mark.xfail(reason="journal/bugs/long_runs_keep_borrowed_seats.md")
+def test_a_tenant_gets_its_share_of_seats_beside_runs_that_sleep(own_cluster):
+    cluster = own_cluster(*ONE_WORKER, "--set", "sandboxes_per_host=32")
+    hog, shop = cluster.new_tenant(), cluster.new_tenant()
+
+    with ThreadPoolExecutor(40) as pool, Hold() as asleep, Hold() as buying:
+        for tenant, hold, wanted in (hog, asleep, 30), (shop, buying, 6):
+            tenant.deploy(code=HOG, Timeout=100)
+            for _ in range(wanted):
+                before, run = hold.runs, pool.submit(tenant.invoke, event=hold.event)
+                eventually(lambda hold=hold, before=before, run=run: hold.runs > before or run.done())
+
+        assert buying.runs == 6

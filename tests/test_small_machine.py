@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
+from zipfile import ZIP_STORED
 
 import pytest
 from harness import Hold, at_once, events, eventually, support, zip_of
@@ -61,6 +62,12 @@ def handler(event, context):
     while len(held) < 6:
         held.append(b"x" * (4 << 20))
         time.sleep(0.06)
+"""
+KEEPS_FROM_INIT = """
+import time
+
+held = [time.sleep(0.03) or b"x" * (5 << 20) for _ in range(12)]
+handler = lambda *_: None
 """
 OUTGROWS = """
 import time
@@ -172,8 +179,9 @@ def test_a_steady_run_outlives_a_tenant_that_grows(small_machine, workers, stead
     assert run.result().result == "finished"
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/memory_is_overcommitted.md")
-@pytest.mark.parametrize("runs", [1, 2])
+@pytest.mark.parametrize(
+    "runs", [1, pytest.param(2, marks=pytest.mark.xfail(reason="journal/bugs/memory_is_overcommitted.md"))]
+)
 def test_a_quick_run_outlives_those_that_have_filled_the_worker_with_small_processes(small_machine, runs):
     cluster = small_machine(800)
     hog, shop, worker = tenant_in(cluster), tenant_in(cluster), cluster.node("worker-0")
@@ -311,6 +319,70 @@ def test_cached_files_leave_room_for_sandboxes(small_machine):
         reader.client.delete_function(FunctionName=name)
 
     can_have_three_sandboxes(neighbour)
+
+
+def zips_of_many_files(count, files=60_000, name_length=100):
+    empty = {f"d{number % 60}/{number:0>{name_length}}": "" for number in range(files)}
+    for number in range(count):
+        yield f"f{number}", zip_of(empty | {"index.py": f"handler = lambda *_: {number}"}, ZIP_STORED)
+
+
+@pytest.mark.xfail(reason="journal/bugs/unpacking_takes_uncounted_memory.md")
+def test_a_neighbours_unpacked_files_leave_room_for_a_run(small_machine):
+    cluster = small_machine(800)
+    hog, shop = cluster.new_tenant(), tenant_in(cluster)
+
+    for name, code in zips_of_many_files(7):
+        hog.deploy(name, code=code, Timeout=100)
+        hog.invoke(name)
+        # So that the limits on growth have followed.
+        time.sleep(0.5)
+        assert [shop.invoke(event={"mb": 220}).result for _ in range(2)] == ["finished"] * 2
+
+
+def worker_peak_mb(cluster):
+    status = Path(f"/proc/{cluster.node('worker-0')['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+
+
+@pytest.mark.xfail(reason="journal/bugs/unpacking_takes_uncounted_memory.md")
+def test_one_tenants_loads_take_at_most_128_mb_of_the_worker(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--hosts-per-worker", 1)
+    hog = tenant_in(cluster)
+    hog.invoke()
+    before = worker_peak_mb(cluster)
+    for name, code in zips_of_many_files(2, files=99_000, name_length=200):
+        hog.deploy(name, code=code, Timeout=100)
+
+    at_once(2, lambda number: hog.invoke(f"f{number}"))
+
+    assert worker_peak_mb(cluster) - before <= 128
+
+
+@pytest.mark.xfail(reason="journal/bugs/payloads_or_templates_get_steady_run_killed.md")
+def test_a_steady_run_outlives_a_neighbours_templates(small_machine):
+    cluster = small_machine(800)
+    hog, shop = cluster.new_tenant(), tenant_in(cluster)
+    code, snap_start = zip_of({"index.py": KEEPS_FROM_INIT}), {"ApplyOn": "PublishedVersions"}
+
+    def publish():
+        hog.deploy(name := uuid.uuid4().hex, code=code, MemorySize=256, Publish=True, SnapStart=snap_start)
+        time.sleep(0.5)
+        hog.invoke(f"{name}:1")
+
+    def repeat(index):
+        while time.monotonic() < end:
+            with suppress(hog.client.exceptions.ClientError):
+                publish() if index else shop.invoke(event={"mb": 60, "sleep": 0.1})
+            time.sleep(0.05)
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        run = pool.submit(shop.invoke, event=hold.event | {"mb": 100, "pause": 0.02})
+        eventually(lambda: hold.runs)
+        end = time.monotonic() + 10
+        at_once(4, repeat)
+
+    assert run.result().result == "finished"
 
 
 def can_have_three_sandboxes(tenant):
