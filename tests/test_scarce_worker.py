@@ -1,6 +1,7 @@
 """A worker that has few pids or open files keeps some for itself and for the next tenant."""
 
 import os
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -175,6 +176,30 @@ def test_no_more_starts_are_begun_for_inits_that_wait_for_a_core(own_cluster):
         assert refuses_starts()
 
     eventually(lambda: status_of_a_cold_start() == 200)
+
+
+def test_inits_that_download_after_a_wait_keep_no_other_from_starting(own_cluster):
+    cluster = restart_worker(own_cluster(*ONE_WORKER), "taskset", "--cpu-list", min(os.sched_getaffinity(0)))
+    tenant = cluster.new_tenant()
+
+    with ThreadPoolExecutor() as pool, Hold() as inits:
+        source = f"""import os, time
+time.sleep(1)
+os.mknod(file := "/tmp/{inits.event["hold"]}")
+while os.path.exists(file):
+    time.sleep(0.02)
+    end = time.process_time() + 0.002
+    while time.process_time() < end: pass
+"""
+        tenant.deploy("downloads", code=zip_of({"index.py": source}), Timeout=200)
+        for count in 1, 2:
+            pool.submit(tenant.invoke, "downloads")
+            eventually(lambda count=count: inits.runs >= count)
+
+        for _ in range(20):
+            tenant.deploy(name := uuid.uuid4().hex, code=returning(1))
+            assert tenant.invoke(name).result == 1
+            time.sleep(0.5)
 
 
 def test_a_version_beyond_its_tenants_share_of_templates_falls_back_until_there_is_room(own_cluster):

@@ -15,3 +15,5 @@ could finish before its time was up. This may be what took [the failed audits](s
 **Bugs in the fix:** An init that waited once, as for a secret, and then computed had given its permit back for good, so the overload still fed itself. It now counts against its tenant again when it goes on.
 Those that are begun while it waits still compete with it afterwards, but no more are added to them.
 Starved prewarms also kept their permits, and so got another function of that tenant 503 (`test_a_tenants_busy_sandboxes_do_not_starve_the_building_of_its_next`). Only a start that an invoke awaits now keeps one.
+And three inits that downloaded, at a tenth of a core, took their permits again for good, so that 7 of 20 other starts got 503. An init now takes one again only while it keeps wanting a core
+(`test_inits_that_download_after_a_wait_keep_no_other_from_starting`).

@@ -15,6 +15,8 @@ use crate::{Worker, now};
 
 /// An init that uses under 2% of a core for this long, and wants none, is taken to be blocked, and gives its permit back meanwhile.
 const BLOCKED_AFTER: Duration = Duration::from_millis(50);
+/// It takes the permit again if it wants a core at this many moments in a row.
+const SAMPLES_TO_RESUME: u32 = 3;
 
 impl<B: Backend> Worker<B> {
     pub async fn fetch(self: Rc<Self>, version: Arc<Version>) {
@@ -102,7 +104,17 @@ impl<B: Backend> Worker<B> {
                 (monitor(), self.state.borrow().request_awaiting(version, id).is_some());
             is_awaited && spawn_blocking(|| monitor.is_some_and(|it| it.is_runnable())).await.unwrap_or(false)
         };
-        let (mut before, mut blocked_at) = (None, None::<Instant>);
+        // One that downloads is runnable now and then too.
+        let keeps_needing_cpu = async || {
+            for _ in 0..SAMPLES_TO_RESUME {
+                sleep(BLOCKED_AFTER / SAMPLES_TO_RESUME).await;
+                if !needs_cpu().await {
+                    return false;
+                }
+            }
+            true
+        };
+        let (mut before, mut blocked_at, mut has_resumed) = (None, None::<Instant>, false);
         loop {
             // A tenant may have thousands that hang, so those are looked at less and less often.
             sleep(blocked_at.map_or(BLOCKED_AFTER, |at| (at.elapsed() / 4).max(BLOCKED_AFTER))).await;
@@ -110,11 +122,12 @@ impl<B: Backend> Worker<B> {
             let Some((before, used)) = std::mem::replace(&mut before, now_used).zip(now_used) else {
                 continue;
             };
-            if blocked_at.is_none() && used < before + BLOCKED_AFTER / 50 && !needs_cpu().await {
+            let may_be_blocked = has_resumed || used < before + BLOCKED_AFTER / 50;
+            if blocked_at.is_none() && may_be_blocked && !needs_cpu().await {
                 blocked_at = Some(Instant::now());
                 self.schedule(|scheduler, now, out| scheduler.init_blocked(id, now, out));
-            } else if blocked_at.is_some() && used > before && needs_cpu().await {
-                blocked_at = None;
+            } else if blocked_at.is_some() && used > before && keeps_needing_cpu().await {
+                (blocked_at, has_resumed) = (None, true);
                 self.state.borrow_mut().scheduler.init_resumed(id);
             }
         }
