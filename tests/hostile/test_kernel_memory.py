@@ -1,15 +1,23 @@
 """Linux charges some of its memory to no cgroup. A function can have only so much of that."""
 
+import os
+import platform
+import re
 import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from signal import SIGALRM, SIGCONT, SIGSTOP
 
 import pytest
-from harness import zip_of
+from harness import Hold, eventually, zip_of
 from harness.hostile import SOURCES
 
 pytestmark = pytest.mark.xdist_group("hostile")
 
 CODE = zip_of({"index.py": (SOURCES / "kernel_memory.py").read_bytes()})
 IP_RECVERR = 11
+FLOCK = {"x86_64": "73", "aarch64": "32"}[platform.machine()]
 
 
 @pytest.fixture
@@ -94,7 +102,33 @@ def test_a_signal_ends_a_wait_for_a_lock_only_if_its_handler_asks_for_that(ask, 
 
 
 def test_a_signal_that_comes_as_a_wait_for_a_lock_begins_ends_it(ask):
-    assert ask("miss_early_alarms", "/var/task/index.py").result <= 1
+    """Init is stopped, so that the signal surely comes during the first try. A timer would race, as it does on Linux."""
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(ask, "wait_for_a_lock_once_released", "/var/task/index.py", hold.event["hold"])
+        eventually(lambda: hold.runs)
+        init, runtime = init_and_runtime(hold)
+        os.kill(init, SIGSTOP)
+        try:
+            threads = Path(f"/proc/{init}/task")
+            eventually(lambda: all("\tT (" in (it / "status").read_text() for it in threads.iterdir()))
+            hold.release()
+            eventually(lambda: Path(f"/proc/{runtime}/syscall").read_text().split()[0] == FLOCK)
+            os.kill(runtime, SIGALRM)
+        finally:
+            os.kill(init, SIGCONT)
+
+        assert answer.result().result == "interrupted"
+
+
+def init_and_runtime(hold):
+    """They are the first two processes of the sandbox."""
+    found = {}
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if (process / "root/tmp" / hold.event["hold"]).exists():
+                inner = re.search(r"^NSpid:.*\t(\d+)$", (process / "status").read_text(), re.M)[1]
+                found[int(inner)] = int(process.name)
+    return [found[inner] for inner in sorted(found)[:2]]
 
 
 def test_a_signal_interrupts_no_call_that_never_waits_on_linux(ask):

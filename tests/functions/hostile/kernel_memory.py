@@ -136,20 +136,17 @@ def close_files_that_have_locks():
                     return refusal
 
 
-def miss_early_alarms(path):
-    """Waits for a lock twenty times, with an alarm that comes at once. Gives how often only the next alarm ended the wait."""
-    holder, waiter, missed = open(path), open(path), 0  # noqa: SIM115
+def wait_for_a_lock_once_released(path, hold):
+    holder, waiter = open(path), open(path)  # noqa: SIM115
     fcntl.flock(holder, fcntl.LOCK_EX)
     signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
-    for attempt in range(20):
-        began = time.monotonic()
-        try:
-            signal.setitimer(signal.ITIMER_REAL, (30 + 5 * attempt) / 1e6, 0.3)
-            fcntl.flock(waiter, fcntl.LOCK_EX)
-        except ZeroDivisionError:
-            signal.setitimer(signal.ITIMER_REAL, 0)
-        missed += time.monotonic() - began > 0.3
-    return missed
+    open(f"/tmp/{hold}", "w").close()
+    while os.path.exists(f"/tmp/{hold}"):
+        time.sleep(0.01)
+    try:
+        fcntl.flock(waiter, fcntl.LOCK_EX)
+    except ZeroDivisionError:
+        return "interrupted"
 
 
 def call_init_under_signals(times, library):
