@@ -10,6 +10,7 @@ import os
 import select
 import sys
 import time
+from _signal import signal
 from _struct import Struct
 
 from _lanternfish_output import flush_after_each_call, forget_forks
@@ -347,8 +348,8 @@ def flush_output():
     for flush in FLUSHES:
         try:
             flush()
-        except ValueError:
-            pass  # The handler has closed it.
+        except (ValueError, OSError):
+            pass  # The handler has closed it, or its descriptor.
 
 
 def reply(kind, body, token):
@@ -421,7 +422,7 @@ def prepare_interpreter():
     sys.path[1:1] = [folder for folder in LAYER_FOLDERS if folder not in sys.path and os.path.isdir(folder)]
     sys.meta_path.insert(0, LoggingSetup)
     sys.stdout.reconfigure(line_buffering=True)
-    flush_after_each_call((print, sys.stdout.write, sys.stdout.buffer.write, *FLUSHES))
+    flush_after_each_call((print, sys.stdout.write, sys.stdout.buffer.write, signal, *FLUSHES))
     # These come from the `site` module, which is skipped to save time.
     builtins.exit = builtins.quit = sys.exit
 

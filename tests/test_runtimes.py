@@ -194,6 +194,37 @@ def test_pythons_unfinished_line_is_logged_when_its_run_times_out(tenant):
     assert b"step 3..." in base64.b64decode(tenant.invoke(LogType="Tail").response["LogResult"])
 
 
+@pytest.mark.parametrize("runtime", ["python3.11", "python3.13", "python3.14"])
+def test_a_signal_handler_may_print_beside_unfinished_lines(tenant, runtime):
+    """Python itself would fail if the signal came as a full buffer was written out, so there are too few dots to fill it."""
+    handler = """import signal
+def tick(*_):
+    print("tick")
+    signal.setitimer(signal.ITIMER_REAL, 0.0002 if dots else 0)
+def handler(event, context):
+    global dots
+    signal.signal(signal.SIGALRM, tick)
+    for dots in range(4000, -1, -1):
+        if dots == 4000: tick()
+        print(end=".")
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    return "done"
+"""
+    tenant.deploy(runtime=runtime, code=zip_of({"index.py": handler}))
+
+    assert [tenant.invoke().result for _ in range(3)] == ["done"] * 3
+
+
+def test_a_rewrapped_output_whose_descriptor_is_closed_costs_no_result(tenant):
+    handler = """import io, os, sys
+sys.stdout = io.TextIOWrapper(sys.stdout.detach())
+def handler(event, context): print("lost"); os.close(1); return "done"
+"""
+    tenant.deploy(code=zip_of({"index.py": handler}))
+
+    assert tenant.invoke().result == "done"
+
+
 def test_a_python_clones_unfinished_line_is_logged_too(tenant):
     handler = """import os
 def handler(event, context): print(os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"], end="..."); os._exit(1)"""

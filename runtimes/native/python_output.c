@@ -3,7 +3,9 @@
 // Unbuffered streams would write each piece of a `print` apart, and so mix the lines of threads and processes. The functions
 // are wrapped in the tables from which Python calls them, so that `print` stays the built-in one, which compilers look for.
 // Once the process has started a thread or has forked, an unfinished line waits for its end, or another's text could land in it.
+// So it does once there is a signal handler, since one that prints during a flush raises an error.
 #include <pthread.h>
+#include <signal.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <sys/single_threaded.h>
@@ -19,14 +21,14 @@ typedef PyObject *Method(void *, void *, void *, void *, void *);
 static PyObject *streams[STREAMS], *flushes[STREAMS];
 // How many wrapped calls this thread is in, and a bit for each stream that they have written to.
 static __thread unsigned depth, written;
-static bool has_forked;
+static bool has_forked, handles_signals;
 
 static void note_fork(void) { has_forked = true; }
 
 static PyObject *call_and_flush(Method *method, void *self, void *first, void *second, void *third, void *fourth) {
   depth++;
   PyObject *result = method(self, first, second, third, fourth);
-  for (int index = 0; result && __libc_single_threaded && !has_forked && index < STREAMS; index++) {
+  for (int index = 0; result && __libc_single_threaded && !has_forked && !handles_signals && index < STREAMS; index++) {
     if (self == streams[index]) written |= 1 << index;
     if (depth > 1 || !(written & 1 << index)) continue;
     written &= ~(1 << index);
@@ -45,6 +47,14 @@ static PyObject *call_and_flush(Method *method, void *self, void *first, void *s
   }
 WRAPPER(print) WRAPPER(write_text) WRAPPER(write_bytes)
 
+// `asyncio.run` handles SIGINT, and prints nothing for it.
+static Method *real_set_handler;
+static PyObject *set_handler(void *self, void *arguments, void *count, void *third, void *fourth) {
+  PyObject *result = real_set_handler(self, arguments, count, third, fourth);
+  if (result && PyLong_AsLong(*(PyObject **)arguments) != SIGINT) handles_signals = true;
+  return result;
+}
+
 static Method *replace(PyObject *function, Method *wrapper) {
   PyMethodDef *definition = ((PyCFunctionObject *)function)->definition;
   Method *real = (void *)definition->function;
@@ -52,16 +62,17 @@ static Method *replace(PyObject *function, Method *wrapper) {
   return real;
 }
 
-// Takes a tuple: `print`, the `write` of a text stream and that of its buffer, and then the `flush` of each of the streams.
+// Takes a tuple: `print`, the `write` of a text stream and that of its buffer, `signal`, and then the `flush` of each of the streams.
 static PyObject *flush_after_each_call(PyObject *self, PyObject *functions) {
   Py_IncRef(functions);
   for (int index = 0; index < STREAMS; index++) {
-    flushes[index] = PyTuple_GetItem(functions, 3 + index);
+    flushes[index] = PyTuple_GetItem(functions, 4 + index);
     streams[index] = ((PyCFunctionObject *)flushes[index])->self;
   }
   real_print = replace(PyTuple_GetItem(functions, 0), print);
   real_write_text = replace(PyTuple_GetItem(functions, 1), write_text);
   real_write_bytes = replace(PyTuple_GetItem(functions, 2), write_bytes);
+  real_set_handler = replace(PyTuple_GetItem(functions, 3), set_handler);
   pthread_atfork(note_fork, NULL, NULL);
   // For extensions. Without a buffer, `puts` would write its line in two pieces.
   setvbuf(stdout, NULL, _IOLBF, 0);
