@@ -162,6 +162,8 @@ def watch_context(context_class):
     def read(context, name):
         if name in ("aws_request_id", "__dict__"):
             note_reading(id_readings, sys._getframe().f_back)
+        if name == "log_stream_name":
+            note_reading(stream_readings, sys._getframe().f_back)
         return object.__getattribute__(context, name)
 
     def get_remaining_time_in_millis(context):

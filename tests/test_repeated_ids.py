@@ -16,7 +16,8 @@ for (const file of process.env.MODULES.split(" ")) modules.push(await import(`./
 export async function handler(event, context) {
   const ids = Object.assign({}, ...modules.map(({ draw }) => draw()));
   await new Promise((resolve) => setTimeout(resolve, event.priming ? 0 : 300));
-  return { ids, sandbox: context.logStreamName, kind: process.env.AWS_LAMBDA_INITIALIZATION_TYPE };
+  const sandbox = event.priming || context.logStreamName;
+  return { ids, sandbox, kind: process.env.AWS_LAMBDA_INITIALIZATION_TYPE };
 }
 """
 # Modules to import, and the draws to accept.

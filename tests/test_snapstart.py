@@ -23,13 +23,15 @@ import os, time
 def handler(event, context):
     time.sleep(event["nap"])
     kind = os.environ["AWS_LAMBDA_INITIALIZATION_TYPE"]
-    return {"kind": kind, "sandbox": context.log_stream_name, "value": eval(event["expression"])}
+    sandbox = os.environ.get("LANTERNFISH_PRIMING") or context.log_stream_name
+    return {"kind": kind, "sandbox": sandbox, "value": eval(event["expression"])}
 """
 NODE_HANDLER = """;
 exports.handler = async (event, context) => {
   await require("timers/promises").setTimeout(event.nap * 1000);
   const kind = process.env.AWS_LAMBDA_INITIALIZATION_TYPE;
-  return { kind, sandbox: context.logStreamName, value: (await eval(event.expression)) ?? null };
+  const sandbox = process.env.LANTERNFISH_PRIMING ?? context.logStreamName;
+  return { kind, sandbox, value: (await eval(event.expression)) ?? null };
 };
 """
 ACCEPTS_OWN_DRAWS = {"Environment": {"Variables": {"LANTERNFISH_ACCEPTED_DRAWS": "index,numpy.random"}}}
@@ -384,6 +386,8 @@ def test_priming_that_reads_the_clock_is_left_out(tenant, kind, setup, expressio
         (NodeFunction, "const seeds = [], read = () => Date.now()", "seeds.push(read())", "clock:index.js"),
         (NodeFunction, "const seeds = []", "seeds.push(context.awsRequestId)", "request-id"),
         (Function, "seeds = []", "seeds.append(vars(context)['aws_request_id'])", "request-id"),
+        (Function, "seeds = []", "seeds.append(context.log_stream_name)", "log-stream"),
+        (NodeFunction, "const seeds = []", "seeds.push(context.logStreamName)", "log-stream"),
         (Function, "seeds = []", "seeds.append(context.get_remaining_time_in_millis())", "clock:index"),
         (
             NodeFunction,

@@ -13,3 +13,7 @@ does not count, since its calls are watched as any native code's are. [Some rout
 
 **Cost:** An import that uses one of these starts as usual until the name is accepted. That includes a `File` that was given its time, and unpacking the status of a file in `/tmp`.
 A handler that asks for its remaining time in priming is cloned unprimed until then.
+
+`context`'s log stream is watched in priming too, so a handler that reports it is cloned without priming until it accepts `log-stream`. Three of the tests' own handlers did, and now read it only in a real invoke.
+Others that were seen to lose their priming are Middy and Powertools' `inject_lambda_context`. An import loses its clones if it only asks whether Python's environment has the log stream's variable,
+runs OpenTelemetry's Lambda detector, or adds a `Blob` to `undici`'s `FormData`.

@@ -81,8 +81,13 @@ const pools = [];
 const kindOfPool = new WeakMap();
 let isRecording = false;
 let hasRunWorker = false;
-/** The first frame that read a priming call's ID. */
-let idReader;
+/** What a priming call's context has that is random, with the name by which it is accepted. */
+const CONTEXT_IDS = {
+  awsRequestId: ["request-id", "the request's ID"],
+  logStreamName: ["log-stream", "the log stream's name"],
+};
+/** The first frame that read each of those. */
+const idReaders = {};
 
 /** Starts to record draws. This must come before the function's code, which may keep references to these functions. */
 exports.record = function () {
@@ -140,14 +145,16 @@ function callersOf(callee) {
   return callers.length || frames[0]?.file.startsWith("node:internal/deps/") ? callers : [{ file: "callbacks", site: "" }];
 }
 
-/** It is random, so a priming call may keep it as a seed or as the sandbox's name. */
-exports.watchRequestId = function (context) {
-  let id = context.awsRequestId;
-  function get() {
-    if (isRecording) idReader ??= callersOf(get)[0];
-    return id;
+/** A priming call may keep one as a seed or as the sandbox's name. */
+exports.watchIds = function (context) {
+  for (const key of Object.keys(CONTEXT_IDS)) {
+    let id = context[key];
+    const get = function () {
+      if (isRecording) idReaders[key] ??= callersOf(get)[0];
+      return id;
+    };
+    Object.defineProperty(context, key, { get, set: (other) => (id = other) });
   }
-  Object.defineProperty(context, "awsRequestId", { get, set: (other) => (id = other) });
 };
 
 /** A Worker has generators of its own, which are not watched. */
@@ -168,7 +175,10 @@ exports.review = function () {
     add("", frames[0]);
   }
   if (contextState[3] !== contextStateAtFirst) found[""].set("vm", "a vm context");
-  if (idReader) found[""].set("request-id", `the request's ID at ${packageOf(idReader) ?? lineOf(idReader)}`);
+  for (const [key, [name, what]] of Object.entries(CONTEXT_IDS)) {
+    const reader = idReaders[key];
+    if (reader) found[""].set(name, `${what} at ${packageOf(reader) ?? lineOf(reader)}`);
+  }
   if (process.moduleLoadList.includes("NativeModule wasi")) found["unseen:"].set("wasi", "wasi");
   if (hasRunWorker) found["unseen:"].set("workers", "workers");
   for (const frame of clock.suspects()) add("clock:", frame);

@@ -58,7 +58,7 @@ exports.recordInit = function () {
 
 exports.beginPriming = priming.begin;
 exports.watchContext = function (context) {
-  randomness.watchRequestId(context);
+  randomness.watchIds(context);
   clock.watchRemainingTime(context);
 };
 

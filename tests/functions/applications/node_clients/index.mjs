@@ -9,5 +9,6 @@ export async function handler(event, context) {
   // A timer has to send it before the invoke ends.
   while (event.is_collected && !(await hasArrived(id))) await sleep(50);
   await sleep(200);
-  return { id, sandbox: context.logStreamName, kind: process.env.AWS_LAMBDA_INITIALIZATION_TYPE };
+  const sandbox = process.env.LANTERNFISH_PRIMING ?? context.logStreamName;
+  return { id, sandbox, kind: process.env.AWS_LAMBDA_INITIALIZATION_TYPE };
 }
