@@ -182,6 +182,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [drained_sick_worker_fails_others_cold_starts](bugs/drained_sick_worker_fails_others_cold_starts.md): A drained worker that reached no store failed other workers' cold starts
 - [early_signal_misses_a_wait_for_a_lock](bugs/early_signal_misses_a_wait_for_a_lock.md): A signal that comes as a wait for a lock begins did not end it
 - [eased_limits_on_refusals](bugs/eased_limits_on_refusals.md): Two tests had stopped bounding how long a refusal takes
+- [empty_files_use_up_inodes](bugs/empty_files_use_up_inodes.md): Empty files used up the inodes of a worker's disk
 - [empty_partition_never_gets_owner](bugs/empty_partition_never_gets_owner.md): An emptied partition never got an owner again
 - [empty_store_hides_logs](bugs/empty_store_hides_logs.md): A store with a new disk hid lines from a read
 - [etcd_scrub_reads_the_cache](bugs/etcd_scrub_reads_the_cache.md): etcd's scrub did not see decay on the disk, or a deleted database
@@ -318,6 +319,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [signal_ends_wait_for_lock](bugs/signal_ends_wait_for_lock.md): A signal ended a wait for a lock in spite of `SA_RESTART`
 - [signal_interrupts_flock](bugs/signal_interrupts_flock.md): A signal could interrupt a `flock` that does not wait
 - [simulator_seeds](bugs/simulator_seeds.md): Six seeds of the simulator failed
+- [sleeping_runs_keep_neighbours_code_out](bugs/sleeping_runs_keep_neighbours_code_out.md): Sleeping runs kept a neighbour from loading code
 - [sleeping_runs_take_neighbours_cpu](bugs/sleeping_runs_take_neighbours_cpu.md): Runs that only slept took a neighbour's CPU
 - [slow_cgroup_lock_kills_every_sandbox](bugs/slow_cgroup_lock_kills_every_sandbox.md): One timeout behind a busy cgroup lock killed every sandbox
 - [slow_clock_expires_fresh_event](bugs/slow_clock_expires_fresh_event.md): A front-end's slow clock made a fresh event expire

@@ -28,6 +28,11 @@ impl Package {
         files + BLOCK * (1 + self.folders.len() as u64)
     }
 
+    /// How many files and folders unpacking makes.
+    pub fn inodes(&self) -> u64 {
+        (1 + self.folders.len() + self.files.len()) as u64
+    }
+
     /// Makes the folder `root` and fills it. Anyone may read and run what is in it, because zips made on
     /// Windows or with a strict umask would otherwise be useless to a sandbox's user. Links may point
     /// anywhere, so follow them only inside a sandbox.

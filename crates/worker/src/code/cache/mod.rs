@@ -17,7 +17,7 @@ use futures::future::{FutureExt, LocalBoxFuture, Shared};
 use lease::message::Refusal;
 use model::{Code, TenantId, Version};
 use package::ChunkSender;
-use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags, statvfs};
 use store::parcel::Parcel;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -32,6 +32,8 @@ pub struct Cache<S> {
     source: S,
     root: PathBuf,
     limit_bytes: u64,
+    /// Zero if the file system has no fixed number.
+    disk_inodes: u64,
     unpackers: usize,
     entries: RefCell<HashMap<Name, Entry>>,
     used_bytes: Cell<u64>,
@@ -135,6 +137,7 @@ impl<S: Source> Cache<S> {
         }
         Ok(Rc::new(Self {
             source,
+            disk_inodes: statvfs(&root).map_or(0, |disk| disk.f_files),
             root,
             limit_bytes,
             // A machine's workers all unpack a sale's code at once, and must not take every core to do it.

@@ -33,12 +33,19 @@ impl Holding {
 }
 
 impl<S: Source> Cache<S> {
+    /// What a zip and its files count for: their bytes, or their part of the disk's inodes if that is more. A full cache
+    /// stands for half of the inodes, since recalled code may take as many again.
+    pub(super) fn charge(&self, bytes: u64, inodes: u64) -> u64 {
+        let per_inode = self.limit_bytes.saturating_mul(2).checked_div(self.disk_inodes).unwrap_or(0);
+        bytes.max(inodes.saturating_mul(per_inode))
+    }
+
     /// Charges a loading entry for its size, and evicts others until it fits. A refusal evicts nothing.
     pub(super) fn reserve(&self, name: Name, bytes: u64) -> Result<(), NoRoom> {
         self.resize(name, 0);
         self.recalled.borrow_mut().retain(|recalled| recalled.code.strong_count() > 0);
         let holdings = self.holdings();
-        let (own, fair_share) = (holdings[&name.tenant], self.limit_bytes / holdings.len() as u64);
+        let (own, fair_share) = (holdings[&name.tenant], self.guaranteed_share(&holdings));
 
         let committed: u64 = holdings.values().map(Holding::committed).sum();
         let available = self.limit_bytes.saturating_sub(committed + bytes);
@@ -56,6 +63,12 @@ impl<S: Source> Cache<S> {
         self.resize(name, bytes);
         metrics::gauge!("lanternfish_code_cache_bytes").set(self.used_bytes.get() as f64);
         Ok(())
+    }
+
+    /// The max-min fair share, which tenants with little code hardly lower, and never less than an equal part.
+    fn guaranteed_share(&self, holdings: &HashMap<TenantId, Holding>) -> u64 {
+        let on_disk = holdings.values().map(|holding| holding.cached + holding.recalled);
+        Shares::new(on_disk, self.limit_bytes).fair.max(self.limit_bytes / holdings.len() as u64)
     }
 
     /// `None` if all that may be evicted for `requester` is too little.

@@ -26,9 +26,16 @@ struct Store {
 
 impl Store {
     fn upload(&self, content: &str) -> Code {
+        self.upload_with_empty_files(content, 0)
+    }
+
+    fn upload_with_empty_files(&self, content: &str, count: u32) -> Code {
         let mut zip = zip::ZipWriter::new(Cursor::new(Vec::new()));
         zip.start_file("app.py", zip::write::SimpleFileOptions::default()).unwrap();
         zip.write_all(content.as_bytes()).unwrap();
+        for number in 0..count {
+            zip.start_file(number.to_string(), zip::write::SimpleFileOptions::default()).unwrap();
+        }
         let zip = zip.finish().unwrap().into_inner();
         let code = parcel::describe(&Tenant::default(), &zip);
         self.zips.borrow_mut().insert(code, zip.into());
@@ -290,6 +297,52 @@ async fn a_tenant_within_its_share_loads_several_zips_at_once_whatever_others_ru
         for number in 100..120 {
             cache.get(TenantId(2), worker.store.upload(&number.to_string())).await.unwrap();
         }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn tenants_with_little_code_hardly_lower_the_share_that_others_runs_cannot_take() {
+    with_worker(async |worker| {
+        let (cache, mut hoard) = (worker.start(4_000_000), Vec::new());
+        let upload = |tag: &str, bytes| worker.store.upload(&format!("{tag}{}", " ".repeat(bytes)));
+        for small in (10..30).map(TenantId) {
+            cache.get(small, worker.store.upload("small")).await.unwrap();
+        }
+        let warm = cache.get(TenantId(2), upload("warm", 240_000)).await.unwrap();
+        while let Ok(code) = cache.get(TENANT, upload(&hoard.len().to_string(), 100_000)).await {
+            hoard.push(code);
+            warm.note_run();
+            assert!(hoard.len() <= 80, "it has more than twice the cache");
+        }
+
+        for tag in ["1", "2", "3", "4"] {
+            warm.note_run();
+            cache.get(TenantId(2), upload(tag, 400_000)).await.unwrap();
+        }
+
+        assert!(!warm.is_recalled());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn empty_files_leave_inodes_for_a_neighbour_on_a_disk_that_has_few() {
+    with_worker(async |worker| {
+        let (mut cache, disk_inodes) = (worker.start(ROOMY), 400);
+        Rc::get_mut(&mut cache).unwrap().disk_inodes = disk_inodes;
+        let mut idle: Vec<Rc<Unpacked>> = Vec::new();
+        for number in 0..10 {
+            let code = worker.store.upload_with_empty_files(&number.to_string(), 50);
+            idle.push(cache.get(TENANT, code).await.unwrap());
+            idle.retain(|code| !code.is_recalled());
+        }
+
+        let theirs = cache.get(TenantId(2), worker.store.upload_with_empty_files("checkout", 50)).await;
+
+        let kept = idle.iter().filter(|code| !code.is_recalled()).chain([theirs.as_ref().unwrap()]);
+        let files: usize = kept.map(|code| fs::read_dir(code.path()).unwrap().count()).sum();
+        assert!(files as u64 <= disk_inodes / 2, "{files} files are kept");
     })
     .await;
 }
