@@ -11,8 +11,12 @@ lines and its reports land out of order after a stall, or when a request's ID is
 batch reaches the stores at different moments, and may do so during a read. After one store's disk was replaced, all 60 came once more. `--follow` drops repeats by their IDs. GetLogEvents' events have none, and a token
 can't hold all that it has given. That was worse than the bug, and was undone.
 
-Not built: keep the present token, add the times of arrival, and search the stores for an earlier copy of each batch that has arrived since but lies before the token. It takes further scans for each call, which must agree
-on the stores that answered, and paging of its own for what they find. Nothing shows that it can't work.
+A second attempt, of some 300 lines, kept the present token and added a mark of how far each store had come. A read left out what arrived beyond its marks, and the next added each batch behind the token that no
+store had before its mark. A repair's copy carried its original's time of arrival, and the token named up to eight batches that only one store had. The test below passed. Under load, with one worker's clock 8 s slow,
+no line was lost or repeated with no fault, with each store down in turn, or with two stalled. But with all three disks replaced within some six seconds, a reader missed about 50 of 5,500 lines in 3 of 13 runs.
+In the one that was checked, a fresh read had them. The cause was not found, so the change was not kept.
+
+Left to try: find that cause. Nothing shows that the design can't work.
 
 **Test:** `test_a_forward_token_gives_a_batch_that_is_sent_again_late` in `tests/test_log_store.py`, expected to fail.
 
