@@ -174,6 +174,8 @@ STILL_BUFFERED = pytest.mark.xfail(strict=True, reason="journal/bugs/unfinished_
             for statement in (
                 "ctypes.CDLL(None).printf(b'charging...')",
                 "__import__('threading').Thread().start(); print('charging...', end='')",
+                "os.fork() or os._exit(0); print('charging...', end='')",
+                "__import__('signal').signal(14, print); print('charging...', end='')",
             )
         ),
     ],

@@ -7,7 +7,7 @@ Open.
 **Cause:** Free seats may be borrowed, and a running invoke can't be taken back. Only [a sixteenth](../overload.md) is kept for others.
 
 **Fix:** None is possible while seats are lent and runs are not killed. When the first tenant asks, nothing says that the second will. To have the second's
-half ready, we must either refuse the first beyond half of an empty host, or kill its runs later. Either fails more invokes than this does, and a third tenant would need the same again.
+half ready, we must either refuse the first beyond half of an empty host, or kill its runs later. Either fails invokes too, and a third tenant would need the same again.
 
 **Test:** `test_a_tenant_gets_its_share_of_seats_beside_runs_that_sleep`, expected to fail.
 

@@ -1,6 +1,6 @@
 # On a starved machine, invokes fail and answers come late
 
-Open, as far as a starved front-end answers late.
+Open.
 
 **Showed:** The audit broke `answered_in_time`, `stores_and_routine_fail_nothing` and `lost_hosts_are_retried` with seed 70233 at bc9a960, and with seed 7 at e65098b.
 Both times other work had taken the load average over 200, on 32 cores. Nothing was lost, and no result was wrong.
@@ -11,6 +11,6 @@ Both times other work had taken the load average over 200, on 32 cores. Nothing 
 - With only the worker starved, each of about 120 invokes was answered within 2.1 s of a timeout of 2, by its result or an explicit error. All succeeded again within 4 s.
 - When the front-end and the client could run on that core too, answers came up to 3 s late.
 
-**Fix:** None is possible for what is left. A run needs CPU to succeed, and [a front-end needs it to answer](stopped_frontend_answers_late.md).
+**Fix:** A run needs CPU to succeed, and [a front-end needs it to answer](stopped_frontend_answers_late.md), so those have none. No other cause was found, but no owner or store was starved, and no fault was going on.
 
-**Test:** `test_a_front_end_that_is_stopped_answers_within_the_timeout` in `tests/test_known_issues.py`, expected to fail.
+**Test:** `test_a_starved_worker_fails_no_invoke` and `test_a_front_end_that_is_stopped_answers_within_the_timeout` in `tests/test_known_issues.py`, both expected to fail.

@@ -9,7 +9,7 @@ Open for a process that has started a thread, forked or set a signal handler, an
 **Fix:** Standard output and error are flushed when a call of `print` ends, and after each `write` that is no part of one. A small native module wraps those functions in their method tables, so `print` is still the
 built-in, and its pieces are still written together. It does so only while the process has neither started a thread nor forked. C's standard output is flushed at each line break.
 
-**Test:** `test_pythons_unfinished_line_is_logged_when_its_run_dies`, the same for a timeout, and `test_python_processes_or_threads_that_print_together_keep_their_lines_whole`. Two cases of the first are expected to fail.
+**Test:** `test_pythons_unfinished_line_is_logged_when_its_run_dies`, the same for a timeout, and `test_python_processes_or_threads_that_print_together_keep_their_lines_whole`. Four cases of the first are expected to fail.
 
 **Cost:** An ordinary start takes about 0.3 ms longer, and a `print` of a whole line about the same 3 µs. A line that is built by several calls, as by `pprint` or `print(..., end="")`, takes a system call for each:
 `json.dump` of 5,000 numbers to standard output took 10 to 25 ms, for 1 to 2. Such a line can now be mixed with
@@ -23,3 +23,4 @@ and `print(..., end=" ")` made lines that nobody had printed. Without a buffer, 
 
 Python runs signal handlers inside a flush, and one that printed there raised `RuntimeError` in 20 invokes of 20. So the flushing also ends once a signal other than `SIGINT` has a handler
 (`test_a_signal_handler_may_print_beside_unfinished_lines`).
+A handler of `SIGINT` that prints can still raise that error, and setting any other signal to its default ends the flushing too.
