@@ -3,7 +3,7 @@
 Open.
 
 **Showed:** The audit broke `answered_in_time`, `stores_and_routine_fail_nothing` and `lost_hosts_are_retried` with seed 70233 at bc9a960, and with seed 7 at e65098b.
-Both times other work had taken the load average over 200, on 32 cores. Nothing was lost, and no result was wrong.
+Both times other work had taken the load average over 200, on 32 cores. Three audits at once did the same at 734fd3b, after the fix below. Nothing was lost, and no result was wrong.
 
 **Cause:** The recorder itself was 6 s behind, so those records can't tell the system's share from the machine's. We therefore starved one core at a time, under steady load, for eight seconds.
 

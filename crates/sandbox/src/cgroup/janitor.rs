@@ -176,3 +176,13 @@ fn a_quiet_worker_removes_the_largest_backlog_within_half_a_minute() {
     assert!((removal + pause(removal, workers, KEEP_TIME)) * backlog < Duration::from_secs(30));
     assert!(pause(removal, workers, Duration::ZERO) >= removal * 20 * workers as u32);
 }
+
+/// A known issue.
+#[test]
+#[should_panic = "backlog"]
+fn a_backlog_is_removed_within_a_minute_though_the_lock_is_busy() {
+    let (removal, workers) = (Duration::from_millis(35), 4);
+    let backlog = (MAX_VACATED / workers) as u32;
+
+    assert!((removal + pause(removal, workers, KEEP_TIME)) * backlog < Duration::from_secs(60));
+}
