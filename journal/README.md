@@ -94,7 +94,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 **Open**
 
-- [cgroup_backlog_delays_restart](bugs/cgroup_backlog_delays_restart.md): On a crowded machine, vacated cgroups pile up and delay a worker's restart
 - [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still count once it is closed
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
@@ -142,6 +141,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [byte_range_locks_escape_memory_limit](bugs/byte_range_locks_escape_memory_limit.md): Byte-range locks escaped the memory limit
 - [cached_files_wedge_limited_worker](bugs/cached_files_wedge_limited_worker.md): A worker under a memory limit counted cached files as used
 - [canary_makes_old_version_run_twice](bugs/canary_makes_old_version_run_twice.md): A canary made the old version run twice
+- [cgroup_backlog_delays_restart](bugs/cgroup_backlog_delays_restart.md): On a crowded machine, vacated cgroups piled up and delayed a worker's restart
 - [change_fails_while_etcd_makes_room](bugs/change_fails_while_etcd_makes_room.md): A change failed while a full etcd was being recovered
 - [change_in_doubt_lands_after_its_read](bugs/change_in_doubt_lands_after_its_read.md): A change that was in doubt could land after it had been read back
 - [client_context_is_altered](bugs/client_context_is_altered.md): A client context was altered on its way

@@ -1,5 +1,6 @@
 //! Making cgroups beneath the one that the worker was started in, and removing them again.
 
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
@@ -86,11 +87,18 @@ pub fn in_own_cgroup(program: &Path) -> Command {
     command
 }
 
-/// Makes the cgroup for all of a worker's sandboxes, once those of its predecessors in `state_dir` are gone.
+/// Makes the cgroup for all of a worker's sandboxes, once those of its predecessors in `state_dir` are dead.
 pub fn make_root(state_dir: &Path, workers_on_machine: usize) -> anyhow::Result<Arc<OwnedCgroup>> {
     let base = Cgroup::of_this_process()?;
-    remove_recorded(state_dir)?;
-    base.remove_roots_of(state_dir)?;
+    let old_roots: Vec<_> =
+        recorded(state_dir).iter().chain([&base]).flat_map(|base| base.roots_of(state_dir)).collect();
+    old_roots.iter().try_for_each(Cgroup::empty_for_good)?;
+    // On a busy machine, removing thousands of cgroups takes minutes.
+    thread::Builder::new().name("old-cgroups".into()).spawn(move || {
+        for error in old_roots.iter().filter_map(|root| root.remove().err()) {
+            tracing::warn!("{error:#}");
+        }
+    })?;
     fs::write(state_dir.join(RECORD_FILE), serde_json::to_vec(&base)?)?;
     base.vacate_and_delegate().context(DELEGATION_ADVICE)?;
 
@@ -108,9 +116,12 @@ pub fn make_root(state_dir: &Path, workers_on_machine: usize) -> anyhow::Result<
 
 /// Returns when no sandbox of an earlier worker in `state_dir` is alive.
 pub fn remove_recorded(state_dir: &Path) -> anyhow::Result<()> {
+    recorded(state_dir).iter().flat_map(|base| base.roots_of(state_dir)).try_for_each(|root| root.remove())
+}
+
+fn recorded(state_dir: &Path) -> Option<Cgroup> {
     // A record is cut short only by a crash before its cgroups were made, or by one of the whole machine.
-    let record = fs::read(state_dir.join(RECORD_FILE)).unwrap_or_default();
-    serde_json::from_slice::<Cgroup>(&record).map_or(Ok(()), |base| base.remove_roots_of(state_dir))
+    serde_json::from_slice(&fs::read(state_dir.join(RECORD_FILE)).ok()?).ok()
 }
 
 impl OwnedCgroup {
@@ -259,16 +270,34 @@ impl Cgroup {
         Ok(())
     }
 
+    /// Returns when all that was in it or beneath it is dead. Whatever a dying spawner still puts there is frozen.
+    fn empty_for_good(&self) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while let Err(error) =
+            self.set_frozen(true).and_then(|()| self.kill()).and_then(|()| self.ensure_empty())
+        {
+            // The last worker's guard is removing it meanwhile.
+            if !self.unified.try_exists()? {
+                break;
+            }
+            if began.elapsed() > PATIENCE {
+                return Err(error.context(format!("emptying {}", self.unified.display())));
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+
     fn create(&self) -> anyhow::Result<()> {
         let create = |dir: &Path| fs::create_dir(dir).with_context(|| format!("creating {}", dir.display()));
         self.dirs().into_iter().try_for_each(create)
     }
 
-    fn remove_roots_of(&self, state_dir: &Path) -> anyhow::Result<()> {
+    fn roots_of(&self, state_dir: &Path) -> Vec<Self> {
         let prefix = root_prefix(state_dir);
         let entries = self.dirs().into_iter().flat_map(fs::read_dir).flatten().flatten();
-        let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
-        names.filter(|name| name.starts_with(&prefix)).try_for_each(|name| self.child(&name).remove())
+        let names: BTreeSet<_> = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
+        names.iter().filter(|name| name.starts_with(&prefix)).map(|name| self.child(name)).collect()
     }
 
     fn of_this_process() -> anyhow::Result<Self> {

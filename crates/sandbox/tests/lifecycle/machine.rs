@@ -31,6 +31,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         the_switch_works_while_its_guard_is_stopped_too,
         a_killed_worker_takes_its_sandboxes_and_cgroups_with_it,
         a_new_worker_kills_what_the_last_ones_guard_could_not,
+        a_new_worker_does_not_wait_until_the_last_ones_cgroups_are_removed,
         a_second_worker_in_one_directory_is_refused,
         a_worker_that_cannot_isolate_says_why,
         a_worker_without_root_kills_only_the_sandbox_that_hoards_locks,
@@ -287,6 +288,26 @@ async fn a_new_worker_kills_what_the_last_ones_guard_could_not(bench: &Bench) {
     eventually("the helpers have left", || fs::remove_dir(&fridge).is_ok()).await;
     successor.unwrap();
     assert_eq!((survived, is_gone), (true, true));
+}
+
+async fn a_new_worker_does_not_wait_until_the_last_ones_cgroups_are_removed(bench: &Bench) {
+    let name = unique_name();
+    let (mut worker, _) = start_worker(bench, &name, "wait").await;
+    let memberships = fs::read_to_string(process_named(&name).unwrap().join("cgroup")).unwrap();
+    // In place of a long backlog, a stranger that is in a version 1 hierarchy alone holds up the removal.
+    let legacy = memberships.lines().find_map(|line| line.split_once(":pids:/"));
+    let legacy = legacy.map(|(_, path)| Path::new("/sys/fs/cgroup/pids").join(path));
+    let mut stranger = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    legacy.iter().for_each(|dir| fs::write(dir.join("cgroup.procs"), stranger.id().to_string()).unwrap());
+    worker.kill().and_then(|()| worker.wait()).unwrap();
+
+    let successor = sandbox::Machine::open(&config(&bench.dir.join(&name)));
+    let is_dead = process_named(&name).is_none();
+    stranger.kill().and_then(|()| stranger.wait()).unwrap();
+    successor.unwrap();
+    assert!(is_dead);
+    eventually("they are removed", || legacy.iter().all(|dir| !dir.ancestors().nth(2).unwrap().exists()))
+        .await;
 }
 
 fn only_child_of(parent: Pid) -> Pid {
