@@ -162,6 +162,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [compile_cache_breaks_commented_import](bugs/compile_cache_breaks_commented_import.md): `import()` failed in a cached Node module if a comment came before its parenthesis
 - [core_limit_can_be_lowered](bugs/core_limit_can_be_lowered.md): A function could lower its limit on core dumps
 - [custom_runtime_reused_before_it_is_ready](bugs/custom_runtime_reused_before_it_is_ready.md): A custom runtime was given an event before it had asked for one
+- [cut_off_frontend_keeps_url_settings](bugs/cut_off_frontend_keeps_url_settings.md): A front-end that was cut off from etcd served a URL by its old settings
+- [cut_off_frontend_lets_loop_run](bugs/cut_off_frontend_lets_loop_run.md): A front-end that was cut off from etcd went on allowing recursion
 - [cut_off_owner_keeps_its_partition](bugs/cut_off_owner_keeps_its_partition.md): An owner that was cut off from etcd or from a front-end stayed the owner
 - [damaged_store_confirms_what_it_cannot_read](bugs/damaged_store_confirms_what_it_cannot_read.md): A damaged store confirmed writes that it could not read back
 - [damaged_zip_is_never_repaired](bugs/damaged_zip_is_never_repaired.md): A zip with a zeroed sector was never repaired

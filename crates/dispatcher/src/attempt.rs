@@ -99,8 +99,12 @@ impl Attempt<'_> {
         let Some(partition) = partition else {
             return self.keep_as_dead_letter(self.progress.clone(), Cause::FunctionGone, None);
         };
-        let terms = match self.terms(partition, &pass).await {
+        let is_in_loop = policy::is_record_in_loop(&self.event, &self.progress);
+        let terms = match self.terms(partition, &Pass { is_in_loop, ..pass.clone() }).await {
             Ok(terms) => terms,
+            Err(InvokeError::RecursiveLoop) => {
+                return self.keep_as_dead_letter(self.progress.clone(), Cause::RecursiveLoop, None);
+            }
             Err(error) => return not_started(error),
         };
         let now_ms = self.desk.services.queue.clock.now_at_least();
@@ -220,7 +224,7 @@ impl Attempt<'_> {
         let Some(mut record) = report.for_destination(&self.event, &terms.policy, region, now_ms) else {
             return true;
         };
-        policy::count_in_chain(&services.mirror.catalog(), &self.event, &mut record);
+        policy::count_in_chain(&self.event, &mut record);
         let (limits, shard_weight) = self.backlog();
         if !self.desk.ledger.borrow_mut().records.reserve(&record, limits, shard_weight) {
             metrics::counter!("lanternfish_destination_records_refused_total").increment(1);
@@ -242,7 +246,7 @@ impl Attempt<'_> {
     async fn function_named(&self, target: &Target, terms: &Terms) -> Option<FunctionId> {
         let Services { invoker, mirror, .. } = &*self.desk.services;
         match timeout(VET_TIMEOUT, invoker.vet(terms.partition, target, &Pass::default())).await {
-            Ok(Ok(function)) => Some(function),
+            Ok(Ok(vetted)) => Some(vetted.function),
             _ => policy::function_named(&mirror.catalog(), target),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use invoker::lineage::{Hop, has_lineage};
+use invoker::lineage::{Hop, has_lineage, is_in_loop};
 use model::{
     Catalog, Cause, Ending, Event, EventPolicy, EventTerms, FunctionId, Outcome, PartitionId, Pass,
     Qualifier, Settings, Target, TenantId,
@@ -56,18 +56,17 @@ pub fn function_named(catalog: &Catalog, target: &Target) -> Option<FunctionId> 
     Some(catalog.accounts.get(&target.tenant)?.functions.get(&target.function)?.id)
 }
 
-/// If an event is part of a chain of invokes, its record's run is one more. One too many will be given up as a loop.
-pub fn count_in_chain(catalog: &Catalog, event: &Event, record: &mut Event) {
+/// If an event is part of a chain of invokes, its record's run is one more.
+pub fn count_in_chain(event: &Event, record: &mut Event) {
     let Some(trace) = event.trace.as_deref().filter(|trace| has_lineage(trace)) else { return };
-    let callee = &record.target.function;
-    let function =
-        catalog.accounts.get(&record.target.tenant).and_then(|account| account.functions.get(callee));
-    let callee_allows_recursion = function.is_some_and(|function| function.allows_recursion);
-    let hop = Hop { caller: &event.target.function, callee, callee_allows_recursion, request_id: record.id };
-    match hop.trace(trace) {
-        Ok(trace) => record.trace = Some(trace),
-        Err(_too_many) => record.hops = u8::MAX,
-    }
+    let hop = Hop { caller: &event.target.function, callee: &record.target.function, request_id: record.id };
+    record.trace = Some(hop.trace(trace));
+}
+
+/// Whether it is a record that may run only if its function allows recursion. Other events were vetted when they were
+/// accepted.
+pub fn is_record_in_loop(event: &Event, progress: &Progress) -> bool {
+    event.hops > 0 && progress.redriven_unix_ms == 0 && event.trace.as_deref().is_some_and(is_in_loop)
 }
 
 pub fn room(catalog: &Catalog, tenant: TenantId, function: &str) -> Room {

@@ -28,7 +28,7 @@ use crate::gateway::Received;
 use crate::links::Links;
 use crate::route;
 use crate::timing::{self, Moments, SERVER_TIMING};
-use invoker::lineage::{Hop, without_lineage};
+use invoker::lineage::{Hop, is_in_loop, without_lineage};
 
 pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
 const INVOCATION_TYPE: HeaderName = HeaderName::from_static("x-amz-invocation-type");
@@ -48,12 +48,12 @@ const IN_PLACE_BYTES: usize = 128 << 10;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 /// An owner that has not vetted an invoke by then may be gone, so etcd is asked as well.
 const OWNERS_HEAD_START: Duration = Duration::from_millis(50);
-const VET_WITHIN: Duration = Duration::from_secs(3);
+pub const VET_WITHIN: Duration = Duration::from_secs(3);
 const MOST_FAILURES_LOGGED_A_SECOND: u32 = 200;
 
 pub struct Invokes {
     region: String,
-    invoker: Links,
+    pub invoker: Links,
     events: EventQueue,
     successes: Counter,
     function_errors: Counter,
@@ -70,18 +70,13 @@ pub struct Sender {
 }
 
 impl Sender {
-    fn trace(
-        &self,
-        headers: &HeaderMap,
-        target: &Target,
-        request_id: RequestId,
-    ) -> Result<Option<String>, ApiError> {
-        let Some(caller) = &self.function else { return Ok(trace(headers)) };
-        let callee = &target.function;
-        let callee_allows_recursion =
-            self.account.functions.get(callee).is_some_and(|it| it.allows_recursion);
+    /// The callee's trace header. Notes in the pass if that shows a loop.
+    fn trace(&mut self, headers: &HeaderMap, target: &Target, request_id: RequestId) -> Option<String> {
+        let Some(caller) = &self.function else { return trace(headers) };
         let sent = headers.get(TRACE_ID).and_then(|header| header.to_str().ok()).unwrap_or_default();
-        Hop { caller, callee, callee_allows_recursion, request_id }.trace(sent).map(Some)
+        let trace = Hop { caller, callee: &target.function, request_id }.trace(sent);
+        self.pass.is_in_loop = is_in_loop(&trace);
+        Some(trace)
     }
 }
 
@@ -155,7 +150,7 @@ impl Invokes {
     pub async fn receive(
         &self,
         directory: &Directory,
-        sender: Sender,
+        mut sender: Sender,
         function: &str,
         request: &NormalizedRequest,
         request_id: RequestId,
@@ -166,7 +161,7 @@ impl Invokes {
             request_id,
             qualifier: target.qualifier.clone(),
             client_context: request.headers().get(CLIENT_CONTEXT).map(client_context).transpose()?,
-            trace: sender.trace(request.headers(), &target, request_id)?,
+            trace: sender.trace(request.headers(), &target, request_id),
             wants_log_tail: wants_log_tail(request.headers())?,
             accepts_stream: false,
             payload: json_payload(body).await?,
@@ -293,7 +288,7 @@ impl Invokes {
         };
         let verdict = tokio::select! {
             biased;
-            verdict = self.invoker.vet(account.home(), target, pass) => verdict,
+            verdict = self.invoker.vet(account.home(), target, pass) => verdict.map(|vetted| vetted.function),
             Some(verdict) = by_etcd => verdict,
             () = sleep(VET_WITHIN) => Err(InvokeError::Unavailable),
         };

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use invoker::{Invoker, LinkThread, SharedInvoker, StreamSender};
-use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Target};
+use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Role, Target, Vetted};
 use wire::Identity;
 
 /// With fewer workers and placement nodes, crossing threads costs more than the packets that it saves.
@@ -68,7 +68,7 @@ impl Links {
         partition: PartitionId,
         target: &Target,
         pass: &Pass,
-    ) -> Result<FunctionId, InvokeError> {
+    ) -> Result<Vetted, InvokeError> {
         match self {
             Self::Own(invoker) => invoker.vet(partition, target, pass).await,
             Self::Shared(invoker) => invoker.vet(partition, target, pass).await,

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use lease::message::Denial;
 use lease::{Call, CallEvent, Step, Time};
-use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Tally, Target};
+use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Tally, Target, Vetted};
 use owners::{Owners, Query};
 use retry_budget::RetryBudgets;
 pub use shared::{LinkThread, SharedInvoker};
@@ -165,7 +165,7 @@ impl Invoker {
         partition: PartitionId,
         target: &Target,
         pass: &Pass,
-    ) -> Result<FunctionId, InvokeError> {
+    ) -> Result<Vetted, InvokeError> {
         ask_owner(partition, |partition| self.owners.vet(partition, Query { target, pass, dice: 0 })).await
     }
 

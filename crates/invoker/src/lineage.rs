@@ -2,9 +2,10 @@
 //!
 //! Inside a function, AWS's SDKs copy the trace header of the current invoke into every call that they make. So a
 //! count of each function's runs in that header follows a chain of invokes, through queued events too.
+//!
+//! Every run is counted. Only the owner knows for sure whether a function allows recursion, so it is the one that refuses.
 
-use http::StatusCode;
-use model::{ApiError, RequestId};
+use model::RequestId;
 
 const MAX_RUNS_IN_CHAIN: u32 = 16;
 /// Keeps the header within 12 KiB, since a runtime's HTTP client may take as little as 16. A further function takes over the
@@ -18,28 +19,22 @@ const MAX_FIELD_BYTES: usize = 48;
 pub struct Hop<'a> {
     pub caller: &'a str,
     pub callee: &'a str,
-    pub callee_allows_recursion: bool,
     pub request_id: RequestId,
 }
 
 impl Hop<'_> {
     /// The trace header for the callee, given the one that the caller sent.
-    pub fn trace(&self, sent: &str) -> Result<String, ApiError> {
+    pub fn trace(&self, sent: &str) -> String {
         let field = |name| sent.split(';').find(|field: &&str| field.starts_with(name));
         let mut runs: Vec<_> = field("Lineage=").map_or(vec![], |field| parse(&field["Lineage=".len()..]));
         if runs.is_empty() {
             runs.push((hash(self.caller), 1));
         }
-        if !self.callee_allows_recursion {
-            let callee = hash(self.callee);
-            let lowest = (0..runs.len()).min_by_key(|&at| runs[at].1).filter(|_| runs.len() == MAX_FUNCTIONS);
-            let at = runs.iter().position(|(function, _)| *function == callee).or(lowest);
-            let earlier = at.map_or(0, |at| runs.remove(at).1);
-            if earlier >= MAX_RUNS_IN_CHAIN {
-                return Err(self.refusal());
-            }
-            runs.push((callee, earlier + 1));
-        }
+        let callee = hash(self.callee);
+        let lowest = (0..runs.len()).min_by_key(|&at| runs[at].1).filter(|_| runs.len() == MAX_FUNCTIONS);
+        let at = runs.iter().position(|(function, _)| *function == callee).or(lowest);
+        let earlier = at.map_or(0, |at| runs.remove(at).1);
+        runs.push((callee, earlier.min(MAX_RUNS_IN_CHAIN) + 1));
         let lineage: Vec<_> =
             runs.iter().map(|(function, count)| format!("{function:08x}:{count}")).collect();
 
@@ -47,17 +42,14 @@ impl Hop<'_> {
         let new_root = || format!("Root=1-{:08x}-{:024x}", wire::unix_s(), self.request_id.0.as_u128() >> 32);
         let root = kept[0].map_or_else(new_root, str::to_owned);
         let others: String = kept[1..].iter().flatten().map(|field| format!(";{field}")).collect();
-        Ok(format!("{root}{others};Lineage={}", lineage.join(",")))
+        format!("{root}{others};Lineage={}", lineage.join(","))
     }
+}
 
-    fn refusal(&self) -> ApiError {
-        let message = format!(
-            "{} has already run {MAX_RUNS_IN_CHAIN} times in this chain of invokes, which looks like a loop. \
-             PutFunctionRecursionConfig can allow that.",
-            self.callee
-        );
-        ApiError::new(StatusCode::BAD_REQUEST, "RecursiveInvocationException", message)
-    }
+/// Whether the run that a [`Hop`] made this header for is one too many. Its count is the last.
+pub fn is_in_loop(trace: &str) -> bool {
+    let count = trace.rsplit(':').next().and_then(|count| count.parse::<u32>().ok());
+    has_lineage(trace) && count > Some(MAX_RUNS_IN_CHAIN)
 }
 
 /// A trace header from outside the cluster, without any count of runs. A stranger could otherwise make a function's own
@@ -93,9 +85,10 @@ mod tests {
         let mut trace = String::new();
         let is_refused = |run: &usize| {
             let (caller, callee) = (&name(run - 1), &name(*run));
-            let hop = Hop { caller, callee, callee_allows_recursion: false, request_id: RequestId::random() };
+            let hop = Hop { caller, callee, request_id: RequestId::random() };
             assert!(trace.len() <= 512.max(13 * functions));
-            hop.trace(&trace).map(|next| trace = next).is_err()
+            trace = hop.trace(&trace);
+            is_in_loop(&trace)
         };
         (1..2000).find(is_refused).unwrap_or(2000)
     }
@@ -111,10 +104,10 @@ mod tests {
         let mut trace = format!("Lineage={}", counts.join(","));
         let is_refused = |run: &usize| {
             let callee = &format!("f{run}");
-            let hop =
-                Hop { caller: "", callee, callee_allows_recursion: false, request_id: RequestId::random() };
+            let hop = Hop { caller: "", callee, request_id: RequestId::random() };
             assert!(trace.len() <= 12 << 10);
-            hop.trace(&trace).map(|next| trace = next).is_err()
+            trace = hop.trace(&trace);
+            is_in_loop(&trace)
         };
         assert_eq!((0..2 * MAX_FUNCTIONS).find(is_refused), Some(MAX_FUNCTIONS));
     }

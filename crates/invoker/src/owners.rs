@@ -10,7 +10,7 @@ use lease::time::PLACEMENT_LINK_SILENCE;
 use lease::tuning::ACQUIRE_WINDOW;
 use lease::{AcquireWindow, Admission, Call, CallEvent, Reach, Warnings};
 use metrics::Histogram;
-use model::{Epoch, EventTerms, FunctionId, InvokeError, PartitionId, Pass, Role, Target, Topology};
+use model::{Epoch, EventTerms, InvokeError, PartitionId, Pass, Role, Target, Topology, Vetted};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -136,10 +136,10 @@ impl Owners {
     }
 
     /// Waits in the same way.
-    pub async fn vet(&self, partition: PartitionId, query: Query<'_>) -> Result<FunctionId, Denial> {
+    pub async fn vet(&self, partition: PartitionId, query: Query<'_>) -> Result<Vetted, Denial> {
         let request = |ticket| Request::Vet(partition, query.with_ticket(ticket));
         match self.ask(partition, request, Duration::MAX).await {
-            Response::Vetted(_, function) => Ok(function),
+            Response::Vetted(_, vetted) => Ok(vetted),
             other => Err(denial(other)),
         }
     }

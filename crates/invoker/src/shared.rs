@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use futures::future::{Either, select};
-use model::{Answer, FunctionId, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Target};
+use model::{Answer, Invocation, InvokeError, NodeConfig, PartitionId, Pass, Target};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -35,7 +35,7 @@ pub struct SharedInvoker {
 
 type Batches<T> = mpsc::UnboundedReceiver<Vec<T>>;
 type Answered = (Result<Answer, InvokeError>, Duration);
-type Vetted = Result<FunctionId, InvokeError>;
+type Vetted = Result<model::Vetted, InvokeError>;
 
 enum Job {
     Invoke(Box<Invoke>, oneshot::Sender<Answered>),

@@ -130,8 +130,7 @@ pub enum Response {
     /// Callers follow the highest epoch that they hear of, so they find an owner without etcd.
     Owns(PartitionId, Epoch),
     Granted(PartitionId, Ticket, Grant),
-    /// With the function that has the target's name.
-    Vetted(Ticket, FunctionId),
+    Vetted(Ticket, model::Vetted),
     Terms(Ticket, Box<model::EventTerms>),
     Denied(Ticket, Denial),
     /// Send [`Request::Tallies`] for these tenants, for the next few seconds.

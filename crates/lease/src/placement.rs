@@ -101,7 +101,7 @@ impl Placement {
                 let owner = self.owner(partition, now, out);
                 let verdict = owner.map_or(Err(Denial::NotNow), |(owner, _)| owner.vet(&acquire, now));
                 let response = match verdict {
-                    Ok(function) => Response::Vetted(acquire.ticket, function),
+                    Ok(vetted) => Response::Vetted(acquire.ticket, vetted),
                     Err(denial) => Response::Denied(acquire.ticket, denial),
                 };
                 out.push(Effect::Respond(caller, response));

@@ -93,6 +93,9 @@ impl ApiError {
             InvokeError::NotFound => Self::not_found(format!("Function not found: {}", arn())),
             InvokeError::KeyRevoked => Self::unknown_key(),
             InvokeError::UrlClosed | InvokeError::TenantSuspended => Self::forbidden(error),
+            InvokeError::RecursiveLoop => {
+                Self::new(StatusCode::BAD_REQUEST, "RecursiveInvocationException", error)
+            }
             InvokeError::FunctionAtLimit => at_limit("ReservedFunctionConcurrentInvocationLimitExceeded"),
             InvokeError::TenantAtLimit => at_limit("ConcurrentInvocationLimitExceeded"),
             InvokeError::OutOfCapacity => Self { kind: "OutOfCapacityException", ..Self::unavailable(error) },

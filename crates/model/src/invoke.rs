@@ -219,10 +219,19 @@ pub enum InvokeError {
     /// 503.
     #[error("the account is sending more than its share of what its partition can serve; retry later")]
     Overloaded,
+    /// 503, unless the front-end can learn the new settings.
+    #[error("the function URL's settings have just changed; retry")]
+    UrlChanged,
+    /// 400.
+    #[error(
+        "The function has already run 16 times in this chain of invokes, which looks like a loop. \
+         PutFunctionRecursionConfig can allow that."
+    )]
+    RecursiveLoop,
 }
 
 impl InvokeError {
-    /// Whether it is answered with 503.
+    /// Whether it is a failure of ours, which is answered with 503.
     pub fn is_our_fault(self) -> bool {
         matches!(
             self,

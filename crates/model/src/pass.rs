@@ -6,16 +6,30 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Catalog, Function, FunctionId, FunctionUrl, InvokeError, Revision, Target};
+use crate::{Catalog, Function, FunctionId, InvokeError, Revision, Target, UrlSettings};
 
 /// A queued event has no key or URL, as those were checked when it was accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pass {
     pub key: Option<Seen>,
-    /// A function URL. With no key beside it, it was public.
+    /// A function URL.
     pub url: Option<Seen>,
+    /// The digest of the URL's settings by which the invoke is served. With no key beside it, the URL was public.
+    /// `None` if the front-end only asks what they are.
+    pub url_settings: Option<u64>,
+    /// The function has run too often in this chain of invokes, unless it allows recursion.
+    pub is_in_loop: bool,
     /// The function that a queued event was accepted for.
     pub function: Option<FunctionId>,
+}
+
+/// The owner's word on a pass that is good.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vetted {
+    /// The one that has the target's name.
+    pub function: FunctionId,
+    /// Those of the pass's URL, if the owner's catalog is the newer one.
+    pub url_settings: Option<Box<UrlSettings>>,
 }
 
 /// An ID that a front-end found in its catalog.
@@ -39,26 +53,39 @@ impl Pass {
         self.function.is_none_or(|id| id == function.id)
     }
 
-    /// Looks nothing up unless `catalog` is newer than the front-end's, which is seldom. An older one could
+    /// Looks up no key or URL unless `catalog` is newer than the front-end's, which is seldom. An older one could
     /// not tell a new key from a revoked one.
     pub fn check(&self, target: &Target, catalog: &Catalog) -> Result<(), InvokeError> {
-        let is_outdated = |seen: &&Seen| seen.at < catalog.revision;
-        if let Some(key) = self.key.as_ref().filter(is_outdated)
-            && !catalog.keys.contains_key(key.id.as_str())
-        {
+        if self.key.as_ref().is_some_and(|key| key.is_revoked_key_in(catalog)) {
             return Err(InvokeError::KeyRevoked);
         }
-        if let Some(url) = self.url.as_ref().filter(is_outdated)
-            && !find_url(catalog, target, &url.id)
-                .is_some_and(|(function, url)| self.key.is_some() || function.is_open_to_everyone(url))
-        {
-            return Err(InvokeError::UrlClosed);
+        if let Some((newer, digest)) = self.newer_url_settings(target, catalog)?.zip(self.url_settings) {
+            if self.key.is_none() && !newer.is_public {
+                return Err(InvokeError::UrlClosed);
+            }
+            if newer.digest() != digest {
+                return Err(InvokeError::UrlChanged);
+            }
+        }
+        if self.is_in_loop && find_function(catalog, target).is_some_and(|it| !it.allows_recursion) {
+            return Err(InvokeError::RecursiveLoop);
         }
         Ok(())
     }
+
+    /// `None` if the pass has no URL, or `catalog` is no newer than the front-end's.
+    pub fn newer_url_settings(
+        &self,
+        target: &Target,
+        catalog: &Catalog,
+    ) -> Result<Option<UrlSettings>, InvokeError> {
+        let Some(seen) = self.url.as_ref().filter(|seen| seen.at < catalog.revision) else { return Ok(None) };
+        let function = find_function(catalog, target).ok_or(InvokeError::UrlClosed)?;
+        let url = function.urls.iter().find(|url| url.id == seen.id).ok_or(InvokeError::UrlClosed)?;
+        Ok(Some(UrlSettings::of(function, url)))
+    }
 }
 
-fn find_url<'a>(catalog: &'a Catalog, target: &Target, id: &str) -> Option<(&'a Function, &'a FunctionUrl)> {
-    let function = catalog.accounts.get(&target.tenant)?.functions.get(&target.function)?;
-    Some((function, function.urls.iter().find(|url| url.id == id)?))
+fn find_function<'a>(catalog: &'a Catalog, target: &Target) -> Option<&'a Function> {
+    Some(catalog.accounts.get(&target.tenant)?.functions.get(&target.function)?)
 }

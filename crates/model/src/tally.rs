@@ -41,6 +41,8 @@ impl Tally {
                 InvokeError::NotFound
                 | InvokeError::KeyRevoked
                 | InvokeError::UrlClosed
+                | InvokeError::UrlChanged
+                | InvokeError::RecursiveLoop
                 | InvokeError::TenantSuspended,
             ) => return None,
             Err(InvokeError::FunctionAtLimit | InvokeError::TenantAtLimit) => Self { throttles: 1, ..none },

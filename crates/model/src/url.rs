@@ -1,8 +1,10 @@
 //! Function URLs. Each has a host name of its own, so that browsers keep tenants apart.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use serde::{Deserialize, Serialize};
 
-use crate::TenantId;
+use crate::{Function, TenantId};
 
 /// The label that follows a URL's ID in its host name.
 const MARK: &str = ".lambda-url.";
@@ -48,6 +50,30 @@ impl FunctionUrl {
 
     pub fn tenant_in_id(id: &str) -> Option<TenantId> {
         id.get(..12)?.parse().ok()
+    }
+}
+
+/// All that decides how a front-end serves a URL.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UrlSettings {
+    /// By its `AuthType` and its policy.
+    pub is_public: bool,
+    pub is_streamed: bool,
+    pub cors: Option<Cors>,
+}
+
+impl UrlSettings {
+    pub fn of(function: &Function, url: &FunctionUrl) -> Self {
+        Self {
+            is_public: function.is_open_to_everyone(url),
+            is_streamed: url.is_streamed,
+            cors: url.cors.clone(),
+        }
+    }
+
+    /// Stands for them in a [`Pass`](crate::Pass), since they can take 4 KiB.
+    pub fn digest(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(self)
     }
 }
 

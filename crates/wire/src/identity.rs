@@ -18,9 +18,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, NODE_SUFFIX, role_hostname};
 
 /// The protocol's version, agreed in the handshake. Raise it when the encoding of any message changes.
-const PROTOCOL: &[u8] = b"lanternfish/7";
+const PROTOCOL: &[u8] = b"lanternfish/8";
 /// The same, with encryption dropped after the handshake. Offered only within one machine.
-pub(crate) const LOCAL_PROTOCOL: &[u8] = b"lanternfish/7+local";
+pub(crate) const LOCAL_PROTOCOL: &[u8] = b"lanternfish/8+local";
 
 /// Every link that the cluster has. A listener turns away any other.
 pub(crate) fn may_call(caller: Role, callee: Role) -> bool {

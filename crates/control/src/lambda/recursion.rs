@@ -1,4 +1,4 @@
-//! Whether a function may be invoked over and over in one chain of invokes. Front-ends enforce it.
+//! Whether a function may be invoked over and over in one chain of invokes. Its tenant's owner enforces it.
 
 use axum::Json;
 use axum::routing::get;

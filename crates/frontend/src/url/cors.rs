@@ -6,12 +6,13 @@ use http::{Method, Response};
 use model::Cors;
 use sigv4::NormalizedRequest;
 
-/// The answer to a browser that asks before it sends, if this request is one. The function is not run.
-pub fn preflight(cors: &Cors, request: &NormalizedRequest) -> Option<Response<Bytes>> {
-    let method = request
-        .headers()
-        .get(ACCESS_CONTROL_REQUEST_METHOD)
-        .filter(|_| request.method() == Method::OPTIONS)?;
+/// If the request is a browser's that asks before it sends, the method that it asks about.
+pub fn preflight_method(request: &NormalizedRequest) -> Option<&HeaderValue> {
+    request.headers().get(ACCESS_CONTROL_REQUEST_METHOD).filter(|_| request.method() == Method::OPTIONS)
+}
+
+/// The answer to such a request. The function is not run.
+pub fn preflight(cors: &Cors, request: &NormalizedRequest, method: &HeaderValue) -> Response<Bytes> {
     let mut response = Response::default();
     if allows(&cors.allow_methods, method) {
         let headers = response.headers_mut();
@@ -26,7 +27,7 @@ pub fn preflight(cors: &Cors, request: &NormalizedRequest) -> Option<Response<By
         }
         headers.insert(ACCESS_CONTROL_MAX_AGE, cors.max_age.into());
     }
-    Some(response)
+    response
 }
 
 /// Adds to an answer what lets the asking page read it, if its origin is allowed.

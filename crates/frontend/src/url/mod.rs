@@ -6,15 +6,17 @@ pub mod forwarding;
 mod stream;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::{Response, StatusCode};
 use model::{
-    Account, ApiError, Catalog, Cors, Ending, FunctionUrl, Invocation, InvokeError, NodeConfig, Pass,
-    Qualifier, RequestId, Seen, Target, limits,
+    Account, ApiError, Catalog, Ending, FunctionUrl, Invocation, InvokeError, NodeConfig, Pass, Qualifier,
+    RequestId, Seen, Target, UrlSettings, limits,
 };
 use sigv4::NormalizedRequest;
+use tokio::time::{sleep, timeout};
 
 use self::forwarding::Peer;
 use crate::admission::Holder;
@@ -24,10 +26,14 @@ use crate::body::Upload;
 use crate::directory::Directory;
 use crate::error;
 use crate::gateway::Received;
-use crate::invoke::{self, Invokes, Order, Sender, off_thread_if_large};
+use crate::invoke::{self, Invokes, Order, Sender, VET_WITHIN, off_thread_if_large};
 use crate::route::Route;
 use crate::streaming::{self, Framing, StreamBody};
 use crate::timing::{self, SERVER_TIMING};
+
+/// The owner is asked for a URL's settings only if etcd is slower than this, since its time is the tenant's and anyone
+/// can make us ask.
+const ETCDS_HEAD_START: Duration = Duration::from_millis(50);
 
 /// The URL that a request's host names, which may not exist.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,9 +60,7 @@ impl<'a> Address<'a> {
             account: account.clone(),
             target: Target { tenant: account.tenant.id, function: function.name.clone(), qualifier },
             seen: Seen { id: url.id.as_str().into(), at: catalog.revision },
-            is_public: function.is_open_to_everyone(url),
-            is_streamed: url.is_streamed,
-            cors: url.cors.clone(),
+            settings: UrlSettings::of(function, url),
         })
     }
 }
@@ -65,9 +69,7 @@ struct Found {
     account: Arc<Account>,
     target: Target,
     seen: Seen,
-    is_public: bool,
-    is_streamed: bool,
-    cors: Option<Cors>,
+    settings: UrlSettings,
 }
 
 /// The parts of a gateway that serving a URL needs.
@@ -91,7 +93,7 @@ impl Urls<'_> {
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<Received, ApiError> {
-        let url = match address.find(&self.directory.catalog()) {
+        let mut url = match address.find(&self.directory.catalog()) {
             Some(url) => url,
             None => {
                 let unsure =
@@ -100,15 +102,18 @@ impl Urls<'_> {
                 address.find(&catalog).ok_or_else(no_such_url)?
             }
         };
-        if let Some(answer) = url.cors.as_ref().and_then(|cors| cors::preflight(cors, request)) {
-            return Ok(Received::Answered(answer));
+        if let Some(method) = cors::preflight_method(request) {
+            self.refresh(&mut url, address).await?;
+            if let Some(cors) = &url.settings.cors {
+                return Ok(Received::Answered(cors::preflight(cors, request, method)));
+            }
         }
         // Refusals get the CORS headers too, or a page could not tell a 429 from a broken network.
-        let (mut response, stream) = match self.call(&url, address, request, request_id, upload).await {
+        let (mut response, stream) = match self.call(&mut url, address, request, request_id, upload).await {
             Ok(answer) => answer,
             Err(error) => (error::refuse(error), None),
         };
-        if let Some(cors) = &url.cors {
+        if let Some(cors) = &url.settings.cors {
             cors::mark(cors, request, response.headers_mut());
         }
         Ok(match stream {
@@ -117,28 +122,72 @@ impl Urls<'_> {
         })
     }
 
+    /// Brings the settings up to date with every change that was acknowledged. Our own catalog won't do for an answer
+    /// that the owner has no part in, or once the owner has called it outdated.
+    async fn refresh(&self, url: &mut Found, address: Address<'_>) -> Result<(), ApiError> {
+        let by_owner = async {
+            sleep(ETCDS_HEAD_START).await;
+            let pass = Pass { url: Some(url.seen.clone()), ..Pass::default() };
+            self.invokes.invoker.vet(url.account.home(), &url.target, &pass).await
+        };
+        tokio::select! {
+            biased;
+            Some(catalog) = self.directory.caught_up() => *url = address.find(&catalog).ok_or_else(no_such_url)?,
+            vetted = Box::pin(by_owner) => {
+                let vetted = vetted.map_err(|error| ApiError::not_run(error, || address.host.to_owned()))?;
+                if let Some(newer) = vetted.url_settings {
+                    url.settings = *newer;
+                }
+            }
+            () = sleep(VET_WITHIN) => return Err(ApiError::unavailable("This URL can't be looked up just now.")),
+        }
+        Ok(())
+    }
+
+    /// Reads the body. Also returns the key that signed the request, unless the URL is public.
+    async fn authenticate(
+        &self,
+        url: &mut Found,
+        address: Address<'_>,
+        request: &NormalizedRequest,
+        upload: &mut Upload<'_>,
+    ) -> Result<(Option<Seen>, Bytes), ApiError> {
+        if !url.settings.is_public {
+            let refusal =
+                match self.keys.authenticate(self.directory, request, Route::Url(address), upload).await {
+                    Ok((Caller::Tenant(account), key, body)) if account.tenant.id == url.target.tenant => {
+                        return Ok((Some(key), body));
+                    }
+                    Ok(_) => ApiError::forbidden("This URL needs a key of the account that it belongs to."),
+                    Err(refusal)
+                        if matches!(refusal.status, StatusCode::FORBIDDEN | StatusCode::BAD_REQUEST) =>
+                    {
+                        refusal
+                    }
+                    Err(error) => return Err(error),
+                };
+            self.refresh(url, address).await?;
+            if !url.settings.is_public {
+                return Err(refusal);
+            }
+            // The body may have been used up to check the signature.
+            if request.headers().get(AUTHORIZATION).is_some_and(|it| it.as_bytes().starts_with(b"AWS4-")) {
+                return Err(ApiError::unavailable(InvokeError::UrlChanged));
+            }
+        }
+        Ok((None, upload.read(limits::SYNC_REQUEST_BYTES).await?.0))
+    }
+
     async fn call(
         &self,
-        url: &Found,
+        url: &mut Found,
         address: Address<'_>,
         request: &NormalizedRequest,
         request_id: RequestId,
         upload: &mut Upload<'_>,
     ) -> Result<(Response<Bytes>, Option<Box<StreamBody>>), ApiError> {
         let (limit, tenant) = (limits::SYNC_REQUEST_BYTES, url.target.tenant);
-        let (key, body) = match url.is_public {
-            true => (None, upload.read(limit).await?.0),
-            false => {
-                match self.keys.authenticate(self.directory, request, Route::Url(address), upload).await? {
-                    (Caller::Tenant(account), key, body) if account.tenant.id == tenant => (Some(key), body),
-                    _ => {
-                        return Err(ApiError::forbidden(
-                            "This URL needs a key of the account that it belongs to.",
-                        ));
-                    }
-                }
-            }
-        };
+        let (key, body) = self.authenticate(url, address, request, upload).await?;
         let holder = Holder::Known(model::Principal::Tenant(tenant));
         let _running = match key {
             Some(_) => upload.admit(holder)?,
@@ -170,21 +219,35 @@ impl Urls<'_> {
             payload,
             ..Invocation::default()
         };
-        let sender = Sender {
-            account: url.account.clone(),
-            pass: Pass { key, url: Some(url.seen.clone()), function: None },
-            function: None,
-        };
         // Exact times would help a stranger to attack the function through its timing.
-        let wants_timing = !url.is_public && timing::is_wanted(request.headers());
-        let mut order = Order::new(sender, url.target.clone(), invocation, arrived, wants_timing)?;
-        upload.connection.admit_invoke(holder, order.timeout).await?;
-        let stream = url.is_streamed.then(|| streaming::open(&mut order, upload)).transpose()?;
-        let (outcome, timing) = match self.invokes.run(&order).await {
+        let wants_timing = key.is_some() && timing::is_wanted(request.headers());
+        let mut is_refreshed = false;
+        let (order, stream, ran) = loop {
+            let (seen, url_settings) = (Some(url.seen.clone()), Some(url.settings.digest()));
+            let pass = Pass { key: key.clone(), url: seen, url_settings, ..Pass::default() };
+            let sender = Sender { account: url.account.clone(), pass, function: None };
+            let mut order =
+                Order::new(sender, url.target.clone(), invocation.clone(), arrived, wants_timing)?;
+            upload.connection.admit_invoke(holder, order.timeout).await?;
+            let stream = url.settings.is_streamed.then(|| streaming::open(&mut order, upload)).transpose()?;
+            let ran = self.invokes.run(&order).await;
+            if !matches!(ran, Err(InvokeError::UrlChanged)) || is_refreshed {
+                break (order, stream, ran);
+            }
+            let time_left = order.timeout.saturating_sub(arrived.at.elapsed());
+            let refreshed = timeout(time_left, self.refresh(url, address)).await;
+            refreshed.map_err(|_| ApiError::unavailable(InvokeError::UrlChanged))??;
+            is_refreshed = true;
+            // Our catalog may now be as new as the owner's, which then checks nothing.
+            if key.is_none() && !url.settings.is_public {
+                break (order, stream, Err(InvokeError::UrlClosed));
+            }
+        };
+        let (outcome, timing) = match ran {
             Ok((answer, timing)) => (answer.outcome, timing),
             // We did not check the signature, which may be good.
-            Err(InvokeError::UrlClosed) if url.is_public && request.headers().contains_key(AUTHORIZATION) => {
-                return Err(ApiError::unavailable("This URL's settings have just changed; retry."));
+            Err(InvokeError::UrlClosed) if key.is_none() && request.headers().contains_key(AUTHORIZATION) => {
+                return Err(ApiError::unavailable(InvokeError::UrlChanged));
             }
             Err(error) => return Err(ApiError::not_run(error, || address.host.to_owned())),
         };

@@ -197,12 +197,14 @@ impl Owner {
         self.gathering.is_none() && self.authority.has_proof(now)
     }
 
-    pub fn vet(&self, acquire: &Acquire, now: Time) -> Result<model::FunctionId, Denial> {
-        if self.is_serving(now) {
-            self.resolve(acquire).map(|found| found.claim.function)
-        } else {
-            Err(Denial::NotNow)
+    pub fn vet(&self, acquire: &Acquire, now: Time) -> Result<model::Vetted, Denial> {
+        if !self.is_serving(now) {
+            return Err(Denial::NotNow);
         }
+        let function = self.resolve(acquire)?.claim.function;
+        let settings =
+            acquire.pass.newer_url_settings(&acquire.target, &self.catalog).map_err(Denial::Because)?;
+        Ok(model::Vetted { function, url_settings: settings.map(Box::new) })
     }
 
     /// `None` unless the tenant is ours, since a revocation waits only for its own owner (rule 9). That of an
