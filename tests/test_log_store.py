@@ -9,15 +9,15 @@ import subprocess
 import time
 import uuid
 from contextlib import contextmanager, suppress
-from threading import Thread
+from threading import Thread, Timer
 
 import pytest
 import urllib3
-from harness import eventually, zip_of
+from harness import eventually, refused, zip_of
 from harness.clocks import restart_with_clock
 from harness.events import json_lines
 from harness.links import Nats, dial
-from harness.stores import STORES, Scene, small_disks
+from harness.stores import STORES, Scene, small_disks, varint
 
 SMALL = ("--workers", 1, "--partitions", 1)
 MB = 1_000_000
@@ -57,10 +57,6 @@ def kept(tenant):
 
 def was_trimmed(tenant):
     return any("oldest lines were deleted" in line for line in printed(tenant))
-
-
-def varint(number):
-    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
 
 
 def store_copy(store, function, batch_id, sent_s, size=1024):
@@ -437,7 +433,6 @@ def test_a_read_says_so_if_a_trim_deletes_lines_between_its_pages(own_cluster):
     assert not any("later" in line for line in rest)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/forward_token_skips_late_lines.md")
 def test_a_forward_token_gives_a_batch_that_is_sent_again_late(cluster):
     tenant = cluster.new_tenant()
     tenant.deploy("followed")
@@ -459,3 +454,155 @@ def test_a_forward_token_gives_a_batch_that_is_sent_again_late(cluster):
 
     assert "belated" in str(get()["events"])
     assert "belated" in str(get(nextToken=token)["events"])
+
+
+class Follower:
+    """Follows one request's lines by GetLogEvents, and writes more of them as a worker would."""
+
+    def __init__(self, cluster):
+        self.cluster, self.tenant = cluster, printer(cluster)
+        self.logs, self.request_id = self.tenant.connect("logs"), uuid.uuid4()
+        self.token, self.written, self.given = {}, [], []
+        others = self.stored_logs()
+        say(self.tenant, "first")
+        (self.log,) = eventually(lambda: self.stored_logs() - others)
+
+    def stored_logs(self):
+        subjects = self.store(0).request("$JS.API.STREAM.INFO.LOGS", b'{"subjects_filter":">"}')
+        return set(re.findall(r"(\d+)\.sample", subjects.decode()))
+
+    def store(self, index):
+        return Nats(self.cluster, self.cluster.credentials("control"), index)
+
+    def batch(self, ago_ms=0):
+        sent, number = varint(int(time.time() * 1000) - ago_ms), len(self.written)
+        self.written += [f"{number + n:07}" for n in range(5)]
+        lines = (
+            sent + b"\x01\x10" + self.request_id.bytes + b"\x07" + it.encode() for it in self.written[-5:]
+        )
+        return sent + varint(number) + b"\x05" + b"".join(lines)
+
+    def deliver(self, index, *batches):
+        store = self.store(index)
+        for batch in batches:
+            assert b'"seq"' in store.request(f"log.late.{self.log}.sample.256", batch)
+
+    def write(self, stores, is_read=True):
+        """Batches that are new and late in turn. Each reaches the stores one by one, with a read in between."""
+        for ago_ms in 0, 10_000, 0, 300_000:
+            batch = self.batch(ago_ms)
+            for index in stores:
+                self.deliver(index, batch)
+                if is_read:
+                    self.read_page()
+
+    def get(self, **token):
+        stream = {"logGroupName": "/aws/lambda/sample", "logStreamName": str(self.request_id)}
+        return self.logs.get_log_events(**stream, startFromHead=True, limit=2, **token)
+
+    def read_page(self):
+        """Says whether the token has moved."""
+        page, before = self.get(**self.token), self.token
+        self.given += [event["message"].strip() for event in page["events"]]
+        self.token = {"nextToken": page["nextForwardToken"]}
+        return self.token != before
+
+    def assert_has_each_line_once(self):
+        while self.read_page():
+            assert len(self.given) <= len(self.written)
+        assert sorted(self.given) == self.written
+
+
+def test_a_forward_token_gives_each_line_once_whenever_it_reaches_each_store(own_cluster):
+    follower = Follower(own_cluster(*SMALL))
+
+    for stores in [0, 1, 2], [2, 1], [1, 0, 1, 2]:
+        follower.write(stores)
+        follower.assert_has_each_line_once()
+
+
+def test_and_though_stores_are_down_or_lose_their_disks(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    follower = Follower(scene.cluster)
+    with scene.down(STORES[0]):
+        scene.until_copies(2)
+        follower.write([1, 2])
+    scene.until_copies(3)
+    follower.write([0, 1, 2])
+    follower.assert_has_each_line_once()
+
+    with scene.down(STORES[1]):
+        scene.until_copies(2)
+        follower.write([2, 0])
+        follower.assert_has_each_line_once()
+    scene.until_copies(3)
+    follower.assert_has_each_line_once()
+
+    follower.write([0, 1, 2])
+    follower.write([0, 1, 2], is_read=False)
+    for store in STORES:
+        scene.replace_disk(store, shutil.rmtree)
+    follower.assert_has_each_line_once()
+    follower.write([0, 1, 2])
+    follower.assert_has_each_line_once()
+
+
+def test_and_though_a_store_with_a_new_disk_answers_only_in_the_middle_of_a_call(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    cluster, follower = scene.cluster, Follower(scene.cluster)
+    first = follower.batch()
+    for index in range(len(STORES)):
+        follower.deliver(index, *[first] * 20)  # The new disk will use these sequence numbers again.
+    follower.assert_has_each_line_once()
+    scene.replace_disk(STORES[2], shutil.rmtree)
+    late, new = follower.batch(ago_ms=10_000), follower.batch()
+    follower.deliver(2, late)
+    for index in range(len(STORES)):
+        follower.deliver(index, new)
+
+    cluster.signal(slow := cluster.node(STORES[2]), signal.SIGSTOP)
+    # A call asks the stores twice, and each time waits half a second for the last.
+    resume = Timer(0.8, cluster.signal, (slow, signal.SIGCONT))
+    resume.start()
+    follower.read_page()
+    resume.join()
+    for index in 0, 1:
+        follower.deliver(index, late)
+
+    follower.assert_has_each_line_once()
+
+
+def follow_batches_that_reach_two_stores_late(scene, count):
+    follower = Follower(scene.cluster)
+    scene.until_copies(3)
+    follower.read_page()
+    batches = [follower.batch() for _ in range(count)]
+    follower.deliver(0, *batches)
+    eventually(lambda: follower.read_page() and follower.given)  # A read need not wait for any one store.
+    follower.assert_has_each_line_once()
+    for index in 1, 2:
+        follower.deliver(index, *batches)
+    return follower
+
+
+def test_a_forward_token_is_refused_without_the_only_store_that_knows_what_it_has_given(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    few, many = (follow_batches_that_reach_two_stores_late(scene, count) for count in (8, 12))
+
+    with scene.down(STORES[0]):
+        few.assert_has_each_line_once()
+        with refused(503, "ServiceUnavailableException"):
+            many.read_page()
+    scene.until_copies(3)
+
+    many.assert_has_each_line_once()
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/forward_token_repeats_after_a_lost_disk.md")
+def test_a_forward_token_repeats_nothing_when_that_store_loses_its_disk(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    follower = follow_batches_that_reach_two_stores_late(scene, 12)
+
+    scene.replace_disk(STORES[0], shutil.rmtree)
+
+    follower.assert_has_each_line_once()

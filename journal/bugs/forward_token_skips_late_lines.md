@@ -1,23 +1,22 @@
-# GetLogEvents' forward token skips a batch that is stored after a newer one
+# GetLogEvents' forward token skipped a batch that was stored after a newer one
 
-Open.
+**Showed:** A batch that was put in the stores with a time of sending 10 s before the token's never came by that token, though a fresh read had it. With one of two workers' clocks 8 s slow,
+a reader of both workers' streams missed half of all lines, with or without faults (2,850 of 5,790 without).
 
-**Showed:** A batch that was put in the stores with a time of sending 10 s before the token's never came by that token, though a fresh read had it. Read from the code, not seen: it arises when a stream's
-lines and its reports land out of order after a stall, or when a request's ID is the stream and its retry runs on a worker with a slower clock. `lanternfish logs --follow` and the console show such a batch.
+**Cause:** The token was a place in the order of sending. A batch keeps its time of sending when it is sent again.
 
-**Cause:** The token is a place in the order of sending. A batch keeps its time of sending when it is sent again.
+**Fix:** The token also marks how far each store had come (`logs/follow.rs`). A read leaves out what arrives beyond its marks, and the next adds each batch behind the token that no store had before its mark.
+A repair's copy names the store, sequence number and time of its original, so it counts as that did. The token names up to eight batches that not all stores had yet. If one store alone had more, calls get 503 while it is down.
+[What a lost disk can still do](forward_token_repeats_after_a_lost_disk.md) is open.
 
-**Tried:** The token was made of each store's last time of arrival, by which `--follow` goes. The late batch then came, but lines were repeated with no fault at all: 71 were given for 60 printed, since a
-batch reaches the stores at different moments, and may do so during a read. After one store's disk was replaced, all 60 came once more. `--follow` drops repeats by their IDs. GetLogEvents' events have none, and a token
-can't hold all that it has given. That was worse than the bug, and was undone.
+Under the same load, two readers lost and repeated nothing in 32 runs of 5,000 to 11,000 lines: 24 with all three disks replaced in turn, 3 with each store down in turn, 3 with two stalled, and 2 with no fault.
 
-A second attempt, of some 300 lines, kept the present token and added a mark of how far each store had come. A read left out what arrived beyond its marks, and the next added each batch behind the token that no
-store had before its mark. A repair's copy carried its original's time of arrival, and the token named up to eight batches that only one store had. The test below passed. Under load, with one worker's clock 8 s slow,
-no line was lost or repeated with no fault, with each store down in turn, or with two stalled. But with all three disks replaced within some six seconds, a reader missed about 50 of 5,500 lines in 3 of 13 runs.
-In the one that was checked, a fresh read had them. The cause was not found, so the change was not kept.
+**Tried:** A token of only each store's last time of arrival repeated lines with no fault at all (71 for 60), since a batch reaches the stores at different moments.
 
-Left to try: find that cause. Nothing shows that the design can't work.
+The first build of the present design missed one batch in 3 of 13 runs with the disks replaced. A store that came back in the middle of a call was read up to its old mark's sequence number, without the mark's time.
+On a new disk that covered batches which had only just arrived, and the next read took them for given. `test_and_though_a_store_with_a_new_disk_answers_only_in_the_middle_of_a_call` failed with that build.
 
-**Test:** `test_a_forward_token_gives_a_batch_that_is_sent_again_late` in `tests/test_log_store.py`, expected to fail.
+**Test:** `test_a_forward_token_gives_a_batch_that_is_sent_again_late` in `tests/test_log_store.py`, and the four that follow it.
 
-**Cost:** None.
+**Cost:** A call asks the stores twice, or three times if a batch is late, and every page of a read scans what was stored since the last read. On a busy machine, a poll at the end of a log took 28 to 37 ms for 20 to 23,
+and six pages of 1 MB 1.5 to 2.4 s for 0.9 to 1.8. A slow store delays a call by a second, not half. Tokens are longer, and those of earlier releases get 400. A repair's copy has a header of some 35 bytes, which earlier releases ignore.

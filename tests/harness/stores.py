@@ -83,6 +83,10 @@ def small_disks(scene):
             subprocess.run(["umount", "--lazy", scene.disk(store)])
 
 
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number % 128 + 128]) + varint(number // 128)
+
+
 def blocks(disk, stream):
     """The files that have a stream's messages, oldest first."""
     files = (disk / "jetstream/store/streams").glob(f"{stream}/msgs/*.blk")

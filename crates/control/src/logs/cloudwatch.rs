@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use store::nats::{LogQuery, LogStreamSpan, StoredLine};
 
-use super::{cursor, pattern, read_page, read_streams};
+use super::{cursor, follow, pattern, read_page, read_streams};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::request::{in_range, parse};
@@ -120,12 +120,10 @@ async fn get_events(caller: &Caller, request: Request) -> Result<Value> {
     let mut query = request.query()?;
     // Unlike FilterLogEvents, this call leaves out the end of its range.
     query.until_ms = query.until_ms.map(|end| end.saturating_sub(1));
-    match request.next_token.as_deref().map(|token| (token, token.strip_prefix("b/"))) {
-        None => query.from_end = !request.start_from_head,
-        Some((_, Some(backward))) => query.before = Some(cursor(backward)?),
-        Some((forward, None)) => query.after = Some(cursor(forward.trim_start_matches("f/"))?),
-    }
-    let page = read_page(caller, query).await?;
+    let token = request.next_token.as_deref();
+    query.from_end = token.map_or(!request.start_from_head, |token| token.starts_with("b/"));
+    let token = token.map(|token| cursor(token.trim_start_matches(['b', 'f', '/']))).transpose()?;
+    let page = follow(caller, query, token).await?;
     Ok(json!({
         "events": page.lines.iter().map(|stored| describe_event(&stored.line)).collect::<Vec<_>>(),
         "nextForwardToken": format!("f/{}", page.forward),

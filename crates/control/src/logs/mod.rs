@@ -11,7 +11,7 @@ use axum::routing::get;
 use model::{Account, RequestId};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use store::nats::{LogPage, LogPattern, LogQuery, LogStreamSpan, StoredLine};
+use store::nats::{FollowedPage, LogPage, LogPattern, LogQuery, LogStreamSpan, LogToken, StoredLine};
 
 use crate::Routes;
 use crate::caller::Caller;
@@ -82,6 +82,12 @@ fn cursor<T: FromStr>(token: &str) -> Result<T> {
 async fn read_page(caller: &Caller, query: LogQuery) -> Result<LogPage> {
     let query = in_own_log(caller, query).await?;
     read(caller, &query, caller.control.logs.read(&query), |page| page.lines.is_empty()).await
+}
+
+async fn follow(caller: &Caller, query: LogQuery, token: Option<LogToken>) -> Result<FollowedPage> {
+    let query = in_own_log(caller, query).await?;
+    read(caller, &query, caller.control.logs.follow(&query, token.as_ref()), |page| page.lines.is_empty())
+        .await
 }
 
 async fn read_streams(caller: &Caller, query: LogQuery) -> Result<Vec<LogStreamSpan>> {

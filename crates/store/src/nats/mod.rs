@@ -29,7 +29,8 @@ pub use code::CodeStore;
 pub use code_collection::unused_code_lifetime;
 pub use failures::report_failure;
 pub use logs::{
-    LogArrivals, LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, LogStreamSpan, StoredLine,
+    FollowedPage, LogArrivals, LogCursor, LogPage, LogPattern, LogQuery, LogReader, LogSink, LogStreamSpan,
+    LogToken, StoredLine,
 };
 pub use room::CodeRoom;
 pub use runtime_list::RuntimeList;

@@ -36,6 +36,16 @@ pub(super) struct Stored {
     pub unix_ms: u64,
     pub subject: String,
     pub payload: Bytes,
+    /// For a [copy](Session::append_copy), unless an older release made it.
+    pub origin: Option<Origin>,
+}
+
+/// Where and when a message was first stored.
+#[derive(Clone, Copy, Deserialize)]
+pub(super) struct Origin {
+    pub server: usize,
+    pub sequence: u64,
+    pub unix_ms: u64,
 }
 
 /// The sequence numbers at a stream's two ends, and its size.
@@ -72,6 +82,7 @@ struct Refusal {
 
 /// Any client may ask a server about itself here, and the answer has the server's time.
 pub(super) const CLOCK_SUBJECT: &str = "$SYS.REQ.USER.INFO";
+const ORIGIN: &str = "Origin";
 /// For each megabyte of a scan.
 const SCAN_STEP_TIMEOUT: Duration = Duration::from_secs(20);
 /// JetStream's code for a stream that exists with another configuration.
@@ -138,9 +149,13 @@ impl Session {
     }
 
     /// Stores nothing if the stream has taken a message with this ID in the last two minutes.
-    pub async fn append_once(&self, subject: String, id: u64, payload: Bytes) -> Result<u64> {
+    pub async fn append_copy(&self, subject: String, id: u64, source: usize, message: Stored) -> Result<u64> {
+        let Stored { sequence, unix_ms, payload, origin, .. } = message;
+        let Origin { server, sequence, unix_ms } =
+            origin.unwrap_or(Origin { server: source, sequence, unix_ms });
         let mut headers = HeaderMap::new();
         headers.insert(async_nats::header::NATS_MESSAGE_ID, id.to_string());
+        headers.insert(ORIGIN, json!([server, sequence, unix_ms]).to_string());
         self.publish(subject, Request::new().headers(headers).payload(payload)).await
     }
 
@@ -187,11 +202,13 @@ impl Session {
         Ok(self.api::<Info<_>>(&format!("STREAM.INFO.{stream}"), &json!({})).await?.state)
     }
 
-    /// When the stream last stored a message, by the server's clock.
-    pub async fn last_arrival_ms(&self, stream: &str) -> Result<u64> {
-        unix_ms(
-            &self.api::<Info<Value>>(&format!("STREAM.INFO.{stream}"), &json!({})).await?.state["last_ts"],
-        )
+    /// The sequence number of the last message that the stream stored, and its time by the server's clock.
+    pub async fn last_arrival(&self, stream: &str) -> Result<(u64, u64)> {
+        let state = self.api::<Info<Value>>(&format!("STREAM.INFO.{stream}"), &json!({})).await?.state;
+        Ok((
+            state["last_seq"].as_u64().context("the answer has no sequence number")?,
+            unix_ms(&state["last_ts"])?,
+        ))
     }
 
     pub async fn delete(&self, stream: &str, sequence: u64) -> Result<()> {
@@ -291,7 +308,9 @@ fn stored(message: Message) -> Result<Option<Stored>> {
     let sequence = header("Nats-Sequence").context("a message has no sequence number")?.parse()?;
     let time: jiff::Timestamp = header("Nats-Time-Stamp").context("a message has no time")?.parse()?;
     let subject = header("Nats-Subject").context("a message has no subject")?.to_owned();
-    Ok(Some(Stored { sequence, unix_ms: time.as_millisecond() as u64, subject, payload: message.payload }))
+    let origin = header(ORIGIN).and_then(|it| serde_json::from_str(it).ok());
+    let unix_ms = time.as_millisecond() as u64;
+    Ok(Some(Stored { sequence, unix_ms, subject, payload: message.payload, origin }))
 }
 
 fn unix_ms(time: &Value) -> Result<u64> {

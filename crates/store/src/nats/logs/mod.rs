@@ -2,6 +2,7 @@
 //! [`LogReader`]. Each function has subjects of its own in one stream.
 
 mod batch;
+mod follow;
 mod json_pattern;
 mod page;
 mod pattern;
@@ -12,6 +13,7 @@ mod sink;
 mod streams;
 mod subject;
 
+pub use follow::{FollowedPage, LogToken};
 pub use page::{LogArrivals, LogCursor, LogPage, StoredLine};
 pub use pattern::LogPattern;
 pub use reader::{LogQuery, LogReader};

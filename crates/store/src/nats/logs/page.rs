@@ -8,11 +8,13 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use model::LogLine;
 
 use super::LogQuery;
+use super::follow::Batches;
 use super::quota::notice_id;
 use super::reader::Collector;
 
@@ -27,6 +29,8 @@ pub struct LogPage {
     /// For the lines before this page, and for those after it, stored yet or not. At either end, it is the cursor that was given.
     pub backward: LogCursor,
     pub forward: LogCursor,
+    /// Whether `forward` starts a new read.
+    pub(super) has_reached_end: bool,
     /// For a query with `arrived_since`: all that had arrived by now is on this page or the following ones.
     pub arrived: Option<LogArrivals>,
 }
@@ -54,7 +58,7 @@ pub(super) struct Position {
 /// A line's place in the order of reading.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Key {
-    /// Whether it was sent after the cursor's `start`. Such lines come last whatever their times, so that none is skipped.
+    /// Whether it was sent after the cursor's `start`, or stored late. Such lines come last whatever their times, so that none is skipped.
     is_new: bool,
     /// Its time, or its `sent_ms` if that is earlier.
     unix_ms: u64,
@@ -84,6 +88,11 @@ impl LogCursor {
         if self.key.is_new { self.key.unix_ms.max(self.start.sent_ms) } else { self.key.unix_ms }
     }
 
+    /// Whether a batch was sent before the last one that the previous read gave.
+    pub(super) fn has_passed(self, sent_ms: u64, batch: u64) -> bool {
+        (sent_ms, batch) < (self.start.sent_ms, self.start.batch)
+    }
+
     fn known_end(self) -> Option<Position> {
         (self.end > self.start).then_some(self.end)
     }
@@ -94,6 +103,7 @@ pub(super) struct PageBuilder {
     given: Option<LogCursor>,
     /// The given cursor, with the end and the lag of the lines that have been seen.
     seen: LogCursor,
+    late: Arc<Batches>,
     lines: BTreeMap<Key, LogLine>,
     bytes: usize,
     limit: usize,
@@ -110,6 +120,7 @@ impl Collector for PageBuilder {
         Self {
             given,
             seen: given.unwrap_or(LogCursor::at(Position::default())),
+            late: query.late.clone(),
             lines: BTreeMap::new(),
             bytes: 0,
             limit: query.limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_LINES),
@@ -125,7 +136,8 @@ impl Collector for PageBuilder {
             return;
         }
         let unix_ms = line.unix_ms.min(position.sent_ms);
-        let key = Key { is_new: position > self.seen.start, unix_ms, position };
+        let is_new = position > self.seen.start || self.late.contains_key(&position.batch);
+        let key = Key { is_new, unix_ms, position };
         if self.given.is_none_or(|given| if self.from_end { key < given.key } else { key > given.key }) {
             if !is_later {
                 self.see(position, position.sent_ms - unix_ms);
@@ -170,7 +182,7 @@ impl PageBuilder {
         let id = |position: Position| format!("{:016x}{:04x}", position.batch, position.index);
         let mut lines: Vec<_> = once.map(|(position, line)| StoredLine { id: id(position), line }).collect();
         lines.sort_by_key(|stored| stored.line.unix_ms);
-        LogPage { lines, next, backward, forward, arrived: None }
+        LogPage { lines, next, backward, forward, has_reached_end, arrived: None }
     }
 
     fn known_end(&self) -> Option<Position> {

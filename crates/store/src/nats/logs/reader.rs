@@ -1,5 +1,6 @@
 //! Reading a function's log back, a page at a time, from the union of the servers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,26 +10,31 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use model::{LogContent, LogEntry, LogId, LogLine, MAX_CLOCK_SKEW_MS, NodeConfig, RequestId, stream_name};
 
 use super::batch::Batch;
+use super::follow::{Batches, Marks};
 use super::page::{PageBuilder, Position};
 use super::sink::WRITE_PATIENCE;
 use super::streams::Streams;
 use super::subject::Order;
 use super::{LogArrivals, LogCursor, LogPage, LogPattern, LogStreamSpan};
 use crate::nats::servers::{Servers, within};
-use crate::nats::session::Start;
+use crate::nats::session::{Session, Start};
 use crate::nats::wholeness::Wholeness;
 
 /// How far the `sent_ms` of a batch that is [on time](Order::OnTime) may be from a server's clock when it is sent.
 const SKEW_MS: u64 = 2000;
+/// A server holds batches in order of arrival. For those that are on time that is near to the order of `sent_ms`, so a
+/// scan starts this much early and ends a little late. The others may be anywhere further on.
+pub(super) const ORDERS: [(Order, u64); 2] =
+    [(Order::OnTime, SKEW_MS), (Order::Late, SKEW_MS + MAX_CLOCK_SKEW_MS)];
 const CONNECT_PATIENCE: Duration = Duration::from_secs(20);
 /// A first page takes reading the log to its end.
-const READ_PATIENCE: Duration = Duration::from_secs(40);
+pub(super) const READ_PATIENCE: Duration = Duration::from_secs(40);
 /// How long to wait for the last server once a majority has answered that is known to lack nothing.
-const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
+pub(super) const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct LogReader {
-    servers: Servers,
+    pub(super) servers: Servers,
     pub(in crate::nats) retention: Duration,
     /// By server.
     pub(in crate::nats) wholeness: Arc<[Wholeness]>,
@@ -56,6 +62,9 @@ pub struct LogQuery {
     pub arrived_since: Option<LogArrivals>,
     /// Whether the page has the last lines that match, rather than the first.
     pub from_end: bool,
+    /// These two are set by [`LogReader::follow`].
+    pub marks: Option<Marks>,
+    pub late: Arc<Batches>,
 }
 
 /// What a read builds from the lines that match: first on each server, and then from all the servers' results.
@@ -84,7 +93,11 @@ impl LogReader {
     }
 
     pub async fn read(&self, query: &LogQuery) -> Result<LogPage> {
-        let (page, arrived) = self.collect::<PageBuilder>(query).await?;
+        let (page, answers) = self.collect::<PageBuilder>(query).await?;
+        let arrived = query.arrived_since.as_ref().map(|LogArrivals(before)| {
+            let time = |server| answers.get(&server).or(before.get(server)).copied().unwrap_or(0);
+            LogArrivals((0..self.servers.len()).map(time).collect())
+        });
         Ok(LogPage { arrived, ..page.finish() })
     }
 
@@ -93,39 +106,48 @@ impl LogReader {
         Ok(self.collect::<Streams>(query).await?.0.finish())
     }
 
+    /// Also gives the time from each server's [scan](Self::scan).
+    pub(super) async fn collect<C: Collector>(&self, query: &LogQuery) -> Result<(C, BTreeMap<usize, u64>)> {
+        let (mut page, mut times) = (C::new(query), BTreeMap::new());
+        for (server, (found, time)) in self.ask(query, STRAGGLER_PATIENCE, |it| self.scan(it, query)).await? {
+            page.merge(found);
+            times.insert(server, time);
+        }
+        Ok((page, times))
+    }
+
     /// Needs a majority of the servers, since any other set could lack lines. A server that has yet to be repaired may
     /// lack any, so until then all that are connected are needed.
-    async fn collect<C: Collector>(&self, query: &LogQuery) -> Result<(C, Option<LogArrivals>)> {
+    pub(super) async fn ask<T, F: Future<Output = Result<T>>>(
+        &self,
+        query: &LogQuery,
+        straggler_patience: Duration,
+        scan: impl Fn(usize) -> F,
+    ) -> Result<BTreeMap<usize, T>> {
         // Anything else could be a wildcard, or not a subject at all.
         ensure!(model::is_name(&query.function, 64), "not a function's name");
 
         let (servers, majority) = (&self.servers, self.servers.majority());
-        let scan = |index: usize| async move {
+        let scan = |index: usize| {
             let was_whole = self.wholeness[index].has_logs();
-            (index, was_whole, within(READ_PATIENCE, self.scan(index, query)).await)
+            within(READ_PATIENCE, scan(index)).map(move |found| (index, was_whole, found))
         };
         let mut scans: FuturesUnordered<_> = (0..servers.len()).map(scan).collect();
-        let mut arrived = query.arrived_since.clone();
-        let (mut page, mut answered, mut whole_answers) = (C::new(query), Vec::new(), 0);
+        let (mut answered, mut whole_answers) = (BTreeMap::new(), 0);
         let mut failed = Vec::new();
         let is_connected = |index: &usize| servers[*index].current().is_some();
         loop {
-            let is_awaited = |index: &usize| !answered.contains(index) && !failed.contains(index);
+            let is_awaited = |index: &usize| !answered.contains_key(index) && !failed.contains(index);
             if answered.len() >= majority
                 && !(0..servers.len()).filter(is_awaited).any(|it| is_connected(&it))
             {
                 break;
             }
-            let patience = if whole_answers >= majority { STRAGGLER_PATIENCE } else { READ_PATIENCE };
+            let patience = if whole_answers >= majority { straggler_patience } else { READ_PATIENCE };
             match tokio::time::timeout(patience, scans.next()).await {
-                Ok(Some((index, was_whole, Ok((found, last_arrival_ms))))) => {
-                    answered.push(index);
+                Ok(Some((index, was_whole, Ok(found)))) => {
+                    answered.insert(index, found);
                     whole_answers += usize::from(was_whole);
-                    page.merge(found);
-                    if let Some(LogArrivals(times)) = &mut arrived {
-                        times.resize(servers.len(), 0);
-                        times[index] = last_arrival_ms;
-                    }
                 }
                 Ok(Some((index, _, Err(error)))) => {
                     tracing::warn!("can't read logs from a server: {error:#}");
@@ -135,37 +157,40 @@ impl LogReader {
             }
         }
         ensure!(answered.len() >= majority, "only {} of the log stores answered", answered.len());
-        let has_all = (0..servers.len()).filter(is_connected).all(|index| answered.contains(&index));
+        let has_all = (0..servers.len()).filter(is_connected).all(|index| answered.contains_key(&index));
         ensure!(
             has_all || whole_answers >= majority,
             "a log store did not answer, and the others may lack lines"
         );
-        Ok((page, arrived))
+        Ok(answered)
     }
 
-    /// Reads one server. For a query with `arrived_since` it also says how far it had come when the scan began.
+    pub(super) async fn session(&self, server: usize) -> Result<Session> {
+        within(CONNECT_PATIENCE, self.servers[server].session().map(Ok)).await
+    }
+
+    /// Reads one server. For a query with `arrived_since` it also says how far it had come when the scan began,
+    /// and for one with `marks`, the latest arrival that it read.
     async fn scan<C: Collector>(&self, server: usize, query: &LogQuery) -> Result<(C, u64)> {
-        let session = within(CONNECT_PATIENCE, self.servers[server].session().map(Ok)).await?;
+        let session = self.session(server).await?;
         let (mut arrived_since, mut last_arrival_ms) = (0, 0);
         if let Some(LogArrivals(times)) = &query.arrived_since {
             arrived_since = times.get(server).copied().unwrap_or(0);
             last_arrival_ms = tokio::select! {
-            time = session.last_arrival_ms("LOGS") => time?,
+            last = session.last_arrival("LOGS") => last?.1,
             () = session.closed() => bail!("the connection was lost"),
             };
         }
-        let from_ms = query.from_ms.max(query.after.map(LogCursor::first_sent_ms)).unwrap_or(0);
+        let first_sent_ms =
+            query.after.map(|it| query.late.values().copied().fold(it.first_sent_ms(), u64::min));
+        let from_ms = query.from_ms.max(first_sent_ms).unwrap_or(0);
         let mut page = C::new(query);
-        // The server holds batches in order of arrival. For those that are on time that is near to the order of
-        // `sent_ms`, so the scan starts a little early and ends a little late. The others may be anywhere further on.
-        for (order, skew_ms) in [(Order::OnTime, SKEW_MS), (Order::Late, SKEW_MS + MAX_CLOCK_SKEW_MS)] {
-            let kinds = if query.with_reports { ">" } else { "*" };
-            let filter = format!("{}.{}.{kinds}", order.prefix(query.log), query.function);
+        for (order, skew_ms) in ORDERS {
             let start = match from_ms.saturating_sub(skew_ms).max(arrived_since) {
                 0 => Start::Sequence(1),
                 unix_ms => Start::UnixMs(unix_ms),
             };
-            let mut messages = session.scan("LOGS", filter, start);
+            let mut messages = session.scan("LOGS", query.filter(order), start);
             while let Some(message) = messages.try_next().await? {
                 let sent_since = message.unix_ms.saturating_sub(SKEW_MS + WRITE_PATIENCE.as_millis() as u64);
                 if order == Order::OnTime && page.is_complete_at(sent_since) {
@@ -173,6 +198,13 @@ impl LogReader {
                 }
                 let is_kept = |batch: &Batch| order == Order::OnTime || !batch.has_expired(self.retention);
                 if let Some(batch) = Batch::decode(&message.payload).filter(is_kept) {
+                    if let Some(marks) = &query.marks {
+                        if marks.of(server).covers(&message) {
+                            last_arrival_ms = last_arrival_ms.max(message.unix_ms);
+                        } else if !marks.include(server, &message) && !marks.lone.contains_key(&batch.id) {
+                            continue;
+                        }
+                    }
                     query.lines_in(batch).for_each(|(position, line)| page.insert(position, line));
                 }
             }
@@ -182,7 +214,12 @@ impl LogReader {
 }
 
 impl LogQuery {
-    fn lines_in(&self, batch: Batch) -> impl Iterator<Item = (Position, LogLine)> {
+    pub(super) fn filter(&self, order: Order) -> String {
+        let kinds = if self.with_reports { ">" } else { "*" };
+        format!("{}.{}.{kinds}", order.prefix(self.log), self.function)
+    }
+
+    pub(super) fn lines_in(&self, batch: Batch) -> impl Iterator<Item = (Position, LogLine)> {
         let Batch { sent_ms, id, entries } = batch;
         let wanted = entries.into_iter().enumerate().filter(|(_, entry)| self.may_match(entry));
         let lines = wanted.flat_map(move |(number, entry)| {

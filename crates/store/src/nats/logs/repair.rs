@@ -57,6 +57,7 @@ pub async fn keep_whole(servers: &Servers, wholeness: &[Wholeness], retention: D
 
 /// A connected server, as it was when a repair began.
 struct Peer<'a> {
+    index: usize,
     name: &'a str,
     wholeness: &'a Wholeness,
     session: Session,
@@ -67,9 +68,9 @@ struct Peer<'a> {
 
 /// Returns whether all connected servers are whole.
 async fn repair_all(servers: &Servers, wholeness: &[Wholeness], retention: Duration) -> bool {
-    let connected =
-        servers.iter().zip(wholeness).filter_map(|(server, it)| Some((server, it, server.current()?)));
-    let peers = connected.map(|(server, wholeness, session)| async move {
+    let connected = (0..servers.len()).filter_map(|index| Some((index, servers[index].current()?)));
+    let peers = connected.map(|(index, session)| async move {
+        let (server, wholeness) = (&servers[index], &wholeness[index]);
         let survey =
             async { Ok((session.extent("LOGS").await?.last, session.subjects("LOGS", "log.>").await?)) };
         let surveyed = tokio::select! {
@@ -78,7 +79,7 @@ async fn repair_all(servers: &Servers, wholeness: &[Wholeness], retention: Durat
         };
         let (last, batches_by_subject) =
             surveyed.map_err(|error| report_failure("repair_logs", &server.name, &error))?;
-        Ok(Peer { name: &server.name, wholeness, session, last, batches_by_subject })
+        Ok(Peer { index, name: &server.name, wholeness, session, last, batches_by_subject })
     });
     let Ok(peers) = try_join_all(peers).await else { return false };
     let logs = logs_that_differ(&peers);
@@ -166,11 +167,11 @@ async fn fill(target: usize, peers: &[Peer<'_>], contents: &[Contents], log: Log
                 let id = ids.get(&message.sequence).filter(|&&id| held.insert(id));
                 let subject = Subject::parse(&message.subject)
                     .map(|it| Subject { order: Order::Late, ..it }.to_string());
-                ready(Ok(subject.zip(id).map(|(subject, id)| (subject, id ^ log.0, message.payload))))
+                ready(Ok(subject.zip(id).map(|(subject, id)| (subject, id ^ log.0, message))))
             });
             // Every control node does this at the same time.
-            let store = |(subject, id, payload)| async move {
-                within(TIMEOUT, session.append_once(subject, id, payload)).await.map(drop)
+            let store = |(subject, id, message)| async move {
+                within(TIMEOUT, session.append_copy(subject, id, source.index, message)).await.map(drop)
             };
             let pages = copies.try_ready_chunks(COPIES_AT_ONCE).map_err(|error| error.1);
             let copied =
