@@ -197,6 +197,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [failed_grant_lands_after_its_removal](bugs/failed_grant_lands_after_its_removal.md): A grant that had failed opened a URL after its removal
 - [few_bytes_pin_megabytes](bugs/few_bytes_pin_megabytes.md): A few bytes kept megabytes in a front-end, uncharged
 - [file_locks_shared_between_sandboxes](bugs/file_locks_shared_between_sandboxes.md): File locks were shared between sandboxes
+- [filtered_read_misses_notices](bugs/filtered_read_misses_notices.md): A read with a filter, or of a quiet function, was not told of lost lines
 - [finished_events_keep_disks_full](bugs/finished_events_keep_disks_full.md): Finished events behind a dead letter kept small disks full
 - [flipped_key_deletes_code](bugs/flipped_key_deletes_code.md): One flipped bit in one etcd member deleted a function's code
 - [flipped_revision_splits_etcd](bugs/flipped_revision_splits_etcd.md): A flipped revision made one etcd member skip a tenant's changes

@@ -9,6 +9,7 @@ import subprocess
 import time
 import uuid
 from contextlib import contextmanager, suppress
+from functools import partial
 from threading import Thread, Timer
 
 import pytest
@@ -606,3 +607,50 @@ def test_a_forward_token_repeats_nothing_when_that_store_loses_its_disk(own_clus
     scene.replace_disk(STORES[0], shutil.rmtree)
 
     follower.assert_has_each_line_once()
+
+
+def test_a_read_is_told_of_a_trim_whatever_its_function_filters_and_direction(own_cluster):
+    tenant = printer(own_cluster(*SMALL, "--set", "log_quota_mb=4"))
+    tenant.deploy("quiet", code=zip_of({"index.py": PRINTER}))
+    tenant.invoke("quiet", {"text": "early", "lines": 10}).result
+    logs, group = tenant.connect("logs"), {"logGroupName": "/aws/lambda/quiet"}
+
+    def matches():
+        pages = logs.get_paginator("filter_log_events").paginate(**group, filterPattern="early", limit=2)
+        return pages.build_full_result()["events"]
+
+    eventually(lambda: len(matches()) == 10)
+    stream = {"logStreamName": matches()[0]["logStreamName"]}
+    reads = [
+        (partial(logs.filter_log_events, filterPattern="early"), "nextToken"),
+        (partial(logs.filter_log_events, endTime=matches()[-1]["timestamp"]), "nextToken"),
+        (partial(logs.get_log_events, **stream, startFromHead=True), "nextForwardToken"),
+        (partial(logs.get_log_events, **stream), "nextBackwardToken"),
+    ]
+    tokens = [read(**group, limit=2)[field] for read, field in reads]
+
+    print_bursts(tenant, 28, kilobytes=200)
+    eventually(lambda: not matches() and was_trimmed(tenant))
+
+    for (read, field), token in zip(reads, tokens, strict=True):
+        eventually(lambda read=read, token=token: read(**group, nextToken=token)["events"])
+        rest, last = [], None
+        while token not in (last, None):
+            page, last = read(**group, nextToken=token), token
+            rest, token = rest + page["events"], page.get(field)
+        assert rest and all("oldest lines were deleted" in event["message"] for event in rest)
+
+    # A trim from before a read is no match for its filter.
+    tenant.invoke("quiet", {"text": "early", "lines": 10}).result
+    eventually(lambda: [event["message"].strip() for event in matches()] == ["early"] * 10)
+
+
+def test_a_read_of_one_request_is_told_that_its_lines_were_dropped(own_cluster):
+    tenant = printer(own_cluster(*SMALL, "--set", "log_write_mb_per_s=1"))
+
+    answer = tenant.client.invoke(
+        FunctionName="sample", Payload=json.dumps({"text": "x" * 200, "lines": 35_000})
+    )
+
+    request = "--request-id", answer["ResponseMetadata"]["RequestId"]
+    eventually(lambda: "lines were dropped" in tenant.cli("logs", "sample", *request).stdout)

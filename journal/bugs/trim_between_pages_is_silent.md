@@ -4,8 +4,7 @@
 
 **Cause:** A read leaves out what was sent after its first page, and so it left out the trim's notice.
 
-**Fix:** A trim's notice is the exception, and comes at the end of the read. As before, it is a line like any other: it is in the log of the tenant's loudest function, and a read
-that selects by pattern, stream, request or time has it only if it matches. A read of named streams leaves it to the forward token.
+**Fix:** A trim's notice is the exception, and comes at the end of the read. A [later fix](filtered_read_misses_notices.md) gave it to reads with filters, and to every function that lost lines.
 
 **Test:** `test_a_read_says_so_if_a_trim_deletes_lines_between_its_pages` in `tests/test_log_store.py`.
 

@@ -19,7 +19,7 @@ pub struct LogEntry {
     pub unix_ms: u64,
     /// During an init, this is the request that was waiting for the sandbox, if any was.
     pub request_id: Option<RequestId>,
-    /// `None` for notices about the log itself.
+    /// `None` for notices about the log as a whole.
     pub stream: Option<LogStream>,
     pub content: LogContent,
 }

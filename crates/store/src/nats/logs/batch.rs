@@ -40,6 +40,11 @@ impl Batch {
         }
     }
 
+    /// Only `sent_ms` and `id`.
+    pub fn decode_head(payload: &[u8]) -> Option<(u64, u64)> {
+        postcard::from_bytes(payload.strip_prefix(&[FORMAT_MARK]).unwrap_or(payload)).ok()
+    }
+
     fn decode_first_format(payload: &[u8]) -> Option<Self> {
         type Line = (u64, Option<RequestId>, String);
         let (sent_ms, id, lines): (u64, u64, Vec<Line>) = postcard::from_bytes(payload).ok()?;

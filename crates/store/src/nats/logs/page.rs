@@ -3,7 +3,7 @@
 //! Lines are stored in the order in which workers send them, which may be long after their times. So the first page
 //! of a read scans to the end of the log. Its cursor then says where that was, and the longest that any line had lagged.
 //! Further pages have only the lines up to there, in order of time, and scan no further ahead than that lag.
-//! The last page also has the notices of trims since then, which may have deleted lines that the read had yet to reach.
+//! The last page also has the notices of trims since then, whatever the read's filters, since they may have deleted lines that the read had yet to reach.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
@@ -108,8 +108,8 @@ pub(super) struct PageBuilder {
     bytes: usize,
     limit: usize,
     from_end: bool,
-    /// Not in a read of streams: a trim's notice is in no sandbox's, and a forward token would give it again.
-    wants_later_trims: bool,
+    /// Whether a later notice that matches the read is left to the forward token, which would give it again.
+    is_of_streams: bool,
     /// The nearest line that did not fit. Nothing beyond it may be kept, or the page would have a gap.
     left_out: Option<Key>,
 }
@@ -125,24 +125,39 @@ impl Collector for PageBuilder {
             bytes: 0,
             limit: query.limit.unwrap_or(usize::MAX).clamp(1, MAX_PAGE_LINES),
             from_end: query.from_end || query.before.is_some(),
-            wants_later_trims: query.after.is_some() && query.streams.is_empty(),
+            is_of_streams: !query.streams.is_empty(),
             left_out: None,
         }
     }
 
     fn insert(&mut self, position: Position, line: LogLine) {
         let is_later = self.known_end().is_some_and(|end| position > end);
-        if is_later && !(self.wants_later_trims && position.batch == notice_id(position.sent_ms)) {
+        if is_later && (self.is_of_streams || position.batch != notice_id(position.sent_ms)) {
             return;
         }
         let unix_ms = line.unix_ms.min(position.sent_ms);
         let is_new = position > self.seen.start || self.late.contains_key(&position.batch);
         let key = Key { is_new, unix_ms, position };
-        if self.given.is_none_or(|given| if self.from_end { key < given.key } else { key > given.key }) {
+        if self.is_ahead(key) {
             if !is_later {
                 self.see(position, position.sent_ms - unix_ms);
             }
             self.keep(key, line);
+        }
+    }
+
+    fn insert_trim(&mut self, position: Position, line: LogLine) {
+        match self.known_end() {
+            // It is from before this read, and must not seem later than the last line that matches.
+            None => self.see(position, 0),
+            Some(end) if position <= end => {}
+            Some(_) => {
+                let unix_ms = if self.from_end { 0 } else { position.sent_ms };
+                let key = Key { is_new: !self.from_end, unix_ms, position };
+                if self.is_ahead(key) {
+                    self.keep(key, line);
+                }
+            }
         }
     }
 
@@ -159,7 +174,7 @@ impl Collector for PageBuilder {
         let last_needed =
             |key: Key| key.unix_ms.saturating_add(self.seen.lag_ms).max(self.seen.start.sent_ms);
         let is_full = !self.from_end && self.left_out.is_some_and(|key| last_needed(key) < sent_ms);
-        let may_stop_at_end = !self.wants_later_trims || self.left_out.is_some();
+        let may_stop_at_end = self.left_out.is_some();
         self.known_end().is_some_and(|end| is_full || (may_stop_at_end && end.sent_ms < sent_ms))
     }
 }
@@ -187,6 +202,10 @@ impl PageBuilder {
 
     fn known_end(&self) -> Option<Position> {
         self.given.and_then(LogCursor::known_end)
+    }
+
+    fn is_ahead(&self, key: Key) -> bool {
+        self.given.is_none_or(|given| if self.from_end { key < given.key } else { key > given.key })
     }
 
     fn see(&mut self, position: Position, lag_ms: u64) {

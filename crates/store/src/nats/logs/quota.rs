@@ -3,10 +3,11 @@
 //! A tenant's routine reports are counted and trimmed as a log of their own.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{LogEntry, LogId, Settings};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -182,12 +183,14 @@ impl Trimmer<'_> {
         // Late batches that have arrived since may be older than any, so nothing is deleted to make room for them.
         left += late.iter().map(|batch| batch.weight).sum::<u64>();
         let (mut last_to_go, mut late_to_go) = (BTreeMap::new(), BTreeSet::new());
+        let mut to_tell = BTreeSet::from([usage.loudest_function.1.into()]);
         for batch in oldest {
             // The newest batch stays, however large, unless the store needs its room.
             if left <= goal || (left <= batch.weight && left <= share) {
                 break;
             }
             left = left.saturating_sub(batch.weight);
+            to_tell.extend(batch.function);
             match batch.order {
                 Order::OnTime => _ = last_to_go.insert(Order::OnTime, batch.sequence),
                 Order::Late => _ = late_to_go.insert(batch.sequence),
@@ -205,8 +208,12 @@ impl Trimmer<'_> {
         let delete = |sequence| async move { _ = self.session.delete("LOGS", sequence).await };
         stream::iter(late_to_go).for_each_concurrent(DELETIONS_AT_ONCE, delete).await;
         if let (log, false) = account {
-            let (subject, notice) = notice(limit).message(log, usage.loudest_function.1);
-            self.session.append(subject.to_string(), notice).await?;
+            let notice = notice(limit);
+            let tell = |function: Arc<str>| {
+                let (subject, notice) = notice.message(log, &function);
+                self.session.append(subject.to_string(), notice).map_ok(drop)
+            };
+            stream::iter(to_tell).map(Ok).try_for_each_concurrent(DELETIONS_AT_ONCE, tell).await?;
         }
         Ok(())
     }
@@ -237,7 +244,8 @@ impl Trimmer<'_> {
         let mut heads = [scans[0].try_next().await?, scans[1].try_next().await?];
         let (mut oldest, mut sum, started) = (Vec::new(), 0, Instant::now());
         while sum < weight && started.elapsed() < MAX_SCAN_TIME {
-            let heads_left = heads.iter().enumerate().filter_map(|(index, head)| Some((index, (*head)?)));
+            let heads_left =
+                heads.iter().enumerate().filter_map(|(index, head)| Some((index, head.clone()?)));
             let Some((index, batch)) = heads_left.min_by_key(|(_, batch)| batch.sent_ms) else { break };
             sum += batch.weight;
             oldest.push(batch);
@@ -263,8 +271,10 @@ impl Trimmer<'_> {
 }
 
 /// A batch that may be deleted.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Candidate {
+    /// Whose log must say so. `None` for a trim's notice, or notices would beget notices.
+    function: Option<Arc<str>>,
     order: Order,
     sequence: u64,
     sent_ms: u64,
@@ -274,11 +284,20 @@ struct Candidate {
 impl Candidate {
     fn of(message: &Stored) -> Option<Self> {
         let subject = Subject::parse(&message.subject)?;
+        let head = Batch::decode_head(&message.payload);
         let sent_ms = match subject.order {
             Order::OnTime => message.unix_ms,
-            Order::Late => Batch::decode(&message.payload).map_or(0, |batch| batch.sent_ms),
+            Order::Late => head.map_or(0, |(sent_ms, _)| sent_ms),
         };
-        Some(Self { order: subject.order, sequence: message.sequence, sent_ms, weight: subject.weight() })
+        let function =
+            head.filter(|&(sent_ms, id)| id != notice_id(sent_ms)).map(|_| subject.function.into());
+        Some(Self {
+            function,
+            order: subject.order,
+            sequence: message.sequence,
+            sent_ms,
+            weight: subject.weight(),
+        })
     }
 }
 

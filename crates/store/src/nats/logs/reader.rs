@@ -12,6 +12,7 @@ use model::{LogContent, LogEntry, LogId, LogLine, MAX_CLOCK_SKEW_MS, NodeConfig,
 use super::batch::Batch;
 use super::follow::{Batches, Marks};
 use super::page::{PageBuilder, Position};
+use super::quota::notice_id;
 use super::sink::WRITE_PATIENCE;
 use super::streams::Streams;
 use super::subject::Order;
@@ -73,6 +74,8 @@ pub(super) trait Collector {
 
     fn insert(&mut self, position: Position, line: LogLine);
 
+    /// Takes the notice of a trim that does not match the query.
+    fn insert_trim(&mut self, _: Position, _: LogLine) {}
     fn merge(&mut self, other: Self);
 
     /// Whether no batch that was sent at this time or later could change the result.
@@ -198,6 +201,9 @@ impl LogReader {
                 }
                 let is_kept = |batch: &Batch| order == Order::OnTime || !batch.has_expired(self.retention);
                 if let Some(batch) = Batch::decode(&message.payload).filter(is_kept) {
+                    if let Some((position, line)) = query.unmatched_trim(&batch) {
+                        page.insert_trim(position, line);
+                    }
                     if let Some(marks) = &query.marks {
                         if marks.of(server).covers(&message) {
                             last_arrival_ms = last_arrival_ms.max(message.unix_ms);
@@ -227,6 +233,13 @@ impl LogQuery {
             indexes.map(move |index| Position { sent_ms, batch: id, index }).zip(entry.into_lines())
         });
         lines.filter(|(_, line)| self.matches(line))
+    }
+
+    fn unmatched_trim(&self, batch: &Batch) -> Option<(Position, LogLine)> {
+        let entry = batch.entries.first().filter(|_| batch.id == notice_id(batch.sent_ms))?;
+        let line =
+            entry.clone().into_lines().pop().filter(|it| !(self.may_match(entry) && self.matches(it)))?;
+        Some((Position { sent_ms: batch.sent_ms, batch: batch.id, index: 0 }, line))
     }
 
     /// The checks that can be made before an entry is turned into text.

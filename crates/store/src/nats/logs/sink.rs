@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use model::{FairShare, LogContent, LogEntry, LogId, NodeConfig, TokenBucket};
+use model::{FairShare, LogContent, LogEntry, LogId, LogStream, NodeConfig, RequestId, TokenBucket};
 use tokio::sync::{Notify, oneshot};
 use wire::unix_ms;
 
@@ -38,6 +38,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// What may wait in a worker, for one tenant and for all. Lines beyond it are dropped.
 const TENANT_BYTES: usize = 8 << 20;
 const TOTAL_BYTES: FairShare = FairShare { capacity: 64 << 20, guaranteed: 256 << 10 };
+/// So many runs of a function get a notice of their own in one flush. Notices are outside the bounds on lines.
+const MAX_NAMED_RUNS: usize = 32;
 /// A tenant may print this much of its rate limit at once.
 const BURST: Duration = Duration::from_secs(2);
 /// How far a batch's time may be from a server's clock, when it is sent there, for it to count as on time.
@@ -119,7 +121,8 @@ struct TenantLines {
 #[derive(Default)]
 struct FunctionLines {
     lines: Vec<LogEntry>,
-    dropped: u64,
+    /// By run and sandbox, so that a read of either has the notice.
+    dropped: BTreeMap<(Option<RequestId>, Option<LogStream>), u64>,
 }
 
 impl Waiting {
@@ -138,7 +141,7 @@ impl Waiting {
             None => tenant.functions.entry(function.to_owned()).or_default(),
         };
         if function.lines.len() >= self.policy.max_entries_per_function {
-            function.dropped += 1;
+            *function.dropped.entry((None, None)).or_default() += 1;
             return;
         }
         let bytes = weight(&line);
@@ -146,7 +149,9 @@ impl Waiting {
             && TOTAL_BYTES.admits(tenant.bytes as u64, self.bytes as u64);
         let rate = self.rates.entry(log).or_insert_with(|| TokenBucket::new(self.bytes_per_s, BURST, now));
         if !has_room || rate.reserve(bytes as u64, Duration::ZERO, now).is_none() {
-            function.dropped += 1;
+            let run = (line.request_id, line.stream);
+            let is_named = function.dropped.len() < MAX_NAMED_RUNS || function.dropped.contains_key(&run);
+            *function.dropped.entry(if is_named { run } else { (None, None) }).or_default() += 1;
             metrics::counter!("lanternfish_log_lines_dropped_total").increment(1);
         } else {
             function.lines.push(line);
@@ -175,10 +180,12 @@ impl Waiting {
 
 impl FunctionLines {
     fn into_batches(self, policy: Policy) -> Vec<Vec<LogEntry>> {
-        let notice = || LogEntry::notice(unix_ms(), &format!("{} {}", self.dropped, policy.when_dropped));
-        let notice = (self.dropped > 0).then(notice);
+        let notices = self.dropped.into_iter().map(|((request_id, stream), count)| {
+            let notice = LogEntry::notice(unix_ms(), &format!("{count} {}", policy.when_dropped));
+            LogEntry { request_id, stream, ..notice }
+        });
         let (mut batches, mut room) = (Vec::<Vec<_>>::new(), 0);
-        for line in self.lines.into_iter().chain(notice) {
+        for line in self.lines.into_iter().chain(notices) {
             let bytes = weight(&line);
             match batches.last_mut() {
                 Some(batch) if bytes <= room => batch.push(line),
