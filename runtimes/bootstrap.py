@@ -10,7 +10,7 @@ import os
 import select
 import sys
 import time
-from _signal import signal
+from _signal import default_int_handler, signal
 from _struct import Struct
 
 from _lanternfish_output import flush_after_each_call, forget_forks
@@ -422,9 +422,18 @@ def prepare_interpreter():
     sys.path[1:1] = [folder for folder in LAYER_FOLDERS if folder not in sys.path and os.path.isdir(folder)]
     sys.meta_path.insert(0, LoggingSetup)
     sys.stdout.reconfigure(line_buffering=True)
-    flush_after_each_call((print, sys.stdout.write, sys.stdout.buffer.write, signal, *FLUSHES))
+    flush_after_each_call((print, sys.stdout.write, sys.stdout.buffer.write, signal, may_print, *FLUSHES))
     # These come from the `site` module, which is skipped to save time.
     builtins.exit = builtins.quit = sys.exit
+
+
+def may_print(signal_handler):
+    """The handlers of SIGINT that Python and `asyncio.run` set print nothing."""
+    if not callable(signal_handler) or signal_handler is default_int_handler:
+        return False
+    is_partial = type(signal_handler).__module__ == "functools"
+    name = is_partial and getattr(getattr(signal_handler, "func", None), "__qualname__", None)
+    return name != "Runner._on_sigint"
 
 
 if __name__ == "__main__":

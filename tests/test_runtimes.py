@@ -170,6 +170,13 @@ STILL_BUFFERED = pytest.mark.xfail(strict=True, reason="journal/bugs/unfinished_
         ),
         (PYTHONS[1], r"ctypes.CDLL(None).printf(b'charging...\n')"),
         *(
+            (PYTHONS[1], f"import signal; {setting}; print('charging...', end='')")
+            for setting in (
+                "signal.signal(signal.SIGPIPE, signal.SIG_DFL)",
+                "signal.signal(signal.SIGALRM, signal.signal(signal.SIGALRM, print))",
+            )
+        ),
+        *(
             pytest.param(PYTHONS[1], statement, marks=STILL_BUFFERED)
             for statement in (
                 "ctypes.CDLL(None).printf(b'charging...')",
@@ -187,6 +194,16 @@ def test_pythons_unfinished_line_is_logged_when_its_run_dies(tenant, runtime, st
     answer = tenant.invoke(LogType="Tail")
 
     assert b"charging..." in base64.b64decode(answer.response["LogResult"])
+
+
+@pytest.mark.parametrize("runtime", PYTHONS)
+def test_pythons_unfinished_line_is_logged_under_asyncios_own_signal_handler(tenant, runtime):
+    handler = """import asyncio, os
+async def charge(): print("charging...", end=""); os._exit(1)
+def handler(event, context): asyncio.run(asyncio.sleep(0)); asyncio.run(charge())"""
+    tenant.deploy(runtime=runtime, code=zip_of({"index.py": handler}))
+
+    assert b"charging..." in base64.b64decode(tenant.invoke(LogType="Tail").response["LogResult"])
 
 
 def test_pythons_unfinished_line_is_logged_when_its_run_times_out(tenant):
@@ -213,6 +230,28 @@ def handler(event, context):
     return "done"
 """
     tenant.deploy(runtime=runtime, code=zip_of({"index.py": handler}))
+
+    assert [tenant.invoke().result for _ in range(3)] == ["done"] * 3
+
+
+def test_so_may_a_handler_of_sigint(tenant):
+    """A timer's signal stands in for it. Native code, which prints nothing, passes each on."""
+    handler = """import ctypes, signal
+libc = ctypes.CDLL(None)
+def tick(*_):
+    print("tick")
+    signal.setitimer(signal.ITIMER_REAL, 0.0002 if dots else 0)
+def handler(event, context):
+    global dots
+    signal.signal(signal.SIGINT, tick)
+    libc.signal(signal.SIGALRM, ctypes.pythonapi.PyErr_SetInterrupt)
+    for dots in range(4000, -1, -1):
+        if dots == 4000: tick()
+        print(end=".")
+    signal.signal(signal.SIGINT, lambda *_: None)
+    return "done"
+"""
+    tenant.deploy(code=zip_of({"index.py": handler}))
 
     assert [tenant.invoke().result for _ in range(3)] == ["done"] * 3
 

@@ -1,6 +1,6 @@
 # Python's output that lacks a line break is lost if its run times out or dies
 
-Open for a process that has started a thread, forked or set a signal handler, and for what native code prints. The rest is fixed.
+Open for a process that has started a thread, forked or has a signal handler, and for what native code prints. The rest is fixed.
 
 **Showed:** `print("step 3...", end="")` logged nothing when the run then timed out, or called `os._exit`. Node keeps such text. What an extension prints with C's `printf` also waited in a buffer.
 
@@ -21,6 +21,6 @@ none with the buffer. That is worse than the bug. A stream can't tell the first 
 Flushing after each call in every thread and process fixed all of it, but broke lines that are built by several calls. Of 1,200 that four threads or processes wrote with `json.dump`, only some 850 stayed whole,
 and `print(..., end=" ")` made lines that nobody had printed. Without a buffer, C's `puts` broke a sixth. Those were runs that lived, so this too was worse than the bug.
 
-Python runs signal handlers inside a flush, and one that printed there raised `RuntimeError` in 20 invokes of 20. So the flushing also ends once a signal other than `SIGINT` has a handler
-(`test_a_signal_handler_may_print_beside_unfinished_lines`).
-A handler of `SIGINT` that prints can still raise that error, and setting any other signal to its default ends the flushing too.
+Python runs signal handlers inside a flush, and one that printed there raised `RuntimeError` in 20 invokes of 20. So there is no flushing either while a signal has a handler
+(`test_a_signal_handler_may_print_beside_unfinished_lines`, and the test after it). The handlers of `SIGINT` that Python and `asyncio.run` set print nothing, and don't count.
+At first no handler of `SIGINT` counted, so one that printed still raised the error, and setting another signal to its default ended the flushing.
