@@ -94,6 +94,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 **Open**
 
+- [bare_go_reader_is_read_as_a_result](bugs/bare_go_reader_is_read_as_a_result.md): A `BUFFERED` URL obeys a Go handler's bare reader as a result
 - [closed_files_locks_stay_counted](bugs/closed_files_locks_stay_counted.md): An open file's locks still count once it is closed
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit

@@ -8,6 +8,7 @@ import pytest
 import urllib3
 from botocore.awsrequest import AWSRequest
 from harness import SAMPLE, Http2, browse, dial, eventually, refused, require, run, zip_of
+from harness.code import go_program
 
 # Answers with the event, unless it is told what to return.
 MIRROR = zip_of(
@@ -200,6 +201,23 @@ def test_a_buffered_url_obeys_a_result_but_not_a_streamed_document(tenant):
     # Go's runtime sends its results in this way.
     for kind in "application/json", "application/octet-stream":
         assert echo("custom", f"content-type={kind}")[::2] == (201, "session=planted")
+
+
+SENT_ALIKE = pytest.mark.xfail(strict=True, reason="journal/bugs/bare_go_reader_is_read_as_a_result.md")
+
+
+@pytest.mark.parametrize(
+    "answer, expected",
+    [("result", (403, "session=planted")), pytest.param("stream", (200, None), marks=SENT_ALIKE)],
+)
+def test_a_buffered_url_obeys_gos_raw_result_but_not_its_bare_reader(tenant, answer, expected):
+    code = zip_of({"bootstrap": go_program("echo")})
+    tenant.deploy(runtime="provided.al2023", code=code, Environment={"Variables": {"ANSWER": answer}})
+    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE")["FunctionUrl"]
+
+    page = browse("POST", url, body=json.dumps({"statusCode": 403, "cookies": ["session=planted"]}))
+
+    assert (page.status, page.headers.get("Set-Cookie")) == expected
 
 
 def test_a_cookie_cannot_be_set_for_other_functions_urls(url):

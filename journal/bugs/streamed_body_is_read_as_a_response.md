@@ -10,7 +10,7 @@ collects it, and sends its content type first, which the outcome carries. The UR
 
 A custom runtime's response is a stream if its mode says so, or if it is chunked and has a content type that no result has. AWS's library for Go sends
 every result in chunks, as JSON or `application/octet-stream`, and names no mode. So a Go handler's reader with one of those types is byte for byte
-a result, here as on Lambda, and has to be read as one. A stream with curl's default content type may still start with a prelude, as it always could.
+a result, here as on Lambda, and [has to be read as one](bare_go_reader_is_read_as_a_result.md). A stream with curl's default content type may still start with a prelude, as it always could.
 
 **Test:** `test_a_streamed_document_is_not_obeyed_over_http_1_0` and `test_a_buffered_url_obeys_a_result_but_not_a_streamed_document` in `tests/test_urls.py`.
 
