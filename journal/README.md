@@ -115,6 +115,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
 - [restarted_worker_waits_for_etcd](bugs/restarted_worker_waits_for_etcd.md): A worker that restarts while etcd is down is not admitted
 - [running_code_outgrows_the_disk](bugs/running_code_outgrows_the_disk.md): Code that long runs keep can outgrow a disk of twice the cache
+- [short_stalls_time_out_stream](bugs/short_stalls_time_out_stream.md): Many short stalls of a front-end can time a stream out
 - [signal_interrupts_static_programs](bugs/signal_interrupts_static_programs.md): In a static program, a signal can interrupt a call that does not wait
 - [small_disks_cut_logs_below_their_floor](bugs/small_disks_cut_logs_below_their_floor.md): On disks that lack the room, logs are cut below their floor
 - [starved_machine_fails_invokes](bugs/starved_machine_fails_invokes.md): On a starved machine, invokes fail and answers come late

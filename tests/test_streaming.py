@@ -1,6 +1,7 @@
 """Streamed responses, through InvokeWithResponseStream and function URLs. A run that fails never looks complete."""
 
 import base64
+import contextlib
 import functools
 import hashlib
 import json
@@ -300,40 +301,60 @@ def test_slow_readers_hold_bounded_memory_and_harm_no_neighbour(own_cluster):
     eventually(lambda: browse("GET", url).status == 201)
 
 
-def test_a_stream_that_its_front_end_held_up_is_not_said_to_have_timed_out(own_cluster):
+@pytest.fixture
+def stoppable(own_cluster):
+    """A tenant whose function is warm, and a way to keep its only front-end stopped."""
     cluster = own_cluster("--frontends", 1, "--workers", 1, "--partitions", 1)
     tenant, [frontend] = cluster.new_tenant(), cluster.nodes("frontend")
     deploy(tenant, Timeout=6)
     eventually(lambda: Stream(tenant).rest()[1] == {})
+
+    @contextlib.contextmanager
+    def stopped_frontend():
+        cluster.signal(frontend, SIGSTOP)
+        try:
+            yield
+        finally:
+            cluster.signal(frontend, SIGCONT)
+
+    return tenant, stopped_frontend
+
+
+def test_a_stream_that_its_front_end_held_up_is_not_said_to_have_timed_out(stoppable):
+    tenant, stopped_frontend = stoppable
     with Hold() as hold:
         stream = Stream(tenant, hold.event | {"megabytes": 10})
         [pid] = eventually(lambda: hold.pids)
-        cluster.signal(frontend, SIGSTOP)
-    try:
-        eventually(lambda: not Path(f"/proc/{pid}").exists())
-    finally:
-        cluster.signal(frontend, SIGCONT)
+        with stopped_frontend():
+            hold.release()
+            eventually(lambda: not Path(f"/proc/{pid}").exists())
 
     assert stream.rest()[1]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
     eventually(lambda: "was held up" in tenant.cli("logs", "sample").stdout)
 
 
-def test_nor_is_one_that_was_held_up_a_little_at_a_time(own_cluster):
-    cluster = own_cluster("--frontends", 1, "--workers", 1, "--partitions", 1)
-    tenant, [frontend] = cluster.new_tenant(), cluster.nodes("frontend")
-    deploy(tenant, Timeout=6)
-    eventually(lambda: Stream(tenant).rest()[1] == {})
+# Not strict, since a busy machine adds longer stalls.
+TOO_SHORT = pytest.mark.xfail(strict=False, reason="journal/bugs/short_stalls_time_out_stream.md")
+
+
+@pytest.mark.parametrize("stall", [0.25, pytest.param(0.1, marks=TOO_SHORT)])
+def test_nor_is_one_that_was_held_up_a_little_at_a_time(stoppable, stall):
+    tenant, stopped_frontend = stoppable
+    events = []
     with ThreadPoolExecutor() as pool:
         with Hold() as hold:
-            rest = pool.submit(Stream(tenant, hold.event | {"megabytes": 190}).rest)
+            reading = pool.submit(events.extend, Stream(tenant, hold.event | {"megabytes": 190}).events)
             eventually(lambda: hold.runs)
-        while not rest.done():
-            cluster.signal(frontend, SIGSTOP)
-            time.sleep(0.3)
-            cluster.signal(frontend, SIGCONT)
-            time.sleep(0.02)
+        while not reading.done():
+            with stopped_frontend():
+                time.sleep(stall)
+                # More chunks than a window holds. Until they have come, the next stall might only prolong this one.
+                enough = len(events) + 16
+            while len(events) < enough and not reading.done():
+                time.sleep(0.001)
 
-    assert rest.result()[1]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
+    reading.result()
+    assert events[-1]["InvokeComplete"]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
 
 
 def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(tenant):

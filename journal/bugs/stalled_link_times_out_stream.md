@@ -12,5 +12,5 @@ as it does its own stalls, and the run ends in `Lanternfish.OutcomeUnknown`.
 
 **Cost:** Twenty small messages a second for each blocked stream.
 
-**Tried:** At first 400 ms of each silence were forgiven, so a front-end that was stopped for 250 ms again and again still got the function blamed. Delays of under 150 ms each still count as the function's time,
+**Tried:** At first 400 ms of each silence were forgiven, so a front-end that was stopped for 250 ms again and again still got the function blamed. Delays of under 150 ms each [still count as the function's time](short_stalls_time_out_stream.md),
 like a worker's of under 100 ms.
