@@ -5,6 +5,7 @@ import contextlib
 import functools
 import hashlib
 import json
+import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -355,6 +356,9 @@ def test_nor_is_one_that_was_held_up_a_little_at_a_time(stoppable, stall):
 
     reading.result()
     assert events[-1]["InvokeComplete"]["ErrorCode"] == "Lanternfish.OutcomeUnknown"
+    # A front-end that wakes after the deadline gives that answer too, whatever the worker made of the run.
+    verdicts = eventually(lambda: re.findall("was held up|timed out", tenant.cli("logs", "sample").stdout))
+    assert set(verdicts) == {"was held up"}
 
 
 def test_a_reader_that_outlasts_the_timeout_gets_a_broken_response(tenant):
