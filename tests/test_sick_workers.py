@@ -3,7 +3,10 @@
 import contextlib
 import json
 import os
+import signal
 import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually, returning, skip_unless, zip_of
@@ -53,6 +56,23 @@ def test_cold_starts_go_round_a_worker_that_reaches_no_store(three_workers):
     with without_stores(three_workers, "worker-0"):
         assert [cold_start(tenant, number) for number in range(1, 10)] == list(range(1, 10))
         eventually(lambda: three_workers.metric("worker", "lanternfish_worker_failing") == 1)
+
+
+def test_a_cold_start_that_is_sent_to_a_worker_without_stores_leaves_it_in_time(own_cluster):
+    cluster = own_cluster("--partitions", 1, "--workers", 2)
+    tenant, healthy = cluster.new_tenant(), cluster.node("worker-1")
+    tenant.deploy(
+        code=zip_of({"index.py": "import time\nhandler = lambda *_: time.sleep(1) or 1"}), Timeout=5
+    )
+    with without_stores(cluster, "worker-0"), ThreadPoolExecutor() as pool:
+        eventually(lambda: cluster.metric("worker", "lanternfish_worker_failing") == 1)
+        cluster.signal(healthy, signal.SIGSTOP)
+        # The fault's length: a host gets no leases after 100 ms of silence.
+        time.sleep(0.2)
+        answer = pool.submit(tenant.invoke)
+        time.sleep(0.2)
+        cluster.signal(healthy, signal.SIGCONT)
+        assert answer.result().result == 1
 
 
 def test_no_code_waits_for_a_drained_worker_that_reaches_no_store(three_workers):

@@ -25,7 +25,7 @@ pub struct Starts {
     /// A moving average of how long a start holds its permit.
     mean_duration: Duration,
     failing_until: Time,
-    has_no_store: bool,
+    pub has_no_store: bool,
 }
 
 /// Why a sandbox or template could not be made.

@@ -70,7 +70,14 @@ impl Waiter {
     }
 
     /// `position` is its place in the pool's queue, which says whether a start under way is meant for it.
-    fn failure(&self, position: usize, pool: &SandboxPool, ledger: &Ledger, now: Time) -> Option<Failure> {
+    fn failure(
+        &self,
+        position: usize,
+        pool: &SandboxPool,
+        ledger: &Ledger,
+        has_store: bool,
+        now: Time,
+    ) -> Option<Failure> {
         let start = pool.starting.get(position).and_then(|&id| ledger.start(id));
         let budget = self.deadline - self.arrived;
         // Waiters are looked at only once in each heartbeat.
@@ -79,10 +86,12 @@ impl Waiter {
             return left.is_zero().then_some(Failure::InitTooSlow { timeout_s: pool.version.timeout_s });
         }
         let is_last_chance = left <= REFUSAL_MARGIN.min(budget / 4);
-        if pool.fetched_at.is_none() {
-            return is_last_chance.then_some(Failure::Refused(Refusal::CodeUnavailable));
-        }
         let has_queued_too_long = start.is_none() && now - self.arrived >= queue_timeout(budget);
+        if pool.fetched_at.is_none() {
+            // Without a store the code may never come, and another worker can use the time that is left.
+            let is_hopeless = !has_store && has_queued_too_long;
+            return (is_last_chance || is_hopeless).then_some(Failure::Refused(Refusal::CodeUnavailable));
+        }
         (is_last_chance || has_queued_too_long).then_some(Failure::Refused(Refusal::NoRoom))
     }
 }
@@ -113,10 +122,13 @@ impl Scheduler {
 
     /// Fails the invokes that can wait no longer, and drops the queued starts that nobody has claimed in time.
     pub(super) fn expire_waiters(&mut self, now: Time, out: &mut Vec<WorkerEffect>) {
+        let has_store = !self.starts.has_no_store;
         for version in self.starts.backlog.clone() {
             for position in (0..self.pool(version).waiters.len()).rev() {
                 let pool = &self.pools[&version];
-                if let Some(failure) = pool.waiters[position].failure(position, pool, &self.ledger, now) {
+                if let Some(failure) =
+                    pool.waiters[position].failure(position, pool, &self.ledger, has_store, now)
+                {
                     self.fail_waiter(version, position, failure, now, out);
                 }
             }
