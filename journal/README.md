@@ -158,6 +158,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [clones_repeat_uuid_v1](bugs/clones_repeat_uuid_v1.md): Clones repeated `uuid`'s `v1` IDs
 - [clones_repeat_worker_random](bugs/clones_repeat_worker_random.md): A Node `Worker` was cloned, and repeated its random values
 - [clones_resend_redis_commands](bugs/clones_resend_redis_commands.md): Clones sent a Redis command again
+- [cold_start_waits_on_worker_without_stores](bugs/cold_start_waits_on_worker_without_stores.md): A cold start waited on a worker without stores until its time was up
 - [collection_and_restore_races](bugs/collection_and_restore_races.md): Three ways to lose code or a runtime, found by reading
 - [commands_abort_on_full_output](bugs/commands_abort_on_full_output.md): Commands aborted when they could not print
 - [commands_hang_on_paused_frontend](bugs/commands_hang_on_paused_frontend.md): Commands waited for ever on a frozen front-end
@@ -384,4 +385,5 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [version_without_template_stays_pending](bugs/version_without_template_stays_pending.md): Beyond its tenant's share of templates, a SnapStart version stayed `Pending`
 - [waking_worker_deposes_owner](bugs/waking_worker_deposes_owner.md): A worker that woke from a pause deposed a healthy owner
 - [watched_socket_stalls_worker](bugs/watched_socket_stalls_worker.md): A much-watched socket stalled the worker
+- [worker_without_stores_starts_replaced_runtime](bugs/worker_without_stores_starts_replaced_runtime.md): A worker that came back while the stores were down started a replaced runtime
 - [worker_without_stores_stops_cold_starts](bugs/worker_without_stores_stops_cold_starts.md): One worker that reached no store failed every cold start

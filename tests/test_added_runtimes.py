@@ -178,6 +178,36 @@ def test_a_worker_that_was_paused_starts_no_sandbox_of_a_replaced_image(own_clus
     assert tenant.invoke("warm").result == "new"
 
 
+@pytest.mark.parametrize("absence", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_a_worker_that_returns_while_the_stores_are_down_starts_no_replaced_image(
+    own_cluster, base, tmp_path, absence
+):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
+    # Each has its code on the worker, and no sandbox.
+    exits = zip_of({"index.py": "import os\nhandler = lambda *_: os.path.exists('/etc/mark') or os._exit(1)"})
+    tenant.deploy(code=exits)
+    tenant.deploy("other", runtime="python3.13", code=exits)
+    assert tenant.invoke().error and tenant.invoke("other").error
+    image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
+
+    cluster.signal(worker, absence)
+    assert "worker-0 does not answer" in cluster.cli("runtime", "add", "python3.11", image).stderr
+    cluster.kill_all("nats")
+    if absence == signal.SIGKILL:
+        cluster.cli("node", "start", "worker-0")
+    else:
+        cluster.signal(worker, signal.SIGCONT)
+
+    eventually(lambda: b"ExitError" in tenant.http("POST", INVOKE.replace("sample", "other"), {}).data)
+    assert tenant.http("POST", INVOKE, {}).status == 503
+    for node in cluster.nodes("nats"):
+        cluster.cli("node", "start", node["name"])
+    assert (
+        eventually(lambda: (sent := tenant.http("POST", INVOKE, {})).status == 200 and sent).data == b"true"
+    )
+
+
 def test_a_new_runtime_reaches_a_worker_that_was_down_and_a_restored_cluster(
     cluster, tenant, base, own_cluster, tmp_path
 ):

@@ -4,7 +4,7 @@
 
 **Cause:** Only a worker that had just started held its starts back. Any other went by what was installed until its next poll and the download had finished.
 
-**Fix:** A worker that has not read the list of runtimes for 5 s reads it before any start, and stops using the images that it replaces. `runtime add` gives up on a worker only after 6 s of silence. While the store does not answer, a worker still goes by its last list, as the documents say.
+**Fix:** A worker that has not read the list of runtimes for 5 s reads it before any start, and stops using the images that it replaces. `runtime add` gives up on a worker only after 6 s of silence. [Another fix](worker_without_stores_starts_replaced_runtime.md) covers a store that does not answer.
 
 **Test:** `test_a_worker_that_was_paused_starts_no_sandbox_of_a_replaced_image`.
 

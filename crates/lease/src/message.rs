@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | caller to placement | [`Request`] | [`Response`] |
 //! | caller to worker | [`Errand`] | [`Reply`] |
-//! | worker to placement | [`FromWorker`] | [`ToHost`] |
+//! | worker to placement | [`FromWorker`] | [`ToWorker`] |
 //! | control to placement | [`Query`] | [`Answer`] |
 //! | placement to placement | [`NodeReport`] | |
 //!
@@ -378,6 +378,13 @@ impl SeatState {
             }
         }
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ToWorker {
+    Host(ToHost),
+    /// The added runtimes as of this revision. A worker that reaches no store learns here that an image was replaced.
+    Runtimes(Revision, Arc<AddedRuntimes>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::Context;
 use lease::message::*;
 use lease::{CallerId, Effect, Placement, PlacementConfig, Time};
-use model::{Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role, TenantId};
+use model::{
+    AddedRuntimes, Catalog, CellWrite, HostId, NodeConfig, PartitionId, PlacementId, Revision, Role, TenantId,
+};
 use rustc_hash::FxHashMap;
 use store::Etcd;
 use store::nats::report_failure;
@@ -48,7 +50,7 @@ pub struct Links {
     last_id: u32,
     pub callers: FxHashMap<CallerId, Sender<Response>>,
     /// Each host's newest link, and that link's id.
-    pub hosts: FxHashMap<HostId, (u32, Sender<ToHost>)>,
+    pub hosts: FxHashMap<HostId, (u32, Sender<ToWorker>)>,
     unapplied: VecDeque<Unapplied>,
 }
 
@@ -106,7 +108,7 @@ impl Node {
                     links.callers.get(&caller).inspect(|link| link.send(&response));
                 }
                 Effect::ToHost(message) => {
-                    links.hosts.get(&message.host).inspect(|(_, link)| link.send(&message));
+                    links.hosts.get(&message.host).inspect(|(_, link)| link.send(&ToWorker::Host(message)));
                 }
                 Effect::Announce(response) => {
                     tracing::info!(?response, "granting");
@@ -159,6 +161,11 @@ impl Node {
             }
         }
         self.acknowledge();
+    }
+
+    pub fn runtimes(&self) -> (Revision, Arc<AddedRuntimes>) {
+        let placement = self.placement.borrow();
+        (placement.catalog().revision, placement.catalog().runtimes.clone())
     }
 
     pub fn observe(self: &Rc<Self>, catalog: Arc<Catalog>) {

@@ -52,7 +52,7 @@ pub async fn caller(node: Rc<Node>, stream: Stream) {
 
 pub async fn worker(node: Rc<Node>, topology: Rc<Topology>, stream: Stream) {
     let worker = stream.peer().name.clone();
-    let (sender, mut receiver) = wire::link::<ToHost, FromWorker>(stream, LIMITS);
+    let (sender, mut receiver) = wire::link::<ToWorker, FromWorker>(stream, LIMITS);
     let Ok(FromWorker::Hello(hosts)) = receiver.recv().await else { return };
     if let Some(host) = hosts.iter().find(|host| !topology.may_present(&worker, host.id)) {
         return tracing::warn!(worker, host = %host.id, "a worker claims a host that is another's");
@@ -69,10 +69,17 @@ pub async fn worker(node: Rc<Node>, topology: Rc<Topology>, stream: Stream) {
 
     let partitions: FxHashMap<HostId, PartitionId> =
         hosts.iter().map(|host| (host.id, host.partition)).collect();
+    let mut told = None;
     while let Ok(FromWorker::Host(message)) = receiver.recv().await
         && !sender.is_closed()
         && let Some(&partition) = partitions.get(&message.host)
     {
+        // Before the heartbeat that may win it leases again.
+        let (revision, runtimes) = node.runtimes();
+        if told.as_ref() != Some(&runtimes) {
+            sender.send(&ToWorker::Runtimes(revision, runtimes.clone()));
+            told = Some(runtimes);
+        }
         node.step(|placement, now, out| placement.hear(partition, message, now, out));
     }
 

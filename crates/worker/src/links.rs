@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::FutureExt;
-use lease::message::{Errand, FromWorker, Refusal, Reply, Ticket, ToHost};
+use lease::message::{Errand, FromWorker, Refusal, Reply, Ticket, ToWorker};
 use lease::time::{PLACEMENT_LINK_SILENCE, WORKER_LINK_SILENCE};
 use model::{NodeConfig, PlacementId, Role};
 use rustc_hash::FxHashMap;
+use store::nats::RuntimeList;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -65,14 +66,17 @@ async fn follow<B: Backend>(
     placement: PlacementId,
     hello: &FromWorker,
     sender: Sender<FromWorker>,
-    mut receiver: Receiver<ToHost>,
+    mut receiver: Receiver<ToWorker>,
 ) {
     sender.send(hello);
     worker.state.borrow_mut().placements.insert(placement, Box::new(move |message| sender.send(message)));
     let error = loop {
         match receiver.recv().await {
-            Ok(message) => {
+            Ok(ToWorker::Host(message)) => {
                 worker.schedule(|scheduler, now, out| scheduler.handle(placement, message, now, out))
+            }
+            Ok(ToWorker::Runtimes(revision, runtimes)) => {
+                worker.backend.hear_of_runtimes(RuntimeList { revision, runtimes })
             }
             Err(error) => break error,
         }

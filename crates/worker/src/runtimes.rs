@@ -35,6 +35,8 @@ pub struct Runtimes {
     added_file: PathBuf,
     /// Of that list, if it came from the store.
     revision: Cell<Revision>,
+    /// The newest that a placement node has told of.
+    heard: RefCell<RuntimeList>,
     /// When the last read of the list that succeeded was begun, and the last that timed out.
     read_at: Cell<Duration>,
     timed_out_at: Cell<Duration>,
@@ -56,6 +58,7 @@ impl Runtimes {
             added: RefCell::default(),
             added_file: config.data_dir.join("runtimes.json"),
             revision: Cell::default(),
+            heard: RefCell::default(),
             read_at: Cell::default(),
             timed_out_at: Cell::default(),
             reading: Mutex::default(),
@@ -82,7 +85,22 @@ impl Runtimes {
                 tracing::warn!("can't install {runtime}: {error:#}");
             }
         }
-        self.machine.runtime(runtime)
+        self.machine.runtime(runtime).filter(|_| !self.has_missed_an_update(runtime))
+    }
+
+    pub fn hear(&self, list: RuntimeList) {
+        if list.revision > self.heard.borrow().revision {
+            self.heard.replace(list);
+        }
+    }
+
+    /// A worker that reads the store follows it by itself. The placement node's list is never installed, since the one
+    /// that was saved on disk may be newer.
+    fn has_missed_an_update(&self, runtime: Runtime) -> bool {
+        let heard = self.heard.borrow();
+        sandbox::now() - self.read_at.get() > MAX_LIST_AGE
+            && heard.revision > self.revision.get()
+            && heard.runtimes.get(&runtime).is_some_and(|it| self.added.borrow().get(&runtime) != Some(it))
     }
 
     /// While the store is too slow to answer, starts don't wait for it.

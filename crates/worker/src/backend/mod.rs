@@ -11,6 +11,7 @@ use lease::{MemoryReading, StartError, Time};
 use model::{Invocation, Language, Outcome, RequestId, Version};
 pub use real::Real;
 use sandbox::{Deadlines, ResponseSink};
+use store::nats::RuntimeList;
 
 #[expect(async_fn_in_trait, reason = "the worker has one thread, so its futures need not be `Send`")]
 pub trait Backend: 'static {
@@ -26,6 +27,9 @@ pub trait Backend: 'static {
     fn is_store_reachable(&self) -> bool {
         true
     }
+
+    /// What a placement node knows of the added runtimes.
+    fn hear_of_runtimes(&self, _: RuntimeList) {}
 
     /// Names all the versions that have provisioned sandboxes here, whose code is to be kept. Replaces the last call.
     fn set_provisioned(&self, _: &[Arc<Version>]) {}

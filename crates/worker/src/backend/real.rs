@@ -14,7 +14,7 @@ use model::{
     Invocation, Language, LogContent, NodeConfig, Outcome, RequestId, Role, RunReport, RunStatus, Version,
 };
 use sandbox::{Deadlines, Folders, InstalledRuntime, LogWriter, Machine, ResponseSink, TemplateError};
-use store::nats::{CodeStore, LogSink};
+use store::nats::{CodeStore, LogSink, RuntimeList};
 
 use super::{Backend, Monitor, Sandbox, Template};
 use crate::api_relay;
@@ -135,6 +135,10 @@ impl Backend for Real {
 
     fn is_store_reachable(&self) -> bool {
         self.relay.has_origin()
+    }
+
+    fn hear_of_runtimes(&self, list: RuntimeList) {
+        self.runtimes.hear(list);
     }
 
     fn set_provisioned(&self, versions: &[Arc<Version>]) {
