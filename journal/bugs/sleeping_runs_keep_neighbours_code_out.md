@@ -12,3 +12,4 @@ That is not the max-min fair share that `docs/limits.md` promises. Beyond it, th
 
 **Cost:** Disk. A run's code can't be deleted, so a share that is honoured beside a hog comes on top of the hog's twice `code_cache_mb`. Small tenants used to keep that excess small.
 By arithmetic, a second tenant that sleeps in evicted code can now add a third of the cache, a third one a quarter, and so on. A worker without small tenants allowed more than that already.
+[A later fix](running_code_outgrows_the_disk.md) holds all of it within twice the cache.

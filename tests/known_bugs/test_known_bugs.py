@@ -18,8 +18,6 @@ HERE = Path(__file__).parent
 INTERMITTENT = {
     "hog_that_grows_again_and_again_kills_neighbours_runs",
     "much_smaller_tenants_growth_kills_large_tenants_runs",
-    "running_code_outgrows_the_disk",
-    "zips_being_fetched_fill_the_disk",
 }
 
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lease::time::HEARTBEAT;
 use tokio::task::spawn_local;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::backend::Backend;
 use crate::effects::Entry;
@@ -52,9 +52,17 @@ impl<B: Backend> Worker<B> {
             let ids: Vec<_> = self.state.borrow().entries.keys().copied().collect();
             let steps = ids.chunks(SWEPT_PER_STEP);
             let pause = (SWEEP_INTERVAL / (steps.len() as u32 + 1)).max(MIN_SWEEP_PAUSE);
-            sleep(pause).await;
+            let rest = async || {
+                // A cold start that waits for evicted code to leave the disk can't wait for seconds.
+                let needed = async {
+                    sleep(MIN_SWEEP_PAUSE).await;
+                    self.backend.until_disk_is_needed().await;
+                };
+                _ = timeout(pause, needed).await;
+            };
+            rest().await;
             for ids in steps {
-                sleep(pause).await;
+                rest().await;
                 self.step(|state, out| {
                     for &id in ids.iter().filter(|id| state.entries.get_mut(id).is_some_and(Entry::is_dead)) {
                         state.scheduler.died(id, now(), out);

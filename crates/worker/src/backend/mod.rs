@@ -34,6 +34,11 @@ pub trait Backend: 'static {
     /// Names all the versions that have provisioned sandboxes here, whose code is to be kept. Replaces the last call.
     fn set_provisioned(&self, _: &[Arc<Version>]) {}
 
+    /// Returns while a fetch is waiting for idle sandboxes that are no longer usable to be destroyed.
+    async fn until_disk_is_needed(&self) {
+        std::future::pending().await
+    }
+
     /// Makes a sandbox, as a clone if there is a template. `on_init` is called when the function's own code begins
     /// to run. Dropping the future destroys the sandbox. [`StartError::NotCloneable`] condemns the template.
     /// `cause` is the request that waits for it, if one does.

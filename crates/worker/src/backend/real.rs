@@ -18,7 +18,7 @@ use store::nats::{CodeStore, LogSink, RuntimeList};
 
 use super::{Backend, Monitor, Sandbox, Template};
 use crate::api_relay;
-use crate::code::{self, Cache, Relay, Unpacked};
+use crate::code::{self, Cache, Relay, Run, Unpacked};
 use crate::descriptors::{Budget, Permit, Quota};
 use crate::runtimes::Runtimes;
 
@@ -145,6 +145,10 @@ impl Backend for Real {
         self.code.set_provisioned(versions);
     }
 
+    async fn until_disk_is_needed(&self) {
+        self.code.until_disk_is_needed().await;
+    }
+
     async fn start(
         &self,
         version: &Arc<Version>,
@@ -153,6 +157,7 @@ impl Backend for Real {
         cause: Option<RequestId>,
         on_init: impl Fn(Self::Monitor),
     ) -> Result<Process, StartError> {
+        let _run = template.map_or(&code, |template| &template.code).note_run();
         // A clone has its template's mounts, whatever has been fetched since.
         if let Some(TemplateProcess { template, code, .. }) = template {
             if code.is_recalled() {
@@ -191,6 +196,7 @@ impl Backend for Real {
         cause: Option<RequestId>,
         on_init: impl Fn(Self::Monitor),
     ) -> Result<TemplateProcess, StartError> {
+        let _run = code.note_run();
         let permit = self.templates.take(version.tenant).ok_or(StartError::Platform(Refusal::NoRoom))?;
         match self
             .machine
@@ -320,6 +326,10 @@ impl Code {
         self.parts().any(Unpacked::is_recalled) || self.runtime.is_replaced()
     }
 
+    fn note_run(&self) -> (Run, Option<Run>) {
+        (self.function.note_run(), self.layers.as_deref().map(Unpacked::note_run))
+    }
+
     fn parts(&self) -> impl Iterator<Item = &Unpacked> {
         std::iter::once(&*self.function).chain(self.layers.as_deref())
     }
@@ -329,7 +339,7 @@ impl Sandbox for Process {
     type Monitor = sandbox::Monitor;
 
     async fn invoke(&mut self, invocation: &Invocation, deadlines: Deadlines) -> Outcome {
-        self.code.parts().for_each(Unpacked::note_run);
+        let _run = self.code.note_run();
         self.sandbox.invoke(invocation, deadlines).await
     }
 
@@ -339,7 +349,7 @@ impl Sandbox for Process {
         deadlines: Deadlines,
         sink: &impl ResponseSink,
     ) -> Outcome {
-        self.code.parts().for_each(Unpacked::note_run);
+        let _run = self.code.note_run();
         self.sandbox.invoke_streaming(invocation, deadlines, sink).await
     }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use bytes::Bytes;
-pub use cache::{Cache, Unpacked};
+pub use cache::{Cache, Run, Unpacked};
 use model::{Code, TenantId};
 use package::ChunkSender;
 use store::nats::CodeStore;

@@ -5,8 +5,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use lease::message::Refusal;
 use model::{Code, TenantId};
 use package::{Chunks, Package};
@@ -16,12 +18,22 @@ use tokio::time::Instant;
 use super::room::NoRoom;
 use super::{Cache, Name, PORTERS, Source, State, Unpacked, remove_later};
 
+/// A load may wait several times: for its zip, for its files, and whenever other loads have taken the room first.
+const WAIT_FOR_DISK: Duration = Duration::from_secs(5);
+
 impl<S: Source> Cache<S> {
     pub(super) async fn load(self: Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>, Refusal> {
         let name = Name::new(tenant, Parcel::of(code));
-        let _memory = self.loading.enter(tenant, code.zip_bytes).await;
-        let began = Instant::now();
-        let (unpacked, fetched) = self.fetch_and_unpack(name, code).await.map_err(|error| {
+        let mut loaded = self.try_load(name, code).await;
+        let give_up_at = Instant::now() + WAIT_FOR_DISK;
+        while let Err(Some(&NoRoom::Yet { bytes })) = loaded.as_ref().map_err(Error::downcast_ref)
+            && Instant::now() < give_up_at
+        {
+            // It has left the loading room meanwhile, which others need.
+            self.wait_for_disk(name, bytes).await;
+            loaded = self.try_load(name, code).await;
+        }
+        let unpacked = loaded.map_err(|error| {
             tracing::warn!(%tenant, hash = %code.hash, "can't load code: {error:#}");
             self.forget(name);
             let is_full = |cause: &io::Error| {
@@ -32,9 +44,17 @@ impl<S: Source> Cache<S> {
             }
             if error.is::<NoRoom>() { Refusal::NoRoom } else { Refusal::CodeUnavailable }
         })?;
+        self.change(name, |entry| entry.state = State::Ready(unpacked.clone()));
+        Ok(unpacked)
+    }
+
+    async fn try_load(&self, name: Name, code: Code) -> Result<Rc<Unpacked>> {
+        let _memory = self.loading.enter(name.tenant, code.zip_bytes).await;
+        self.reserve_disk(name, self.charge(code.zip_bytes, 1))?;
+        let began = Instant::now();
+        let (unpacked, fetched) = self.fetch_and_unpack(name, code).await?;
         metrics::histogram!("lanternfish_code_fetch_seconds").record(fetched - began);
         metrics::histogram!("lanternfish_code_unpack_seconds").record(fetched.elapsed());
-        self.change(name, |entry| entry.state = State::Ready(unpacked.clone()));
         Ok(unpacked)
     }
 
@@ -79,7 +99,7 @@ impl<S: Source> Cache<S> {
             PORTERS.spawn_blocking(move || fs::rename(to_rename, zip_path)).await??;
             Ok(Instant::now())
         };
-        save.await.inspect_err(|_| remove_later(draft))
+        save.await.inspect_err(|_| remove_later(draft, self.files_of(name)))
     }
 
     async fn unpack(&self, name: Name, code: Code, zip: Chunks) -> Result<Rc<Unpacked>> {
@@ -90,10 +110,16 @@ impl<S: Source> Cache<S> {
             path: self.unused_path(name),
             last_run: Instant::now().into(),
             is_recalled: false.into(),
+            runs: Rc::default(),
+            files: self.files_of(name),
         };
         let (folder, threads) = (unpacked.path.clone(), self.unpackers);
         PORTERS.spawn_blocking(move || package.unpack(&folder, threads)).await??;
         Ok(Rc::new(unpacked))
+    }
+
+    fn files_of(&self, name: Name) -> Arc<()> {
+        self.entries.borrow()[&name].files.clone()
     }
 
     /// Never the name of a folder that is still being removed.

@@ -1,5 +1,6 @@
 //! Unpacked code on this worker's disk. All of it can be fetched again, so nothing here is synced.
 
+mod disk;
 mod load;
 mod name;
 mod room;
@@ -9,7 +10,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
+use std::sync::{self, Arc};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -19,6 +20,7 @@ use model::{Code, TenantId, Version};
 use package::ChunkSender;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags, statvfs};
 use store::parcel::Parcel;
+use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
@@ -41,14 +43,17 @@ pub struct Cache<S> {
     /// The code of provisioned sandboxes. Evicting it would destroy them.
     provisioned: RefCell<HashSet<Name>>,
     loading: LoadingRoom,
+    needs_disk: Notify,
     opened: Instant,
 }
 
-/// Evicted, and still on the disk until its last sandbox is gone. It is not counted as used.
+/// Evicted, and still on the disk until its last sandbox is gone and its files are removed. It is not counted as used.
 struct Recalled {
     tenant: TenantId,
     bytes: u64,
-    code: Weak<Unpacked>,
+    since: Instant,
+    files: sync::Weak<()>,
+    runs: Weak<()>,
 }
 
 /// Where zips come from when they are not on the disk.
@@ -68,6 +73,14 @@ pub struct Unpacked {
     path: PathBuf,
     last_run: Cell<Instant>,
     is_recalled: Cell<bool>,
+    /// Each [`Run`] has a clone.
+    runs: Rc<()>,
+    files: Arc<()>,
+}
+
+/// While it is held, evicting the code is not expected to free any disk.
+pub struct Run {
+    _count: Rc<()>,
 }
 
 impl Unpacked {
@@ -75,8 +88,9 @@ impl Unpacked {
         &self.path
     }
 
-    pub fn note_run(&self) {
+    pub fn note_run(&self) -> Run {
         self.last_run.set(Instant::now());
+        Run { _count: self.runs.clone() }
     }
 
     /// Its room is needed, so its sandboxes should go as soon as they are idle.
@@ -87,17 +101,36 @@ impl Unpacked {
 
 impl Drop for Unpacked {
     fn drop(&mut self) {
-        remove_later(self.path.clone());
+        remove_later(self.path.clone(), self.files.clone());
     }
 }
 
 struct Entry {
     state: State,
+    /// What it takes of the cache.
     bytes: u64,
+    /// What it may have written. That is more while only its zip has been admitted.
+    disk_bytes: u64,
+    /// Whatever has yet to remove some of its files holds a clone.
+    files: Arc<()>,
     last_used: Instant,
 }
 
 impl Entry {
+    fn zipped(bytes: u64) -> Self {
+        Self {
+            state: State::Zipped,
+            bytes,
+            disk_bytes: bytes,
+            files: Arc::default(),
+            last_used: Instant::now(),
+        }
+    }
+
+    fn is_running(&self) -> bool {
+        matches!(&self.state, State::Ready(unpacked) if Rc::strong_count(&unpacked.runs) > 1)
+    }
+
     fn has_sandboxes(&self) -> bool {
         matches!(&self.state, State::Ready(unpacked) if Rc::strong_count(unpacked) > 1)
     }
@@ -128,11 +161,8 @@ impl<S: Source> Cache<S> {
         for file in fs::read_dir(&root)? {
             let file = file?;
             match Name::of_zip(&file.path()) {
-                Some(name) => {
-                    let bytes = file.metadata()?.len();
-                    entries.insert(name, Entry { state: State::Zipped, bytes, last_used: Instant::now() });
-                }
-                None => remove_later(file.path()),
+                Some(name) => _ = entries.insert(name, Entry::zipped(file.metadata()?.len())),
+                None => remove_later(file.path(), Arc::default()),
             }
         }
         Ok(Rc::new(Self {
@@ -147,6 +177,7 @@ impl<S: Source> Cache<S> {
             recalled: RefCell::default(),
             provisioned: RefCell::default(),
             loading: LoadingRoom::default(),
+            needs_disk: Notify::new(),
             opened: Instant::now(),
         }))
     }
@@ -184,8 +215,8 @@ impl<S: Source> Cache<S> {
     pub async fn get(self: &Rc<Self>, tenant: TenantId, code: Code) -> Result<Rc<Unpacked>, Refusal> {
         let load = {
             let mut entries = self.entries.borrow_mut();
-            let unknown = || Entry { state: State::Zipped, bytes: 0, last_used: Instant::now() };
-            let entry = entries.entry(Name::new(tenant, Parcel::of(code))).or_insert_with(unknown);
+            let entry =
+                entries.entry(Name::new(tenant, Parcel::of(code))).or_insert_with(|| Entry::zipped(0));
             entry.last_used = Instant::now();
             match &entry.state {
                 State::Ready(unpacked) => return Ok(unpacked.clone()),
@@ -213,8 +244,11 @@ fn spread_subfolders(folder: &Path) -> std::io::Result<()> {
     Ok(ioctl_setflags(&folder, ioctl_getflags(&folder)? | IFlags::TOPDIR)?)
 }
 
-fn remove_later(path: PathBuf) {
-    PORTERS.spawn_blocking(move || fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)));
+fn remove_later(path: PathBuf, files: Arc<()>) {
+    PORTERS.spawn_blocking(move || {
+        _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
+        drop(files);
+    });
 }
 
 #[cfg(test)]

@@ -1,10 +1,12 @@
 //! Sharing the cache's disk among tenants, by the one [`budget`] policy.
 //!
 //! Evicting code that sandboxes still have *recalls* it: the next sweep destroys the idle ones, and the files stay until
-//! the last run has ended. Recalled code and code that is loading can't be evicted, so they are what a tenant has committed.
+//! the last run has ended. [`super::disk`] bounds that. Code that is loading can't be evicted, so it is bounded here.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use lease::Time;
 use lease::budget::{self, Candidate, Reclaimable, Shares};
@@ -14,22 +16,23 @@ use tokio::time::Instant;
 use super::{Cache, Entry, Name, Recalled, Source, State, remove_later};
 
 #[derive(Debug, thiserror::Error)]
-#[error("the cache has no room for more of this tenant's code; raise code_cache_mb")]
-pub struct NoRoom;
+pub enum NoRoom {
+    #[error("the cache has no room for more of this tenant's code; raise code_cache_mb")]
+    Cache,
+    #[error("runs keep so much code on the disk that this tenant may have no more; raise code_cache_mb")]
+    Disk,
+    #[error("evicted code has yet to leave the disk")]
+    Yet { bytes: u64 },
+}
 
 /// One tenant's bytes.
 #[derive(Clone, Copy, Default)]
-struct Holding {
+pub(super) struct Holding {
     /// With what is loading.
     cached: u64,
     loading: u64,
-    recalled: u64,
-}
-
-impl Holding {
-    fn committed(&self) -> u64 {
-        self.loading + self.recalled
-    }
+    /// With what is recalled, and zips that are being fetched.
+    pub on_disk: u64,
 }
 
 impl<S: Source> Cache<S> {
@@ -40,34 +43,31 @@ impl<S: Source> Cache<S> {
         bytes.max(inodes.saturating_mul(per_inode))
     }
 
-    /// Charges a loading entry for its size, and evicts others until it fits. A refusal evicts nothing.
+    /// Charges a loading entry for its size, and evicts others until it fits. A refusal for good evicts nothing.
     pub(super) fn reserve(&self, name: Name, bytes: u64) -> Result<(), NoRoom> {
         self.resize(name, 0);
-        self.recalled.borrow_mut().retain(|recalled| recalled.code.strong_count() > 0);
         let holdings = self.holdings();
         let (own, fair_share) = (holdings[&name.tenant], self.guaranteed_share(&holdings));
 
-        let committed: u64 = holdings.values().map(Holding::committed).sum();
-        let available = self.limit_bytes.saturating_sub(committed + bytes);
-        // Whatever others have committed, a tenant may commit up to its share, or one larger zip while it holds less than that.
-        let is_guaranteed =
-            own.committed() + bytes <= fair_share || own.committed() == 0 && own.cached < fair_share;
-        if !is_guaranteed && !budget::leaves_headroom(own.committed() + bytes, available) {
-            return Err(NoRoom);
+        let loading: u64 = holdings.values().map(|holding| holding.loading).sum();
+        let available = self.limit_bytes.saturating_sub(loading + bytes);
+        // Whatever others are loading, a tenant may load up to its share, or one larger zip while it holds less than that.
+        let is_guaranteed = own.loading + bytes <= fair_share || own.loading == 0 && own.cached < fair_share;
+        if !is_guaranteed && !budget::leaves_headroom(own.loading + bytes, available) {
+            return Err(NoRoom::Cache);
         }
         let shortfall = (self.used_bytes.get() + bytes).saturating_sub(self.limit_bytes);
-        if shortfall > 0 {
-            let victims = self.victims(shortfall, name.tenant, holdings).ok_or(NoRoom)?;
-            victims.into_iter().for_each(|victim| self.forget(victim));
-        }
+        let victims = self.victims(shortfall, name.tenant, &holdings).ok_or(NoRoom::Cache)?;
+        self.reserve_disk(name, bytes)?;
+        victims.into_iter().for_each(|victim| self.forget(victim));
         self.resize(name, bytes);
         metrics::gauge!("lanternfish_code_cache_bytes").set(self.used_bytes.get() as f64);
         Ok(())
     }
 
     /// The max-min fair share, which tenants with little code hardly lower, and never less than an equal part.
-    fn guaranteed_share(&self, holdings: &HashMap<TenantId, Holding>) -> u64 {
-        let on_disk = holdings.values().map(|holding| holding.cached + holding.recalled);
+    pub(super) fn guaranteed_share(&self, holdings: &HashMap<TenantId, Holding>) -> u64 {
+        let on_disk = holdings.values().map(|holding| holding.on_disk);
         Shares::new(on_disk, self.limit_bytes).fair.max(self.limit_bytes / holdings.len() as u64)
     }
 
@@ -76,8 +76,20 @@ impl<S: Source> Cache<S> {
         &self,
         mut shortfall: u64,
         requester: TenantId,
-        holdings: HashMap<TenantId, Holding>,
+        holdings: &HashMap<TenantId, Holding>,
     ) -> Option<Vec<Name>> {
+        let mut victims = Vec::new();
+        let mut candidates = LazyCell::new(|| self.candidates(requester, holdings).into_iter());
+        while shortfall > 0 {
+            let victim = candidates.next()?;
+            shortfall = shortfall.saturating_sub(self.entries.borrow()[&victim].bytes);
+            victims.push(victim);
+        }
+        Some(victims)
+    }
+
+    /// All that may be evicted for `requester`, in the order in which it goes.
+    pub(super) fn candidates(&self, requester: TenantId, holdings: &HashMap<TenantId, Holding>) -> Vec<Name> {
         let time = |instant: Instant| Time::from(instant - self.opened);
         let (now, requester_holds) = (time(Instant::now()), holdings[&requester].cached);
         let shares = Shares::new(holdings.values().map(|holding| holding.cached), self.limit_bytes);
@@ -102,19 +114,11 @@ impl<S: Source> Cache<S> {
             let is_own = tenant == requester && !item.is_provisioned;
             let rank = budget::rank(item, if is_own { 0 } else { requester_holds }, shares, now)?;
             // Within a class, code that no sandbox has goes first, because evicting it costs no cold start.
-            Some((rank.class, entries[&id].has_sandboxes(), rank, id, item.size))
+            Some((rank.class, entries[&id].has_sandboxes(), rank, id))
         });
         let mut ranked: Vec<_> = ranked.collect();
         ranked.sort_unstable();
-        let mut victims = Vec::new();
-        for (.., name, size) in ranked {
-            victims.push(name);
-            shortfall = shortfall.saturating_sub(size);
-            if shortfall == 0 {
-                return Some(victims);
-            }
-        }
-        None
+        ranked.into_iter().map(|(.., name)| name).collect()
     }
 
     /// For a disk that is full before the cache is. It costs no sandbox.
@@ -128,14 +132,19 @@ impl<S: Source> Cache<S> {
     pub(super) fn forget(&self, name: Name) {
         let Some(entry) = self.entries.borrow_mut().remove(&name) else { return };
         self.used_bytes.set(self.used_bytes.get() - entry.bytes);
-        remove_later(name.zip_in(&self.root));
-        if let State::Ready(unpacked) = &entry.state
-            && entry.has_sandboxes()
-        {
+        let mut runs = Weak::new();
+        if let State::Ready(unpacked) = &entry.state {
             unpacked.is_recalled.set(true);
-            let code = Rc::downgrade(unpacked);
-            self.recalled.borrow_mut().push(Recalled { tenant: name.tenant, bytes: entry.bytes, code });
+            runs = Rc::downgrade(&unpacked.runs);
         }
+        self.recalled.borrow_mut().push(Recalled {
+            tenant: name.tenant,
+            bytes: entry.disk_bytes,
+            since: Instant::now(),
+            files: Arc::downgrade(&entry.files),
+            runs,
+        });
+        remove_later(name.zip_in(&self.root), entry.files);
     }
 
     fn resize(&self, name: Name, bytes: u64) {
@@ -145,17 +154,18 @@ impl<S: Source> Cache<S> {
         });
     }
 
-    fn holdings(&self) -> HashMap<TenantId, Holding> {
+    pub(super) fn holdings(&self) -> HashMap<TenantId, Holding> {
         let mut holdings = HashMap::<_, Holding>::new();
         for (name, entry) in self.entries.borrow().iter() {
             let holding = holdings.entry(name.tenant).or_default();
             holding.cached += entry.bytes;
+            holding.on_disk += entry.disk_bytes;
             if let State::Loading(_) = entry.state {
                 holding.loading += entry.bytes;
             }
         }
         for recalled in self.recalled.borrow().iter() {
-            holdings.entry(recalled.tenant).or_default().recalled += recalled.bytes;
+            holdings.entry(recalled.tenant).or_default().on_disk += recalled.bytes;
         }
         holdings
     }

@@ -29,6 +29,10 @@ impl Store {
         self.upload_with_empty_files(content, 0)
     }
 
+    fn upload_padded(&self, number: usize, bytes: usize) -> Code {
+        self.upload(&format!("{number}{}", " ".repeat(bytes)))
+    }
+
     fn upload_with_empty_files(&self, content: &str, count: u32) -> Code {
         let mut zip = zip::ZipWriter::new(Cursor::new(Vec::new()));
         zip.start_file("app.py", zip::write::SimpleFileOptions::default()).unwrap();
@@ -343,6 +347,104 @@ async fn empty_files_leave_inodes_for_a_neighbour_on_a_disk_that_has_few() {
         let kept = idle.iter().filter(|code| !code.is_recalled()).chain([theirs.as_ref().unwrap()]);
         let files: usize = kept.map(|code| fs::read_dir(code.path()).unwrap().count()).sum();
         assert!(files as u64 <= disk_inodes / 2, "{files} files are kept");
+    })
+    .await;
+}
+
+/// The sizes of all files under `folder`, which may be vanishing.
+fn bytes_in(folder: &Path) -> u64 {
+    let size = |file: fs::DirEntry| match file.metadata() {
+        Ok(metadata) if metadata.is_dir() => bytes_in(&file.path()),
+        metadata => metadata.map_or(0, |metadata| metadata.len()),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
+/// Loads code and starts a run in it until it is refused.
+async fn hoard(worker: &Worker, cache: &Rc<Cache<Rc<Store>>>, tenant: TenantId) -> Vec<(Run, Rc<Unpacked>)> {
+    let mut hoard = Vec::new();
+    while let Ok(code) = cache.get(tenant, worker.store.upload_padded(hoard.len(), 100_000)).await {
+        hoard.push((code.note_run(), code));
+    }
+    hoard
+}
+
+/// Idle sandboxes, which go as a worker's do when their code is recalled and a load waits for them.
+fn idle_sandboxes(cache: &Rc<Cache<Rc<Store>>>) -> Rc<RefCell<Vec<Rc<Unpacked>>>> {
+    let (cache, idle) = (cache.clone(), Rc::<RefCell<Vec<Rc<Unpacked>>>>::default());
+    let swept = idle.clone();
+    spawn_local(async move {
+        loop {
+            cache.until_disk_is_needed().await;
+            swept.borrow_mut().retain(|code| !code.is_recalled());
+        }
+    });
+    idle
+}
+
+#[tokio::test]
+async fn the_runs_of_several_hogs_stay_within_twice_the_cache_and_leave_room_for_a_neighbour() {
+    with_worker(async |worker| {
+        let (cache, mut hoards) = (worker.start(10_000_000), Vec::new());
+        for hog in (10..14).map(TenantId) {
+            hoards.push(hoard(&worker, &cache, hog).await);
+            assert!(bytes_in(&cache.root) <= 20_000_000);
+        }
+
+        let idle = idle_sandboxes(&cache);
+        for number in 0..20 {
+            let code = cache.get(TENANT, worker.store.upload_padded(number, 100_000)).await.unwrap();
+            idle.borrow_mut().push(code);
+            assert!(bytes_in(&cache.root) <= 20_000_000);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn idle_code_makes_way_for_a_burst_of_newcomers_beside_a_hog() {
+    with_worker(async |worker| {
+        let cache = worker.start(4_000_000);
+        let _hoard = hoard(&worker, &cache, TENANT).await;
+        let (idle, code) = (idle_sandboxes(&cache), worker.store.upload_padded(0, 100_000));
+
+        for burst in 1..10 {
+            let tenants = (0..10).map(|number| TenantId(burst * 10 + number));
+            let loaded = join_all(tenants.map(|tenant| cache.get(tenant, code))).await;
+            idle.borrow_mut().extend(loaded.into_iter().map(Result::unwrap));
+            assert!(bytes_in(&cache.root) <= 8_000_000);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_function_that_nearly_fills_the_cache_can_be_replaced_again_and_again() {
+    with_worker(async |worker| {
+        let cache = worker.start(1_000_000);
+        let idle = idle_sandboxes(&cache);
+
+        for number in 0..5 {
+            let code = worker.store.upload_padded(number, 950_000);
+            let code = cache.get(TENANT, code).await.unwrap();
+            idle.borrow_mut().push(code);
+            assert!(bytes_in(&cache.root) <= 2_000_000);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_zip_that_has_no_room_is_not_fetched() {
+    with_worker(async |worker| {
+        let cache = worker.start(1_000_000);
+        let _hoard = hoard(&worker, &cache, TENANT).await;
+        let large = Code { zip_bytes: 500_000, ..worker.store.upload("large") };
+        let fetches = worker.store.fetches.get();
+
+        assert_eq!(cache.get(TENANT, large).await.unwrap_err(), Refusal::NoRoom);
+
+        assert_eq!(worker.store.fetches.get(), fetches);
     })
     .await;
 }
