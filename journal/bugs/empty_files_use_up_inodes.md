@@ -13,4 +13,5 @@ So inodes are shared, and taken back, by the same policy as bytes.
 **Cost:** None on a disk with as many inodes as `docs/operations.md` asks for. On others, fewer zips of small files are cached, one that needs over half of the disk's inodes is refused,
 and `lanternfish_code_cache_bytes` shows what is charged. As with bytes, the cache does not see what other programs or workers use of the same disk, so that must still be left room for.
 
-The number of inodes is read once, and taken for a capacity. On a file system where it is not one, as on some shared folders of virtual machines, zips of many files may be refused. None was tried.
+The number of inodes is read once. It is ignored if the disk claims more free ones than that, as some shared folders of virtual machines are said to (`a_number_of_inodes_that_is_below_the_free_ones_is_no_limit`; no such disk was tried).
+The worker's log names inodes when they are why a zip is refused (`a_refusal_for_lack_of_inodes_says_so`).

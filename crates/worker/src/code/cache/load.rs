@@ -104,7 +104,7 @@ impl<S: Source> Cache<S> {
 
     async fn unpack(&self, name: Name, code: Code, zip: Chunks) -> Result<Rc<Unpacked>> {
         let package = PORTERS.spawn_blocking(move || Package::open_stored(zip)).await??;
-        self.reserve(name, self.charge(code.zip_bytes + package.unpacked_bytes(), 1 + package.inodes()))?;
+        self.reserve(name, code.zip_bytes + package.unpacked_bytes(), 1 + package.inodes())?;
         // Dropping this removes the folder.
         let unpacked = Unpacked {
             path: self.unused_path(name),

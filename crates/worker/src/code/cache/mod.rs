@@ -167,7 +167,7 @@ impl<S: Source> Cache<S> {
         }
         Ok(Rc::new(Self {
             source,
-            disk_inodes: statvfs(&root).map_or(0, |disk| disk.f_files),
+            disk_inodes: statvfs(&root).map_or(0, |disk| fixed_inodes(disk.f_files, disk.f_ffree)),
             root,
             limit_bytes,
             // A machine's workers all unpack a sale's code at once, and must not take every core to do it.
@@ -235,6 +235,11 @@ impl<S: Source> Cache<S> {
     fn change(&self, name: Name, change: impl FnOnce(&mut Entry)) {
         change(self.entries.borrow_mut().get_mut(&name).expect("an entry is not evicted while it loads"));
     }
+}
+
+/// Some file systems, such as shared folders of virtual machines, make up a total that is below what they say is free.
+fn fixed_inodes(total: u64, free: u64) -> u64 {
+    if free > total { 0 } else { total }
 }
 
 /// Has ext4 put each zip's files in a block group of their own, as `chattr +T` does. Otherwise all unpacking on the

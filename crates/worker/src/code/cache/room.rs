@@ -21,6 +21,10 @@ pub enum NoRoom {
     Cache,
     #[error("runs keep so much code on the disk that this tenant may have no more; raise code_cache_mb")]
     Disk,
+    #[error(
+        "the disk has too few inodes for {0} more of this tenant's files; give it more, or use fewer files"
+    )]
+    Inodes(u64),
     #[error("evicted code has yet to leave the disk")]
     Yet { bytes: u64 },
 }
@@ -44,7 +48,16 @@ impl<S: Source> Cache<S> {
     }
 
     /// Charges a loading entry for its size, and evicts others until it fits. A refusal for good evicts nothing.
-    pub(super) fn reserve(&self, name: Name, bytes: u64) -> Result<(), NoRoom> {
+    pub(super) fn reserve(&self, name: Name, bytes: u64, inodes: u64) -> Result<(), NoRoom> {
+        let charge = self.charge(bytes, inodes);
+        self.reserve_bytes(name, charge).map_err(|refusal| match refusal {
+            // A larger cache would not help, since the charge grows with it.
+            NoRoom::Cache | NoRoom::Disk if charge > bytes => NoRoom::Inodes(inodes),
+            refusal => refusal,
+        })
+    }
+
+    fn reserve_bytes(&self, name: Name, bytes: u64) -> Result<(), NoRoom> {
         self.resize(name, 0);
         let holdings = self.holdings();
         let (own, fair_share) = (holdings[&name.tenant], self.guaranteed_share(&holdings));

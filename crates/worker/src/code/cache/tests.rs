@@ -351,6 +351,28 @@ async fn empty_files_leave_inodes_for_a_neighbour_on_a_disk_that_has_few() {
     .await;
 }
 
+#[test]
+fn a_number_of_inodes_that_is_below_the_free_ones_is_no_limit() {
+    assert_eq!(fixed_inodes(1000, 1_000_000), 0);
+    assert_eq!(fixed_inodes(1000, 1000), 1000);
+}
+
+#[tokio::test]
+async fn a_refusal_for_lack_of_inodes_says_so() {
+    with_worker(async |worker| {
+        let (mut cache, code) = (worker.start(ROOMY), worker.store.upload("checkout"));
+        Rc::get_mut(&mut cache).unwrap().disk_inodes = 400;
+        assert!(cache.get(STALLED, code).now_or_never().is_none());
+        let refusal = |bytes, inodes| {
+            cache.reserve(Name::new(STALLED, Parcel::of(code)), bytes, inodes).unwrap_err().to_string()
+        };
+
+        assert!(refusal(1000, 300).contains("inodes"));
+        assert!(refusal(2 * ROOMY, 1).contains("code_cache_mb"));
+    })
+    .await;
+}
+
 /// The sizes of all files under `folder`, which may be vanishing.
 fn bytes_in(folder: &Path) -> u64 {
     let size = |file: fs::DirEntry| match file.metadata() {
