@@ -3,17 +3,22 @@
 
 mod chunks;
 mod merge;
+mod table;
 mod unpack;
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::path::{Component, Path};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 pub use chunks::{ChunkSender, Chunks};
 use model::{CodeHash, limits};
 pub use unpack::SOURCE_MODIFIED_UNIX_S;
-use zip::ZipArchive;
+use zip::ZipReadOptions;
+use zip::read::{OwnedZipFileEntry, ZipFile};
+
+use crate::table::{PathHash, PathHasher, Table};
 
 /// Files and folders. Empty ones cost a worker's disk and time while counting for no bytes.
 const MAX_ENTRIES: usize = 100_000;
@@ -27,10 +32,19 @@ pub const MAX_STORED_ZIP_BYTES: u64 = limits::ZIP_BYTES * BYTECODE_HEADROOM;
 
 /// A zip whose table of contents is sound: it stays inside its folder and within Lambda's size.
 pub struct Package {
-    archive: ZipArchive<Chunks>,
-    folders: HashSet<String>,
+    zip: Chunks,
+    hasher: PathHasher,
+    folders: HashSet<PathHash>,
     /// In the order in which the zip holds them.
-    files: Vec<File>,
+    files: Vec<Sizes>,
+    listing: OnceLock<Vec<File>>,
+}
+
+/// All that is kept of a file. The rest is read from the zip again when it is needed.
+struct Sizes {
+    index: usize,
+    zipped: u64,
+    unzipped: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -54,8 +68,7 @@ pub enum PackageError {
 pub struct File {
     path: String,
     index: usize,
-    bytes: u64,
-    is_link: bool,
+    entry: OwnedZipFileEntry,
 }
 
 impl File {
@@ -69,7 +82,11 @@ impl File {
 
     /// Its size when it is unzipped.
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.entry.size()
+    }
+
+    fn open_in<'a>(&'a self, zip: &'a mut Chunks) -> Result<ZipFile<'a, Chunks>, PackageError> {
+        self.entry.as_ref().with_reader(zip, ZipReadOptions::new()).map_err(corrupt)
     }
 }
 
@@ -94,37 +111,39 @@ impl Package {
     }
 
     fn open_within(zip: Chunks, headroom: u64) -> Result<Self, PackageError> {
-        let mut unclaimed = zip.total_bytes();
-        let archive = ZipArchive::new(zip).map_err(corrupt)?;
+        let hasher = PathHasher::default();
         let (mut folders, mut files) = (HashSet::new(), HashMap::new());
-        let mut total = 0_u64;
-        for index in 0..archive.len() {
-            let entry = archive.by_index_data(index).map_err(corrupt)?;
-            // Otherwise a small zip could have the same bytes read, or copied into a merged one, without end.
-            unclaimed =
-                unclaimed.checked_sub(entry.compressed_size()).ok_or_else(|| corrupt("its files overlap"))?;
-            let name = entry.name().map_err(corrupt)?;
-            let path = contained(&name).ok_or_else(|| bad_path(&name))?;
+        for entry in Table::open(&zip)?.entries()? {
+            let File { path, index, entry } = entry?;
+            // No path leads through a file, and so none leads through a link to somewhere else.
             let mut folder = if entry.is_dir() { &path } else { parent(&path) };
-            while !folder.is_empty() && folders.insert(folder.to_owned()) {
+            while !folder.is_empty()
+                && let hash = hasher.hash(folder)
+                && folders.insert(hash)
+            {
+                if files.contains_key(&hash) {
+                    return Err(bad_path(folder));
+                }
                 folder = parent(folder);
             }
             if !entry.is_dir() {
-                total = total.saturating_add(entry.size());
-                let file =
-                    File { path: path.clone(), index, bytes: entry.size(), is_link: entry.is_symlink() };
+                let hash = hasher.hash(&path);
+                if folders.contains(&hash) || path.is_empty() {
+                    return Err(bad_path(&path));
+                }
                 // As with `unzip -o`, the last of a name wins.
-                files.insert(path, file);
+                files.insert(hash, Sizes { index, zipped: entry.compressed_size(), unzipped: entry.size() });
             }
             if folders.len() + files.len() > MAX_ENTRIES * headroom as usize {
                 return Err(PackageError::TooManyEntries);
             }
         }
-        // No path leads through a file, and so none leads through a link to somewhere else.
-        if let Some(path) = files.keys().find(|path| folders.contains(*path) || path.is_empty()) {
-            return Err(bad_path(path));
+        let total = |size: fn(&Sizes) -> u64| files.values().map(size).fold(0, u64::saturating_add);
+        // Otherwise a small zip could have the same bytes read, or copied into a merged one, without end.
+        if total(|file| file.zipped) > zip.total_bytes() {
+            return Err(corrupt("its files overlap"));
         }
-        if total > limits::UNZIPPED_BYTES * headroom {
+        if total(|file| file.unzipped) > limits::UNZIPPED_BYTES * headroom {
             return Err(PackageError::TooLarge);
         }
         if files.is_empty() {
@@ -132,13 +151,28 @@ impl Package {
         }
         let mut files: Vec<_> = files.into_values().collect();
         files.sort_unstable_by_key(|file| file.index);
-        Ok(Self { archive, folders, files })
+        Ok(Self { zip, hasher, folders, files, listing: OnceLock::new() })
+    }
+
+    /// Whether an entry is unpacked, which it is unless it is a file whose name comes again later.
+    fn keeps(&self, file: &File) -> bool {
+        file.entry.is_dir() || self.files.binary_search_by_key(&file.index, |kept| kept.index).is_ok()
+    }
+
+    /// The entries that are unpacked. They take about 400 bytes each beside their names, so a worker never asks for them.
+    fn listing(&self) -> &[File] {
+        let list = || {
+            let is_kept = |file: &Result<File, _>| file.as_ref().ok().is_none_or(|file| self.keeps(file));
+            Table::open(&self.zip)?.entries()?.filter(is_kept).collect::<Result<_, PackageError>>()
+        };
+        self.listing.get_or_init(|| list().expect("the same bytes were read when it was opened"))
     }
 
     /// Inflates every file, to prove that each is what the table of contents says.
     pub fn verify(&self) -> Result<(), PackageError> {
         let mut reader = self.reader();
-        self.files.iter().try_for_each(|file| match file.is_link {
+        let mut files = self.listing().iter().filter(|file| !file.entry.is_dir());
+        files.try_for_each(|file| match file.entry.is_symlink() {
             true => reader.link_target(file).map(drop),
             false => reader.inflate(file, &mut io::sink()),
         })
@@ -146,7 +180,7 @@ impl Package {
 
     /// The regular files, without folders and links.
     pub fn files(&self) -> impl Iterator<Item = &File> {
-        self.files.iter().filter(|file| !file.is_link)
+        self.listing().iter().filter(|file| file.entry.is_file())
     }
 
     /// The content of one of this zip's files.
@@ -155,22 +189,22 @@ impl Package {
     }
 
     fn reader(&self) -> Reader {
-        Reader { archive: self.archive.clone(), buffer: Vec::new() }
+        Reader { zip: self.zip.clone(), buffer: Vec::new() }
     }
 }
 
 /// One thread's means of inflating files.
 struct Reader {
-    archive: ZipArchive<Chunks>,
+    zip: Chunks,
     buffer: Vec<u8>,
 }
 
 impl Reader {
     /// A bomb understates its size, so reading stops at the size that was counted.
     fn inflate(&mut self, file: &File, out: &mut impl Write) -> Result<(), PackageError> {
-        let mut content = self.archive.by_index(file.index).map_err(corrupt)?;
-        self.buffer.resize((file.bytes as usize + 1).clamp(self.buffer.len(), MAX_BUFFER_BYTES), 0);
-        let mut left = file.bytes;
+        let mut content = file.open_in(&mut self.zip)?;
+        self.buffer.resize((file.bytes() as usize + 1).clamp(self.buffer.len(), MAX_BUFFER_BYTES), 0);
+        let mut left = file.bytes();
         loop {
             match content.read(&mut self.buffer).map_err(corrupt)? {
                 0 if left == 0 => return Ok(()),
@@ -189,7 +223,7 @@ impl Reader {
     }
 
     fn link_target(&mut self, link: &File) -> Result<Vec<u8>, PackageError> {
-        if !(1..=MAX_PATH_BYTES as u64).contains(&link.bytes) {
+        if !(1..=MAX_PATH_BYTES as u64).contains(&link.bytes()) {
             return Err(bad_path(&link.path));
         }
         let target = self.read(link)?;

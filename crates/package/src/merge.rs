@@ -29,8 +29,15 @@ impl Package {
 fn concatenate<'a>(packages: impl Iterator<Item = &'a Package>) -> Result<Bytes, PackageError> {
     let (mut files, mut empty_folders) = (BTreeMap::new(), BTreeSet::new());
     for package in packages {
-        files.extend(package.files.iter().map(|file| (file.path.as_str(), (package, file))));
-        empty_folders.extend(package.folders.iter().map(String::as_str));
+        for file in package.listing() {
+            let mut folder = if file.entry.is_dir() { &file.path } else { parent(&file.path) };
+            while !folder.is_empty() && empty_folders.insert(folder) {
+                folder = parent(folder);
+            }
+            if !file.entry.is_dir() {
+                files.insert(file.path.as_str(), (package, file));
+            }
+        }
     }
     for path in files.keys() {
         empty_folders.remove(parent(path));
@@ -42,11 +49,9 @@ fn concatenate<'a>(packages: impl Iterator<Item = &'a Package>) -> Result<Bytes,
     }
     for (path, (package, file)) in files {
         let mut reader = package.reader();
-        let written = match file.is_link {
+        let written = match file.entry.is_symlink() {
             true => zip.add_symlink(path, String::from_utf8_lossy(&reader.link_target(file)?), options),
-            false => {
-                zip.raw_copy_file_rename(reader.archive.by_index_raw(file.index).map_err(corrupt)?, path)
-            }
+            false => zip.raw_copy_file_rename(file.open_in(&mut reader.zip)?, path),
         };
         written.map_err(corrupt)?;
     }

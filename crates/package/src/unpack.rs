@@ -7,11 +7,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{io, thread};
 
-use crate::{Package, PackageError, parent};
+use crate::table::{PathHash, PathHasher, Table};
+use crate::{File, Package, PackageError, parent};
 
 /// Python uses bytecode only if it names its source's modification time, so every source is given this one.
 pub const SOURCE_MODIFIED_UNIX_S: u64 = 1_000_000_000;
@@ -24,7 +24,7 @@ impl Package {
     /// About how much disk [`Self::unpack`] takes. An empty file counts as one block, since inodes are limited too.
     pub fn unpacked_bytes(&self) -> u64 {
         const BLOCK: u64 = 4096;
-        let files: u64 = self.files.iter().map(|file| file.bytes.max(1).next_multiple_of(BLOCK)).sum();
+        let files: u64 = self.files.iter().map(|file| file.unzipped.max(1).next_multiple_of(BLOCK)).sum();
         files + BLOCK * (1 + self.folders.len() as u64)
     }
 
@@ -37,10 +37,12 @@ impl Package {
     /// Windows or with a strict umask would otherwise be useless to a sandbox's user. Links may point
     /// anywhere, so follow them only inside a sandbox.
     pub fn unpack(&self, root: &Path, max_threads: usize) -> Result<(), PackageError> {
-        let paths = self.folders.iter().map(String::as_str).chain([""]);
-        let folders = Folders { root, exists: paths.map(|path| (path, Mutex::default())).collect() };
-        let next_batch = AtomicUsize::new(0);
-        let write = || self.write_batches(&folders, &next_batch);
+        let paths = self.folders.iter().copied().chain([self.hasher.hash("")]);
+        let exists = paths.map(|path| (path, Mutex::default())).collect();
+        let folders = Folders { root, hasher: &self.hasher, exists };
+        let mut table = Table::open(&self.zip)?;
+        let entries = Mutex::new(table.entries()?);
+        let write = || self.write_batches(&folders, &entries);
         let threads = max_threads.min((self.unpacked_bytes() / BYTES_PER_THREAD) as usize);
         thread::scope(|scope| {
             // It goes on with as many threads as can be made.
@@ -48,18 +50,30 @@ impl Package {
                 (1..threads).flat_map(|_| thread::Builder::new().spawn_scoped(scope, write)).collect();
             write()?;
             others.into_iter().try_for_each(|other| other.join().expect("unpacking does not panic"))
-        })?;
-        Ok(self.folders.iter().try_for_each(|path| folders.ensure(path))?)
+        })
     }
 
     /// Goes through the zip from its start, which is the order in which its chunks arrive.
-    fn write_batches(&self, folders: &Folders, next_batch: &AtomicUsize) -> Result<(), PackageError> {
+    fn write_batches(
+        &self,
+        folders: &Folders,
+        entries: &Mutex<impl Iterator<Item = Result<File, PackageError>>>,
+    ) -> Result<(), PackageError> {
         let mut reader = self.reader();
-        while let Some(batch) = self.files.chunks(BATCH_FILES).nth(next_batch.fetch_add(1, Relaxed)) {
-            for file in batch {
+        let next_batch = || -> Result<Vec<File>, _> {
+            entries.lock().expect("unpacking does not panic").by_ref().take(BATCH_FILES).collect()
+        };
+        while let batch = next_batch()?
+            && !batch.is_empty()
+        {
+            for file in batch.iter().filter(|file| self.keeps(file)) {
+                if file.entry.is_dir() {
+                    folders.ensure(&file.path)?;
+                    continue;
+                }
                 folders.ensure(parent(&file.path))?;
                 let path = folders.root.join(&file.path);
-                if file.is_link {
+                if file.entry.is_symlink() {
                     symlink(OsStr::from_bytes(&reader.link_target(file)?), path)?;
                 } else {
                     let mut target = OpenOptions::new().write(true).create_new(true).open(path)?;
@@ -78,12 +92,13 @@ impl Package {
 /// Each folder is made by the first thread that needs it. A folder costs more than a file, and an SDK has a thousand.
 struct Folders<'a> {
     root: &'a Path,
-    exists: HashMap<&'a str, Mutex<bool>>,
+    hasher: &'a PathHasher,
+    exists: HashMap<PathHash, Mutex<bool>>,
 }
 
 impl Folders<'_> {
     fn ensure(&self, path: &str) -> io::Result<()> {
-        let mut exists = self.exists[path].lock().expect("unpacking does not panic");
+        let mut exists = self.exists[&self.hasher.hash(path)].lock().expect("unpacking does not panic");
         if !*exists {
             if !path.is_empty() {
                 self.ensure(parent(path))?;

@@ -96,6 +96,27 @@ fn nothing_is_written_through_a_link() {
 }
 
 #[test]
+fn nothing_is_written_through_a_link_that_comes_later() {
+    let zip = zip_of(&[("out/cron.d/job", b"x"), ("out -> /etc", b"")]);
+    assert!(matches!(check(zip), Err(PackageError::BadPath(_))));
+}
+
+#[test]
+fn the_last_file_of_a_name_wins() {
+    let mut zip = zip_of(&[("one", b"first"), ("./one -> /etc/passwd", b""), ("two", b"last")]);
+    // The writer refuses to use a name twice.
+    while let Some(at) = zip.windows(3).position(|bytes| bytes == b"two") {
+        zip[at..at + 3].copy_from_slice(b"one");
+    }
+    let (package, disk) = (Package::open(zip.into()).unwrap(), tempfile::tempdir().unwrap());
+
+    package.unpack(&disk.path().join("code"), 1).unwrap();
+
+    assert_eq!(fs::read(disk.path().join("code/one")).unwrap(), b"last");
+    assert_eq!(package.files().map(|file| package.read(file).unwrap()).collect::<Vec<_>>(), [b"last"]);
+}
+
+#[test]
 fn a_bomb_is_refused_whether_or_not_it_admits_its_size() {
     let zip = zip_of(&[("zeros", &[0; 1 << 20])]);
     assert!(matches!(check(claim_size(zip.clone(), 300_000_000)), Err(PackageError::TooLarge)));

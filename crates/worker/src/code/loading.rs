@@ -33,8 +33,9 @@ impl Default for LoadingRoom {
 
 impl LoadingRoom {
     pub async fn enter(&self, tenant: TenantId, zip_bytes: u64) -> Place<'_> {
-        let kilobytes = MEMORY_KB.min((zip_bytes >> 10) as u32 + 1024);
-        let of_allowance = kilobytes.clamp(ALLOWANCE_KB / MAX_LOADS_PER_TENANT, ALLOWANCE_KB);
+        // A zip is in memory both sealed and opened. The rest is for buffers, and what is kept of its table of contents.
+        let kilobytes = (2 * (zip_bytes >> 10) + 1024).min(ALLOWANCE_KB.into()) as u32;
+        let of_allowance = kilobytes.max(ALLOWANCE_KB / MAX_LOADS_PER_TENANT);
         let allowance = self.allowance_of(tenant).acquire_many_owned(of_allowance).await;
         let memory = self.memory.acquire_many(kilobytes).await;
         Place {
