@@ -109,7 +109,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [memory_is_overcommitted](bugs/memory_is_overcommitted.md): On a worker that has run out of memory, a tenant can still lose runs for another's growth
 - [moving_tenant_gets_503](bugs/moving_tenant_gets_503.md): A tenant that is moving can get 503
 - [node_path_hides_versioned_layer](bugs/node_path_hides_versioned_layer.md): A `NODE_PATH` of the function's own hid a layer's folder for one version of Node
-- [payloads_or_templates_get_steady_run_killed](bugs/payloads_or_templates_get_steady_run_killed.md): A neighbour's payloads or templates can get a steady run killed
 - [penalty_can_hit_honest_tenant](bugs/penalty_can_hit_honest_tenant.md): The CPU penalty can hit an honest tenant, and does not always save a sale
 - [read_locks_are_seen_by_other_tenants](bugs/read_locks_are_seen_by_other_tenants.md): A read lock on a runtime's file can be seen by another tenant
 - [refusals_take_no_turns](bugs/refusals_take_no_turns.md): Refusing one tenant on thousands of connections can fail others
@@ -281,6 +280,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [paused_frontend_runs_expired_invoke](bugs/paused_frontend_runs_expired_invoke.md): A front-end that woke ran invokes whose deadlines had long passed
 - [paused_worker_starts_replaced_runtime](bugs/paused_worker_starts_replaced_runtime.md): A worker that had been paused started a replaced runtime
 - [payloads_get_neighbours_run_killed](bugs/payloads_get_neighbours_run_killed.md): A tenant's payloads got a neighbour's run killed
+- [payloads_or_templates_get_steady_run_killed](bugs/payloads_or_templates_get_steady_run_killed.md): A neighbour's payloads or templates got a steady run killed
 - [plain_clone_imports_wrong_module](bugs/plain_clone_imports_wrong_module.md): A clone without `SnapStart` imported the wrong module
 - [policy_changed_under_a_run](bugs/policy_changed_under_a_run.md): Event settings that changed during a run were ignored when it ended
 - [preloaded_code_repeats_ids](bugs/preloaded_code_repeats_ids.md): Code that Node preloaded repeated its IDs in clones

@@ -14,6 +14,7 @@ from signal import SIGCONT, SIGSTOP
 from zipfile import ZIP_STORED
 
 import pytest
+from botocore.exceptions import ClientError
 from harness import Hold, at_once, events, eventually, support, zip_of
 from harness.events import dead_letters, send
 
@@ -358,7 +359,6 @@ def test_one_tenants_loads_take_at_most_128_mb_of_the_worker(own_cluster):
     assert worker_peak_mb(cluster) - before <= 128
 
 
-@pytest.mark.xfail(reason="journal/bugs/payloads_or_templates_get_steady_run_killed.md")
 def test_a_steady_run_outlives_a_neighbours_templates(small_machine):
     cluster = small_machine(800)
     hog, shop = cluster.new_tenant(), tenant_in(cluster)
@@ -369,19 +369,37 @@ def test_a_steady_run_outlives_a_neighbours_templates(small_machine):
         time.sleep(0.5)
         hog.invoke(f"{name}:1")
 
+    assert steady_run_beside(shop, publish, threads=3).result == "finished"
+
+
+def test_a_steady_run_outlives_a_neighbours_payloads(small_machine):
+    cluster = small_machine(800)
+    hog, shop = cluster.new_tenant(), tenant_in(cluster)
+    hog.deploy(code=zip_of({"index.py": "import time\ntime.sleep(5)\nhandler = lambda *_: None"}), Timeout=8)
+    event, statuses = b'"%s"' % (b"x" * 6_000_000), set()
+
+    def send_6_mb():
+        statuses.add(hog.http("POST", "/2015-03-31/functions/sample/invocations", event).status)
+
+    assert steady_run_beside(shop, send_6_mb, threads=60).result == "finished"
+    assert 200 in statuses
+
+
+def steady_run_beside(shop, neighbours_work, threads):
+    """Holds 100 MB for ten seconds, while the same tenant's other invokes each take 60 MB."""
+
     def repeat(index):
         while time.monotonic() < end:
-            with suppress(hog.client.exceptions.ClientError):
-                publish() if index else shop.invoke(event={"mb": 60, "sleep": 0.1})
+            with suppress(ClientError):
+                neighbours_work() if index else shop.invoke(event={"mb": 60, "sleep": 0.1})
             time.sleep(0.05)
 
     with ThreadPoolExecutor() as pool, Hold() as hold:
         run = pool.submit(shop.invoke, event=hold.event | {"mb": 100, "pause": 0.02})
         eventually(lambda: hold.runs)
         end = time.monotonic() + 10
-        at_once(4, repeat)
-
-    assert run.result().result == "finished"
+        at_once(1 + threads, repeat)
+    return run.result()
 
 
 def can_have_three_sandboxes(tenant):

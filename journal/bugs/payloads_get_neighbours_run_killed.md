@@ -6,7 +6,7 @@ tries of four.
 **Cause:** Events wait in the worker's own memory, which was counted as their tenant's and limited by nothing.
 
 **Fix:** Once half of what was free at the last reading has come in, a tenant that has a sixteenth of the budget in payloads is refused.
-[The tenant's sandboxes are offered the same free memory](memory_is_overcommitted.md), so this narrows the window and does not close it.
+The tenant's sandboxes were offered the same free memory, so [the bound was later made tighter](payloads_or_templates_get_steady_run_killed.md).
 
 **Test:** `one_tenants_events_stop_at_what_is_free_and_anothers_still_come_in` in `crates/worker/src/payloads.rs`.
 

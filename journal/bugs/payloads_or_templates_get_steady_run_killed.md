@@ -1,17 +1,23 @@
-# A neighbour's payloads or templates can get a steady run killed
-
-Open.
+# A neighbour's payloads or templates got a steady run killed
 
 **Showed:** On 800 MB, a tenant had a steady run of 100 MB, and invokes that each took 60 MB. The steady run was killed while a neighbour sent 60 events of 6 MB at a time
-to a slow init (2 of 2), or kept publishing `SnapStart` versions of 60 MB (2 of 3). Without the invokes of 60 MB it lived, 5 of 5.
+to a slow init, or kept publishing `SnapStart` versions of 60 MB. Without the invokes of 60 MB it lived.
 
-**Cause:** Not traced. It looks like [overcommitted memory](memory_is_overcommitted.md): the neighbour fills the worker with pieces that are all smaller than
-the steady run, the last of it goes between two readings, and the kernel kills the largest process.
+**Cause:** We read every tenant's cgroup each 20 ms, and the kernel's log. Both times the kernel killed, and took the largest process.
 
-**Fix:** Not fixed.
+- Payloads were let in until nothing was free, though their sandboxes' copies were still to come. The worker's heap was 395 MB, and the neighbour's sandboxes 215. `growth.rs` sees
+  only cgroups, so it took the two tenants for peers, and the run died at its own tenant's limit: 107 MB, and 55 more.
+- Templates and their idle clones held 500 to 610 MB. They were evicted only once the reserve of 80 MB had been entered, and the neighbour's next inits kept entering it. With the other's 60 MB, the machine reached its limit.
 
-**Test:** `test_a_steady_run_outlives_a_neighbours_templates`, expected to fail, though not every time. The payloads have no test: one that sent them with boto3 passed, 2 of 2.
+**Fix:** The one that takes leaves the reserve alone. Nothing is killed that was not before.
 
-**Tried:** Nothing for these two cases alone. [A bound on payloads](payloads_get_neighbours_run_killed.md) narrowed the first, and the attempts on overcommitted memory killed runs that had lived.
+- Beyond a sixteenth of the budget, a tenant's event is let in only if what is free covers three copies of every payload that is held. For a tenant that holds over half of the worker, the sixteenth includes the copies.
+- For each start that is under way, 32 MB are freed ahead, and at most 128 MB or a sixth of the budget. They come only from what is unused or borrowed, of versions that are at rest. Standby templates are built again only when that much is free, or they would evict each other for ever.
 
-**Cost:** None.
+The payloads now peak at 760 MB and the templates at 755, where both reached 800. Invokes that take more than the reserve at once [can still cost a run](memory_is_overcommitted.md).
+
+**Test:** `test_a_steady_run_outlives_a_neighbours_payloads` and `test_a_steady_run_outlives_a_neighbours_templates` in `tests/test_small_machine.py`. Without the fix they failed in 7 runs of 8 and 8 of 9, and with it in none of 9. The rules have unit tests, in `payloads.rs` and `crates/lease/tests/scheduler/memory.rs`.
+
+**Tried:** Without the rule for a tenant that holds over half, no run died in 15 tries, but the machine once came within 4 MB of its limit.
+
+**Cost:** Large events get 503 sooner: on 800 MB, about 23 of 6 MB wait at once where 60 did. On a full worker, a borrower keeps up to 128 MB less in idle sandboxes and templates while anything starts. With a budget under 2 GB, evicted standby templates need more free memory to come back: of 45 small ones on 800 MB, 27 were kept where 35 had been.

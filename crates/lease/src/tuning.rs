@@ -49,6 +49,8 @@ pub const IN_USE_FOR: Duration = ms(10_000);
 pub const SMALL_BURST: u32 = 16;
 /// A tenant may hold this much that can't be evicted for each unit that is left for others, so 15/16 at most.
 pub const MAX_HELD_PER_AVAILABLE: u64 = 15;
+/// About what an init allocates before a reading has seen it and an eviction has freed as much.
+pub const ROOM_PER_START: u64 = 32 << 20;
 /// A start that has held its permit this long no longer counts against other tenants' starts.
 pub const MAX_PERMIT_TIME: Duration = ms(1000);
 /// A worker builds no more of one tenant's templates at once, since a build needs no invoke and so has no other limit.

@@ -49,10 +49,11 @@ impl<B: Backend> Worker<B> {
                 let dying = self.measure_sandboxes(reading.free < 0).await;
                 let accounted = self.state.borrow().scheduler.measured_bytes() + dying;
                 reading = self.backend.memory(payload_bytes, Some(accounted)).unwrap_or(reading);
-                reading.free = reading.free.saturating_add_unsigned(dying).min(reading.free.max(0));
+                let enough = reading.free.max(reading.max_start_room as i64);
+                reading.free = reading.free.saturating_add_unsigned(dying).min(enough);
                 reading.critical_shortfall = reading.critical_shortfall.saturating_sub(dying);
             }
-            self.payloads.note_reading(self.backend.machine_memory().unwrap_or(reading));
+            let machine = self.backend.machine_memory().unwrap_or(reading);
             self.step(|state, out| {
                 state.dying.is_memory_tight = is_tight;
                 while state.dying.monitors.pop_front_if(|(since, _)| now() - *since > TEARDOWN_TIME).is_some()
@@ -60,6 +61,7 @@ impl<B: Backend> Worker<B> {
                 }
                 state.scheduler.measured_payloads(payloads);
                 state.scheduler.review_memory(reading, now(), out);
+                self.payloads.note_reading(machine, state.scheduler.tenant_holding_over(machine.budget / 2));
             });
             sleep(READING_INTERVAL).await;
         }

@@ -9,12 +9,16 @@ use rustc_hash::FxHashMap;
 
 /// Anything smaller is little beside the sandbox that its invoke has, so warm invokes are spared the counting.
 const MIN_COUNTED_BYTES: usize = 64 << 10;
+/// A runtime has an event as bytes, as text, and parsed.
+const COPIES_IN_SANDBOX: u64 = 3;
 
 #[derive(Default)]
 pub struct Payloads {
     held: Rc<RefCell<FxHashMap<TenantId, u64>>>,
     /// The last one, less the events that have come since.
     reading: Cell<Option<MemoryReading>>,
+    /// The tenant that held over half of the budget then.
+    hog: Cell<Option<TenantId>>,
 }
 
 /// A payload counts until this is dropped.
@@ -25,21 +29,25 @@ pub struct HeldPayload {
 }
 
 impl Payloads {
-    pub fn note_reading(&self, reading: MemoryReading) {
+    pub fn note_reading(&self, reading: MemoryReading, hog: Option<TenantId>) {
         self.reading.set(Some(reading));
+        self.hog.set(hog);
     }
 
-    /// No cgroup limits the worker's own memory, and events can arrive far faster than it is read. So once nothing is free,
-    /// a tenant that has a sixteenth of the budget in payloads gets no more in.
+    /// No cgroup limits the worker's own memory, and events can arrive far faster than it is read. An event that waits for
+    /// an init also has most of its cost still to come. So once what is free would not cover that, a tenant that has a
+    /// sixteenth of the budget in payloads gets no more in.
     pub fn admits(&self, tenant: TenantId, event: &[u8]) -> bool {
         let Some(reading) = self.reading.get().filter(|_| event.len() >= MIN_COUNTED_BYTES) else {
             return true;
         };
-        let is_admitted = reading.free > 0
-            || self.held.borrow().get(&tenant).is_none_or(|&held| held < reading.budget / 16);
+        let held = self.held.borrow();
+        // The copies of a sixteenth are more than the reserve, so the one that has filled the worker must count them.
+        let cost = if self.hog.get() == Some(tenant) { 1 + COPIES_IN_SANDBOX } else { 1 };
+        let is_admitted = held.get(&tenant).is_none_or(|&own| cost * own < reading.budget / 16)
+            || reading.free > (COPIES_IN_SANDBOX * held.values().sum::<u64>()) as i64;
         if is_admitted {
-            // Its sandbox will have a copy.
-            self.note_reading(MemoryReading { free: reading.free - 2 * event.len() as i64, ..reading });
+            self.reading.set(Some(MemoryReading { free: reading.free - event.len() as i64, ..reading }));
         }
         is_admitted
     }
@@ -72,12 +80,26 @@ mod tests {
     #[test]
     fn one_tenants_events_stop_at_what_is_free_and_anothers_still_come_in() {
         let (payloads, event) = (Payloads::default(), vec![0; 1 << 20]);
-        payloads.note_reading(MemoryReading { budget: 160 << 20, free: 40 << 20, ..Default::default() });
+        let reading = MemoryReading { budget: 160 << 20, free: 80 << 20, ..Default::default() };
+        payloads.note_reading(reading, None);
 
         let hold = || payloads.admits(TenantId(1), &event).then(|| payloads.hold(TenantId(1), &event));
         let held: Vec<_> = std::iter::from_fn(hold).take(1000).collect();
 
         assert_eq!(held.len(), 20);
         assert!(payloads.admits(TenantId(2), &event) && payloads.admits(TenantId(1), b"{}"));
+    }
+
+    #[test]
+    fn on_a_full_worker_the_tenant_that_has_filled_it_gets_the_fewest_events_in() {
+        let (payloads, event) = (Payloads::default(), vec![0; 1 << 20]);
+        payloads.note_reading(MemoryReading { budget: 128 << 20, ..Default::default() }, Some(TenantId(1)));
+
+        let counts = [TenantId(1), TenantId(2)].map(|tenant| {
+            let hold = || payloads.admits(tenant, &event).then(|| payloads.hold(tenant, &event));
+            std::iter::from_fn(hold).take(1000).collect::<Vec<_>>().len()
+        });
+
+        assert_eq!(counts, [2, 8]);
     }
 }

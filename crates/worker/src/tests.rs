@@ -96,7 +96,7 @@ impl Backend for Fake {
         let shortfall = if accounted.is_some() { self.shortfall.take() } else { self.shortfall.get() };
         let free = if shortfall > 0 { -shortfall } else { 1000 };
         let capacity = accounted.unwrap_or(0).saturating_add_signed(free);
-        Some(MemoryReading { budget: 1000, capacity, free, critical_shortfall: 0, max_starts: None })
+        Some(MemoryReading { budget: 1000, capacity, free, ..Default::default() })
     }
 }
 

@@ -163,6 +163,10 @@ impl Ledger {
         self.starts.get(&id)
     }
 
+    pub fn start_count(&self) -> usize {
+        self.starts.len()
+    }
+
     /// Leaves out the tenants that have none.
     pub fn bytes_by_tenant(&self) -> &Table<TenantId, u64> {
         &self.bytes

@@ -6,7 +6,7 @@
 //! 3. If the machine itself is about to run out, processes are killed, running or not, before the kernel picks somebody
 //!    else's. They are those of the largest tenant, or of one nearly as large that has grown more lately.
 //!
-//! Evicting takes time, so a tenant's starts are also paced to what is free at each reading.
+//! Evicting takes time, so a tenant's starts are also paced to what is free at each reading, and room is made for them ahead.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -17,10 +17,10 @@ use model::{HostId, TenantId, Version, VersionId};
 use super::pool::SandboxPool;
 use super::{SandboxId, Scheduler, StopReason, WorkerEffect};
 use crate::Time;
-use crate::budget::{self, Reclaimable, Shares};
+use crate::budget::{self, Class, Rank, Reclaimable, Shares};
 use crate::message::Capacity;
 use crate::table::Table;
-use crate::tuning::{START_BACKOFF, UNUSED_AFTER};
+use crate::tuning::{ROOM_PER_START, START_BACKOFF, UNUSED_AFTER};
 
 /// In bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,12 +36,18 @@ pub struct MemoryReading {
     pub critical_shortfall: u64,
     /// How many of one tenant's starts the machine has room for until the next reading, with those since the last but one.
     pub max_starts: Option<u32>,
+    /// The most that is kept `free` for starts to grow into, so that they leave the machine's reserve to runs.
+    pub max_start_room: u64,
 }
 
 impl MemoryReading {
     /// While this is false nothing is evicted or refused, so processes need not be measured.
     pub fn is_tight(&self) -> bool {
-        !budget::leaves_headroom(self.budget, self.free.max(0).unsigned_abs())
+        !self.is_plenty(self.free.max(0).unsigned_abs())
+    }
+
+    fn is_plenty(&self, free: u64) -> bool {
+        budget::leaves_headroom(self.budget, free) && free >= self.max_start_room
     }
 }
 
@@ -138,6 +144,10 @@ impl Scheduler {
         self.ledger.processes().values().map(|process| process.bytes).sum()
     }
 
+    pub fn tenant_holding_over(&self, bytes: u64) -> Option<TenantId> {
+        self.ledger.bytes_by_tenant().iter().find(|&(_, &held)| held > bytes).map(|(&tenant, _)| tenant)
+    }
+
     /// Replaces the last figures for the events and results that the worker holds for each tenant.
     pub fn measured_payloads(&mut self, bytes_by_tenant: Vec<(TenantId, u64)>) {
         self.ledger.measure_payloads(bytes_by_tenant);
@@ -147,7 +157,12 @@ impl Scheduler {
     pub fn review_memory(&mut self, reading: MemoryReading, now: Time, out: &mut Vec<WorkerEffect>) {
         let shares = Shares::new(self.ledger.bytes_by_tenant().values().copied(), reading.capacity);
         let shortfall = reading.free.min(0).unsigned_abs();
-        let freed = if shortfall > 0 { self.evict(shortfall, shares, now, out) } else { 0 };
+        let mut freed = if shortfall > 0 { self.evict(shortfall, shares, now, out) } else { 0 };
+        let room = reading.max_start_room.min(self.ledger.start_count() as u64 * ROOM_PER_START);
+        let lacking = room.saturating_sub(reading.free.saturating_add_unsigned(freed).max(0).unsigned_abs());
+        if lacking > 0 {
+            freed += self.make_room_for_starts(lacking, shares, now, out);
+        }
         let free = reading.free.saturating_add_unsigned(freed);
 
         self.memory.refused =
@@ -164,8 +179,7 @@ impl Scheduler {
         });
         self.memory.capacity = Capacity {
             used_memory_percent: 100 - (free * 100 / reading.budget.max(1)).min(100) as u8,
-            is_short_of_memory: reading.is_tight()
-                && !budget::leaves_headroom(reading.budget, free + self.unused_bytes(now)),
+            is_short_of_memory: reading.is_tight() && !reading.is_plenty(free + self.unused_bytes(now)),
             is_out_of_memory: !self.memory.refused.is_empty(),
             ..Capacity::default()
         };
@@ -179,12 +193,27 @@ impl Scheduler {
     /// Returns how many bytes were freed. Memory grows without anybody asking for it, so it is freed as if for a tenant
     /// that holds exactly its fair share. That spares what a tenant within its share is using.
     fn evict(&mut self, shortfall: u64, shares: Shares, now: Time, out: &mut Vec<WorkerEffect>) -> u64 {
-        let ranked = |it: Candidate| Some((budget::rank(it.item, shares.fair, shares, now)?, it));
-        let mut victims: Vec<_> = self.eviction_candidates().into_iter().filter_map(ranked).collect();
-        victims.sort_unstable_by_key(|(rank, it)| (*rank, it.id));
+        let victims = self.victims(shares, now);
         // What an eviction frees must not go at once to a borrower's next queued start.
         let borrowers = self.ledger.bytes_by_tenant().iter().filter(|&(_, &bytes)| bytes > shares.fair);
         self.memory.refused = borrowers.map(|(&tenant, _)| tenant).collect();
+        self.evict_in_turn(victims, shortfall, now, out)
+    }
+
+    fn victims(&self, shares: Shares, now: Time) -> Vec<(Rank, Candidate)> {
+        let ranked = |it: Candidate| Some((budget::rank(it.item, shares.fair, shares, now)?, it));
+        let mut victims: Vec<_> = self.eviction_candidates().into_iter().filter_map(ranked).collect();
+        victims.sort_unstable_by_key(|(rank, it)| (*rank, it.id));
+        victims
+    }
+
+    fn evict_in_turn(
+        &mut self,
+        victims: Vec<(Rank, Candidate)>,
+        shortfall: u64,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) -> u64 {
         let mut freed = 0;
         for (_, Candidate { id, tenant, item }) in victims {
             if freed >= shortfall {
@@ -197,6 +226,24 @@ impl Scheduler {
             self.stop(id, StopReason::EvictedForMemory, now, out);
         }
         freed
+    }
+
+    /// Returns how many bytes were freed. Nothing is short yet, so it takes only what is unused or borrowed, and nothing from a
+    /// version that is at work, which would start another in its place.
+    fn make_room_for_starts(
+        &mut self,
+        lacking: u64,
+        shares: Shares,
+        now: Time,
+        out: &mut Vec<WorkerEffect>,
+    ) -> u64 {
+        let mut victims = self.victims(shares, now);
+        victims.retain(|(rank, it)| {
+            let pool = &self.pools[&self.ledger.processes()[&it.id].version];
+            let is_at_work = pool.busy + pool.starts() > 0 || pool.template.building().is_some();
+            rank.class <= Class::BorrowedInUse && !it.item.is_provisioned && !is_at_work
+        });
+        self.evict_in_turn(victims, lacking, now, out)
     }
 
     /// A tenant within its fair share is never refused, since room can be made for it at the cost of larger ones.

@@ -77,7 +77,7 @@ fn memory_that_is_in_no_account_costs_a_small_tenant_nothing_that_it_uses() {
         capacity: 1000 * MB,
         free,
         critical_shortfall: 0,
-        max_starts: None,
+        ..Default::default()
     };
     rig.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
 
@@ -292,4 +292,33 @@ fn a_tenants_starts_wait_for_later_readings_when_little_is_free_and_anothers_do_
     // A start that is slow holds up no other.
     (0..2).for_each(|_| rig.step(|scheduler, now, out| scheduler.review_memory(reading, now, out)));
     assert!(rig.starts.len() == 2 && rig.failed.is_empty());
+}
+
+#[test]
+fn only_what_a_borrower_has_at_rest_makes_room_for_a_start() {
+    let mut rig = Rig::new();
+    rig.run_and_finish(0, &version(2, 9), 10 * MB);
+    rig.run(1, &version(1, 1), 900 * MB);
+    rig.run_and_finish(2, &version(1, 1), 10 * MB);
+    let at_rest = rig.run_and_finish(3, &version(1, 2), 10 * MB);
+    let (budget, max_start_room) = (1000 * MB, 128 * MB);
+    let reading = MemoryReading { budget, capacity: budget, max_start_room, ..Default::default() };
+
+    rig.invoke(4, &version(3, 3));
+    rig.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
+
+    assert_eq!(rig.destroyed, [at_rest].into());
+    assert!(rig.failed.is_empty() && rig.killed.is_empty());
+}
+
+#[test]
+fn standby_templates_are_not_asked_for_where_their_builds_would_evict_others() {
+    let mut rig = Rig::new();
+    rig.run_and_finish(0, &version(1, 1), 900 * MB);
+    let (budget, free, max_start_room) = (1000 * MB, 100 * MB as i64, 128 * MB);
+    let reading = MemoryReading { budget, capacity: budget, free, max_start_room, ..Default::default() };
+
+    rig.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
+
+    assert!(rig.capacity().is_short_of_memory && rig.destroyed.is_empty());
 }

@@ -185,7 +185,7 @@ impl Rig {
         let free = free_mb * MB as i64;
         let capacity = self.scheduler.measured_bytes().saturating_add_signed(free);
         let reading =
-            MemoryReading { budget: 1000 * MB, capacity, free, critical_shortfall, max_starts: None };
+            MemoryReading { budget: 1000 * MB, capacity, free, critical_shortfall, ..Default::default() };
         self.step(|scheduler, now, out| scheduler.review_memory(reading, now, out));
     }
 

@@ -48,7 +48,8 @@ impl World {
             self.workers[&node].sandboxes.iter().map(|(&id, it)| (id, self.size_of(it))).collect();
         let used: u64 = sizes.iter().map(|&(_, bytes)| bytes).sum();
         let (free, critical_shortfall) = (budget as i64 - used as i64, used.saturating_sub(critical));
-        let reading = MemoryReading { budget, capacity: budget, free, critical_shortfall, max_starts: None };
+        let reading =
+            MemoryReading { budget, capacity: budget, free, critical_shortfall, ..Default::default() };
         self.schedule(node, |scheduler, now, out| {
             if reading.is_tight() {
                 sizes.into_iter().for_each(|(id, bytes)| scheduler.measured(id, bytes));

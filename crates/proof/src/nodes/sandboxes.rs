@@ -143,8 +143,7 @@ impl World {
 
     fn review_memory(&mut self, node: Node, free: i64) {
         let capacity = self.worker(node).scheduler.measured_bytes().saturating_add_signed(free);
-        let reading =
-            MemoryReading { budget: MEMORY_BUDGET, capacity, free, critical_shortfall: 0, max_starts: None };
+        let reading = MemoryReading { budget: MEMORY_BUDGET, capacity, free, ..Default::default() };
         self.schedule(node, |scheduler, now, out| scheduler.review_memory(reading, now, out));
     }
 }

@@ -26,6 +26,8 @@ const SPARES: usize = 8;
 const SPARE_EVERY: Duration = Duration::from_millis(100);
 /// About what a sandbox that is starting allocates between two readings of memory.
 const START_BYTES: u64 = 16 << 20;
+/// Inits that only sleep count too, so there is a bound on what is evicted for them.
+const MAX_START_ROOM: u64 = 128 << 20;
 
 pub struct Real {
     machine: Machine,
@@ -278,7 +280,8 @@ impl Backend for Real {
         // A worker that holds little is not the cause of its machine's trouble, so it kills nothing.
         let is_to_blame = sandboxes > share / 2;
         let budget = self.memory_limit.map_or(share, |limit| limit.min(share));
-        let free = under_the_limit.min(available as i64 - reserve as i64);
+        let machine_free = available as i64 - reserve as i64;
+        let free = under_the_limit.min(machine_free);
         let reading = MemoryReading {
             budget,
             // Whatever others have taken, a tenant that holds little is no borrower.
@@ -287,12 +290,10 @@ impl Backend for Real {
             critical_shortfall: if is_to_blame { (reserve / 2).saturating_sub(available) } else { 0 },
             // The other half is for runs.
             max_starts: Some((available / 2 / START_BYTES).clamp(1, u32::MAX.into()) as u32),
+            // What lies beyond a limit of the operator's is room too.
+            max_start_room: MAX_START_ROOM.min(share / 6).saturating_sub(machine_free.abs_diff(free)),
         };
-        self.machine_memory.set(Some(MemoryReading {
-            budget: share,
-            free: available as i64 - reserve as i64,
-            ..reading
-        }));
+        self.machine_memory.set(Some(MemoryReading { budget: share, free: machine_free, ..reading }));
         // A tight reading is followed by a more exact one.
         if accounted.is_some() || !reading.is_tight() {
             self.machine.limit_growth(memory);
