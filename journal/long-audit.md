@@ -26,3 +26,8 @@ A plant that finds no place in the record used to pass, and now fails the run. A
 That script was `faults_under_load`. At 7454c13 it failed with every seed, for three bugs: an account's limit could be passed, functions were blamed for the
 platform's faults, and runs began late. [The list](README.md#bugs) has each. `make audit-calm` began as `unchecked_promises`, which tried the promises that
 no other check reached. Neither is a bug of its own. [Their runs](../docs/promises.md#results) are with the audit's.
+
+## A check that was wrong
+
+With seed 41927, `a_long_event_is_not_started_again_early` was broken once, though no dispatcher had failed. An event's handler began 1.19 s after it was sent, was killed at its timeout of 3 s, and began again at 4.09 s.
+The check counted the timeout from the handler's beginning, where [it includes a cold start](../docs/events.md). It now allows a second run sooner only if the first was cut short, was last heard before it, and the whole timeout has passed since the event was sent.

@@ -411,7 +411,11 @@ def a_long_event_is_not_started_again_early(record):
                 fault.began < first + 0.3 + 0.2 or fault.kind.startswith("cut")
                 for fault in record.faults_during(first, last, "dispatcher")
             )
-            yield runs, len(runs) == 1 or is_excused or runs[1].began - first >= call.timeout - 0.1
+            # A cold start counts toward the timeout, so a run can be killed sooner after its handler began.
+            deadline = first + call.timeout
+            if runs[0].step != "finished" and len(runs) > 1 and runs[0].until <= runs[1].began:
+                deadline = min(deadline, max(call.sent + call.timeout, runs[0].until + 0.1))
+            yield runs, len(runs) == 1 or is_excused or runs[1].began >= deadline - 0.1
 
 
 @promise("P41 P43 P44")

@@ -10,7 +10,7 @@ from pathlib import Path
 from signal import SIGALRM, SIGCONT, SIGSTOP
 
 import pytest
-from harness import Hold, eventually, zip_of
+from harness import Hold, eventually, skip_unless, zip_of
 from harness.hostile import SOURCES
 
 pytestmark = pytest.mark.xdist_group("hostile")
@@ -103,6 +103,7 @@ def test_a_signal_ends_a_wait_for_a_lock_only_if_its_handler_asks_for_that(ask, 
 
 def test_a_signal_that_comes_as_a_wait_for_a_lock_begins_ends_it(ask):
     """Init is stopped, so that the signal surely comes during the first try. A timer would race, as it does on Linux."""
+    skip_unless(os.geteuid() == 0, "looking into init takes root")
     with ThreadPoolExecutor() as pool, Hold() as hold:
         answer = pool.submit(ask, "wait_for_a_lock_once_released", "/var/task/index.py", hold.event["hold"])
         eventually(lambda: hold.runs)
