@@ -14,4 +14,4 @@ A load that does not fit evicts code that no run has (its own, or a larger tenan
 
 **Cost:** Availability, for a tenant whose runs have more code than the cache holds: alone it gets 1.2 caches, where it got 1.9. So a function of over 60% of the cache can't be replaced while the old one is running.
 A cold start that has to wait for evicted code takes about 0.2 s longer.
-Runs can't be taken back, so each further hog leaves 40% of what was left: after one, two, three and four of them a newcomer can load 48%, 19%, 8% and 3% of the cache. Beside two or more, that is less than its share, as with [seats](long_runs_keep_borrowed_seats.md).
+Runs can't be taken back, so each further hog leaves 40% of what was left: after one, two, three and four of them a newcomer can load 48%, 19%, 8% and 3% of the cache. Beside two or more, that is [less than its share](several_hogs_leave_little_disk.md).

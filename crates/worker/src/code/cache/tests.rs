@@ -423,6 +423,21 @@ async fn the_runs_of_several_hogs_stay_within_twice_the_cache_and_leave_room_for
     .await;
 }
 
+/// journal/bugs/several_hogs_leave_little_disk.md
+#[tokio::test]
+#[should_panic = "it is within its share: NoRoom"]
+async fn known_issue_a_newcomer_gets_its_share_beside_three_hogs() {
+    with_worker(async |worker| {
+        let (cache, mut hoards) = (worker.start(4_000_000), Vec::new());
+        for hog in (10..13).map(TenantId) {
+            hoards.push(hoard(&worker, &cache, hog).await);
+        }
+
+        cache.get(TENANT, worker.store.upload_padded(0, 600_000)).await.expect("it is within its share");
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn idle_code_makes_way_for_a_burst_of_newcomers_beside_a_hog() {
     with_worker(async |worker| {

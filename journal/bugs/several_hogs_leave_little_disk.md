@@ -1,0 +1,13 @@
+# Several tenants' long runs can leave a neighbour less than its share of the disk for code
+
+Open. No fix is possible on a disk of a fixed size, without killing runs or leaving it empty.
+
+**Showed:** Three tenants in turn start runs in all the code that they may load. A newcomer's zip of 15% of the cache is then refused, though its share is a quarter. Smaller ones load.
+
+**Cause:** Code can't be removed while a run has it. [Each tenant may have 60% of what the others leave](running_code_outgrows_the_disk.md), so beside one, two, three and four such hogs a newcomer gets 48%, 19%, 8% and 3% of the cache.
+
+**Fix:** None. If the nth tenant to arrive could always have 1/n of the cache and keep it, the disk would need 1 + 1/2 + 1/3 + ... caches, which has no bound.
+
+**Test:** `known_issue_a_newcomer_gets_its_share_beside_three_hogs` in `crates/worker/src/code/cache/tests.rs`, expected to fail.
+
+**Tried:** [Honouring every share](sleeping_runs_keep_neighbours_code_out.md): four hogs took 3.4 caches. On a disk of the documented size, even small loads then failed.
