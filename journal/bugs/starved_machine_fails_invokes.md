@@ -10,7 +10,9 @@ Both times other work had taken the load average over 200, on 32 cores. Three au
 - The overload could outlast its cause, for good. [That is fixed](starved_inits_keep_a_worker_overloaded.md).
 - With only the worker starved, each of about 120 invokes was answered within 2.1 s of a timeout of 2, by its result or an explicit error. All succeeded again within 4 s.
 - When the front-end and the client could run on that core too, answers came up to 3 s late.
+- Each placement node, etcd member and NATS server was starved in turn for ten seconds, under 30 invokes and 15 events a second: once so that it got 30 to 73 ms of CPU, and once 1 to 12 ms.
+  None of about 14,000 calls failed or got a wrong answer, the slowest took 0.61 s, and each of the 4,692 events ran once.
 
-**Fix:** A run needs CPU to succeed, and [a front-end needs it to answer](stopped_frontend_answers_late.md), so those have none. No other cause was found, but no owner or store was starved, and no fault was going on.
+**Fix:** A run needs CPU to succeed, and [a front-end needs it to answer](stopped_frontend_answers_late.md), so those have none. No other cause was found, but only one node was starved at a time, and no fault or change of configuration was going on.
 
 **Test:** `test_a_starved_worker_fails_no_invoke` and `test_a_front_end_that_is_stopped_answers_within_the_timeout` in `tests/test_known_issues.py`, both expected to fail.
