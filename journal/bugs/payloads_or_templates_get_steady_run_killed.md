@@ -3,11 +3,11 @@
 **Showed:** On 800 MB, a tenant had a steady run of 100 MB, and invokes that each took 60 MB. The steady run was killed while a neighbour sent 60 events of 6 MB at a time
 to a slow init, or kept publishing `SnapStart` versions of 60 MB. Without the invokes of 60 MB it lived.
 
-**Cause:** We read every tenant's cgroup each 20 ms, and the kernel's log. Both times the kernel killed, and took the largest process.
+**Cause:** We read every tenant's cgroup each 20 ms, and the kernel's log. It was not the worker that killed the run.
 
 - Payloads were let in until nothing was free, though their sandboxes' copies were still to come. The worker's heap was 395 MB, and the neighbour's sandboxes 215. `growth.rs` sees
   only cgroups, so it took the two tenants for peers, and the run died at its own tenant's limit: 107 MB, and 55 more.
-- Templates and their idle clones held 500 to 610 MB. They were evicted only once the reserve of 80 MB had been entered, and the neighbour's next inits kept entering it. With the other's 60 MB, the machine reached its limit.
+- Templates and their idle clones held 500 to 610 MB. They were evicted only once the reserve of 80 MB had been entered, and the neighbour's next inits kept entering it. With the other's 60 MB, the machine reached its limit, at which the kernel takes the largest process. No traced run died, so that last step is inferred.
 
 **Fix:** The one that takes leaves the reserve alone. Nothing is killed that was not before.
 
