@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -9,7 +10,8 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
-from harness import INVOKE, Http2, at_once, dial, eventually
+from harness import INVOKE, SAMPLE, Caller, Http2, at_once, browse, dial, eventually
+from harness.cluster import is_ready
 
 # Longer than any owner's proof from etcd lasts. OUTAGE_S=600 runs the full ten minutes.
 OUTAGE_S = int(os.environ.get("OUTAGE_S", "5"))
@@ -213,6 +215,51 @@ def test_losing_every_placement_node_kills_nothing_that_is_running_or_warm(own_c
 
     assert sandboxes_on_offer(cluster) >= len(sandboxes)
     until_each_serves_again(tenant, sandboxes)
+
+
+def test_a_front_end_that_restarts_while_etcd_is_down_serves_what_is_still_allowed(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--frontends", 2)
+    tenant, frontend = cluster.new_tenant(), cluster.node("frontend-0")
+    keys = "/lanternfish/v1/keys"
+    thief = Caller(cluster, tenant.http("POST", keys).json())
+    tenant.deploy()
+    tenant.deploy("closed")
+    closed = tenant.client.create_function_url_config(FunctionName="closed", AuthType="NONE")["FunctionUrl"]
+    copy = Path(frontend["data_dir"], "catalog")
+    # The last change is large, so that the sealed copy's size shows when it has them all.
+    cors = {"AllowOrigins": [f"https://{number:0100}.example" for number in range(32)]}
+    url = tenant.client.create_function_url_config(**SAMPLE, AuthType="NONE", Cors=cors)["FunctionUrl"]
+    eventually(lambda: copy.exists() and copy.stat().st_size > 5000)
+
+    cluster.signal(frontend, SIGKILL)
+    tenant.connect(frontend=1).update_function_url_config(FunctionName="closed", AuthType="AWS_IAM")
+    assert tenant.http("DELETE", f"{cluster.endpoints[1]}{keys}/{thief.access_key_id}").status == 204
+    etcd = cluster.kill_all("etcd")
+    restart(cluster, [frontend])
+    cluster.until_ready("frontend-0")
+
+    assert [caller.http("POST", INVOKE, {}).status for caller in (tenant, thief)] == [200, 403]
+    assert [browse("GET", each).status for each in (url, closed)] == [200, 403]
+    assert tenant.client.invoke(**SAMPLE, InvocationType="Event")["StatusCode"] == 202
+    assert tenant.secret_access_key.encode() not in copy.read_bytes()
+
+    restart(cluster, etcd)
+    key = eventually(lambda: "access_key_id" in (made := tenant.http("POST", keys).json()) and made)
+    eventually(lambda: Caller(cluster, key).http("POST", INVOKE, {}).status == 200)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+@pytest.mark.parametrize("role", ["frontend", "placement"])
+def test_a_node_that_starts_on_an_empty_disk_while_etcd_is_down_is_ready(own_cluster, role):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    node = cluster.node(f"{role}-0")
+    cluster.cli("node", "stop", node["name"])
+    shutil.rmtree(node["data_dir"])
+    cluster.kill_all("etcd")
+
+    cluster.cli("node", "start", node["name"])
+
+    eventually(lambda: is_ready(cluster.node(node["name"])), within=10)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")

@@ -52,7 +52,7 @@ const SPARE_DESCRIPTORS: usize = 256;
 pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let count = config.settings.frontend_threads.max(1);
     let max_connections = connections_per_thread(&config, count);
-    let mirror = Mirror::start(&config).await?;
+    let mirror = Mirror::start_or_resume(&config).await?;
     let events = EventQueue::connect(&config)?;
     let listener = wire::listen(config.node.address)?;
 

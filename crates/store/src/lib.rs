@@ -13,6 +13,7 @@ mod layout;
 mod mirror;
 pub mod nats;
 pub mod parcel;
+mod saved_catalog;
 mod seal;
 
 pub use change::Change;

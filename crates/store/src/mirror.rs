@@ -14,11 +14,13 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::etcd::{Etcd, STALL, Superseded, contents, report_disagreement};
-use crate::layout;
+use crate::{layout, saved_catalog};
 
 /// How often etcd is asked for its revision.
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(4);
+/// A front-end starts from its saved catalog only if etcd is still out of reach after this long.
+const RESUME_AFTER: Duration = Duration::from_secs(5);
 const MOST_WAITING: usize = 4096;
 
 /// Each snapshot is etcd as it was at one revision, and later than the one before. While etcd is
@@ -36,6 +38,30 @@ pub struct Mirror {
 impl Mirror {
     /// Returns once it has the whole catalog, however long etcd takes to come up.
     pub async fn start(config: &NodeConfig) -> Result<Self> {
+        Self::start_or(config, |_| std::future::pending()).await
+    }
+
+    /// For a front-end. If etcd is out of reach, the first snapshot is the part that it has saved on its disk, at revision 0.
+    pub async fn start_or_resume(config: &NodeConfig) -> Result<Self> {
+        let saved = async |mut reaches_etcd: watch::Receiver<bool>| {
+            sleep(RESUME_AFTER).await;
+            _ = reaches_etcd.wait_for(|reaches| !reaches).await;
+            match saved_catalog::read(config) {
+                Ok(catalog) => return catalog,
+                Err(error) => tracing::warn!("can't start without etcd: {error:#}"),
+            }
+            std::future::pending().await
+        };
+        let mirror = Self::start_or(config, saved).await?;
+        saved_catalog::keep(config, mirror.clone())?;
+        Ok(mirror)
+    }
+
+    async fn start_or<F: Future<Output = Catalog>>(
+        config: &NodeConfig,
+        saved: impl FnOnce(watch::Receiver<bool>) -> F,
+    ) -> Result<Self> {
+        let (resume, resumed) = oneshot::channel();
         let (publisher, mut catalog) = watch::channel(Arc::default());
         let (asks, asked) = mpsc::channel(MOST_WAITING);
         let (config, incarnation) = (config.clone(), Arc::<OnceLock<_>>::default());
@@ -48,13 +74,38 @@ impl Mirror {
                 etcd.incarnation = shared_incarnation;
                 let unconfirmed = RefCell::new(vec![VecDeque::new(); etcd.size()]);
                 let follower = Follower { etcd, publisher, newest: watch::Sender::default(), unconfirmed };
-                tokio::select! {
-                    () = follower.probe(asked, reach) => Ok(()),
-                    error = follower.follow() => Err(error),
+                let mut has_resumed = false;
+                let resume = async {
+                    if let Ok(saved) = resumed.await
+                        && follower.revision() == Revision(0)
+                    {
+                        tracing::warn!("etcd is out of reach; starting from the saved catalog");
+                        follower.publisher.send_replace(Arc::new(saved));
+                        has_resumed = true;
+                    }
+                    std::future::pending().await
+                };
+                let error = tokio::select! {
+                    () = follower.probe(asked, reach) => return Ok(()),
+                    error = follower.follow() => error,
+                    never = resume => never,
+                };
+                // Nobody waits for the error then, and the node would go on for good with what it saved.
+                if has_resumed {
+                    tracing::error!("{error:#}");
+                    std::process::exit(1);
                 }
+                Err(error)
             })
         })?;
-        if catalog.changed().await.is_err() {
+        let first = tokio::select! {
+            first = catalog.changed() => first,
+            saved = saved(reaches_etcd.clone()) => {
+                _ = resume.send(saved);
+                catalog.changed().await
+            }
+        };
+        if first.is_err() {
             thread.join().map_err(|_| anyhow!("the mirror's thread panicked"))??;
         }
         Ok(Self { catalog, asks, incarnation, reaches_etcd })

@@ -1,0 +1,99 @@
+//! What a front-end needs of the catalog to let invokes in, on its own disk, so that it can start while etcd is down.
+//!
+//! The copy may be of any age, or from before a restore. So it is given revision 0, which has the owner check every key and
+//! URL that is found in it (rule 9).
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use model::{AccessKey, Account, Catalog, Function, Home, NodeConfig, Revision, Tenant, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::Mirror;
+use crate::layout::decode;
+use crate::seal::Seal;
+
+const FILE: &str = "catalog";
+/// The pause between two looks at the catalog is this, and a second for each MB of the copy.
+const MIN_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    keys: Vec<(String, Arc<AccessKey>)>,
+    /// With only those functions that have URLs. The owner knows the others.
+    accounts: Vec<(Tenant, Option<Home>, Vec<Function>)>,
+}
+
+impl Saved {
+    fn of(catalog: &Catalog) -> Self {
+        let for_urls = |function: &Arc<Function>| Function {
+            name: function.name.clone(),
+            latest: Arc::new(Version { timeout_s: function.latest.timeout_s, ..Version::default() }),
+            urls: function.urls.clone(),
+            policies: function.policies.clone(),
+            ..Function::default()
+        };
+        let account = |account: &Arc<Account>| {
+            let functions = account.functions.values().filter(|function| !function.urls.is_empty());
+            let Tenant { id, partition, log, .. } = account.tenant;
+            (
+                Tenant { id, partition, log, ..Tenant::default() },
+                account.moved.clone(),
+                functions.map(for_urls).collect(),
+            )
+        };
+        Self {
+            keys: catalog.keys.iter().map(|(id, key)| (id.clone(), key.clone())).collect(),
+            accounts: catalog.accounts.values().map(account).collect(),
+        }
+    }
+}
+
+pub(crate) fn read(config: &NodeConfig) -> Result<Catalog> {
+    let sealed = fs::read(config.data_dir.join(FILE)).context("reading the saved catalog")?;
+    let Saved { keys, accounts } = decode(&Seal::load(&config.credentials_dir)?.open(FILE, &sealed)?)?;
+    let account = |(tenant, moved, functions): (Tenant, _, Vec<Function>)| {
+        let functions = functions.into_iter().map(|it| (it.name.clone(), Arc::new(it))).collect();
+        (tenant.id, Arc::new(Account { tenant, moved, functions, ..Account::default() }))
+    };
+    let accounts = accounts.into_iter().map(account).collect();
+    Ok(Catalog { revision: Revision(0), keys: keys.into_iter().collect(), accounts, ..Catalog::default() })
+}
+
+/// Keeps the copy up to date, on a thread of its own. A disk that fails or hangs only leaves it old.
+pub(crate) fn keep(config: &NodeConfig, mirror: Mirror) -> Result<()> {
+    let (seal, path) = (Seal::load(&config.credentials_dir)?, config.data_dir.join(FILE));
+    let (mut revision, mut written) = (Revision(0), Vec::new());
+    let mut save = move |catalog: Arc<Catalog>| {
+        if catalog.revision > revision {
+            let json = serde_json::to_vec(&Saved::of(&catalog)).expect("it is JSON");
+            if json != written
+                && let Err(error) = write(&path, &seal.seal(FILE, json.clone()))
+            {
+                tracing::warn!("can't save the catalog for a start without etcd: {error}");
+                return Duration::from_secs(60);
+            }
+            (revision, written) = (catalog.revision, json);
+        }
+        MIN_PAUSE + Duration::from_micros(written.len() as u64)
+    };
+    thread::Builder::new().name("saved-catalog".into()).spawn(move || {
+        loop {
+            thread::sleep(save(mirror.catalog()));
+        }
+    })?;
+    Ok(())
+}
+
+fn write(path: &Path, sealed: &[u8]) -> std::io::Result<()> {
+    let partial = path.with_extension("new");
+    let mut file = File::create(&partial)?;
+    file.write_all(sealed)?;
+    file.sync_all()?;
+    fs::rename(partial, path)
+}
