@@ -156,6 +156,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [clones_repeat_uuid_v1](bugs/clones_repeat_uuid_v1.md): Clones repeated `uuid`'s `v1` IDs
 - [clones_repeat_worker_random](bugs/clones_repeat_worker_random.md): A Node `Worker` was cloned, and repeated its random values
 - [clones_resend_redis_commands](bugs/clones_resend_redis_commands.md): Clones sent a Redis command again
+- [closed_output_hides_error](bugs/closed_output_hides_error.md): A Python handler that had closed its output lost its exception
 - [cold_start_waits_on_worker_without_stores](bugs/cold_start_waits_on_worker_without_stores.md): A cold start waited on a worker without stores until its time was up
 - [collection_and_restore_races](bugs/collection_and_restore_races.md): Three ways to lose code or a runtime, found by reading
 - [commands_abort_on_full_output](bugs/commands_abort_on_full_output.md): Commands aborted when they could not print

@@ -30,4 +30,4 @@ no other check reached. Neither is a bug of its own. [Their runs](../docs/promis
 ## A check that was wrong
 
 With seed 41927, `a_long_event_is_not_started_again_early` was broken once, though no dispatcher had failed. An event's handler began 1.19 s after it was sent, was killed at its timeout of 3 s, and began again at 4.09 s.
-The check counted the timeout from the handler's beginning, where [it includes a cold start](../docs/events.md). It now allows a second run sooner only if the first was cut short, was last heard before it, and the whole timeout has passed since the event was sent.
+The check counted the timeout from the handler's beginning, where [it includes a cold start](../docs/events.md). It now allows a second run sooner only if the first was a cold start, was cut short, was last heard before it, and the whole timeout has passed since the event was sent.

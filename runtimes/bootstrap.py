@@ -323,8 +323,11 @@ def write_record(text):
     """Logs one record, however many lines it has. README.md describes the two marks."""
     flush_output()
     message = b"\xff-" + text.rstrip("\n").encode(errors="replace").replace(b"\n", b"\xfe") + b"\n"
-    while message:
-        message = message[os.write(1, message) :]
+    try:
+        while message:
+            message = message[os.write(1, message) :]
+    except OSError:
+        pass  # The function has closed its output, and its error must still be answered.
 
 
 def json_record(level, unix_time, fields):
@@ -431,7 +434,7 @@ def may_print(signal_handler):
     """The handlers of SIGINT that Python and `asyncio.run` set print nothing."""
     if not callable(signal_handler) or signal_handler is default_int_handler:
         return False
-    is_partial = type(signal_handler).__module__ == "functools"
+    is_partial = getattr(type(signal_handler), "__module__", None) == "functools"
     name = is_partial and getattr(getattr(signal_handler, "func", None), "__qualname__", None)
     return name != "Runner._on_sigint"
 

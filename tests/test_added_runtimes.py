@@ -9,7 +9,9 @@ import signal
 import socket
 import subprocess
 import tarfile
+import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import urllib3
@@ -19,6 +21,9 @@ from harness.code import SAMPLES
 pytestmark = pytest.mark.xdist_group("added runtimes")
 
 MANIFEST = "application/vnd.oci.image.manifest.v1+json"
+EXITS_UNLESS_MARKED = zip_of(
+    {"index.py": "import os\nhandler = lambda *_: os.path.exists('/etc/mark') or os._exit(1)"}
+)
 READS_MARK = zip_of({"index.py": "handler = lambda *_: open('/etc/mark').read()"})
 # A whole runtime, in the place where AWS's base images have theirs.
 BOOTSTRAP = """#!/bin/sh
@@ -185,9 +190,8 @@ def test_a_worker_that_returns_while_the_stores_are_down_starts_no_replaced_imag
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
     # Each has its code on the worker, and no sandbox.
-    exits = zip_of({"index.py": "import os\nhandler = lambda *_: os.path.exists('/etc/mark') or os._exit(1)"})
-    tenant.deploy(code=exits)
-    tenant.deploy("other", runtime="python3.13", code=exits)
+    tenant.deploy(code=EXITS_UNLESS_MARKED)
+    tenant.deploy("other", runtime="python3.13", code=EXITS_UNLESS_MARKED)
     assert tenant.invoke().error and tenant.invoke("other").error
     image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
 
@@ -206,6 +210,49 @@ def test_a_worker_that_returns_while_the_stores_are_down_starts_no_replaced_imag
     assert (
         eventually(lambda: (sent := tenant.http("POST", INVOKE, {})).status == 200 and sent).data == b"true"
     )
+
+
+def test_nor_does_one_that_was_paused_while_it_installed_the_new_image(own_cluster, base, tmp_path):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
+    tenant.deploy(code=EXITS_UNLESS_MARKED)
+    tenant.deploy("other", runtime="python3.13", code=EXITS_UNLESS_MARKED)
+    assert tenant.invoke().error and tenant.invoke("other").error
+    image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
+    saved = cluster.dir / "data/worker-0/runtimes.json"
+
+    with ThreadPoolExecutor() as pool:
+        added = pool.submit(cluster.cli, "runtime", "add", "python3.11", image)
+        # `eventually` would be too slow to catch it in the middle.
+        while not added.done() and not (saved.exists() and "python" in saved.read_text()):
+            time.sleep(0.002)
+        cluster.signal(worker, signal.SIGSTOP)
+        added.result()
+    cluster.kill_all("nats")
+    cluster.signal(worker, signal.SIGCONT)
+
+    eventually(lambda: b"ExitError" in tenant.http("POST", INVOKE.replace("sample", "other"), {}).data)
+    assert b"ExitError" not in tenant.http("POST", INVOKE, {}).data
+
+
+def test_nor_does_one_that_reaches_only_a_store_that_missed_the_change(own_cluster, base, tmp_path):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, (behind, *others) = cluster.new_tenant(), cluster.nodes("nats")
+    tenant.deploy(code=EXITS_UNLESS_MARKED)
+    tenant.deploy("other", runtime="python3.13", code=EXITS_UNLESS_MARKED)
+    assert tenant.invoke().error and tenant.invoke("other").error
+    image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
+
+    for node in (cluster.node("worker-0"), behind):
+        cluster.signal(node, signal.SIGKILL)
+    assert "worker-0 does not answer" in cluster.cli("runtime", "add", "python3.11", image).stderr
+    for node in others + cluster.nodes("control"):
+        cluster.signal(node, signal.SIGKILL)
+    for name in (behind["name"], "worker-0"):
+        cluster.cli("node", "start", name, check=False)
+
+    eventually(lambda: b"ExitError" in tenant.http("POST", INVOKE.replace("sample", "other"), {}).data)
+    assert tenant.http("POST", INVOKE, {}).status == 503
 
 
 def test_a_new_runtime_reaches_a_worker_that_was_down_and_a_restored_cluster(

@@ -249,7 +249,7 @@ def test_a_front_end_that_restarts_while_etcd_is_down_serves_what_is_still_allow
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
-@pytest.mark.parametrize("role", ["frontend", "placement"])
+@pytest.mark.parametrize("role", ["frontend", "placement", "control", "dispatcher"])
 def test_a_node_that_starts_on_an_empty_disk_while_etcd_is_down_is_ready(own_cluster, role):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     node = cluster.node(f"{role}-0")

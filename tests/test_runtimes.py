@@ -256,6 +256,28 @@ def handler(event, context):
     assert [tenant.invoke().result for _ in range(3)] == ["done"] * 3
 
 
+def test_a_subinterpreter_may_try_to_set_a_signal_handler(tenant):
+    handler = """from concurrent.futures import InterpreterPoolExecutor
+TRIES = '''import signal
+for _ in range(100_000):
+    try: signal.signal(signal.SIGTERM, lambda *_: None)
+    except ValueError: pass'''
+def handler(event, context):
+    with InterpreterPoolExecutor(4) as pool:
+        return [tried.result() for tried in [pool.submit(exec, TRIES, {}) for _ in range(4)]]"""
+    tenant.deploy(runtime="python3.14", code=zip_of({"index.py": handler}), MemorySize=1024, Timeout=60)
+
+    assert tenant.invoke().result == [None] * 4
+
+
+def test_a_closed_output_costs_no_error(tenant):
+    tenant.deploy(
+        code=zip_of({"index.py": "import os\ndef handler(*_): os.close(1); raise KeyError('mine')"})
+    )
+
+    assert tenant.invoke().error["errorType"] == "KeyError"
+
+
 def test_a_rewrapped_output_whose_descriptor_is_closed_costs_no_result(tenant):
     handler = """import io, os, sys
 sys.stdout = io.TextIOWrapper(sys.stdout.detach())

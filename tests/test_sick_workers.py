@@ -75,6 +75,20 @@ def test_a_cold_start_that_is_sent_to_a_worker_without_stores_leaves_it_in_time(
         assert answer.result().result == 1
 
 
+def test_a_cold_start_outlasts_an_outage_of_all_stores(own_cluster):
+    cluster = own_cluster("--partitions", 1, "--workers", 1)
+    tenant = cluster.new_tenant()
+    tenant.deploy(code=returning(1), Timeout=60)
+    cluster.kill_all("nats")
+    eventually(lambda: cluster.metric("worker", "lanternfish_worker_failing") == 1)
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(tenant.invoke)
+        eventually(lambda: cluster.metric("worker", "lanternfish_leases_refused_total") >= 4)
+        for node in cluster.nodes("nats"):
+            cluster.cli("node", "start", node["name"])
+        assert answer.result().result == 1
+
+
 def test_no_code_waits_for_a_drained_worker_that_reaches_no_store(three_workers):
     cluster, tenant = three_workers, three_workers.new_tenant()
     cluster.cli("worker", "drain", "worker-0")

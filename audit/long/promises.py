@@ -413,7 +413,10 @@ def a_long_event_is_not_started_again_early(record):
             )
             # A cold start counts toward the timeout, so a run can be killed sooner after its handler began.
             deadline = first + call.timeout
-            if runs[0].step != "finished" and len(runs) > 1 and runs[0].until <= runs[1].began:
+            was_cut_short = runs[0].step != "finished" and len(runs) > 1 and runs[0].until <= runs[1].began
+            if was_cut_short and not any(
+                it.sandbox == runs[0].sandbox and it.began < first for it in record.runs
+            ):
                 deadline = min(deadline, max(call.sent + call.timeout, runs[0].until + 0.1))
             yield runs, len(runs) == 1 or is_excused or runs[1].began >= deadline - 0.1
 

@@ -11,6 +11,7 @@ its predecessor was removed, where it needs only their processes to be dead.
 **Test:** `a_new_worker_does_not_wait_until_the_last_ones_cgroups_are_removed` in `lifecycle/machine.rs`, which can hold up a removal only on cgroup v1, and
 `each_is_removed_within_a_minute_though_the_lock_is_busy_and_starts_go_on` in `janitor.rs`, which is arithmetic. Each failed without its half of the fix.
 The second replaces an expected failure that asked for the impossible: 2,000 removals of 35 ms within a minute, which take 70 s with no pause at all. It keeps those three numbers, and lets the cgroups come at the rate that was seen.
+With 2,000 cgroups on a calmer machine, a killed worker was ready in 0.5 to 0.7 s, where it had taken 2. The 75 s were not staged again.
 
-**Cost:** A worker that is behind holds the kernel's cgroup lock for up to half of the time, and a restarted one shares it with the removal of its old cgroups. Starts are slower meanwhile.
+**Cost:** A worker that is behind holds the kernel's cgroup lock for up to half of the time, so several on one machine can hold it nearly always, which was not measured. A restarted one shares it with the removal of its old cgroups. Starts are slower meanwhile.
 Thousands that are vacated at once can still take over a minute to go.

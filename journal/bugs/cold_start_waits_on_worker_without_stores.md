@@ -5,8 +5,10 @@ With the healthy worker paused for 250 ms, a handler of 1 s with a timeout of 4 
 
 **Cause:** A worker without stores is [chosen last](worker_without_stores_stops_cold_starts.md), but chosen. It then kept an invoke whose code it lacked until 200 ms before the deadline.
 
-**Fix:** It refuses after as long as a start may queue: a third of the time left, and from 1 to 3 s. The caller then tries another worker.
+**Fix:** It refuses after as long as a start may queue: a third of the time left, and from 1 to 3 s. The caller then tries another worker, or the same one again, eight times in all.
 
-**Test:** `test_a_cold_start_that_is_sent_to_a_worker_without_stores_leaves_it_in_time` in `tests/test_sick_workers.py`.
+**Tried:** At first the fourth refusal was the last. An outage of all stores for 8 or 13 s then failed cold starts that had lived.
 
-**Cost:** While all stores are down, a cold start with a long timeout gets its 503 sooner, after 12 s on a single worker. The wait that is left still counts toward the invoke's timeout, as any queue does.
+**Test:** `test_a_cold_start_that_is_sent_to_a_worker_without_stores_leaves_it_in_time` and `test_a_cold_start_outlasts_an_outage_of_all_stores` in `tests/test_sick_workers.py`.
+
+**Cost:** While all stores are down, a cold start gets its 503 after 24 s at the latest, which with several workers is sooner than before. The wait that is left still counts toward the invoke's timeout, as any queue does.

@@ -19,3 +19,4 @@ refusal that the front-end makes by itself, such as 413, are still from its own 
 of etcd, which callers share. Without etcd they take 50 ms and a question to the owner, which counts as the tenant's; so does each call of a URL whose
 settings that front-end has missed. With neither etcd nor an owner they get 503. So does a caller with a wrong AWS signature, on a URL that was opened without the
 front-end's knowing, since its body was used up in the check.
+A request during which the settings change twice gets 503: 5 of 674 did, under updates that came back to back.

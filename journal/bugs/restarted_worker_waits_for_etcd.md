@@ -27,7 +27,7 @@ one is being added, and one may have gone down with etcd. The worker could remem
 **Other roles:** A placement node that restarts owns nothing until it has raised an epoch in etcd (rule 3), since it has forgotten its leases and
 can't know of a successor. So nothing is gained by starting it sooner. A control node can neither save a change nor be sure of a read. A dispatcher waits for its catalog, and the other
 takes its shards meanwhile. A front-end [now starts from its disk](restarted_frontend_waits_for_etcd.md), but on an empty one it has no key to check a signature with.
-`test_a_node_that_starts_on_an_empty_disk_while_etcd_is_down_is_ready` is expected to fail, for a front-end and a placement node.
+`test_a_node_that_starts_on_an_empty_disk_while_etcd_is_down_is_ready` is expected to fail, for each of those four roles. Fetching keys from another front-end was not built.
 
 **Test:** `test_a_worker_that_restarts_while_etcd_is_down_serves_again` in `tests/test_outages.py`, expected to fail. The story
 `a_restarted_worker_runs_nothing_that_a_successor_would_miss_though_all_others_follow_the_old_owner` fails with the first design.

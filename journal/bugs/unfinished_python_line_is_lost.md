@@ -24,3 +24,5 @@ and `print(..., end=" ")` made lines that nobody had printed. Without a buffer, 
 Python runs signal handlers inside a flush, and one that printed there raised `RuntimeError` in 20 invokes of 20. So there is no flushing either while a signal has a handler
 (`test_a_signal_handler_may_print_beside_unfinished_lines`, and the test after it). The handlers of `SIGINT` that Python and `asyncio.run` set print nothing, and don't count.
 At first no handler of `SIGINT` counted, so one that printed still raised the error, and setting another signal to its default ended the flushing.
+
+The wrapper of `signal` at first crashed Python 3.14 when a subinterpreter called it: `test_a_subinterpreter_may_try_to_set_a_signal_handler`.

@@ -4,9 +4,11 @@
 
 **Cause:** Workers learned of runtimes only from the stores, and went by their last list when none answered.
 
-**Fix:** Placement nodes tell workers the list too. A worker that has not read the store's for 5 s refuses to start a runtime whose image differs from that. Other runtimes start as before.
+**Fix:** Placement nodes tell workers the list too. A worker that has not read the store's for 5 s refuses to start a runtime whose installed image is not that of the newest list. A server that has missed the change does not count as read. Other runtimes start as before.
 If the placement nodes are cut off from etcd as well, and so have missed the change, nobody whom the worker can reach knows of it.
 
-**Test:** `test_a_worker_that_returns_while_the_stores_are_down_starts_no_replaced_image` in `tests/test_added_runtimes.py`.
+**Tried:** Comparing only the lists missed a worker that was paused while it installed the image, and one that read a stale server.
 
-**Cost:** That runtime's cold starts get 503 on such a worker until a store is back. The link has a new message, which is part of version 8 of the protocol.
+**Test:** `test_a_worker_that_returns_while_the_stores_are_down_starts_no_replaced_image` and the two after it, in `tests/test_added_runtimes.py`.
+
+**Cost:** That runtime's cold starts get 503 on such a worker until a store is back, even if `runtime add` is still waiting for it. The link has a new message, which is part of version 8 of the protocol.

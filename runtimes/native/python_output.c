@@ -50,15 +50,18 @@ static PyObject *call_and_flush(Method *method, void *self, void *first, void *s
 WRAPPER(print) WRAPPER(write_text) WRAPPER(write_bytes)
 
 static Method *real_set_handler;
-static PyObject *may_print;
+static PyObject *may_print, *signal_module;
 static PyObject *set_handler(void *self, void *arguments, void *count, void *third, void *fourth) {
   if ((ssize_t)count != 2) return real_set_handler(self, arguments, count, third, fourth);
   PyObject *number = ((PyObject **)arguments)[0], *handler = ((PyObject **)arguments)[1];
-  // This comes first, since the new handler could otherwise run in it.
-  PyObject *answer = PyObject_CallFunction(may_print, "(O)", handler);
-  if (!answer) return NULL;
-  bool is_handled = PyLong_AsLong(answer);
-  Py_DecRef(answer);
+  bool is_handled = true;
+  // This comes first, since the new handler could otherwise run in it. Other interpreters can't call ours.
+  if (self == signal_module) {
+    PyObject *answer = PyObject_CallFunction(may_print, "(O)", handler);
+    if (!answer) return NULL;
+    is_handled = PyLong_AsLong(answer);
+    Py_DecRef(answer);
+  }
   PyObject *result = real_set_handler(self, arguments, count, third, fourth);
   if (!result) return NULL;
   uint64_t bit = (uint64_t)1 << (PyLong_AsLong(number) & 63);
@@ -85,6 +88,7 @@ static PyObject *flush_after_each_call(PyObject *self, PyObject *functions) {
   real_write_text = replace(PyTuple_GetItem(functions, 1), write_text);
   real_write_bytes = replace(PyTuple_GetItem(functions, 2), write_bytes);
   real_set_handler = replace(PyTuple_GetItem(functions, 3), set_handler);
+  signal_module = ((PyCFunctionObject *)PyTuple_GetItem(functions, 3))->self;
   may_print = PyTuple_GetItem(functions, 4);
   pthread_atfork(note_fork, NULL, NULL);
   // For extensions. Without a buffer, `puts` would write its line in two pieces.

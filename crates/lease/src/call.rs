@@ -9,6 +9,7 @@ use model::{Answer, InvokeError, Outcome, PartitionId, RequestId, VersionId};
 use crate::Time;
 use crate::message::*;
 use crate::time::{LEASE_SLACK, at_least};
+use crate::tuning::MIN_QUEUE_TIMEOUT;
 
 /// The worker times a run out this long before the deadline, so that its word arrives first.
 const RETURN_TRIP: Duration = Duration::from_millis(50);
@@ -303,7 +304,10 @@ impl Call {
             Refusal::StartFailed => InvokeError::Unavailable,
         };
         let worker = self.grant.as_ref().expect("a refusal follows a grant").worker;
-        self.shortfalls += u32::from(refusal == Refusal::NoRoom || self.refused_by.contains(&worker));
+        // It is worth going back to a worker that waited for a store, which may have returned.
+        let has_waited = refusal == Refusal::CodeUnavailable && now - self.granted_at >= MIN_QUEUE_TIMEOUT;
+        let is_repeated = self.refused_by.contains(&worker) && !has_waited;
+        self.shortfalls += u32::from(refusal == Refusal::NoRoom || is_repeated);
         self.refused_by.push(worker);
         if self.shortfalls < MOST_SHORTFALLS && self.refused_by.len() < MAX_REFUSERS {
             return self.retry(now);

@@ -37,7 +37,7 @@ pub struct Runtimes {
     revision: Cell<Revision>,
     /// The newest that a placement node has told of.
     heard: RefCell<RuntimeList>,
-    /// When the last read of the list that succeeded was begun, and the last that timed out.
+    /// When the last read of the list that succeeded was begun, and the last that timed out or was known to be outdated.
     read_at: Cell<Duration>,
     timed_out_at: Cell<Duration>,
     reading: Mutex<()>,
@@ -85,7 +85,9 @@ impl Runtimes {
                 tracing::warn!("can't install {runtime}: {error:#}");
             }
         }
-        self.machine.runtime(runtime).filter(|_| !self.has_missed_an_update(runtime))
+        self.machine
+            .runtime(runtime)
+            .filter(|installed| !self.is_away() || !self.is_replaced(runtime, installed))
     }
 
     pub fn hear(&self, list: RuntimeList) {
@@ -94,13 +96,16 @@ impl Runtimes {
         }
     }
 
-    /// A worker that reads the store follows it by itself. The placement node's list is never installed, since the one
-    /// that was saved on disk may be newer.
-    fn has_missed_an_update(&self, runtime: Runtime) -> bool {
-        let heard = self.heard.borrow();
+    /// If so, `runtime add` may have returned without this worker.
+    fn is_away(&self) -> bool {
         sandbox::now() - self.read_at.get() > MAX_LIST_AGE
-            && heard.revision > self.revision.get()
-            && heard.runtimes.get(&runtime).is_some_and(|it| self.added.borrow().get(&runtime) != Some(it))
+    }
+
+    /// The placement node's list is never installed, since the one that was saved on disk may be newer.
+    fn is_replaced(&self, runtime: Runtime, installed: &InstalledRuntime) -> bool {
+        let (heard, added) = (self.heard.borrow(), self.added.borrow());
+        let newest = if heard.revision > self.revision.get() { &heard.runtimes } else { &*added };
+        newest.get(&runtime).is_some_and(|it| self.images.find(it).as_ref() != Some(&installed.image))
     }
 
     /// While the store is too slow to answer, starts don't wait for it.
@@ -184,7 +189,12 @@ impl Runtimes {
         };
         let Ok(list) = read else { return };
         let is_newer = list.revision > self.revision.get();
-        if sandbox::now() - self.read_at.get() > MAX_LIST_AGE {
+        if self.is_away() {
+            let heard = self.heard.borrow();
+            // That server has missed the change too.
+            if list.revision < heard.revision && list.runtimes != heard.runtimes {
+                return self.timed_out_at.set(began.max(self.timed_out_at.get()));
+            }
             let newest = if is_newer { list.runtimes.clone() } else { self.added.borrow().clone() };
             self.uninstall_replaced(&newest);
         }
