@@ -385,6 +385,21 @@ def test_a_steady_run_outlives_a_neighbours_payloads(small_machine):
     assert 200 in statuses
 
 
+def test_a_tenants_idle_sandboxes_keep_none_of_its_large_events_out(small_machine):
+    tenant = small_machine(800).new_tenant()
+    tenant.deploy(code=zip_of({"index.py": "import time\nhandler = lambda *_: time.sleep(0.5)"}), Timeout=30)
+    for number in range(12):
+        tenant.deploy(
+            f"idle{number}", code=zip_of({"index.py": "kept = b'x' * (45 << 20)\nhandler = lambda *_: 1"})
+        )
+        tenant.invoke(f"idle{number}")
+    event, path = b'"%s"' % (b"x" * 6_000_000), "/2015-03-31/functions/sample/invocations"
+
+    assert (
+        at_once(4, lambda _: [tenant.http("POST", path, event).status for _ in range(5)]) == [[200] * 5] * 4
+    )
+
+
 def steady_run_beside(shop, neighbours_work, threads):
     """Holds 100 MB for ten seconds, while the same tenant's other invokes each take 60 MB."""
 

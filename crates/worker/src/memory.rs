@@ -61,7 +61,9 @@ impl<B: Backend> Worker<B> {
                 }
                 state.scheduler.measured_payloads(payloads);
                 state.scheduler.review_memory(reading, now(), out);
-                self.payloads.note_reading(machine, state.scheduler.tenant_holding_over(machine.budget / 2));
+                let hog =
+                    (payload_bytes > 0).then(|| state.scheduler.tenant_holding_over(machine.budget / 2));
+                self.payloads.note_reading(machine, hog.flatten());
             });
             sleep(READING_INTERVAL).await;
         }

@@ -17,7 +17,7 @@ pub struct Payloads {
     held: Rc<RefCell<FxHashMap<TenantId, u64>>>,
     /// The last one, less the events that have come since.
     reading: Cell<Option<MemoryReading>>,
-    /// The tenant that held over half of the budget then.
+    /// The tenant whose runs and payloads held over half of the budget then.
     hog: Cell<Option<TenantId>>,
 }
 

@@ -144,8 +144,11 @@ impl Scheduler {
         self.ledger.processes().values().map(|process| process.bytes).sum()
     }
 
+    /// Leaves out what is idle, since a warm worker is full of that.
     pub fn tenant_holding_over(&self, bytes: u64) -> Option<TenantId> {
-        self.ledger.bytes_by_tenant().iter().find(|&(_, &held)| held > bytes).map(|(&tenant, _)| tenant)
+        let (&tenant, &held) = self.ledger.bytes_by_tenant().iter().find(|&(_, &held)| held > bytes)?;
+        let idle = self.eviction_candidates().into_iter().filter(|it| it.tenant == tenant);
+        (held.saturating_sub(idle.map(|it| it.item.size).sum()) > bytes).then_some(tenant)
     }
 
     /// Replaces the last figures for the events and results that the worker holds for each tenant.
