@@ -389,4 +389,5 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [watched_socket_stalls_worker](bugs/watched_socket_stalls_worker.md): A much-watched socket stalled the worker
 - [worker_without_stores_starts_replaced_runtime](bugs/worker_without_stores_starts_replaced_runtime.md): A worker that came back while the stores were down started a replaced runtime
 - [worker_without_stores_stops_cold_starts](bugs/worker_without_stores_stops_cold_starts.md): One worker that reached no store failed every cold start
+- [zip_takes_controls_memory](bugs/zip_takes_controls_memory.md): A legal zip took 14 times its size of a control node's memory
 - [zips_being_fetched_fill_the_disk](bugs/zips_being_fetched_fill_the_disk.md): Zips that were being fetched filled a small disk for code

@@ -8,7 +8,7 @@ from contextlib import suppress
 from zipfile import ZIP_STORED
 
 from botocore.exceptions import ClientError
-from harness import eventually, returning, skip_unless, zip_of
+from harness import at_once, eventually, returning, skip_unless, zip_of
 
 MB = 1 << 20
 HELLO = "def handler(event, context): return 'hello'"
@@ -72,6 +72,23 @@ def test_cold_starts_succeed_beside_a_hogs_running_code_and_a_neighbours_idle_co
         assert [neighbour.invoke(f"s{number}").result for number in range(14)] == [None] * 14
 
     assert not has_filled_its_disk(cluster)
+
+
+def test_many_small_tenants_keep_their_code_beside_a_hogs_running_code(own_cluster):
+    cluster = own_cluster(*ONE_OF_EACH, "--set", "code_cache_mb=100")
+    hog, *tenants = (cluster.new_tenant() for _ in range(23))
+    deploy_sleepers(hog, 32, megabytes=4, seconds=15)
+    for tenant in tenants:
+        deploy_sleepers(tenant, 1, megabytes=4, seconds=0.2)
+
+    with ThreadPoolExecutor(32) as pool:
+        invoke_sleepers(pool, hog, 32, pause=0.08)
+
+        def keep_invoking(index):
+            time.sleep(index * 0.15)
+            repeat(lambda: tenants[index].invoke("s0").result, pause=0, seconds=8)
+
+        at_once(len(tenants), keep_invoking)
 
 
 def test_cold_starts_succeed_beside_a_hog_that_keeps_asking_for_large_zips(own_cluster):

@@ -1,10 +1,10 @@
 # Several tenants' long runs can leave a neighbour less than its share of the disk for code
 
-Open. No fix is possible on a disk of a fixed size, without killing runs or leaving it empty.
+Open. Beside three or more hogs, no fix is possible on a disk of twice the cache, without killing runs or leaving it empty. Beside two, a full share would fit, and leave the next tenant almost nothing.
 
-**Showed:** Three tenants in turn start runs in all the code that they may load. A newcomer's zip of 15% of the cache is then refused, though its share is a quarter. Smaller ones load.
+**Showed:** Three tenants in turn start runs in all the code that they may load. A newcomer's zip of a quarter of the cache is then refused, though that is its share. Smaller ones load.
 
-**Cause:** Code can't be removed while a run has it. [Each tenant may have 60% of what the others leave](running_code_outgrows_the_disk.md), so beside one, two, three and four such hogs a newcomer gets 48%, 19%, 8% and 3% of the cache.
+**Cause:** Code can't be removed while a run has it. [Each tenant may have 60% of what the others leave](running_code_outgrows_the_disk.md), so beside one, two, three and four such hogs a newcomer gets 60%, 24%, 10% and 4% of the cache.
 
 **Fix:** None. If the nth tenant to arrive could always have 1/n of the cache and keep it, the disk would need 1 + 1/2 + 1/3 + ... caches, which has no bound.
 

@@ -28,3 +28,4 @@ And `LoadingRoom` counted only a zip's bytes, not its table of contents: two zip
 Having the kernel drop the caches was not built. Version 1 can do that only for the worker's cgroup with all beneath it, so any tenant could have every sandbox's cached files dropped.
 
 **Cost:** A tenant's zips that together exceed 63 MB are loaded one after the other, where that began at 126. A zip whose end record understates the size of its table of contents is refused.
+A stored zip whose end record gives 0 as the size of its table no longer loads. `zip`, `jar`, git and Python write none such.

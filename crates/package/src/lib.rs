@@ -22,6 +22,8 @@ use crate::table::{PathHash, PathHasher, Table};
 
 /// Files and folders. Empty ones cost a worker's disk and time while counting for no bytes.
 const MAX_ENTRIES: usize = 100_000;
+/// Tools write up to four for an entry, for its times, its owner and the like.
+const MAX_EXTRA_FIELDS: usize = 5 * MAX_ENTRIES;
 const MAX_NAME_BYTES: usize = 255;
 const MAX_PATH_BYTES: usize = 1024;
 const MAX_BUFFER_BYTES: usize = 256 << 10;
@@ -171,11 +173,25 @@ impl Package {
     /// Inflates every file, to prove that each is what the table of contents says.
     pub fn verify(&self) -> Result<(), PackageError> {
         let mut reader = self.reader();
-        let mut files = self.listing().iter().filter(|file| !file.entry.is_dir());
-        files.try_for_each(|file| match file.entry.is_symlink() {
-            true => reader.link_target(file).map(drop),
-            false => reader.inflate(file, &mut io::sink()),
-        })
+        let mut extra_fields = 0;
+        for file in Table::open(&self.zip)?.entries()? {
+            let file = file?;
+            // These bound the memory for its listing. Repeated names are in that, and a field takes 14 times its size.
+            extra_fields += file.open_in(&mut reader.zip)?.extra_data_fields().count();
+            if file.index >= 2 * MAX_ENTRIES {
+                return Err(PackageError::TooManyEntries);
+            } else if extra_fields > MAX_EXTRA_FIELDS {
+                return Err(corrupt("it has too many extra fields"));
+            }
+            if file.entry.is_dir() || !self.keeps(&file) {
+                continue;
+            }
+            match file.entry.is_symlink() {
+                true => drop(reader.link_target(&file)?),
+                false => reader.inflate(&file, &mut io::sink())?,
+            }
+        }
+        Ok(())
     }
 
     /// The regular files, without folders and links.

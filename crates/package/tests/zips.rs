@@ -159,3 +159,30 @@ fn an_empty_file_counts_as_taking_room_on_the_disk() {
 fn an_empty_zip_is_refused() {
     assert!(matches!(check(zip_of(&[])), Err(PackageError::Empty)));
 }
+
+#[test]
+fn a_table_of_contents_that_would_take_far_more_memory_than_its_size_is_refused() {
+    // The folder's entry comes so many times, each with so many empty extra fields.
+    let verify = |repeats: usize, fields: usize| {
+        let mut zip = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+        zip.start_file("f", zip::write::SimpleFileOptions::default()).unwrap();
+        zip.add_directory("d/", zip::write::SimpleFileOptions::default()).unwrap();
+        let plain = zip.finish().unwrap().into_inner();
+        let entries: Vec<_> = (0..plain.len()).filter(|&at| plain[at..].starts_with(b"PK\x01\x02")).collect();
+        let mut folder = plain[entries[1]..][..46 + "d/".len()].to_vec();
+        folder[30..32].copy_from_slice(&(4 * fields as u16).to_le_bytes());
+        folder.extend(b"\x34\x12\0\0".repeat(fields));
+        let mut zip = [&plain[..entries[1]], &folder.repeat(repeats)].concat();
+
+        let (count, start, end) = (1 + repeats as u64, entries[0] as u64, zip.len() as u64);
+        zip.extend(b"PK\x06\x06\x2c\0\0\0\0\0\0\0\x2d\0\x2d\0\0\0\0\0\0\0\0\0");
+        zip.extend([count, count, end - start, start].map(u64::to_le_bytes).concat());
+        zip.extend([&b"PK\x06\x07\0\0\0\0"[..], &end.to_le_bytes(), b"\x01\0\0\0"].concat());
+        zip.extend([&b"PK\x05\x06\0\0\0\0"[..], &[0xff; 12], b"\0\0"].concat());
+        Package::open(zip.into()).unwrap().verify()
+    };
+
+    verify(1000, 4).unwrap();
+    assert!(verify(40, 16_000).is_err());
+    assert!(verify(250_000, 0).is_err());
+}

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::room::NoRoom;
 use super::{Cache, Name, Recalled, Source};
 
-/// Alone, a tenant can fill the cache and have a fifth more on its way out. Its neighbour then still gets about half a cache.
+/// And never more than the cache, so that one tenant's runs leave room for all others' shares.
 const MAX_PERCENT_OF_REST: u64 = 60;
 /// Recalled code that no run has should be gone by then, even on a busy worker.
 const LEAVES_WITHIN: Duration = Duration::from_secs(3);
@@ -30,7 +30,8 @@ impl Usage {
     }
 
     fn fits(&self, limit_bytes: u64) -> bool {
-        self.own <= limit_bytes.saturating_mul(2).saturating_sub(self.others) / 100 * MAX_PERCENT_OF_REST
+        let rest = limit_bytes.saturating_mul(2).saturating_sub(self.others);
+        self.own <= limit_bytes.min(rest / 100 * MAX_PERCENT_OF_REST)
     }
 }
 

@@ -335,15 +335,16 @@ async fn empty_files_leave_inodes_for_a_neighbour_on_a_disk_that_has_few() {
     with_worker(async |worker| {
         let (mut cache, disk_inodes) = (worker.start(ROOMY), 400);
         Rc::get_mut(&mut cache).unwrap().disk_inodes = disk_inodes;
-        let mut idle: Vec<Rc<Unpacked>> = Vec::new();
+        let idle = idle_sandboxes(&cache);
         for number in 0..10 {
             let code = worker.store.upload_with_empty_files(&number.to_string(), 50);
-            idle.push(cache.get(TENANT, code).await.unwrap());
-            idle.retain(|code| !code.is_recalled());
+            let code = cache.get(TENANT, code).await.unwrap();
+            idle.borrow_mut().push(code);
         }
 
         let theirs = cache.get(TenantId(2), worker.store.upload_with_empty_files("checkout", 50)).await;
 
+        let idle = idle.borrow();
         let kept = idle.iter().filter(|code| !code.is_recalled()).chain([theirs.as_ref().unwrap()]);
         let files: usize = kept.map(|code| fs::read_dir(code.path()).unwrap().count()).sum();
         assert!(files as u64 <= disk_inodes / 2, "{files} files are kept");
@@ -433,7 +434,7 @@ async fn known_issue_a_newcomer_gets_its_share_beside_three_hogs() {
             hoards.push(hoard(&worker, &cache, hog).await);
         }
 
-        cache.get(TENANT, worker.store.upload_padded(0, 600_000)).await.expect("it is within its share");
+        cache.get(TENANT, worker.store.upload_padded(0, 990_000)).await.expect("it is within its share");
     })
     .await;
 }
