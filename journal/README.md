@@ -205,6 +205,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [flipped_revision_splits_etcd](bugs/flipped_revision_splits_etcd.md): A flipped revision made one etcd member skip a tenant's changes
 - [flood_outruns_log_trim](bugs/flood_outruns_log_trim.md): Logs that outran trimming pushed out other tenants' lines
 - [forged_exit_outlives_timeout](bugs/forged_exit_outlives_timeout.md): A forged exit let code outlive its timeout
+- [forward_token_repeats_after_a_missed_trim](bugs/forward_token_repeats_after_a_missed_trim.md): GetLogEvents' forward token repeated lines after a store had missed a trim
 - [forward_token_skips_late_lines](bugs/forward_token_skips_late_lines.md): GetLogEvents' forward token skipped a batch that was stored after a newer one
 - [frozen_frontend_blocks_uploads](bugs/frozen_frontend_blocks_uploads.md): A frozen front-end blocked uploads through the others
 - [frozen_gate_fills_etcd](bugs/frozen_gate_fills_etcd.md): A node that froze at etcd's gate stopped the two sound members

@@ -508,6 +508,15 @@ class Follower:
         self.token = {"nextToken": page["nextForwardToken"]}
         return self.token != before
 
+    def start_with_lines(self):
+        """A read need not wait for any one store, so it may take several to get a first page with lines."""
+        self.token = {"nextToken": (page := eventually(self.first_page))["nextForwardToken"]}
+        self.given = [event["message"].strip() for event in page["events"]]
+
+    def first_page(self):
+        page = self.get()
+        return page["events"] and page
+
     def assert_has_each_line_once(self):
         while self.read_page():
             assert len(self.given) <= len(self.written)
@@ -597,6 +606,82 @@ def test_a_forward_token_is_refused_without_the_only_store_that_knows_what_it_ha
     scene.until_copies(3)
 
     many.assert_has_each_line_once()
+
+
+def test_and_so_it_is_if_they_were_given_by_its_first_read(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    follower = Follower(scene.cluster)
+    scene.until_copies(3)
+    batches = [follower.batch() for _ in range(12)]
+    follower.deliver(0, *batches)
+    follower.start_with_lines()
+    follower.assert_has_each_line_once()
+    for index in 1, 2:
+        follower.deliver(index, *batches)
+
+    with scene.down(STORES[0]), refused(503, "ServiceUnavailableException"):
+        follower.read_page()
+    scene.until_copies(3)
+
+    follower.assert_has_each_line_once()
+
+
+def test_a_read_does_not_end_without_the_only_store_that_has_a_batch(own_cluster):
+    scene = Scene(own_cluster(*SMALL))
+    cluster, follower = scene.cluster, Follower(scene.cluster)
+    scene.until_copies(3)
+    batch = follower.batch()
+    follower.deliver(0, batch)
+    follower.start_with_lines()
+
+    cluster.signal(slow := cluster.node(STORES[0]), signal.SIGSTOP)
+    with refused(503, "ServiceUnavailableException"):
+        follower.read_page()
+    for index in 1, 2:
+        follower.deliver(index, batch)
+    follower.assert_has_each_line_once()
+    cluster.signal(slow, signal.SIGCONT)
+    scene.until_copies(3)
+
+    follower.assert_has_each_line_once()
+
+
+def test_a_forward_token_repeats_nothing_after_a_trim_that_a_store_has_missed(own_cluster):
+    scene = Scene(own_cluster(*SMALL, "--set", "log_quota_mb=4"))
+    follower = Follower(scene.cluster)
+    scene.until_copies(3)
+
+    def has_room():
+        """Otherwise it brings on another trim. One after the store's return would delete the lines that it brings back."""
+        infos = (follower.store(index).request("$JS.API.STREAM.INFO.LOGS", b"") for index in (0, 1))
+        if max(int(re.search(rb'"bytes":(\d+)', info)[1]) for info in infos) < 3.9 * MB:
+            return True
+        print_bursts(follower.tenant, 1, kilobytes=200)
+        time.sleep(1.5)  # The quota is enforced once a second.
+
+    batches = [follower.batch(ago_ms) for ago_ms in (200, 100, 0)]
+    for index in 2, 1, 0:
+        follower.deliver(index, *batches)
+    scene.cluster.cli("node", "stop", STORES[2])  # If it were killed, it could lose its latest batches.
+    scene.until_copies(2)
+    follower.assert_has_each_line_once()
+    # Twice the quota, so that the first trim's notice is gone too.
+    follower.tenant.deploy("loud", code=zip_of({"index.py": PRINTER}), Timeout=120)
+    follower.tenant.invoke("loud", {"text": "x" * 1000, "lines": 200, "bursts": 56}).result
+    eventually(lambda: not follower.get()["events"])
+    eventually(has_room)
+    scene.start(STORES[2])
+    scene.until_copies(3)
+
+    eventually(lambda: follower.read_page() and follower.given != follower.written)
+    assert "are left out here" in follower.given.pop()
+    # One that is as old, but is stored only now, can't have been given.
+    late = follower.batch(ago_ms=300_000)
+    for index in range(len(STORES)):
+        follower.deliver(index, late)
+    while follower.read_page():
+        pass
+    assert [line for line in follower.given if "are left out here" not in line] == follower.written
 
 
 @pytest.mark.xfail(strict=False, reason="journal/bugs/forward_token_repeats_after_a_lost_disk.md")

@@ -6,6 +6,7 @@ Open.
 a worker sends a function's next batch only once two stores have the last. No run under load has shown it.
 
 Read from the code, not seen: the same can follow when a second store fails before the first is repaired, or when a store missed a read and both others then lose their disks. A read that is between two pages can then also miss lines.
+So can a repeat follow [a trim that a store has missed](forward_token_repeats_after_a_missed_trim.md), if that store's clock is ahead of the others' or it got the batch over 2 s after them.
 
 **Cause:** Only the stores' orders of arrival say what [a token](forward_token_skips_late_lines.md) has given. When the disks that knew are gone, such a batch looks like a late one. It is then given, since a repeat is better than a loss.
 

@@ -93,6 +93,12 @@ impl LogCursor {
         (sent_ms, batch) < (self.start.sent_ms, self.start.batch)
     }
 
+    /// Whether batches that the cursor [has passed](Self::has_passed) could have lines for the next page.
+    pub(super) fn may_meet_late(self, is_backward: bool) -> bool {
+        let is_beyond = self.key.is_new && self.key.unix_ms > self.start.sent_ms;
+        self.start != Position::default() && (is_backward || !is_beyond)
+    }
+
     fn known_end(self) -> Option<Position> {
         (self.end > self.start).then_some(self.end)
     }
@@ -180,6 +186,14 @@ impl Collector for PageBuilder {
 }
 
 impl PageBuilder {
+    /// Puts a notice where a late batch would have been.
+    pub fn insert_instead_of(&mut self, batch: u64, sent_ms: u64, notice: LogLine) {
+        let key = Key { is_new: true, unix_ms: sent_ms, position: Position { sent_ms, batch, index: 0 } };
+        if !self.from_end && self.is_ahead(key) {
+            self.keep(key, notice);
+        }
+    }
+
     pub fn finish(self) -> LogPage {
         let cursor = |key: Key| LogCursor { key, ..self.seen };
         let next = self.left_out.and(self.farthest()).map(cursor);

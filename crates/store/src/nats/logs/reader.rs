@@ -22,7 +22,7 @@ use crate::nats::session::{Session, Start};
 use crate::nats::wholeness::Wholeness;
 
 /// How far the `sent_ms` of a batch that is [on time](Order::OnTime) may be from a server's clock when it is sent.
-const SKEW_MS: u64 = 2000;
+pub(super) const SKEW_MS: u64 = 2000;
 /// A server holds batches in order of arrival. For those that are on time that is near to the order of `sent_ms`, so a
 /// scan starts this much early and ends a little late. The others may be anywhere further on.
 pub(super) const ORDERS: [(Order, u64); 2] =
@@ -96,7 +96,7 @@ impl LogReader {
     }
 
     pub async fn read(&self, query: &LogQuery) -> Result<LogPage> {
-        let (page, answers) = self.collect::<PageBuilder>(query).await?;
+        let (page, answers) = self.collect::<PageBuilder>(query, STRAGGLER_PATIENCE).await?;
         let arrived = query.arrived_since.as_ref().map(|LogArrivals(before)| {
             let time = |server| answers.get(&server).or(before.get(server)).copied().unwrap_or(0);
             LogArrivals((0..self.servers.len()).map(time).collect())
@@ -106,13 +106,17 @@ impl LogReader {
 
     /// The streams that have matching lines, or the most recent of them if there are very many.
     pub async fn streams(&self, query: &LogQuery) -> Result<Vec<LogStreamSpan>> {
-        Ok(self.collect::<Streams>(query).await?.0.finish())
+        Ok(self.collect::<Streams>(query, STRAGGLER_PATIENCE).await?.0.finish())
     }
 
     /// Also gives the time from each server's [scan](Self::scan).
-    pub(super) async fn collect<C: Collector>(&self, query: &LogQuery) -> Result<(C, BTreeMap<usize, u64>)> {
+    pub(super) async fn collect<C: Collector>(
+        &self,
+        query: &LogQuery,
+        patience: Duration,
+    ) -> Result<(C, BTreeMap<usize, u64>)> {
         let (mut page, mut times) = (C::new(query), BTreeMap::new());
-        for (server, (found, time)) in self.ask(query, STRAGGLER_PATIENCE, |it| self.scan(it, query)).await? {
+        for (server, (found, time)) in self.ask(query, patience, |it| self.scan(it, query)).await? {
             page.merge(found);
             times.insert(server, time);
         }
