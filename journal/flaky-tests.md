@@ -86,3 +86,13 @@ Those two were run four times at load averages of 130 to 275, on 32 cores. `test
 front-ends, of one thread each, were so starved that they shed thousands of invokes, also before any fault, and 14 and 8 of 79,000 succeeded 1 to 2 s after
 their timeouts. No other promise was broken. The late ones probably waited for an HTTP/2 window, and so had not yet arrived, but that was not traced. The lab sends at a fixed rate,
 so these tests need the cores for it.
+
+## A whole run on a starved machine
+
+`make test` at 7eb4b53 had 20 cores at a lowered priority, which it shared with other clusters, at a load average of 30 to 90. Three tests failed.
+
+| Test | What happened | Since then |
+|---|---|---|
+| `test_failover` | A front-end shed 142 invokes that had waited too long to be read | Unchanged, as above |
+| `test_a_fork_bomb_dies_with_its_invoke` | `OutcomeUnknown` in place of a timeout. By reading, a worker that waits for a slow death has 20 ms left to get its verdict out | Unchanged. Waiting less would leave the seat taken for the next invoke. It is [starvation](bugs/starved_machine_fails_invokes.md) |
+| `test_a_tenants_uploads_wait_behind_its_own` | The neighbour finished last. The whole flood took a second, so a pause of 0.3 s in the stores was enough; on a quiet machine it came as late as 23rd, where 29th is allowed | Each of the flood's zips is several times slower to check. The assertion is the same |

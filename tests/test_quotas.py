@@ -356,8 +356,9 @@ def test_uploading_the_same_zip_again_and_again_is_limited_by_rate(start):
 
 def test_a_tenants_uploads_wait_behind_its_own(start):
     _, flooder, neighbour = start()
-    # Small to send, and slow to check.
-    code, finished = zip_of({"index.py": "", "zeros": bytes(200 * MB)}), []
+    # Slow to check, so that the flood far outlasts the neighbour's writes to the stores.
+    files = {"index.py": "", "zeros": bytes(200 * MB)} | dict.fromkeys(map(str, range(50_000)), "x")
+    code, finished = zip_of(files), []
 
     def call(index):
         if index == 0:
