@@ -3,7 +3,9 @@
 Open.
 
 **Showed:** The audit broke `answered_in_time`, `stores_and_routine_fail_nothing` and `lost_hosts_are_retried` with seed 70233 at bc9a960, and with seed 7 at e65098b.
-Both times other work had taken the load average over 200, on 32 cores. Three audits at once did the same at 734fd3b, after the fix below. Nothing was lost, and no result was wrong.
+Both times other work had taken the load average over 200, on 32 cores. Three audits at once did the same at 734fd3b, after the fix below. So did seeds 58313 and 77141 at 61bd15d, on 20 cores at a load of up to 321. In those, five alias moves took 4 to 4.8 s,
+three events were tried again early, probably after timeouts that the recorder caused, and twice a store's logs were not repaired within a minute. That repair grew slower through its run, so the logs' size may have had a part in it.
+Nothing was lost, and no result was wrong.
 
 **Cause:** The recorder itself was 6 s behind, so those records can't tell the system's share from the machine's. We therefore starved one core at a time, under steady load, for eight seconds.
 
