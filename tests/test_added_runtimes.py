@@ -235,7 +235,10 @@ def test_nor_does_one_that_was_paused_while_it_installed_the_new_image(own_clust
     assert b"ExitError" not in tenant.http("POST", INVOKE, {}).data
 
 
-def test_nor_does_one_that_reaches_only_a_store_that_missed_the_change(own_cluster, base, tmp_path):
+@pytest.mark.parametrize("placements_pause", [0, 4])
+def test_nor_does_one_that_reaches_only_a_store_that_missed_the_change(
+    own_cluster, base, tmp_path, placements_pause
+):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenant, (behind, *others) = cluster.new_tenant(), cluster.nodes("nats")
     tenant.deploy(code=EXITS_UNLESS_MARKED)
@@ -248,8 +251,14 @@ def test_nor_does_one_that_reaches_only_a_store_that_missed_the_change(own_clust
     assert "worker-0 does not answer" in cluster.cli("runtime", "add", "python3.11", image).stderr
     for node in others + cluster.nodes("control"):
         cluster.signal(node, signal.SIGKILL)
-    for name in (behind["name"], "worker-0"):
-        cluster.cli("node", "start", name, check=False)
+    cluster.cli("node", "start", behind["name"], check=False)
+    for node in cluster.nodes("placement"):
+        cluster.signal(node, signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(cluster.cli, "node", "start", "worker-0", check=False)
+        time.sleep(placements_pause)
+        for node in cluster.nodes("placement"):
+            cluster.signal(node, signal.SIGCONT)
 
     eventually(lambda: b"ExitError" in tenant.http("POST", INVOKE.replace("sample", "other"), {}).data)
     assert tenant.http("POST", INVOKE, {}).status == 503

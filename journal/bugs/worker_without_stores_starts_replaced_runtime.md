@@ -7,7 +7,7 @@
 **Fix:** Placement nodes tell workers the list too. A worker that has not read the store's for 5 s refuses to start a runtime whose installed image is not that of the newest list. A server that has missed the change does not count as read. Other runtimes start as before.
 If the placement nodes are cut off from etcd as well, and so have missed the change, nobody whom the worker can reach knows of it.
 
-**Tried:** Comparing only the lists missed a worker that was paused while it installed the image, and one that read a stale server.
+**Tried:** Comparing only the lists missed a worker that was paused while it installed the image, and one that read a stale server, before or after it heard from a placement node.
 
 **Test:** `test_a_worker_that_returns_while_the_stores_are_down_starts_no_replaced_image` and the two after it, in `tests/test_added_runtimes.py`.
 

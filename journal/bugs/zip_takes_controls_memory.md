@@ -8,4 +8,4 @@
 
 **Test:** `a_table_of_contents_that_would_take_far_more_memory_than_its_size_is_refused` in `crates/package/tests/zips.rs`.
 
-**Cost:** An upload is also refused if a folder's entry, or a file that a later one replaces, can't be opened. Layers that were stored before are not checked again.
+**Cost:** Zips just within the limits still take memory: three layers of 11 MB took control to 297 MB, and six would take about 500. An upload is also refused if a folder's entry, or a file that a later one replaces, can't be opened. Layers that were stored before are not checked again.

@@ -91,6 +91,11 @@ impl Runtimes {
     }
 
     pub fn hear(&self, list: RuntimeList) {
+        // What it read before it had heard anything may have come from a server that missed a change.
+        let is_first = self.heard.borrow().revision == Revision::default();
+        if is_first && list.revision > self.revision.get() && list.runtimes != *self.added.borrow() {
+            self.read_at.take();
+        }
         if list.revision > self.heard.borrow().revision {
             self.heard.replace(list);
         }
