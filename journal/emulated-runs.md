@@ -16,14 +16,17 @@ first part that failed. Now each part has a machine of its own, and pytest print
 | The same | `hostile`, other files first, stopped near the half | 115 passed, 2 failed, 3 errors | 128 passed, 6 failed, 8 errors |
 | Just before 641b18d | Tests that had failed, and new ones for memory. In a first try no cluster came up | 3 passed, 1 failed, 1 not finished | 8 passed, 1 not finished |
 | The same | `units` | Passed | |
+| 61bd15d | `hostile`, two machines on 12 cores of their own | Whole, in 51 minutes: 237 passed, 9 failed | Stopped at three quarters: 169 passed, 14 failed |
+| 7eb4b53 | `lifecycle`, 18 minutes | All 382 passed | |
+| Just before 947a47a | `limits` | 13 passed, and then the machine locked up | |
 
-Between them, these reached every hostile test as the ordinary user but most of the clones' in `test_stalling.py`. As root, `test_bombs.py`, `test_kernel_memory.py`, `test_lies.py` and `test_stalling.py` were hardly run.
+Between them, these reached every hostile test as both users.
 
 ## Bugs
 
 - [Sockets were not counted without root](bugs/sockets_are_not_counted_without_root.md). Fixed, and its four tests then passed.
 - [`/proc/1` was visible before Linux 6.4](bugs/init_is_visible_on_old_kernels.md). Fixed, and its test then passed.
-- [An early signal can miss a wait for a lock](bugs/early_signal_misses_a_wait_for_a_lock.md). Open.
+- [An early signal can miss a wait for a lock](bugs/early_signal_misses_a_wait_for_a_lock.md). Fixed. Its test looks into init, so it now runs only as root.
 
 ## Tests that were wrong
 
@@ -40,12 +43,14 @@ No limit was changed.
 | Test | What happened |
 |---|---|
 | Clusters that did not come up, and deploys that got 503 | etcd or an owner was starved. `test_memory_that_a_template_keeps...` runs two clusters at once, and `test_a_steady_run...[quickly]` failed so twice. Neither has passed here |
+| `test_locks_that_are_hidden_behind_mappings...`, `test_a_signal_interrupts_none_of_80_000_flocks...` | Their functions timed out, after 100 and 60 s |
 | `no_size_of_nodes_pool_hides_a_thread`, 1 of 6 | The template was refused, but for work that had not ended in its 3 s |
-| `test_the_tenant_pays_for_waking...` | The worker's thread was 16% and 17% busy, where 12% is allowed. That includes the neighbour's invokes. With `api` the connection was closed, probably at the 20 s that an unsigned one gets. Each has also passed |
+| `test_the_tenant_pays_for_waking...` | The worker's thread was 14% to 17% busy, where 12% is allowed. That includes the neighbour's invokes. With `api` the connection was closed, probably at the 20 s that an unsigned one gets. Each has also passed, but ten of twelve cases failed at 61bd15d |
 | `a_node_clone_can_do_all...`, `a_small_template_has_hundreds...`, `a_node_handlers_first_answer...`, `a_run_is_stopped_at_its_end...` | Failed in an earlier, more crowded run, whose messages were lost. Every case passed in all three runs here |
 
 ## Not explained
 
 - `test_a_sandbox_that_is_slow_to_die...[ordinary]` failed two of three times, once with `OutcomeUnknown` in place of a timeout. The neighbour lived. We don't know whether the host or the attack held the worker up.
-- `test_a_fork_bomb_dies_with_its_invoke[clone]` failed one of three times, and its message was lost.
+- `test_a_fork_bomb_dies_with_its_invoke[clone]` failed one of three times, and its message was lost. At 61bd15d the ordinary case got `OutcomeUnknown` in place of a timeout, [as on a starved machine](flaky-tests.md).
 - As root, the neighbour's invokes once stopped during `test_system_calls.py`, at about the time that the other machine lost etcd.
+- Two machines hung: one as it booted, before any of our code, and one with all six cores locked up in its kernel, during `test_a_steady_run...[on another worker]`. The emulator may be the cause of both.

@@ -95,4 +95,4 @@ so these tests need the cores for it.
 |---|---|---|
 | `test_failover` | A front-end shed 142 invokes that had waited too long to be read | Unchanged, as above |
 | `test_a_fork_bomb_dies_with_its_invoke` | `OutcomeUnknown` in place of a timeout. By reading, a worker that waits for a slow death has 20 ms left to get its verdict out | Unchanged. Waiting less would leave the seat taken for the next invoke. It is [starvation](bugs/starved_machine_fails_invokes.md) |
-| `test_a_tenants_uploads_wait_behind_its_own` | The neighbour finished last. The whole flood took a second, so a pause of 0.3 s in the stores was enough; on a quiet machine it came as late as 23rd, where 29th is allowed | Each of the flood's zips is several times slower to check. The assertion is the same |
+| `test_a_tenants_uploads_wait_behind_its_own` | The neighbour finished last. The whole flood took a second, so a pause of 0.3 s in the stores was enough; on a quiet machine it came as late as 23rd, where 29th is allowed | Each zip is several times slower to check, and the flood is signed once, so that a queue surely forms. The assertion is the same. With one queue for all it fails 3 times of 3, where the old test failed once |

@@ -1,6 +1,7 @@
 """Each bound on the control plane and the code store in docs/limits.md: a tenant reaches it, gets a clear error, can
 still delete things and revoke keys, and a neighbour is unharmed."""
 
+import base64
 import contextlib
 import itertools
 import json
@@ -10,6 +11,7 @@ import time
 import zipfile
 
 import pytest
+import urllib3
 from botocore.exceptions import ClientError
 from harness import SAMPLE, Http2, at_once, dial, eventually, refused, returning, run, skip_unless, zip_of
 
@@ -358,14 +360,18 @@ def test_a_tenants_uploads_wait_behind_its_own(start):
     _, flooder, neighbour = start()
     # Slow to check, so that the flood far outlasts the neighbour's writes to the stores.
     files = {"index.py": "", "zeros": bytes(200 * MB)} | dict.fromkeys(map(str, range(50_000)), "x")
-    code, finished = zip_of(files), []
+    body = json.dumps({"ZipFile": base64.b64encode(zip_of(files)).decode(), "DryRun": True}).encode()
+    # Signed once. boto3 is so slow to encode it that no queue would form.
+    request, finished = flooder.sign("PUT", "/2015-03-31/functions/sample/code", body), []
+    pool = urllib3.PoolManager(maxsize=40, retries=False, timeout=120)
 
     def call(index):
         if index == 0:
-            eventually(lambda: finished)
+            eventually(lambda: len(finished) >= 8)  # By then the whole flood has arrived.
             neighbour.client.update_function_code(**SAMPLE, ZipFile=returning("second"))
         else:
-            succeeds(lambda: flooder.client.update_function_code(**SAMPLE, ZipFile=code, DryRun=True))
+            answer = pool.request("PUT", request.url, body=body, headers=dict(request.headers))
+            assert answer.status in (200, 429)
         finished.append(index)
 
     at_once(41, call)

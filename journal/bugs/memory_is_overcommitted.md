@@ -29,3 +29,5 @@ of them in each of 6 tries to another tenant's run that took 300 MB at once. Wit
 
 Last, 907ec10 gave the higher score only to a sandbox that held over half of its worker, until 2 s after it last did. The first script held in 29 tries of 32, against 1 of 10.
 But a sandbox that had freed its memory kept the score, and its next run, of 1 MB, was killed for two neighbours' growth, 5 times of 6 against none. It was undone.
+
+At c1ab841, beside other clusters, [a single quick hog](quick_hog_gets_neighbours_oom_killed.md) cost its neighbour one run of six. It did not in 24 more at 239db38, or in 24 at 61bd15d. That kill was not traced.
