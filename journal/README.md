@@ -126,6 +126,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
 - [unpacking_takes_uncounted_memory](bugs/unpacking_takes_uncounted_memory.md): Unpacking zips of many files takes memory that is charged to no tenant
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
+- [worker_that_nobody_can_tell_starts_replaced_runtime](bugs/worker_that_nobody_can_tell_starts_replaced_runtime.md): A worker that nobody can tell of a replaced runtime starts the old image
 
 **Fixed, or found to be no bug**
 

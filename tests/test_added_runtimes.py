@@ -17,6 +17,7 @@ import pytest
 import urllib3
 from harness import BINARY, INVOKE, Load, at_once, eventually, require, run, zip_of
 from harness.code import SAMPLES
+from harness.wires import wire_to_etcd
 
 pytestmark = pytest.mark.xdist_group("added runtimes")
 
@@ -183,16 +184,20 @@ def test_a_worker_that_was_paused_starts_no_sandbox_of_a_replaced_image(own_clus
     assert tenant.invoke("warm").result == "new"
 
 
+def deploy_two_without_sandboxes(tenant):
+    """Each has its code on the worker. The runtime of `other` is not replaced."""
+    tenant.deploy(code=EXITS_UNLESS_MARKED)
+    tenant.deploy("other", runtime="python3.13", code=EXITS_UNLESS_MARKED)
+    assert tenant.invoke().error and tenant.invoke("other").error
+
+
 @pytest.mark.parametrize("absence", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 def test_a_worker_that_returns_while_the_stores_are_down_starts_no_replaced_image(
     own_cluster, base, tmp_path, absence
 ):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
-    # Each has its code on the worker, and no sandbox.
-    tenant.deploy(code=EXITS_UNLESS_MARKED)
-    tenant.deploy("other", runtime="python3.13", code=EXITS_UNLESS_MARKED)
-    assert tenant.invoke().error and tenant.invoke("other").error
+    deploy_two_without_sandboxes(tenant)
     image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
 
     cluster.signal(worker, absence)
@@ -215,9 +220,7 @@ def test_a_worker_that_returns_while_the_stores_are_down_starts_no_replaced_imag
 def test_nor_does_one_that_was_paused_while_it_installed_the_new_image(own_cluster, base, tmp_path):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
-    tenant.deploy(code=EXITS_UNLESS_MARKED)
-    tenant.deploy("other", runtime="python3.13", code=EXITS_UNLESS_MARKED)
-    assert tenant.invoke().error and tenant.invoke("other").error
+    deploy_two_without_sandboxes(tenant)
     image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
     saved = cluster.dir / "data/worker-0/runtimes.json"
 
@@ -235,19 +238,19 @@ def test_nor_does_one_that_was_paused_while_it_installed_the_new_image(own_clust
     assert b"ExitError" not in tenant.http("POST", INVOKE, {}).data
 
 
-@pytest.mark.parametrize("placements_pause", [0, 4])
+@pytest.mark.parametrize(
+    "absence, placements_pause", [(signal.SIGKILL, 0), (signal.SIGKILL, 4), (signal.SIGSTOP, 4)]
+)
 def test_nor_does_one_that_reaches_only_a_store_that_missed_the_change(
-    own_cluster, base, tmp_path, placements_pause
+    own_cluster, base, tmp_path, absence, placements_pause
 ):
     cluster = own_cluster("--workers", 1, "--partitions", 1)
     tenant, (behind, *others) = cluster.new_tenant(), cluster.nodes("nats")
-    tenant.deploy(code=EXITS_UNLESS_MARKED)
-    tenant.deploy("other", runtime="python3.13", code=EXITS_UNLESS_MARKED)
-    assert tenant.invoke().error and tenant.invoke("other").error
+    deploy_two_without_sandboxes(tenant)
     image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
 
-    for node in (cluster.node("worker-0"), behind):
-        cluster.signal(node, signal.SIGKILL)
+    cluster.signal(worker := cluster.node("worker-0"), absence)
+    cluster.signal(behind, signal.SIGKILL)
     assert "worker-0 does not answer" in cluster.cli("runtime", "add", "python3.11", image).stderr
     for node in others + cluster.nodes("control"):
         cluster.signal(node, signal.SIGKILL)
@@ -255,13 +258,34 @@ def test_nor_does_one_that_reaches_only_a_store_that_missed_the_change(
     for node in cluster.nodes("placement"):
         cluster.signal(node, signal.SIGSTOP)
     with ThreadPoolExecutor() as pool:
-        pool.submit(cluster.cli, "node", "start", "worker-0", check=False)
+        if absence == signal.SIGKILL:
+            pool.submit(cluster.cli, "node", "start", "worker-0", check=False)
+        else:
+            cluster.signal(worker, signal.SIGCONT)
         time.sleep(placements_pause)
         for node in cluster.nodes("placement"):
             cluster.signal(node, signal.SIGCONT)
 
     eventually(lambda: b"ExitError" in tenant.http("POST", INVOKE.replace("sample", "other"), {}).data)
     assert tenant.http("POST", INVOKE, {}).status == 503
+
+
+@pytest.mark.xfail(reason="journal/bugs/worker_that_nobody_can_tell_starts_replaced_runtime.md")
+def test_nor_does_one_whose_placement_node_has_missed_the_change_too(own_cluster, base, tmp_path):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--placements", 1)
+    cut = wire_to_etcd(cluster, "placement-0")
+    tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
+    deploy_two_without_sandboxes(tenant)
+    image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
+
+    cut()
+    cluster.signal(worker, signal.SIGSTOP)
+    cluster.cli("runtime", "add", "python3.11", image)
+    cluster.kill_all("nats")
+    cluster.signal(worker, signal.SIGCONT)
+
+    eventually(lambda: b"ExitError" in tenant.http("POST", INVOKE.replace("sample", "other"), {}).data)
+    assert b"ExitError" not in tenant.http("POST", INVOKE, {}).data
 
 
 def test_a_new_runtime_reaches_a_worker_that_was_down_and_a_restored_cluster(

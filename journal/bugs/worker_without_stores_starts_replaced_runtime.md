@@ -5,7 +5,7 @@
 **Cause:** Workers learned of runtimes only from the stores, and went by their last list when none answered.
 
 **Fix:** Placement nodes tell workers the list too. A worker that has not read the store's for 5 s refuses to start a runtime whose installed image is not that of the newest list. A server that has missed the change does not count as read. Other runtimes start as before.
-If the placement nodes are cut off from etcd as well, and so have missed the change, nobody whom the worker can reach knows of it.
+If the placement nodes are cut off from etcd as well, and so have missed the change, [the bug remains](worker_that_nobody_can_tell_starts_replaced_runtime.md).
 
 **Tried:** Comparing only the lists missed a worker that was paused while it installed the image, and one that read a stale server, before or after it heard from a placement node.
 

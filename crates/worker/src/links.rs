@@ -70,14 +70,15 @@ async fn follow<B: Backend>(
 ) {
     sender.send(hello);
     worker.state.borrow_mut().placements.insert(placement, Box::new(move |message| sender.send(message)));
+    let mut is_new = true;
     let error = loop {
         match receiver.recv().await {
             Ok(ToWorker::Host(message)) => {
                 worker.schedule(|scheduler, now, out| scheduler.handle(placement, message, now, out))
             }
-            Ok(ToWorker::Runtimes(revision, runtimes)) => {
-                worker.backend.hear_of_runtimes(RuntimeList { revision, runtimes })
-            }
+            Ok(ToWorker::Runtimes(revision, runtimes)) => worker
+                .backend
+                .hear_of_runtimes(RuntimeList { revision, runtimes }, std::mem::take(&mut is_new)),
             Err(error) => break error,
         }
     };

@@ -90,10 +90,9 @@ impl Runtimes {
             .filter(|installed| !self.is_away() || !self.is_replaced(runtime, installed))
     }
 
-    pub fn hear(&self, list: RuntimeList) {
-        // What it read before it had heard anything may have come from a server that missed a change.
-        let is_first = self.heard.borrow().revision == Revision::default();
-        if is_first && list.revision > self.revision.get() && list.runtimes != *self.added.borrow() {
+    pub fn hear(&self, list: RuntimeList, is_new_link: bool) {
+        // It may have been away, and have read since from a server that missed a change.
+        if is_new_link && list.revision > self.revision.get() && list.runtimes != *self.added.borrow() {
             self.read_at.take();
         }
         if list.revision > self.heard.borrow().revision {

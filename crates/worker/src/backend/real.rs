@@ -139,8 +139,8 @@ impl Backend for Real {
         self.relay.has_origin()
     }
 
-    fn hear_of_runtimes(&self, list: RuntimeList) {
-        self.runtimes.hear(list);
+    fn hear_of_runtimes(&self, list: RuntimeList, is_new_link: bool) {
+        self.runtimes.hear(list, is_new_link);
     }
 
     fn set_provisioned(&self, versions: &[Arc<Version>]) {
