@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [devices_are_shared_without_root](bugs/devices_are_shared_without_root.md): Without root, a lock on a device reaches other tenants
 - [disguised_pinned_pages_pass_the_limit](bugs/disguised_pinned_pages_pass_the_limit.md): Pinned TCP pages that look like traffic pass a function's limit
 - [fetched_seed_repeats_in_clones](bugs/fetched_seed_repeats_in_clones.md): A seed that can't be told from a setting repeats in clones
+- [forward_token_misses_a_trim](bugs/forward_token_misses_a_trim.md): A forward token is not told that its next lines were trimmed
 - [forward_token_repeats_after_a_lost_disk](bugs/forward_token_repeats_after_a_lost_disk.md): GetLogEvents' forward token can repeat lines after a store has lost its disk
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
@@ -126,7 +127,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unfinished_python_line_is_lost](bugs/unfinished_python_line_is_lost.md): Python's output that lacks a line break is lost if its run times out or dies
 - [unpacking_takes_uncounted_memory](bugs/unpacking_takes_uncounted_memory.md): Unpacking zips of many files takes memory that is charged to no tenant
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
-- [worker_that_nobody_can_tell_starts_replaced_runtime](bugs/worker_that_nobody_can_tell_starts_replaced_runtime.md): A worker that nobody can tell of a replaced runtime starts the old image
 
 **Fixed, or found to be no bug**
 

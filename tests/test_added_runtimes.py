@@ -270,22 +270,47 @@ def test_nor_does_one_that_reaches_only_a_store_that_missed_the_change(
     assert tenant.http("POST", INVOKE, {}).status == 503
 
 
-@pytest.mark.xfail(reason="journal/bugs/worker_that_nobody_can_tell_starts_replaced_runtime.md")
-def test_nor_does_one_whose_placement_node_has_missed_the_change_too(own_cluster, base, tmp_path):
+def test_adding_does_not_succeed_while_nobody_could_tell_an_absent_worker(own_cluster, base, tmp_path):
     cluster = own_cluster("--workers", 1, "--partitions", 1, "--placements", 1)
     cut = wire_to_etcd(cluster, "placement-0")
-    tenant, worker = cluster.new_tenant(), cluster.node("worker-0")
-    deploy_two_without_sandboxes(tenant)
-    image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
+    add = (
+        "runtime",
+        "add",
+        "python3.11",
+        write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"})),
+    )
 
     cut()
-    cluster.signal(worker, signal.SIGSTOP)
-    cluster.cli("runtime", "add", "python3.11", image)
-    cluster.kill_all("nats")
-    cluster.signal(worker, signal.SIGCONT)
+    cluster.signal(cluster.node("worker-0"), signal.SIGKILL)
+    added = cluster.cli(*add, check=False)
+    assert added.returncode and "placement-0 may not know of it" in added.stderr
 
-    eventually(lambda: b"ExitError" in tenant.http("POST", INVOKE.replace("sample", "other"), {}).data)
-    assert b"ExitError" not in tenant.http("POST", INVOKE, {}).data
+    cluster.signal(cluster.node("placement-0"), signal.SIGKILL)
+    cluster.cli(*add)
+
+
+def test_restarting_placement_nodes_fails_no_start_while_a_new_image_is_still_unpublished(
+    own_cluster, base, tmp_path
+):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--placements", 3)
+    tenant = cluster.new_tenant()
+    deploy_two_without_sandboxes(tenant)
+    image = write_layout(tmp_path / "image", base, layer_of({"etc/mark": "new"}))
+    cluster.kill_all("control")
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(cluster.cli, "runtime", "add", "python3.11", image)
+        try:
+            eventually(lambda: str(image) in cluster.cli("runtime", "list").stdout)
+            for node in cluster.nodes("placement"):
+                cluster.cli("node", "restart", node["name"])
+                eventually(
+                    lambda: b"ExitError" in tenant.http("POST", INVOKE.replace("sample", "other"), {}).data
+                )
+            assert tenant.http("POST", INVOKE, {}).status == 200
+        finally:
+            for node in cluster.nodes("control"):
+                cluster.cli("node", "start", node["name"])
 
 
 def test_a_new_runtime_reaches_a_worker_that_was_down_and_a_restored_cluster(

@@ -739,3 +739,25 @@ def test_a_read_of_one_request_is_told_that_its_lines_were_dropped(own_cluster):
 
     request = "--request-id", answer["ResponseMetadata"]["RequestId"]
     eventually(lambda: "lines were dropped" in tenant.cli("logs", "sample", *request).stdout)
+
+
+@pytest.mark.xfail(reason="journal/bugs/forward_token_misses_a_trim.md")
+def test_a_forward_token_at_the_end_is_told_that_its_next_lines_were_trimmed(own_cluster):
+    tenant = printer(own_cluster(*SMALL, "--set", "log_quota_mb=4"))
+    tenant.deploy("quiet", code=zip_of({"index.py": PRINTER}))
+    logs, group = tenant.connect("logs"), {"logGroupName": "/aws/lambda/quiet"}
+
+    def matches(text):
+        return logs.filter_log_events(**group, filterPattern=text)["events"]
+
+    tenant.invoke("quiet", {"text": "early", "lines": 10}).result
+    read = partial(
+        logs.get_log_events, **group, logStreamName=eventually(lambda: matches("early"))[0]["logStreamName"]
+    )
+    token = read(startFromHead=True)["nextForwardToken"]
+    tenant.invoke("quiet", {"text": "unread", "lines": 10}).result
+    eventually(lambda: matches("unread"))
+    print_bursts(tenant, 28, kilobytes=200)
+    eventually(lambda: not matches("unread") and was_trimmed(tenant))
+
+    assert any("were deleted" in event["message"] for event in read(nextToken=token)["events"])

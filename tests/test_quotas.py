@@ -379,6 +379,7 @@ def test_a_tenants_uploads_wait_behind_its_own(start):
     at_once(41, call)
 
     assert finished.index(0) < 30
+    assert len(refusals) <= 10, "too few were left to overtake it"
 
 
 @contextlib.contextmanager

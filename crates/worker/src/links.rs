@@ -70,21 +70,22 @@ async fn follow<B: Backend>(
 ) {
     sender.send(hello);
     worker.state.borrow_mut().placements.insert(placement, Box::new(move |message| sender.send(message)));
-    let mut is_new = true;
     let error = loop {
         match receiver.recv().await {
             Ok(ToWorker::Host(message)) => {
                 worker.schedule(|scheduler, now, out| scheduler.handle(placement, message, now, out))
             }
-            Ok(ToWorker::Runtimes(revision, runtimes)) => worker
-                .backend
-                .hear_of_runtimes(RuntimeList { revision, runtimes }, std::mem::take(&mut is_new)),
+            Ok(ToWorker::Runtimes(revision, runtimes)) => {
+                let was_cut_off = std::mem::take(&mut worker.state.borrow_mut().was_cut_off);
+                worker.backend.hear_of_runtimes(RuntimeList { revision, runtimes }, was_cut_off)
+            }
             Err(error) => break error,
         }
     };
     tracing::info!(%placement, %error, "lost the link to a placement node");
     let mut state = worker.state.borrow_mut();
     state.placements.remove(&placement);
+    state.was_cut_off |= state.placements.is_empty();
     state.scheduler.link_lost(placement);
 }
 

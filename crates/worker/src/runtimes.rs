@@ -90,9 +90,9 @@ impl Runtimes {
             .filter(|installed| !self.is_away() || !self.is_replaced(runtime, installed))
     }
 
-    pub fn hear(&self, list: RuntimeList, is_new_link: bool) {
+    pub fn hear(&self, list: RuntimeList, was_cut_off: bool) {
         // It may have been away, and have read since from a server that missed a change.
-        if is_new_link && list.revision > self.revision.get() && list.runtimes != *self.added.borrow() {
+        if was_cut_off && list.revision > self.revision.get() && list.runtimes != *self.added.borrow() {
             self.read_at.take();
         }
         if list.revision > self.heard.borrow().revision {

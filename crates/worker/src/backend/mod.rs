@@ -29,7 +29,7 @@ pub trait Backend: 'static {
     }
 
     /// What a placement node knows of the added runtimes.
-    fn hear_of_runtimes(&self, _: RuntimeList, _is_new_link: bool) {}
+    fn hear_of_runtimes(&self, _: RuntimeList, _was_cut_off: bool) {}
 
     /// Names all the versions that have provisioned sandboxes here, whose code is to be kept. Replaces the last call.
     fn set_provisioned(&self, _: &[Arc<Version>]) {}

@@ -139,8 +139,8 @@ impl Backend for Real {
         self.relay.has_origin()
     }
 
-    fn hear_of_runtimes(&self, list: RuntimeList, is_new_link: bool) {
-        self.runtimes.hear(list, is_new_link);
+    fn hear_of_runtimes(&self, list: RuntimeList, was_cut_off: bool) {
+        self.runtimes.hear(list, was_cut_off);
     }
 
     fn set_provisioned(&self, versions: &[Arc<Version>]) {

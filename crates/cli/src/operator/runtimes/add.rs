@@ -87,15 +87,16 @@ async fn record(config: &NodeConfig, runtime: Runtime, added: AddedRuntime) -> R
 /// A worker that does not answer will install the runtime when it is back.
 async fn wait_for_workers(config: &NodeConfig, revision: Revision) -> Result<()> {
     let http = api::plain_http().timeout(METRICS_TIMEOUT).build()?;
-    let is_behind = async |worker: &Node| -> reqwest::Result<bool> {
-        let metrics = http.get(format!("http://{}/metrics", worker.metrics)).send().await?.text().await?;
-        let gauge = metrics.lines().find(|line| line.starts_with(RUNTIMES_REVISION_GAUGE));
+    let is_behind = async |node: &Node, gauge: &str| -> reqwest::Result<bool> {
+        let metrics = http.get(format!("http://{}/metrics", node.metrics)).send().await?.text().await?;
+        let gauge = metrics.lines().find(|line| line.starts_with(gauge));
         let installed = gauge.and_then(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
         Ok(installed.is_none_or(|installed| installed < revision.0 as f64))
     };
     let deadline = Instant::now() + INSTALL_TIMEOUT;
     let mut waiting: Vec<_> =
         config.topology.with_role(Role::Worker).map(|worker| (worker, Instant::now())).collect();
+    let mut any_is_silent = false;
     while let Some((first, _)) = waiting.first() {
         ensure!(
             Instant::now() < deadline,
@@ -103,7 +104,10 @@ async fn wait_for_workers(config: &NodeConfig, revision: Revision) -> Result<()>
             first.name
         );
         tokio::time::sleep(POLL_INTERVAL).await;
-        let mut answers = join_all(waiting.iter().map(|(worker, _)| is_behind(worker))).await.into_iter();
+        let mut answers =
+            join_all(waiting.iter().map(|(worker, _)| is_behind(worker, RUNTIMES_REVISION_GAUGE)))
+                .await
+                .into_iter();
         waiting.retain_mut(|(worker, heard_at)| match answers.next() {
             Some(Ok(is_behind)) => {
                 *heard_at = Instant::now();
@@ -112,9 +116,31 @@ async fn wait_for_workers(config: &NodeConfig, revision: Revision) -> Result<()>
             _ if heard_at.elapsed() < MAX_SILENCE => true,
             _ => {
                 note!("{} does not answer, and will install it when it is back", worker.name);
+                any_is_silent = true;
                 false
             }
         });
     }
+    // They tell it of the change if it comes back without the stores. One that is not running will read etcd first.
+    for node in config.topology.with_role(Role::Placement).filter(|_| any_is_silent) {
+        let deadline = Instant::now() + MAX_SILENCE;
+        while is_behind(node, "lanternfish_catalog_revision")
+            .await
+            .unwrap_or_else(|error| !is_refused(&error))
+        {
+            ensure!(
+                Instant::now() < deadline,
+                "the change is saved, but {} may not know of it, so a worker that does not answer could still start \
+                 the old image; repeat this when either is well",
+                node.name
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
     Ok(())
+}
+
+fn is_refused(error: &reqwest::Error) -> bool {
+    let mut causes = anyhow::Chain::new(error).filter_map(|cause| cause.downcast_ref::<std::io::Error>());
+    causes.any(|cause| cause.kind() == std::io::ErrorKind::ConnectionRefused)
 }
