@@ -14,6 +14,8 @@ from .record import grouped
 
 CGROUPS = Path("/sys/fs/cgroup")
 GROWTH = {"memory_mb": 128, "descriptors": 64, "cgroups": 32, "disk_mb": 256}
+# Go frees a NATS server's pooled buffers after three collections, which come two minutes apart when it is idle.
+POOLED_BY_NATS = {"memory_mb": 128}
 LONG_LIFE_S = 600
 LONGEST_IDLE_S, FILES_PER_SANDBOX = KEEP_ALIVE_S + 3, 4  # Both from docs/operations.md.
 CACHED_FILE = re.compile(r"(cpu|memory|pids)\.[\w.]+|cgroup\.events")

@@ -9,7 +9,7 @@ from .excuses import SLACK_S, blackout, disturbed, stale, two_stores_down
 from .features import CLONED, LIMITED, MOVING, RETRIED, RETRYING, STREAMED
 from .history import History
 from .hostile import ACTS
-from .leaks import GROWTH, long_lives
+from .leaks import GROWTH, POOLED_BY_NATS, long_lives
 from .record import Fact, grouped
 from .workload import ALIASED, BYSTANDERS, DIARY, EVENTS, PARCELS, POLITE, REBORN, RESERVED, TENANTS
 
@@ -452,7 +452,8 @@ def nothing_leaks(record):
     after = {sample.node: sample for sample in record.samples if sample.phase == "after"}
     for node, (what, allowed) in itertools.product(before, GROWTH.items()):
         growth = getattr(after.get(node), what, math.inf) - getattr(before[node], what)
-        yield (node, what, growth), growth <= allowed
+        pooled = POOLED_BY_NATS.get(what, 0) if node.startswith("nats-") else 0
+        yield (node, what, growth), growth <= allowed + pooled
 
 
 @promise

@@ -5,7 +5,6 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt};
 use model::KeyPair;
-use model::probe::STAMP_VARIABLE;
 use rand::Rng;
 use serde_json::{Value, json};
 
@@ -13,6 +12,7 @@ use crate::clock::{self, SECOND_US, now_us};
 use crate::handlers::{Handler, Runtime};
 use crate::load::Target;
 use crate::order;
+use crate::probe::STAMP_VARIABLE;
 use crate::record::{FunctionHistory, Timeline};
 use crate::session::Lab;
 

@@ -1,4 +1,4 @@
-//! Zips of the handlers in `handlers/`, which answer with [`model::probe::Evidence`].
+//! Zips of the handlers in `handlers/`, which answer with [`crate::probe::Evidence`].
 
 use std::io::{Cursor, Write};
 use std::path::Path;

@@ -16,6 +16,7 @@ pub mod load;
 pub mod order;
 pub mod packages;
 pub mod peers;
+pub mod probe;
 pub mod progress;
 pub mod receipts;
 pub mod record;

@@ -6,11 +6,12 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
-use model::{Role, probe};
+use model::Role;
 use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::clock::now_us;
+use crate::probe;
 use crate::record::Receipt;
 use crate::session::Lab;
 

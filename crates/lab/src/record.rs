@@ -63,7 +63,7 @@ pub struct Detail {
     pub cpu_us: u64,
 }
 
-/// What is kept of [`model::probe::Evidence`].
+/// What is kept of [`crate::probe::Evidence`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Run {
     pub sandbox: u64,
@@ -78,7 +78,7 @@ pub struct Run {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Outcome {
     Success,
-    /// 202, with the [fingerprint](model::probe::fingerprint) that the event's runs must have.
+    /// 202, with the [fingerprint](crate::probe::fingerprint) that the event's runs must have.
     Accepted {
         fingerprint: u32,
     },

@@ -24,7 +24,6 @@ mod mapping;
 mod network;
 mod pass;
 mod policy;
-pub mod probe;
 mod release;
 mod resource;
 mod runtime;

@@ -84,9 +84,8 @@ impl Registry {
             return connect(ClientProtocol::Http);
         }
         connect(ClientProtocol::Https).or_else(|error| {
-            // That is how rustls reports an answer that is not TLS. The error's type is lost on the way here.
-            let lacks_tls = format!("{error:#}").contains("InvalidContentType");
-            let may_fall_back = lacks_tls && uri.is_at_private_address() && credentials.is_none();
+            let may_fall_back =
+                error.chain().any(is_not_tls) && uri.is_at_private_address() && credentials.is_none();
             if may_fall_back { connect(ClientProtocol::Http) } else { Err(error) }
         })
     }
@@ -128,6 +127,17 @@ impl Registry {
             self.driver.call(client.pull_blob_stream(&self.login.reference, layer.digest.as_str()))?.stream;
         let stream = Box::pin(futures::StreamExt::fuse(stream));
         Ok(LayerReader { stream, piece: Bytes::new(), bytes_left: layer.bytes, driver: &self.driver })
+    }
+}
+
+/// Whether the server answered a handshake with something other than TLS.
+fn is_not_tls(error: &(dyn std::error::Error + 'static)) -> bool {
+    // An `io::Error` leaves what it wraps out of the chain of sources.
+    match error.downcast_ref().and_then(io::Error::get_ref) {
+        Some(wrapped) => is_not_tls(wrapped),
+        None => {
+            error.downcast_ref() == Some(&rustls::Error::from(rustls::InvalidMessage::InvalidContentType))
+        }
     }
 }
 

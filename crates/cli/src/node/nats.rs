@@ -18,7 +18,6 @@ use crate::machine::Machine;
 
 /// The server caches 8 MB blocks, and lets go of them only when Go collects garbage, so it should do that
 /// sooner than usual. A fixed limit would have it collect without end once its indexes outgrew that.
-/// The [`Supervisor`] sees to an idle one.
 pub const THRIFT: (&str, &str) = ("GOGC", "30");
 
 /// Each of our gauges, and where the monitor has its value.

@@ -6,11 +6,16 @@ use anyhow::{Context, Result, bail, ensure};
 use catalog::etcd::connect_to;
 use etcd_client::{AlarmAction, AlarmType, Client, Member};
 use futures::future::join_all;
+use http_body_util::{BodyExt, Limited};
+use hyper::Request;
+use hyper::client::conn::http1;
+use hyper::header::HOST;
+use hyper_util::rt::TokioIo;
 use model::{Node, NodeConfig, Role};
 use serde::Deserialize;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::audit::{self, State, TIMEOUT};
 use super::launch::peer_url;
@@ -176,12 +181,13 @@ pub async fn members_known_to(peer: &Node, config: &NodeConfig, identity: &wire:
         urls: Vec<String>,
     }
     let address = peer.peer_address.context("an etcd node has no peer address")?;
-    let mut stream = identity.connect_to_engine(Role::Etcd, address).await?;
-    stream.write_all(b"GET /members HTTP/1.0\r\n\r\n").await?;
-    // The body is one line. This port often closes a connection only 5 s after its answer.
-    let mut lines = BufReader::new(stream.take(1 << 16)).lines();
-    while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
-    let members: Vec<Listed> = serde_json::from_str(&lines.next_line().await?.context("no body")?)?;
+    let stream = identity.connect_to_engine(Role::Etcd, address).await?;
+    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
+    let request = Request::get("/members").header(HOST, address.to_string()).body(String::new())?;
+    let body = Limited::new(sender.send_request(request).await?.into_body(), 1 << 16);
+    let body = body.collect().await.map_err(anyhow::Error::from_boxed)?;
+    let members: Vec<Listed> = serde_json::from_slice(&body.to_bytes())?;
     let entry = |Listed { id, urls }: &Listed| match urls.contains(&peer_url(&config.node)) {
         true => format!("{}={}", config.node.name, urls.concat()),
         false => format!("{id:x}={}", urls.concat()),

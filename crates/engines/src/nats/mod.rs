@@ -1,7 +1,6 @@
 //! Supervision of a NATS server.
 
 mod blocks;
-mod garbage;
 mod scrub;
 mod supervisor;
 

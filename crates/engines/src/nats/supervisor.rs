@@ -8,7 +8,6 @@
 //! [mended](blocks::mend), and with no client connected, so that all clients find out afresh what the server holds.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -18,11 +17,12 @@ use jetstream::servers::Servers;
 use model::NodeConfig;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep};
 use wire::report_failure;
 
-use super::{blocks, garbage, scrub};
+use super::{blocks, scrub};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -56,7 +56,6 @@ impl Supervisor {
         let mut own = self.config.clone();
         own.topology.nodes = vec![own.node.clone()];
         let connection = Servers::connect(&own).expect("it is given one server")[0].clone();
-        tokio::spawn(garbage::collect_when_idle(self.config.node.metrics, connection.clone()));
         loop {
             let scrub = tokio::spawn(scrub::until_damaged(self.config.data_dir.clone(), connection.clone()));
             self.until_failure(server, &scrub).await;
@@ -83,7 +82,8 @@ impl Supervisor {
             if let Err(error) = self.adjust(server).await {
                 self.report("watch_disk", &error);
             }
-            let has_failed = health.contains("write error") || scrub.is_finished();
+            // The server gives this error no code.
+            let has_failed = health.to_string().contains("write error") || scrub.is_finished();
             if has_failed && opened.elapsed() > REOPEN_EVERY {
                 return;
             }
@@ -140,15 +140,15 @@ impl Supervisor {
     async fn config_digest(&self) -> String {
         loop {
             let figures = self.ask("varz").await.unwrap_or_default();
-            match figures.lines().find(|line| line.contains(r#""config_digest""#)) {
-                Some(line) => return line.to_owned(),
+            match figures["config_digest"].as_str() {
+                Some(digest) => return digest.to_owned(),
                 None => sleep(LOOK_EVERY).await,
             }
         }
     }
 
     async fn is_closed(&self) -> Result<bool> {
-        Ok(self.ask("jsz").await.context("the server does not answer")?.contains(r#""disabled": true"#))
+        Ok(self.ask("jsz").await.context("the server does not answer")?["disabled"] == true)
     }
 
     fn report(&self, task: &'static str, error: &anyhow::Error) {
@@ -187,12 +187,9 @@ impl Supervisor {
         Ok(())
     }
 
-    async fn ask(&self, page: &str) -> Option<String> {
-        ask_monitor(self.config.node.metrics, page).await
+    /// One of the server's monitoring pages.
+    async fn ask(&self, page: &str) -> Option<Value> {
+        let text = health::page(self.config.node.metrics, page, Duration::from_secs(2)).await.ok()?;
+        serde_json::from_str(&text).ok()
     }
-}
-
-/// One of the server's monitoring pages.
-pub(super) async fn ask_monitor(monitor: SocketAddr, page: &str) -> Option<String> {
-    health::page(monitor, page, Duration::from_secs(2)).await.ok()
 }

@@ -12,7 +12,6 @@ use anyhow::Result;
 use bytes::Bytes;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderValue, Request};
-use model::probe;
 use rand::distr::{Alphanumeric, Distribution, SampleString};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -24,6 +23,7 @@ use super::client::{Client, Lost, Reply};
 use super::{Call, Counts, Harvest, Plan, Tally, Target, pace};
 use crate::clock::{self, micros, now_us};
 use crate::order::{CheckoutAnswer, Order};
+use crate::probe;
 use crate::record::{Detail, Entry, Outcome, Run};
 use crate::stages::TIMING_HEADER;
 

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
-use model::{KeyPair, Secret, probe};
+use model::{KeyPair, Secret};
 use tokio::net::TcpListener;
 
 use super::remote::Generator;
 use super::*;
 use crate::clock::now_us;
+use crate::probe;
 use crate::record::Outcome;
 
 /// Answers like a handler, and then lets `tamper` at the evidence.

@@ -5,7 +5,6 @@ use std::io::Cursor;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use model::Role;
-use model::probe::STAMP_VARIABLE;
 use tokio::process::Command;
 
 use super::scaled;
@@ -14,6 +13,7 @@ use crate::faults::Fault;
 use crate::functions::{Function, Limit, Spec};
 use crate::handlers::Runtime;
 use crate::load::{Call, Pace, Spread, Stream};
+use crate::probe::STAMP_VARIABLE;
 use crate::session::{Invokes, Lab, Options};
 use crate::{clock, cpu, order, stats};
 

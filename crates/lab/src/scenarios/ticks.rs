@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use jiff::Timestamp;
-use model::{Role, probe};
+use model::Role;
 use serde_json::json;
 
 use super::scaled;
@@ -16,6 +16,7 @@ use crate::faults::Fault;
 use crate::functions::{Function, Spec};
 use crate::handlers::Runtime;
 use crate::load::{Call, Stream};
+use crate::probe;
 use crate::receipts::Collector;
 use crate::session::{Lab, Options};
 use crate::stats::{self, Sample};

@@ -1,5 +1,5 @@
 //! A worker backend with timers in place of processes, for tests of scale. Whatever a function's code, its
-//! sandboxes behave as the lab's handlers do (see [`model::probe`]), and echo any other payload.
+//! sandboxes behave as the lab's handlers do (see [`crate::probe`]), and echo any other payload.
 //!
 //! The rest of the worker, its scheduler included, is the code that ships. Start times are constants here, so
 //! they say nothing about real cold starts.
@@ -16,7 +16,6 @@ use std::time::Duration;
 use alarms::Alarms;
 use guard::Guard;
 use lease::Time;
-use model::probe::{self, Receipt, Witness};
 use model::{Invocation, Language, NodeConfig, Outcome, Runtime, Version};
 use protocol::Refusal;
 use sandbox::Deadlines;
@@ -27,6 +26,8 @@ use tokio::sync::Mutex;
 use tokio::time::sleep;
 use wire::now;
 use worker::backend::{Backend, Monitor, Sandbox, Template};
+
+use crate::probe::{self, Receipt, Witness};
 
 /// A real partition has about this many.
 const CORES_PER_HOST: usize = 8;

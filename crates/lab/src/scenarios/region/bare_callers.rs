@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use model::{AuthContext, Invocation, NodeConfig, PartitionId, Role, Seen, Target, probe};
+use model::{AuthContext, Invocation, NodeConfig, PartitionId, Role, Seen, Target};
 use protocol::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -22,6 +22,7 @@ use wire::{Identity, Limits, Receiver, Sender};
 use super::{RISE_S, Region};
 use crate::clock::{micros, now_us};
 use crate::load::Spread;
+use crate::probe;
 use crate::stats::Sample;
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 64 << 20, silence: Duration::from_secs(5) };

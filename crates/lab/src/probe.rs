@@ -6,9 +6,8 @@
 use std::borrow::Cow;
 use std::net::SocketAddr;
 
+use model::RequestId;
 use serde::{Deserialize, Serialize};
-
-use crate::RequestId;
 
 /// The environment variable that holds a function version's [`Evidence::stamp`].
 pub const STAMP_VARIABLE: &str = "PROBE_STAMP";
