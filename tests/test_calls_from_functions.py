@@ -203,7 +203,7 @@ def test_a_certificate_alone_lets_no_node_invoke_for_a_tenant(cluster, tenant, r
     greeting = json.dumps(caller | {"role": "", "has_created_role": False}).encode()
 
     heard = b""
-    with secured(connection, cluster.credentials(role), "lanternfish/9") as link:
+    with secured(connection, cluster.credentials(role), "lanternfish/10") as link:
         try:
             link.sendall(struct.pack(">H", len(greeting)) + greeting)
             link.sendall(

@@ -40,7 +40,7 @@ def callers(cluster, tmp_path):
     ],
 )
 def test_a_node_admits_only_the_roles_that_have_business_with_it(cluster, callers, role, expected):
-    admitted = {who for who in callers if is_answered(dial(cluster, role), callers[who], "lanternfish/9")}
+    admitted = {who for who in callers if is_answered(dial(cluster, role), callers[who], "lanternfish/10")}
     assert admitted == expected
 
 
@@ -102,7 +102,7 @@ def test_a_front_end_that_has_not_heard_of_a_revocation_lets_no_new_key_be_made(
     spare_operator = Caller(cluster, cluster.operator.http("POST", KEYS).json())
 
     def make_key(principal, key):
-        link = secured(dial(cluster, "control"), cluster.credentials("frontend"), "lanternfish/9")
+        link = secured(dial(cluster, "control"), cluster.credentials("frontend"), "lanternfish/10")
         assert link.recv(1) == b"+"
         control = http.client.HTTPConnection("control")
         control.sock = link

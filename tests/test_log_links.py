@@ -11,7 +11,7 @@ STORED, PAGE = 0, 1
 
 
 def linked(cluster, role):
-    link = secured(dial(cluster, "control"), cluster.credentials(role), "lanternfish/9")
+    link = secured(dial(cluster, "control"), cluster.credentials(role), "lanternfish/10")
     assert link.recv(1) == b"+"
     return link
 

@@ -48,7 +48,7 @@ def test_code_from_a_peer_is_sealed_too(cluster, stolen, tenant):
     names = {file.name for file in stored_zips(cluster) - before}
 
     def ask_peer(name):
-        with secured(dial(cluster, "worker", index=1), stolen, "lanternfish/9") as peer:
+        with secured(dial(cluster, "worker", index=1), stolen, "lanternfish/10") as peer:
             assert peer.recv(1) == b"+"
             peer.sendall(struct.pack(">QQQ", int(account), len(CODE), 0) + bytes.fromhex(name))
             return peer.makefile("rb").read()

@@ -17,7 +17,7 @@ impl ProtocolVersion {
     /// That of 0.2.0, the first release that can run beside another.
     pub const FIRST: Self = Self(9);
     /// Raise this once in each release that changes a message, a stored format or a rule.
-    const NEWEST: Self = Self(9);
+    const NEWEST: Self = Self(10);
 }
 
 /// That of a cluster which has recorded none.
