@@ -94,8 +94,8 @@ lacked a new log line, one retry came 0.2 s early after a timeout, and Garage tw
 Placement, etcd and NATS were level. The worker's cgroups followed the machine's load, and went once it was idle. Its disk grows with the run's 1,300 new functions, within `code_cache_mb`.
 
 **Control leaked.** We first blamed the cache of log indexes, but that is far too small. The heap held 6,700 S3 response headers, from all through the process's life. The cache of usage counted each
-object's length, often 500 bytes, but kept the whole buffer that it had been read into. cc4f34b0 fixed that, but no soak has run since. The worker's growth is not explained. Under half of its heap's bytes were not zero, so
-our guess is that the allocator keeps its peaks.
+object's length, often 500 bytes, but kept the whole buffer that it had been read into. cc4f34b0 fixed that, but no soak has run since. The worker's growth
+was [the allocator's](allocator.md).
 
 Logs made about 15 objects a second. Garage's second emptied node had not refilled after 16 minutes, which ended the bucket's faults after 21. With eight resync workers and no
 tranquility, its last 8,500 blocks took about a minute. That failure would have skipped the run's last steps, so a script made the same calls before the cluster was stopped. The audit now goes on by itself.

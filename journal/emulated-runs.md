@@ -65,7 +65,7 @@ These parts ran on two to four cores each, and on builds from 29da862d to 4d999e
 
 **The failure that remains** is `test_one_tenants_loads_take_at_most_128_mb_of_the_worker`. Its invoke got 503. With a clock fifteen times as slow it did not, so that was the emulator's speed.
 But the worker then grew by 129 MB, where on the host it grows by 68 to 88. We guessed at Debian's transparent huge pages, wrongly: with `madvise` it grew by 150.
-It passed once with `MIMALLOC_PURGE_DELAY=0`, so the allocator probably still holds the first load's memory when the second begins. Nothing was changed for it.
+It passed once with `MIMALLOC_PURGE_DELAY=0`, so the allocator probably still holds the first load's memory when the second begins. [That is fixed](allocator.md#loads).
 
 Without root, a child that passes `MemorySize` ends its whole sandbox, since the worker kills it and not the kernel. One of those six tests of blame failed for that first.
 

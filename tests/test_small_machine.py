@@ -414,9 +414,24 @@ def test_a_neighbours_unpacked_files_leave_room_for_a_run(small_machine):
         assert [shop.invoke(event={"mb": 220}).result for _ in range(2)] == ["finished"] * 2
 
 
-def worker_peak_mb(cluster):
+def worker_mb(cluster, figure):
     status = Path(f"/proc/{cluster.node('worker-0')['pid']}/status").read_text()
-    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+    return int(re.search(rf"{figure}:\s*(\d+)", status)[1]) >> 10
+
+
+def worker_peak_mb(cluster):
+    return worker_mb(cluster, "VmHWM")
+
+
+def test_an_idle_worker_gives_back_the_memory_of_large_payloads(own_cluster):
+    cluster = own_cluster("--workers", 1, "--partitions", 1, "--hosts-per-worker", 1)
+    tenant, event = cluster.new_tenant(), b'"%s"' % (b"x" * 6_000_000)
+    tenant.deploy(code=zip_of({"index.py": "handler = lambda event, _: event"}), Timeout=100)
+
+    answers = at_once(8, lambda _: tenant.http("POST", "/2015-03-31/functions/sample/invocations", event))
+
+    assert [answer.status for answer in answers] == [200] * 8
+    eventually(lambda: worker_mb(cluster, "RssAnon") < 32)
 
 
 def test_one_tenants_loads_take_at_most_128_mb_of_the_worker(own_cluster):

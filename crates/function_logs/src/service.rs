@@ -47,8 +47,6 @@ pub struct LogService {
 impl LogService {
     /// Returns at once, whether or not the bucket and the other nodes are up.
     pub fn start(config: &NodeConfig, bucket: Bucket, clock: StoreClock, mirror: Mirror) -> Result<Self> {
-        // Buffers come and go on many threads, and a huge page stays resident while any part of it is in use.
-        _ = rustix::thread::disable_transparent_huge_pages(true);
         let clock = Box::new(move || clock.now_at_least());
         let storage = Storage::new(
             bucket,

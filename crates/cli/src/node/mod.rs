@@ -1,5 +1,6 @@
 //! Being one node. A role that has work to finish listens for SIGTERM itself; the others just die of it.
 
+mod allocator;
 pub mod etcd;
 mod metric_help;
 pub mod nats;
@@ -46,6 +47,7 @@ pub async fn run(machine: &Machine, name: &str, worker: WorkerRole) -> Result<()
     tracing::info!(node = name, version = Release::current().number, "starting");
 
     if !node.role.is_engine() {
+        allocator::configure(node.role);
         grow_descriptor_table(most_files).context("growing the table of file descriptors")?;
         telemetry::serve_metrics(&config)?;
     }

@@ -14,7 +14,7 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use model::{NodeConfig, READY_GAUGE, Release};
 use tracing_subscriber::EnvFilter;
 
-use super::{NodeVersion, metric_help, readiness};
+use super::{NodeVersion, allocator, metric_help, readiness};
 use crate::machine::{NODE_HEADER, SavedClusterVersion};
 
 const SECONDS: [f64; 17] =
@@ -97,5 +97,6 @@ async fn sweep(recorder: PrometheusHandle, data_dir: PathBuf) {
         SavedClusterVersion::beside(&data_dir).update();
         tokio::time::sleep(SWEEP).await;
         recorder.run_upkeep();
+        allocator::purge();
     }
 }

@@ -21,6 +21,7 @@ use super::{Cache, IO_POOL, Name, Source, State, Unpacked, remove_later};
 
 /// A load may wait several times: for its zip, for its files, and whenever other loads have taken the room first.
 const WAIT_FOR_DISK: Duration = Duration::from_secs(5);
+const MAX_UNPURGED_ZIP_BYTES: u64 = 8 << 20;
 
 impl<S: Source> Cache<S> {
     pub(super) async fn load(
@@ -38,6 +39,10 @@ impl<S: Source> Cache<S> {
             // It has left the loading room meanwhile, which others need.
             self.wait_for_disk(name, bytes).await;
             loaded = self.try_load(name, code, image.as_ref()).await;
+        }
+        if code.zip_bytes > MAX_UNPURGED_ZIP_BYTES {
+            // The next load may not be given the memory that this one has freed, and the two would then add up.
+            IO_POOL.spawn_blocking(|| mimalloc::collect(true));
         }
         let unpacked = loaded.map_err(|error| {
             tracing::warn!(%tenant, hash = %code.hash, "can't load code: {error:#}");

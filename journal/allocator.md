@@ -1,0 +1,36 @@
+# The allocator's retention
+
+**The problem.** In [an hour's soak](audit-runs.md#an-hours-soak) a worker grew from 64 to 263 MB, and did not shrink when idle. And [on Debian's kernel](emulated-runs.md#results) two
+loads of large zips, one after the other, took up to 150 MB.
+
+**It was no leak.** mimalloc's heap profiler (`MIMALLOC_PROFILE`) found 3 MB alive in a worker at the start of the short audit's load, 5 MB after three minutes and 7 MB at the end.
+The growth was links' buffers and idle tasks, which have bounds. The allocator kept the rest, for three reasons.
+
+- It asks for transparent huge pages, even where the kernel's setting is `madvise`. Each of a worker's 40 to 70 threads has pages of its own, which pin 2 MB apiece.
+- With huge pages, it releases only whole free ranges of 2 MB.
+- It releases memory only from a thread that is allocating, so an idle process keeps its peak.
+
+We gave the short audit's four workers different options, never killed them, and ran its load for seven minutes on a busy machine. Figures are anonymous MB.
+
+| | After 20 s | 90 s | 7 min | Idle again |
+|---|---|---|---|---|
+| As it was | 74 | 102 | 146 | 145 |
+| A purge each second, in ranges of 64 KB | 50 | 72 | 172 | 176 |
+| **The same without huge pages** | 17 | 33 | 46 | 49 |
+| And with no delay before a purge | 15 | 24 | 40 | 39 |
+
+**A wrong guess.** We expected the second row to be enough. The kernel makes huge pages again from what was purged, and that worker went on growing while idle.
+
+We declined the last row, since every large payload would then fault all its pages in on the event loop. A dispatcher went from 57 to 17 MB without huge pages. Control nodes already had none.
+Front-ends and placement nodes keep theirs, because they have few threads and large, cold heaps. They get the purge each second.
+
+## Loads
+
+| Two zips of 48 MB, one run each | The peak rose by, MB | Held 7 s later, beyond the start |
+|---|---|---|
+| As it was | 68 | 58 |
+| A purge each second, and no huge pages | 75 | 2 |
+| And with no delay | 53 | 3 |
+| **The second row, and a purge after each load** | 60 | 0 |
+
+So the second load does not reuse all that the first has freed within the delay of 4 s. A load of over 8 MB now ends with a purge. We did not repeat this on the emulated kernel.
