@@ -103,6 +103,7 @@ impl Invoker {
         let (call, mut step) = begin(now);
         let (arrived, is_counted) = (call.arrived(), !call.is_second_run());
         let mut open = OpenCall { call, owners: &self.owners };
+        wire::CALLS.set(wire::CALLS.get() + 1);
         let mut sent = now;
         loop {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
@@ -146,6 +147,8 @@ impl Invoker {
                     sent = now;
                     let worker = self.workers.at(grant().worker);
                     let run = pin!(worker.run(grant(), budget, invocation));
+                    let _polling =
+                        (wire::switch!("LF_POLL_RUN", 0) == 1).then(|| self.owners.poller.expect_message());
                     self.deadlines.within(until - now, run).await.unwrap_or_else(|| worker.why_no_answer())
                 }
                 Step::Finish(result) => {
@@ -232,6 +235,7 @@ impl OpenCall<'_> {
 
 impl Drop for OpenCall<'_> {
     fn drop(&mut self) {
+        wire::CALLS.set(wire::CALLS.get().saturating_sub(1));
         self.call.give_back();
         self.return_unused();
     }
