@@ -110,6 +110,7 @@ gone from the tree; where it was built, its file names the commit.
 
 - [tenant-deletion](tenant-deletion.md): why a deleted tenant leaves a tombstone.
 - [upgrades](upgrades.md): two releases side by side.
+- [one-home](one-home.md): what the design review's lists of hand-written code became, and what stays.
 - [operating](operating.md): one way to run a cluster, on a laptop or a fleet.
 - [deploy-surprises](deploy-surprises.md): ignored files, variables, canaries and rollbacks in the command line.
 - [deploy-packages](deploy-packages.md): uv in place of a patched pip, and trying a version before it goes live.

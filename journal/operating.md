@@ -39,3 +39,7 @@ over, a worker drained, a store machine destroyed and replaced at a new address,
 26,961 invokes failed, and none of 73,282 events was lost. Every disk was then emptied, and 964 functions restored from
 a backup in 6 s. The dashboard's queries run against a real Prometheus in the tests, but nobody has looked at it in
 Grafana.
+
+**The guides were followed again for 0.2.0,** from the archive, with network and mount namespaces for the five machines and the operator's. They covered Garage's set-up, installing, draining, a hand-over,
+a new partition, a tenant's move, an emptied store machine, five etcd members, a new authority and a restore. Systemd only verified the units.
+One step was missing: the first commands ran before etcd had formed, so the guide now has `machine wait`. Their error named a front-end by its certificate's name, and now gives its address.

@@ -85,6 +85,7 @@ def test_down_leaves_nothing_of_paused_killed_or_restarted_nodes(own_cluster):
 
     assert [trace for trace in traces if lingers(trace)] == []
     assert str(cluster.dir) not in Path("/proc/mounts").read_text()
+    assert "can't reach 127.0.0.1:" in cluster.cli("tenant", "list", check=False).stderr
 
 
 def test_a_taken_port_is_named_and_the_failed_start_leaves_nothing(folder):

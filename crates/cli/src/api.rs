@@ -1,6 +1,7 @@
 //! Signed calls to a cluster, as a tenant or as its operator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,6 +31,8 @@ pub struct Api {
     http: reqwest::Client,
     /// Any of them will do.
     endpoints: Vec<String>,
+    /// Of those endpoints whose names only the cluster's certificates know.
+    addresses: BTreeMap<String, SocketAddr>,
     signer: sigv4::Signer,
     pub access_key_id: String,
     has_made_a_change: AtomicBool,
@@ -92,6 +95,7 @@ impl Api {
         Ok(Self {
             http: http.connect_timeout(Duration::from_secs(2)).build()?,
             endpoints,
+            addresses: BTreeMap::new(),
             signer: sigv4::Signer::new(key, region),
             access_key_id: key.access_key_id.clone(),
             has_made_a_change: false.into(),
@@ -126,9 +130,11 @@ impl Api {
         for node in firsts.into_iter().chain(frontends) {
             let host = wire::node_hostname(&node.name);
             http = http.resolve(&host, node.address);
-            endpoints.push(format!("https://{host}:{}", node.address.port()));
+            endpoints.push((format!("https://{host}:{}", node.address.port()), node.address));
         }
-        Self::over(http, endpoints, &topology.region, &files::read_json(&dir.join(OPERATOR_KEY_FILE))?)
+        let urls = endpoints.iter().map(|(url, _)| url.clone()).collect();
+        let api = Self::over(http, urls, &topology.region, &files::read_json(&dir.join(OPERATOR_KEY_FILE))?)?;
+        Ok(Self { addresses: endpoints.into_iter().collect(), ..api })
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -185,7 +191,8 @@ impl Api {
                 }
                 Err(error) if error.is_connect() || is_read => {
                     let cause = anyhow!(error).root_cause().to_string();
-                    failure = Unreachable { endpoint: endpoint.clone(), cause }.into();
+                    let endpoint = self.addresses.get(endpoint).map_or(endpoint.clone(), ToString::to_string);
+                    failure = Unreachable { endpoint, cause }.into();
                 }
                 Err(error) => {
                     return Err(error).context("no answer came, so the call may or may not have worked");
