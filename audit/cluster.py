@@ -82,7 +82,7 @@ class Cluster:
 
     def dead_letters(self, key):
         lines = run(PROGRAM, "events", "list", "--json", env=self.environment(key)).splitlines()
-        return [json.loads(line)["id"] for line in lines]
+        return {letter["id"]: letter for letter in map(json.loads, lines)}
 
     def fetch(self, node, page):
         with contextlib.suppress(OSError), urllib.request.urlopen(self.nodes[node][page], timeout=1) as reply:

@@ -15,10 +15,9 @@ from .record import grouped
 CGROUPS = Path("/sys/fs/cgroup")
 GROWTH = {"memory_mb": 128, "descriptors": 64, "cgroups": 32, "disk_mb": 256}
 # Go frees a NATS server's pooled buffers after three collections, which come two minutes apart when it is idle.
-POOLED_BY_NATS = {"memory_mb": 128}
+NATS_POOLS_LAST_S = 400
 LONG_LIFE_S = 600
-LONGEST_IDLE_S, FILES_PER_SANDBOX = KEEP_ALIVE_S + 3, 4  # Both from docs/operations.md.
-CACHED_FILE = re.compile(r"(cpu|memory|pids)\.[\w.]+|cgroup\.events")
+LONGEST_IDLE_S, FILES_PER_SANDBOX = KEEP_ALIVE_S + 3, 3  # Both from docs/operations.md.
 PORT, ESTABLISHED = 9001, "01"
 PANIC = re.compile(r"panicked at|^panic: |^fatal error: ")
 
@@ -34,8 +33,22 @@ class Watch:
             self.sample("load")
             time.sleep(5)
 
-    def sample(self, phase):
-        for node in self.nodes:
+    def sample_once_idle(self) -> None:
+        """A NATS server that holds too much is measured again until it can have freed its pools. The last sample counts."""
+        self.sample("after")
+        before = {sample.node: sample.memory_mb for sample in self.journal.read("samples", '"before"')}
+        end = time.time() + NATS_POOLS_LAST_S
+        while time.time() < end:
+            after = {sample.node: sample.memory_mb for sample in self.journal.read("samples", '"after"')}
+            grown = {name for name in before if after.get(name, 0) - before[name] > GROWTH["memory_mb"]}
+            servers = [node for node in self.nodes if node.name in grown and node.name.startswith("nats")]
+            if not servers:
+                return
+            time.sleep(10)
+            self.sample("after", servers)
+
+    def sample(self, phase, nodes=None):
+        for node in nodes or self.nodes:
             with contextlib.suppress(OSError, TypeError, ValueError):  # It is dead just now.
                 at, held = time.time(), self.measure(node)
                 self.journal.write("samples", node=node.name, phase=phase, at=at, **held)
@@ -52,8 +65,9 @@ class Watch:
         return {
             "pid": pid,
             "memory_mb": int(memory_kb) >> 10,
-            "descriptors": len(files) - len(cached(files)),
+            "descriptors": len(files),
             "cgroups": len(cgroups),
+            "populated": sum(map(is_populated, cgroups)),
             "disk_mb": int(re.match(r"\d+", disk)[0]),
             # Looked for last, so that whatever is found was among those counted.
             "clients": len(client_sockets(pid).intersection(files)),
@@ -117,10 +131,10 @@ def open_files(pid):
     return files
 
 
-def cached(files: list[str]) -> set[Path]:
-    """A worker keeps its cgroups' figures open while it reads them. A second copy is a leak, as is a removed cgroup's."""
-    paths = (path for path in map(Path, files) if path.is_relative_to(CGROUPS))
-    return {path for path in paths if CACHED_FILE.fullmatch(path.name) and os.path.exists(path)}
+def is_populated(cgroup: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return "populated 1" in (cgroup / "cgroup.events").read_text()
+    return False
 
 
 def client_sockets(pid):

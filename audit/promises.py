@@ -9,7 +9,7 @@ from .excuses import SLACK_S, blackout, disturbed, stale, two_stores_down
 from .features import CLONED, LIMITED, MOVING, RETRIED, RETRYING, STREAMED
 from .history import History
 from .hostile import ACTS
-from .leaks import GROWTH, POOLED_BY_NATS, long_lives
+from .leaks import GROWTH, long_lives
 from .record import Fact, grouped
 from .workload import ALIASED, BYSTANDERS, DIARY, EVENTS, PARCELS, POLITE, REBORN, RESERVED, TENANTS
 
@@ -53,9 +53,9 @@ def retries_wait(record):
         for run, retry in itertools.pairwise(record.runs_by_token[call.token]):
             both, carriers = Fact(sent=run.began, done=retry.began), ("dispatcher", "placement", "worker")
             if run.step == "failed" and not disturbed(record, both, carriers, OUTAGE_S):
-                # A witness that is far behind reads the last line after the run has timed out.
-                may_have_timed_out = run.at - run.began + run.waited >= TIMEOUT_S - SLACK_S
-                failed = run.arrived if may_have_timed_out else run.at
+                # A run that timed out before the witness read its last line had failed by then.
+                timed_out = run.deadline < run.at and run.at - run.began + run.waited >= TIMEOUT_S - SLACK_S
+                failed = max(run.arrived, run.deadline) if timed_out else run.at
                 yield (run, retry), retry.began - failed >= RETRY_S * 0.99  # Clocks drift.
 
 
@@ -452,8 +452,10 @@ def nothing_leaks(record):
     after = {sample.node: sample for sample in record.samples if sample.phase == "after"}
     for node, (what, allowed) in itertools.product(before, GROWTH.items()):
         growth = getattr(after.get(node), what, math.inf) - getattr(before[node], what)
-        pooled = POOLED_BY_NATS.get(what, 0) if node.startswith("nats-") else 0
-        yield (node, what, growth), growth <= allowed + pooled
+        if what in ("cgroups", "descriptors") and node in after:
+            # Standby templates that have since moved to other workers would otherwise hide a leak of their size.
+            growth += max(0, before[node].populated - after[node].populated)
+        yield (node, what, growth), growth <= allowed
 
 
 @promise

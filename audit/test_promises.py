@@ -4,7 +4,6 @@ import itertools
 
 import pytest
 
-from . import leaks
 from .cluster import ROLES
 from .features import CLONED, PROVISIONED, RETRIED, RETRIED_AT_LIMIT, STREAMED
 from .hostile import ACTS
@@ -60,7 +59,7 @@ class Story(Record):
         self.run("threw", f"{DIARY}/1", at=14, step="failed")
         self.ask("overran", DIARY, at=16, done=20, act="overrun", error="Sandbox.Timedout")
         held = dict(memory_mb=20, descriptors=50, cgroups=10, disk_mb=1, clients=0, sandboxes=[])
-        held.update(node="worker-0")
+        held.update(node="worker-0", populated=0)
         self.samples += [Fact(phase="before", **held), Fact(phase="after", **held)]
         self.samples += [Fact(phase="load", pid=7, at=at, **held) for at in range(0, 1000, 100)]
         found = {"dead letters": ["poison"], "logs": ["roll call"], "leftovers": []}
@@ -100,7 +99,7 @@ class Story(Record):
 
     def run(self, token, code, at, step="finished", sandbox=None):
         names = dict(run=token, token=token, request_id=token, sandbox=sandbox or token)
-        times = dict(began=at, until=at + 0.8, at=at + 0.8, arrived=at + 0.8, waited=0)
+        times = dict(began=at, until=at + 0.8, at=at + 0.8, arrived=at + 0.8, waited=0, deadline=at + 4)
         self.runs.append(Fact(code=code, step=step, **times, **names))
 
     def serve(self, token, function, at, version=1, sandbox=None, **facts):
@@ -111,12 +110,16 @@ class Story(Record):
         for sample in self.samples[-2:]:
             vars(sample).update(figures)
 
+    def lose_templates(self, leaving):
+        vars(self.samples[0]).update(populated=100, cgroups=110, descriptors=150)
+        setattr(self.samples[1], leaving, getattr(self.samples[0], leaving))
+
     def grow_busier(self, idle_s=1, descriptors=0, cgroups=0):
         """By 100 clients, 40 sandboxes, and what else is given."""
         names = [f"busy {number}" for number in range(40)]
         for name, sample in itertools.product(names, self.samples[-2:]):
             self.run(name, f"{PAGE}/1", at=sample.at - idle_s - 0.8)
-        self.hold_late(clients=100, sandboxes=names, descriptors=310 + descriptors, cgroups=50 + cgroups)
+        self.hold_late(clients=100, sandboxes=names, descriptors=270 + descriptors, cgroups=50 + cgroups)
 
     def alter_call(self, token, **facts):
         vars(next(call for call in self.calls if call.token == token)).update(facts)
@@ -164,6 +167,8 @@ PLANTED = [
     ("service_goes_on", lambda s: s.ask("unserved", PAGE, at=23, status=503)),
     ("nodes_recover", lambda s: setattr(s.faults[0], "trouble", "not ready")),
     ("nothing_leaks", lambda s: s.samples.pop(1)),
+    ("nothing_leaks", lambda s: s.lose_templates(leaving="cgroups")),
+    ("nothing_leaks", lambda s: s.lose_templates(leaving="descriptors")),
     *[
         ("nothing_leaks", lambda s, what=what: setattr(s.samples[1], what, 300))
         for what in ("memory_mb", "descriptors", "cgroups", "disk_mb")
@@ -182,7 +187,9 @@ PLANTED = [
     ),
     ("retries_wait", lambda s: s.run("poison", "mail/send/1", at=16)),
     ("retries_wait", lambda s: s.alter_run("poison", at=12.1, waited=0.3)),
-    ("retries_wait", lambda s: s.alter_run("poison", arrived=12.1, at=17.1, waited=5)),
+    ("retries_wait", lambda s: s.alter_run("poison", arrived=12.1, at=17.1, waited=5, deadline=11.9)),
+    ("retries_wait", lambda s: s.alter_run("poison", at=16.8, waited=5, deadline=12.1)),
+    ("retries_wait", lambda s: s.alter_run("poison", at=12.1, waited=2.5, deadline=12.2)),
     ("errors_are_true", lambda s: s.alter_run("threw", step="finished")),
     ("errors_are_true", lambda s: s.alter_call("overran", done=19.8)),
     ("errors_are_true", lambda s: s.run("overran", f"{DIARY}/1", at=16)),
@@ -251,14 +258,6 @@ def test_more_work_is_no_leak():
     assert all(held for _, held in nothing_creeps(story))
 
 
-def test_only_one_copy_of_a_live_cgroups_figures_is_excused(tmp_path, monkeypatch):
-    monkeypatch.setattr(leaks, "CGROUPS", tmp_path)
-    for name in ("cpu.stat", "cgroup.procs"):
-        (tmp_path / name).touch()
-    held = [str(tmp_path / name) for name in ("cpu.stat", "cpu.stat", "cgroup.procs", "removed/cpu.stat")]
-    assert leaks.cached(held) == {tmp_path / "cpu.stat"}
-
-
 def test_an_answer_that_was_only_read_late_is_in_time():
     story = Story()
     story.alter_call("page", done=16)
@@ -267,15 +266,15 @@ def test_an_answer_that_was_only_read_late_is_in_time():
 
 def test_a_failure_that_was_only_heard_late_makes_no_retry_early():
     story = Story()
-    story.alter_run("poison", at=16.8, waited=5)
+    story.alter_run("poison", at=16.8, waited=5, deadline=11.9)
     assert all(held for _, held in retries_wait(story))
 
 
 def test_a_run_lasts_only_as_long_as_the_witness_can_prove():
     said = [("begin", 1), ("alive", 2), ("finished", 9)]
-    steps = [Fact(run="a", step=step, at=at, waited=0) for step, at in said]
+    steps = [Fact(run="a", step=step, at=at, waited=0, left=3) for step, at in said]
     [run] = runs_of(steps)
-    assert (run.began, run.until, run.step) == (1, 2, "finished")
+    assert (run.began, run.until, run.deadline, run.step) == (1, 2, 5, "finished")
 
 
 def test_ten_minutes_of_timetable_fail_every_role_in_every_way():

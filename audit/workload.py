@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import time
+from collections import ChainMap
 from concurrent.futures import ThreadPoolExecutor
 
 from botocore.exceptions import BotoCoreError, ClientError
@@ -186,11 +187,11 @@ def look_back(clients):
     time.sleep(TIMEOUT_S + 3)  # Until every lease has ended.
     accepted = {call.token: call.request_id for call in journal.read("calls", '"status": 202')}
     for _ in range(12):
-        dead = [line for tenant in TENANTS for line in clients.cluster.dead_letters(clients.keys[tenant])]
+        dead = ChainMap(*[clients.cluster.dead_letters(clients.keys[tenant]) for tenant in TENANTS])
         if set(unfinished(journal, accepted).values()) <= set(dead):
             break
         time.sleep(5)
-    journal.write("endings", what="dead letters", found=dead)
+    journal.write("endings", what="dead letters", found=list(dead), letters=list(dead.values()))
 
     clients.reserve(CAPPED, RESERVED[CAPPED])
     for name, limit in [

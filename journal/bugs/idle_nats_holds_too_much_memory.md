@@ -20,4 +20,4 @@ indexes alone are over 32 MB gets all ten collections each time.
 [had failed before](../audit.md). The profiler can start a collection directly, but listens on the server's public address, with no login.
 
 **Taken out again.** The design review found the fix worse than the fault: 300 MB of refused messages, to free sooner what Go frees by itself in about six minutes. It asked for the audit's bound to be corrected instead.
-`nothing_leaks` now allows an idle NATS server 128 MB of pooled buffers beyond other nodes' 128, which is looser. `nothing_creeps`, which finds a real leak by the floor under load, still allows it only 128. The test went with the mechanism.
+A bound of 256 MB would have passed a real leak of that size. So `nothing_leaks` still allows 128, but gives a NATS server that holds more 400 s to free it. The test went with the mechanism.
