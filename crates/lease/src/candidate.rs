@@ -17,6 +17,8 @@ const GRACE: Duration = Duration::from_millis(500);
 const TURN: Duration = Duration::from_millis(60);
 /// The same when the whole cell is starting, and the better candidate may not be up yet.
 const TURN_AT_START: Duration = Duration::from_millis(400);
+/// A node that was starved waits this much longer. It owns nothing, so it would otherwise be the first to bid.
+const WAIT_IF_STARVED: Duration = Duration::from_millis(200);
 const BID_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// All times are on the node's awake clock.
@@ -56,7 +58,13 @@ impl Candidate {
             .retain(|host, _| before.cell.roster.contains(host) || !after.cell.roster.contains(host));
     }
 
-    pub fn tick(&mut self, config: &PlacementConfig, catalog: &Catalog, context: &mut Context) {
+    pub fn tick(
+        &mut self,
+        config: &PlacementConfig,
+        was_starved: bool,
+        catalog: &Catalog,
+        context: &mut Context,
+    ) {
         self.complaints.retain(|_, complaint| context.awake - complaint.at < COMPLAINT_LIFE);
         if context.awake < self.not_before || !self.is_wanted(catalog) {
             self.wanted_since = self.wanted_since.filter(|_| !self.complaints.is_empty());
@@ -64,6 +72,7 @@ impl Candidate {
         }
         let urgent = self.complaints.values().any(|complaint| complaint.had_owner);
         let wait = if urgent { TURN } else { TURN_AT_START } * self.rank(config, catalog, context.zones);
+        let wait = if was_starved { wait + WAIT_IF_STARVED } else { wait };
         if context.awake - *self.wanted_since.get_or_insert(context.awake) >= wait + self.doubt(catalog) {
             self.bid(config, catalog, context);
         }

@@ -30,6 +30,8 @@ pub struct Placement {
     unreachable: Unreachable,
     /// The node fills this in, if the cluster has zones.
     pub zones: Zones,
+    /// The node keeps this up to date, from its [`Balancer`](crate::balance::Balancer::was_starved).
+    pub was_starved: bool,
     queue: AcquireQueue,
 }
 
@@ -91,6 +93,7 @@ impl Placement {
             partitions,
             unreachable: Unreachable::new(),
             zones: Zones::default(),
+            was_starved: false,
             queue: AcquireQueue::default(),
         }
     }
@@ -254,7 +257,7 @@ impl Placement {
         };
         match &mut self.partitions[usize::from(partition.0)] {
             Standing::Candidate(candidate) => {
-                candidate.tick(&self.config, &self.catalog, context);
+                candidate.tick(&self.config, self.was_starved, &self.catalog, context);
                 false
             }
             Standing::Owner(owner) => owner.tick(context),

@@ -298,3 +298,14 @@ fn a_partition_whose_load_cuts_each_owner_off_from_etcd_comes_to_rest() {
 
     assert!(region.bids <= 10, "it keeps moving: {} times", region.bids);
 }
+
+#[test]
+fn a_node_remembers_for_some_minutes_that_it_was_starved() {
+    let mut region = Region::new(3, &[0, 1]);
+    region.nodes[0].cpu = 0.2;
+    let were_starved =
+        |it: &Region| Vec::from_iter(it.nodes.iter().map(|node| node.balancer.was_starved(it.now)));
+
+    assert_eq!(were_starved(region.run(90.0)), [true, false, false]);
+    assert_eq!(were_starved(region.run(600.0)), [false; 3]);
+}

@@ -89,6 +89,7 @@ impl Balancing {
         let was_on_trial = balancer.is_on_trial();
         self.node.step(|placement, now, out| {
             let (report, bid) = balancer.step(sample, &placement.owned(now), links, placement.catalog(), now);
+            placement.was_starved = balancer.was_starved(now);
             self.peers.borrow().values().for_each(|peer| peer.send(&report));
             if let Some(HandOver { partition, reason, .. }) = bid {
                 tracing::info!(%partition, ?reason, "bidding for a partition that its owner wants to hand over");

@@ -33,6 +33,8 @@ pub struct Balancer {
     /// A node that has lost a partition takes none for a while, which is what prevents flapping. Load can follow a partition
     /// from node to node. A cut does so only if load is its cause, so an owner that is cut off is relieved all the same.
     hold_down: Backoff,
+    /// When it last lost a partition for want of CPU, unless it has passed a trial since.
+    starved_at: Option<Time>,
     is_cut_from_etcd: bool,
     is_stopping: bool,
 }
@@ -60,6 +62,7 @@ impl Default for Balancer {
             trial: None,
             next_trial: Backoff::new(MIN_TRIAL_BACKOFF, MAX_TRIAL_BACKOFF),
             hold_down: Backoff::new(MIN_HOLD_DOWN, MAX_HOLD_DOWN),
+            starved_at: None,
             is_cut_from_etcd: false,
             is_stopping: false,
         }
@@ -85,6 +88,11 @@ impl Balancer {
         let is_stopping =
             |peer: &NodeReport| peer.proposal.is_some_and(|it| it.reason == HandOverReason::Stopping);
         !self.is_cut_from_etcd && self.peers.values().any(|(peer, _)| !is_stopping(peer))
+    }
+
+    /// A takeover has no time for a trial, so it goes by the node's recent past.
+    pub fn was_starved(&self, now: Time) -> bool {
+        self.starved_at.is_some_and(|at| now - at < MAX_HOLD_DOWN)
     }
 
     /// While this is true, the node must not let its thread sleep.
@@ -116,6 +124,11 @@ impl Balancer {
         let is_surplus = |partition| surplus.is_some_and(|proposal| proposal.partition == partition);
         if before.difference(&self.owned).any(|&lost| !is_surplus(lost)) && self.hold_down.is_over(now) {
             self.hold_down.begin(now);
+        }
+        if let Some(HandOver { partition, reason: HandOverReason::Starved { .. }, .. }) = self.proposal
+            && !self.owned.contains(&partition)
+        {
+            self.starved_at = Some(now);
         }
         if !self.owned.is_subset(&before) {
             self.next_trial = Backoff::new(MIN_TRIAL_BACKOFF, MAX_TRIAL_BACKOFF);
@@ -191,7 +204,7 @@ impl Balancer {
         }
         let has_passed = self.trial.take()?.into_iter().all(|stalled| stalled <= max_stalled_percent);
         if has_passed {
-            self.proposed_since = None;
+            (self.proposed_since, self.starved_at) = (None, None);
         }
         has_passed.then_some(proposal)
     }
