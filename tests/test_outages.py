@@ -264,7 +264,6 @@ def test_a_node_that_starts_on_an_empty_disk_while_etcd_is_down_is_ready(own_clu
     eventually(lambda: is_ready(cluster.node(node["name"])), within=10)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_a_worker_that_restarts_while_etcd_is_down_serves_again(own_cluster):
     cluster = own_cluster("--workers", 3, "--partitions", 1)
     cluster.kill_all("etcd")

@@ -53,15 +53,10 @@ impl Owner {
         self.order(index, HostCommand::Fence { call: self.members[index].call, stamp: context.now }, context);
     }
 
-    fn has_asked_etcd_about(&self, index: MemberIndex) -> bool {
-        let member = &self.members[index];
-        self.leader_lease.confirmed_after(member.incarnation_since)
-    }
-
     /// A host that has missed our call may go on following a predecessor, and then sends us nothing.
     pub(super) fn call_again(&mut self, index: MemberIndex, context: &mut Context) {
         let member = &self.members[index];
-        let may_name_it = member.incarnation.is_none() || self.has_asked_etcd_about(index);
+        let may_name_it = member.incarnation.is_none() || self.may_admit(index);
         if member.reported.is_none()
             && member.position.is_some()
             && member.order != Some(HostOrder::Retire)
@@ -116,10 +111,10 @@ impl Owner {
         let follows_us = from.epoch == Some(self.epoch);
         if follows_us && member.in_step {
             member.hear(&heartbeat, self.recounts.rounds, context);
-        }
-        if !member.in_step && member.called_at.is_none_or(|at| context.now - at >= CALL_AGAIN_AFTER) {
+            self.count_report(index);
+        } else if !member.in_step && member.called_at.is_none_or(|at| context.now - at >= CALL_AGAIN_AFTER) {
             // A restarted host may have followed a successor of ours before it forgot.
-            if from.epoch.is_some() || self.has_asked_etcd_about(index) {
+            if from.epoch.is_some() || self.may_admit(index) {
                 self.fence(index, context);
             } else {
                 self.leader_lease.must_ask = true;
@@ -162,9 +157,8 @@ impl Owner {
         }
         member.hear(&report.heartbeat, self.recounts.rounds, context);
         (member.in_step, member.incarnation, member.worker) = (true, Some(incarnation), Some(report.worker));
-        member.zone = report.zone;
-        self.unreported.witness(member.host, report.levels.as_deref());
-        self.unreported.account_for(member.host);
+        (member.zone, member.reported_levels) = (report.zone, report.levels);
+        self.count_report(index);
         self.gathering = self.gathering.map(|_| context.awake);
         self.send_levels(index, context);
 

@@ -3,23 +3,30 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use model::{Epoch, HostId, HostOrder};
+use model::{Epoch, HostId, HostOrder, ProtocolVersion};
 
 use super::Owner;
+use super::member::{Member, MemberIndex};
 use crate::placement::Context;
 use crate::time::{PROOF, at_most};
 use crate::{Effect, Time};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// Before this cluster version, a successor believed a report however old it was.
+const REPORTS_EXPIRE_FROM: ProtocolVersion = ProtocolVersion(10);
 
 #[derive(Clone, Debug, Hash)]
 pub struct LeaderLease {
     /// When we asked, on the last occasion that etcd confirmed our epoch.
     confirmed: Option<Time>,
     asked_at: Option<Time>,
-    /// A restarted or vanished host, or a leaving tenant, is waiting for us to ask.
+    /// A restarted, stopping or vanished host, or a leaving tenant, is waiting for us to ask.
     pub must_ask: bool,
     proof_until: Time,
+    /// More than half of the roster still followed us after this time.
+    followed_after: Option<Time>,
+    /// Known once we are established: a host's report counts only if the host has followed us after this time.
+    reports_count_from: Option<Time>,
     /// Known once we are established: by then no earlier owner has proof.
     alone_from: Option<Time>,
 }
@@ -27,7 +34,15 @@ pub struct LeaderLease {
 impl LeaderLease {
     pub fn new(epoch: Epoch) -> Self {
         let alone_from = (epoch == Epoch(1)).then_some(Time(0));
-        Self { confirmed: None, asked_at: None, must_ask: false, proof_until: Time(0), alone_from }
+        Self {
+            confirmed: None,
+            asked_at: None,
+            must_ask: false,
+            proof_until: Time(0),
+            followed_after: None,
+            reports_count_from: alone_from,
+            alone_from,
+        }
     }
 
     pub fn has_proof(&self, now: Time) -> bool {
@@ -67,12 +82,16 @@ impl Owner {
         }
         // The host of a retired member is dead, so it supports no predecessor either.
         let fenced = self.ring.iter().map(|&index| &self.members[index]);
+        let recently = Some(context.now.earlier_by(PROOF));
         let fenced =
-            fenced.filter(|member| member.reported.is_some() || member.order == Some(HostOrder::Retire));
-        let leader_lease = &mut self.leader_lease;
-        if leader_lease.alone_from.is_none() && 2 * fenced.count() >= self.ring.len() {
-            leader_lease.alone_from = Some(context.now + at_most(PROOF));
+            fenced.filter(|member| member.echo >= recently || member.order == Some(HostOrder::Retire));
+        if !self.leader_lease.is_established() && 2 * fenced.count() >= self.ring.len() {
+            self.leader_lease.alone_from = Some(context.now + at_most(PROOF));
+            self.leader_lease.reports_count_from = recently;
+            (0..self.members.len()).for_each(|index| self.count_report(index));
         }
+        let leader_lease = &mut self.leader_lease;
+        leader_lease.followed_after = leader_lease.followed_after.max(by_roster);
         if let Some(proven) = by_roster.max(leader_lease.confirmed) {
             leader_lease.proof_until = leader_lease.proof_until.max(proven + PROOF);
         }
@@ -82,6 +101,25 @@ impl Owner {
             (leader_lease.asked_at, leader_lease.must_ask) = (Some(context.now), false);
             context.out.push(Effect::Confirm(self.partition, context.now));
         }
+    }
+
+    /// Stops charging a host that has reported. An older report would not do, since the host may have restarted after it,
+    /// and been [admitted](Self::may_admit) by a predecessor.
+    pub(super) fn count_report(&mut self, index: MemberIndex) {
+        let Member { host, echo, reported_levels, .. } = &mut self.members[index];
+        if self.leader_lease.reports_count_from.is_some_and(|from| *echo >= Some(from)) {
+            self.unreported.witness(*host, reported_levels.take().as_deref());
+            self.unreported.account_for(*host);
+        }
+    }
+
+    /// Whether no successor can rely on what a restarted host reported before it forgot. Either etcd says that there was none,
+    /// or the other hosts show that none was established while such a report still counted.
+    pub(super) fn may_admit(&self, index: MemberIndex) -> bool {
+        let restarted = self.members[index].incarnation_since;
+        let by_hosts = self.leader_lease.followed_after > Some(restarted + at_most(PROOF));
+        self.leader_lease.confirmed_after(restarted)
+            || by_hosts && self.catalog.version >= REPORTS_EXPIRE_FROM
     }
 
     /// The last time after which more than half of a roster still followed us.

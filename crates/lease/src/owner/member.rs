@@ -1,10 +1,11 @@
 //! What an owner knows of one host, apart from its seats.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use model::{HostId, HostOrder, ZoneId};
-use protocol::{Capacity, Heartbeat, Incarnation};
+use protocol::{Capacity, DemandLevels, Heartbeat, Incarnation};
 
 use super::host_clock::HostClock;
 use crate::Time;
@@ -32,6 +33,8 @@ pub struct Member {
     pub incarnation_since: Time,
     /// The incarnation that our view of the seats describes.
     pub reported: Option<Incarnation>,
+    /// Those in its last report, until that counts.
+    pub reported_levels: Option<Arc<DemandLevels>>,
     pub worker: Option<SocketAddr>,
     pub zone: Option<ZoneId>,
     /// No message has been lost since its last report.
@@ -57,7 +60,7 @@ pub struct Member {
     pub has_pins: bool,
     /// Until this time, no lost template is replaced here unless traffic needs it.
     pub next_standby_build: Time,
-    pub stopping: bool,
+    pub stopping_since: Option<Time>,
     pub last_lease: Option<Time>,
     pub clock: HostClock,
     /// The last recount to have begun before we came to hear it again.
@@ -76,6 +79,7 @@ impl Member {
             incarnation: None,
             incarnation_since: Time(0),
             reported: None,
+            reported_levels: None,
             worker: None,
             zone: None,
             in_step: false,
@@ -91,7 +95,7 @@ impl Member {
             is_slow: false,
             has_pins: true,
             next_standby_build: Time(0),
-            stopping: false,
+            stopping_since: None,
             last_lease: None,
             clock: HostClock::default(),
             missed_rounds: 0,
@@ -111,7 +115,7 @@ impl Member {
         self.is_heard()
             && self.order.is_none()
             && !self.leaving
-            && !self.stopping
+            && self.stopping_since.is_none()
             && !self.is_recorded_as_stopped
     }
 
@@ -144,6 +148,6 @@ impl Member {
         self.renewed_at = context.now;
         self.silent = false;
         self.capacity = heartbeat.capacity;
-        self.stopping = heartbeat.stopping;
+        self.stopping_since = heartbeat.stopping.then(|| self.stopping_since.unwrap_or(context.now));
     }
 }

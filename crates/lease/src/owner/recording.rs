@@ -155,12 +155,16 @@ impl Owner {
             let is_idle = self.seats.load(index).leased == 0 && !self.unreported.is_charged(member.host);
             // Nor while etcd is down: a write that is in doubt would keep the host from serving when it returns.
             let etcd_is_up = self.leader_lease.confirmed_within(ETCD_SEEN_WITHIN, context.now);
-            self.leader_lease.must_ask |=
-                has_vanished && is_idle && !etcd_is_up && !member.is_recorded_as_stopped;
-            if (member.stopping || has_vanished && etcd_is_up) && is_alone && is_idle {
+            let is_stopping = member.stopping_since.is_some();
+            let may_stop =
+                member.stopping_since.is_some_and(|since| self.leader_lease.confirmed_after(since));
+            self.leader_lease.must_ask |= (has_vanished && is_idle && !etcd_is_up
+                || is_stopping && !may_stop)
+                && !member.is_recorded_as_stopped;
+            if (may_stop || has_vanished && etcd_is_up) && is_alone && is_idle {
                 cell.stopped.insert(member.host);
                 member.is_recorded_as_stopped = true;
-            } else if member.is_heard() && !member.stopping {
+            } else if member.is_heard() && !is_stopping {
                 cell.stopped.remove(&member.host);
             }
         }

@@ -27,6 +27,8 @@ mod overload;
 #[cfg(test)]
 mod recording;
 #[cfg(test)]
+mod restarts;
+#[cfg(test)]
 mod routine;
 #[cfg(test)]
 mod second_runs;

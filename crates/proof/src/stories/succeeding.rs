@@ -236,7 +236,7 @@ fn a_restarted_host_ignores_the_roll_call_of_an_owner_that_is_already_deposed() 
     assert_eq!((world.is_acknowledged(), world.try_to_buy()), (true, Err(Unavailable)));
 }
 
-/// Why the other hosts can't stand in for etcd when a restarted worker is admitted.
+/// Why the other hosts can't stand in for etcd at once, when a restarted worker is admitted.
 #[test]
 fn a_restarted_worker_runs_nothing_that_a_successor_would_miss_though_all_others_follow_the_old_owner() {
     for (restarted, others) in [(A, [B, C]), (B, [A, C]), (C, [A, B])] {

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use lease::Time;
-use model::{Allowances, Catalog, PartitionId, PartitionWrite, Revision, StoredPartition};
+use model::{Allowances, Catalog, PartitionId, PartitionWrite, ProtocolVersion, Revision, StoredPartition};
 
 use super::{Event, Node, World};
 
 const MAX_REQUEST_BYTES: usize = 1536 << 10;
 
-#[derive(Clone, Debug, Default, Hash)]
+#[derive(Clone, Debug, Hash)]
 pub struct Etcd {
     pub catalog: Arc<Catalog>,
     /// On their way, under their sender and a number.
@@ -19,6 +19,14 @@ pub struct Etcd {
     /// What each node's watch has yet to show it.
     watches: BTreeMap<Node, VecDeque<Arc<Catalog>>>,
     pub deaf: BTreeMap<Node, Time>,
+}
+
+impl Default for Etcd {
+    fn default() -> Self {
+        // Every rule is in force.
+        let catalog = Arc::new(Catalog { version: ProtocolVersion(u16::MAX), ..Catalog::default() });
+        Self { catalog, writes: BTreeMap::new(), watches: BTreeMap::new(), deaf: BTreeMap::new() }
+    }
 }
 
 impl Etcd {
