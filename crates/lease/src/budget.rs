@@ -41,7 +41,7 @@ pub struct Candidate<Id> {
 }
 
 /// The lowest is evicted first: by class, then from the tenant that holds the most, then least recently used (LRU).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Rank {
     pub class: Class,
     tenant_keeps: Reverse<u64>,
@@ -49,7 +49,7 @@ pub struct Rank {
     idle_since: Time,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Class {
     /// Idle for [`UNUSED_AFTER`] or longer.
     Unused,

@@ -127,12 +127,13 @@ impl Placement {
                     owner.unused(unused, &mut context);
                 }
             }
-            Request::Reach { worker, reachable: false } => {
-                self.unreachable.entry(caller).or_default().insert(worker);
-            }
-            Request::Reach { worker, reachable: true } => {
-                self.unreachable.entry(caller).or_default().remove(&worker);
-                self.unreachable.retain(|_, workers| !workers.is_empty());
+            Request::Reach { worker, reachable } => {
+                let workers = self.unreachable.entry(caller).or_default();
+                _ = if reachable { workers.remove(&worker) } else { workers.insert(worker) };
+                if workers.is_empty() {
+                    self.unreachable.remove(&caller);
+                }
+                self.owners_mut().for_each(Owner::complaints_changed);
             }
             Request::Tallies { .. } => {}
         }
@@ -316,11 +317,7 @@ impl Placement {
     }
 
     pub fn host_lost(&mut self, host: HostId) {
-        for standing in &mut self.partitions {
-            if let Standing::Owner(owner) = standing {
-                owner.host_lost(host);
-            }
-        }
+        self.owners_mut().for_each(|owner| owner.host_lost(host));
     }
 
     /// The revision that every lease of this tenant reflects from now on, whoever grants it (rule 9).
@@ -402,6 +399,13 @@ impl Placement {
     fn owners(&self) -> impl Iterator<Item = &Owner> {
         self.partitions.iter().filter_map(|standing| match standing {
             Standing::Owner(owner) => Some(&**owner),
+            Standing::Candidate(_) => None,
+        })
+    }
+
+    fn owners_mut(&mut self) -> impl Iterator<Item = &mut Owner> {
+        self.partitions.iter_mut().filter_map(|standing| match standing {
+            Standing::Owner(owner) => Some(&mut **owner),
             Standing::Candidate(_) => None,
         })
     }

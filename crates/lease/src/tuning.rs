@@ -70,6 +70,10 @@ pub const MAX_PERMIT_TIME: Duration = ms(1000);
 pub const MAX_TEMPLATE_BUILDS_PER_TENANT: u32 = 4;
 /// The owner compares this many of a full host's seats at a time, when it looks for one to evict.
 pub const EVICTION_SAMPLE: usize = 32;
+/// A sweep proposes this many of a host's seats for eviction. On 300 hosts they last for 19,000 starts a second.
+pub const PROPOSED_VICTIMS: usize = 32;
+/// A smaller partition has so few starts that each can have the longest search.
+pub const MIN_SEATS_FOR_PROPOSALS: usize = 4000;
 
 // Prewarming and provisioned concurrency.
 

@@ -40,10 +40,21 @@ fn main() {
     rig.report("Rising to 100,000 a second");
     rig.run(10_000, |_| draw(100));
     rig.times.clear();
-    rig.run(10_000, |_| draw(100));
+    for second in 0..10 {
+        rig.lower_limit(second);
+        rig.step("status", |it, now, _| drop(it.status(now)));
+        rig.run(1000, |_| draw(100));
+    }
     rig.step("a caller's link breaks", |it, now, out| it.callers_lost(&[CallerId(0)], now, out));
     rig.run(100, |_| draw(100));
     rig.report("Steady");
+
+    for (caller, worker) in (0..128).flat_map(|caller| (0..WORKERS as u8 / 3).map(move |it| (caller, it))) {
+        let complaint = Request::Reach { worker: ([10, 0, 0, worker], 7000).into(), reachable: false };
+        rig.step("complaint", |it, now, out| it.request(CallerId(caller), complaint, now, out));
+    }
+    rig.run(3000, |_| draw(100));
+    rig.report("While callers can't reach a third of the workers");
 }
 
 struct Rig {
@@ -100,6 +111,11 @@ impl Rig {
             let functions = [(name, Arc::new(function))].into();
             self.catalog.accounts.insert(id, Arc::new(Account { tenant, functions, ..Account::default() }));
         }
+        self.commit();
+    }
+
+    fn lower_limit(&mut self, tenant: usize) {
+        Arc::make_mut(&mut self.catalog.accounts[&self.tenants[tenant]]).tenant.concurrency -= 1;
         self.commit();
     }
 
@@ -218,14 +234,16 @@ impl Rig {
     }
 
     fn report(&mut self, title: &str) {
-        println!("{title}: count; p50, mean, p99 and longest in ns");
+        println!("{title}: count; p50, mean, p99 and longest in ns; how many took over 20 µs, and their ms");
         for (name, mut times) in std::mem::take(&mut self.times) {
             times.sort_unstable();
             let (count, mean) =
                 (times.len(), times.iter().sum::<Duration>().as_nanos() / times.len() as u128);
             let [p50, p99, longest] =
                 [count / 2, count * 99 / 100, count - 1].map(|rank| times[rank].as_nanos());
-            println!("  {name:23}{count:8}{p50:8}{mean:8}{p99:8}{longest:9}");
+            let long = &times[times.partition_point(|time| time.as_micros() < 20)..];
+            let (many, ms) = (long.len(), long.iter().sum::<Duration>().as_millis());
+            println!("  {name:23}{count:8}{p50:8}{mean:8}{p99:8}{longest:9}{many:7}{ms:6}");
         }
     }
 }

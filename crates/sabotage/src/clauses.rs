@@ -152,7 +152,7 @@ pub const CLAUSES: &[Clause] = &[
     clause("unknown-levels-stay-unknown", "levels_outlive_two_owners", "lease/src/owner/demand.rs",
         "«is_complete».then(", "true"),
     clause("levels-are-of-one-roster", "a_new_roster_follows_demand_only", "lease/src/owner/demand.rs",
-        "«next.roster == stored.roster»", "true"),
+        "«next.ring == stored.ring»", "true"),
 
     // Rule 5: an owner needs recent proof.
     clause("proof", "half_a_roster_is_not_enough", "lease/src/owner/mod.rs",

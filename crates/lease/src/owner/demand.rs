@@ -178,6 +178,6 @@ impl Owner {
         let is_stuck =
             proposal.is_pending && !denied.is_empty() && now - proposal.made_at >= PROPOSAL_TIMEOUT;
         let covers_every_run = || !has_risen && self.most_hosts_have_the_proposal();
-        next.roster == stored.roster && !is_stuck && (stored.follows_demand || covers_every_run())
+        next.ring == stored.ring && !is_stuck && (stored.follows_demand || covers_every_run())
     }
 }

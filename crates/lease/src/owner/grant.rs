@@ -178,9 +178,6 @@ impl Owner {
             level: Some(level),
         };
         self.want_level(pool, wanted.max(level));
-        if cold {
-            self.note_victim(id, run.version, context.now);
-        }
         // Seats that were passed over for their zone stay first, for callers there.
         if !cold && !is_near {
             self.seats.skip_to(id);

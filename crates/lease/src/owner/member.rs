@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::{HostId, HostOrder, ZoneId};
-use protocol::{Capacity, DemandLevels, Heartbeat, Incarnation};
+use protocol::{Capacity, DemandLevels, Heartbeat, Incarnation, SeatNumber, Serial};
 
 use super::host_clock::HostClock;
 use crate::Time;
@@ -63,6 +63,8 @@ pub struct Member {
     pub stopping_since: Option<Time>,
     pub last_lease: Option<Time>,
     pub clock: HostClock,
+    /// The seats that its last sweep proposed for eviction, the best first. One whose serial has risen has been used since.
+    pub victims: Vec<(SeatNumber, Serial)>,
     /// The last recount to have begun before we came to hear it again.
     missed_rounds: u64,
 }
@@ -98,6 +100,7 @@ impl Member {
             stopping_since: None,
             last_lease: None,
             clock: HostClock::default(),
+            victims: Vec::new(),
             missed_rounds: 0,
         }
     }

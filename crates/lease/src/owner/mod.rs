@@ -54,6 +54,7 @@ use seats::{SeatId, Seats};
 use templates::Templates;
 use unreported::UnreportedUsage;
 
+use crate::budget::Rank;
 use crate::placement::Context;
 use crate::table::Table;
 use crate::{Effect, PlacementConfig, Time, spread};
@@ -81,8 +82,7 @@ pub struct Owner {
     seats: Seats,
     /// Since the last tick.
     failed_searches: Table<model::VersionId, u32>,
-    /// Likewise, the starts that took a small tenant's sandbox.
-    costly_evictions: Table<model::VersionId, u32>,
+    suspicion: suspicion::Suspicion,
     prewarmer: Prewarmer,
     shifts: alias_move::Shifts,
     provisioning: Provisioning,
@@ -97,6 +97,8 @@ pub struct Owner {
     sweep_progress: usize,
     /// The sandboxes that have been cleared on the host that is being swept.
     cleared_on_host: usize,
+    /// Its cheapest seats to evict so far, if it needs new proposals.
+    ranked_on_host: Option<Vec<(Rank, SeatNumber)>>,
     /// The versions that had sandboxes but no longer existed, when this round of the sweep began.
     obsolete: BTreeSet<VersionId>,
     surplus: surplus::Surplus,
@@ -111,6 +113,8 @@ enum TickPart {
     /// From this seat on.
     Sweep(SeatId),
     Planning,
+    /// So many versions' standby templates have been checked.
+    Standby(usize),
     Last,
 }
 
@@ -137,7 +141,7 @@ impl Owner {
             ring: Vec::new(),
             seats: Seats::default(),
             failed_searches: Table::default(),
-            costly_evictions: Table::default(),
+            suspicion: suspicion::Suspicion::default(),
             prewarmer: Prewarmer::default(),
             shifts: alias_move::Shifts::default(),
             provisioning: Provisioning::default(),
@@ -150,6 +154,7 @@ impl Owner {
             lost_callers: sweep::LostCallers::default(),
             sweep_progress: 0,
             cleared_on_host: 0,
+            ranked_on_host: None,
             obsolete: BTreeSet::new(),
             surplus: surplus::Surplus::default(),
             leases_granted: 0,
@@ -211,8 +216,12 @@ impl Owner {
             TickPart::Sweep(first) => self.sweep(first, context).map_or(TickPart::Planning, TickPart::Sweep),
             TickPart::Planning => {
                 self.plan(context);
-                TickPart::Last
+                TickPart::Standby(0)
             }
+            TickPart::Standby(checked) => match self.check_next_standby(checked, context) {
+                true => TickPart::Standby(checked + 1),
+                false => TickPart::Last,
+            },
             TickPart::Last => {
                 self.next_part = TickPart::First;
                 self.end_tick(context);
@@ -225,7 +234,6 @@ impl Owner {
     fn plan(&mut self, context: &mut Context) {
         self.tend_levels(context);
         self.failed_searches.clear();
-        self.costly_evictions.clear();
         self.prewarmer.expire(context.now);
         self.provision(context);
         self.maintain_templates(context);

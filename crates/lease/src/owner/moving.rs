@@ -51,7 +51,7 @@ impl Owner {
     /// A write that changes the roster always does this, as a cell without hosts may never have another owner.
     fn count_down(&mut self, write: &mut PartitionWrite, context: &Context) {
         let is_due = context.now - self.recorder.counted_down_at >= COUNT_DOWN_EVERY;
-        if !is_due && write.cell.roster == self.catalog.cell(self.partition).cell.roster {
+        if !is_due && write.cell.ring == self.catalog.cell(self.partition).cell.ring {
             return;
         }
         self.recorder.counted_down_at = context.now;

@@ -132,7 +132,6 @@ impl Owner {
                 self.prewarmer.paused_until.insert(version.id, context.now + PROVISION_INTERVAL);
                 return;
             };
-            self.note_victim(id, version.id, context.now);
             let serial = Serial(self.seats[id].serial.0 + 1);
             self.seats.set(
                 id,

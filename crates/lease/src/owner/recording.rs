@@ -180,20 +180,22 @@ impl Owner {
     }
 
     fn revise_roster(&mut self, cell: &mut PartitionRecord, context: &Context) {
-        let before = cell.clone();
+        let before = &self.catalog.cell(self.partition).cell;
+        let mut has_changed = false;
         for (index, member) in self.members.iter_mut().enumerate() {
             let unwanted = member.order.is_some() || context.awake - member.heard_at > ABSENT_AFTER;
             let may_be_running = self.seats.load(index).leased > 0 || self.unreported.is_charged(member.host);
             if member.takes_leases() {
-                cell.roster.insert(member.host);
+                has_changed |= member.position.is_none() && cell.roster.insert(member.host);
             } else if unwanted && !may_be_running {
                 member.leaving = cell.roster.remove(&member.host);
+                has_changed |= member.leaving;
             }
         }
-        if cell.roster == before.roster && (cell.ring.is_some() || cell.roster.is_empty()) {
+        if !has_changed && (cell.ring.is_some() || cell.roster.is_empty()) {
             return;
         }
-        let (ring, past) = spread::rings(&before);
+        let (ring, past) = spread::rings(before);
         let placed = |&host| {
             let member = &self.members[self.member_index[&host]];
             (host, member.zone, member.worker)

@@ -285,6 +285,10 @@ impl Seats {
         self.versions.keys().copied()
     }
 
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
     /// Less than a tenth of the cell is empty.
     pub fn are_scarce(&self) -> bool {
         self.empty * 10 < self.total

@@ -29,8 +29,12 @@ impl Owner {
         let mut hosts: Vec<_> = self.members.iter().enumerate().filter(is_ours).map(host).collect();
         hosts.sort_by_key(|status| status.host);
         let mut busiest: Vec<_> = self.seats.runs_by_tenant().collect();
-        busiest.sort_unstable_by_key(|&(tenant, runs)| (Reverse(runs), tenant));
-        busiest.truncate(BUSIEST_TENANTS);
+        let order = |&(tenant, runs): &(TenantId, u32)| (Reverse(runs), tenant);
+        if busiest.len() > BUSIEST_TENANTS {
+            busiest.select_nth_unstable_by_key(BUSIEST_TENANTS, order);
+            busiest.truncate(BUSIEST_TENANTS);
+        }
+        busiest.sort_unstable_by_key(order);
         PartitionStatus {
             partition: self.partition,
             epoch: self.epoch,

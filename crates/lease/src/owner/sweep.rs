@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::{Holding, HostCommand, Unused};
+use protocol::{Holding, HostCommand, SeatNumber, Unused};
 
 use super::Owner;
 use super::member::MemberIndex;
@@ -57,13 +57,17 @@ impl Owner {
             self.seats.set_stranded(index, self.members[index].is_stranded(context));
             self.call_again(index, context);
         }
-        let mut ids = self.seats.ids(index).skip(first.number.into());
-        self.sweep_seats(ids.by_ref().take(SEATS_SWEPT_PER_STEP), context);
-        ids.next().or_else(|| {
-            self.cleared_on_host = 0;
-            self.pin_provisioned(index, context);
-            self.first_seat(index + TICKS_PER_ROUND)
-        })
+        let (start, seats) = (usize::from(first.number), self.seats.of(index).len());
+        let (end, id) =
+            (seats.min(start + SEATS_SWEPT_PER_STEP), |number| SeatId::new(index, number as SeatNumber));
+        self.sweep_seats((start..end).map(id), context);
+        self.rank_victims(index, start..end, context.now);
+        if end < seats {
+            return Some(id(end));
+        }
+        self.cleared_on_host = 0;
+        self.pin_provisioned(index, context);
+        self.first_seat(index + TICKS_PER_ROUND)
     }
 
     pub fn unused(&mut self, Unused { lease, was_sent }: Unused, context: &mut Context) {
@@ -93,6 +97,7 @@ impl Owner {
             self.backlog.forget(caller);
             self.recounts.forget(caller);
         }
+        self.complaints_changed();
         self.lost_callers.callers.extend(callers);
         self.lost_callers.next_host = 0;
         self.revoke_for_lost_callers(context);

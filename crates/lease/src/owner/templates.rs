@@ -173,15 +173,19 @@ impl Owner {
             let Some(version) = self.accounts.newly_templated.pop_first() else { break };
             self.replenish_templates(version, |_| true, context);
         }
-        for _ in 0..VERSIONS_PER_TICK.min(self.accounts.standby.len()) {
-            let Some(version) = self.next_standby() else { break };
-            let now = context.now;
-            let fit = |it: &Member| !it.capacity.is_short_of_memory && now >= it.next_standby_build;
-            self.replenish_templates(version, fit, context);
-        }
         for version in next_keys(&self.templates.versions, &mut self.templates.trimmed_up_to) {
             self.trim_templates(version, context);
         }
+    }
+
+    /// Returns false if this tick has checked enough.
+    pub(super) fn check_next_standby(&mut self, checked: usize, context: &mut Context) -> bool {
+        let now = context.now;
+        let is_due = checked < VERSIONS_PER_TICK.min(self.accounts.standby.len()) && self.is_serving(now);
+        let Some(version) = is_due.then(|| self.next_standby()).flatten() else { return false };
+        let fit = |it: &Member| !it.capacity.is_short_of_memory && now >= it.next_standby_build;
+        self.replenish_templates(version, fit, context);
+        true
     }
 
     /// Each worker that has a template builds another, and goes on cloning the first meanwhile.

@@ -241,3 +241,20 @@ fn a_borrowers_search_that_ended_at_a_small_tenant_does_not_cut_short_the_search
 
     assert_eq!((kept(&rig), rig.seats_of(hog)), (299, 81));
 }
+
+#[test]
+fn in_a_large_partition_the_few_sandboxes_that_are_not_in_use_are_found() {
+    let mut rig = rig(4, 1000, 10_000);
+    let small: Vec<_> =
+        (10..210).map(TenantId).flat_map(|id| rig.add_tenant(id, 10).add_functions(id, 20)).collect();
+    let neighbours = rig.add_functions(NEIGHBOUR, 8);
+    small.iter().for_each(|&function| rig.invoke(function));
+    rig.wait(IN_USE_FOR + SECOND);
+    let in_use = || small.chunks(500).flat_map(|functions| &functions[1..]);
+    in_use().for_each(|&function| rig.invoke(function));
+    rig.wait(SECOND);
+
+    neighbours.iter().for_each(|&function| rig.invoke(function));
+
+    assert!(in_use().chain(&neighbours).all(|&function| rig.seats_of(function) == 1));
+}
