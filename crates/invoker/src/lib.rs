@@ -3,6 +3,7 @@
 //!
 //! [`lease::Call`] makes every decision. This crate gives it sockets and a clock.
 
+mod backpressure;
 mod client_delay;
 mod hedge;
 pub mod lineage;

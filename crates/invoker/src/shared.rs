@@ -8,21 +8,33 @@ use std::cell::RefCell;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::{Either, select};
-use model::{Answer, AuthContext, Invocation, InvokeError, NodeConfig, PartitionId, Target};
+use lease::tuning::MAX_ACQUIRE_DELAY;
+use model::{Answer, AuthContext, Invocation, InvokeError, NodeConfig, PartitionId, Role, Target};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use wire::{Identity, Tasks};
+use wire::{FairScheduler, INVOKE_COST, Identity, Tasks};
 
+use crate::backpressure::Window;
 use crate::{Invoker, StreamSender};
 
 /// A thread that runs an [`Invoker`] for others. It ends when this handle and all its clones are dropped.
 #[derive(Clone)]
 pub struct LinkThread {
-    clients: mpsc::UnboundedSender<(Batches<Job>, mpsc::UnboundedSender<Vec<Finished>>)>,
+    clients: mpsc::UnboundedSender<Client>,
+}
+
+/// A link thread's end of a [`SharedInvoker`].
+struct Client {
+    jobs: Batches<Job>,
+    begun: Arc<AtomicU64>,
+    results: mpsc::UnboundedSender<Vec<Finished>>,
 }
 
 /// One thread's way to a [`LinkThread`]. Its methods do what those of [`Invoker`] do.
@@ -30,6 +42,7 @@ pub struct LinkThread {
 /// Its queues need no bound of their own, since each entry stands for a request that the front-end has admitted.
 pub struct SharedInvoker {
     jobs: Rc<Outbox<Job>>,
+    window: Rc<Window>,
     _thread: LinkThread,
 }
 
@@ -64,12 +77,10 @@ impl LinkThread {
         std::thread::Builder::new().name(name).spawn(move || {
             wire::event_loop().expect("a node can make an event loop as it starts").block_on(async {
                 let invoker = Rc::new(Invoker::new(&config, &identity));
-                while let Some((jobs, results)) = joined.recv().await {
-                    spawn_local(serve(
-                        invoker.clone(),
-                        jobs,
-                        Outbox::new(results, wire::mean_write_interval),
-                    ));
+                let scheduler =
+                    FairScheduler::start_for_links(config.topology.with_role(Role::Worker).count());
+                while let Some(client) = joined.recv().await {
+                    spawn_local(serve(invoker.clone(), scheduler.clone(), client));
                 }
             })
         })?;
@@ -80,19 +91,21 @@ impl LinkThread {
     pub fn connect(self) -> SharedInvoker {
         let (jobs, jobs_received) = mpsc::unbounded_channel();
         let (results_sent, mut results) = mpsc::unbounded_channel::<Vec<Finished>>();
-        self.clients.send((jobs_received, results_sent)).expect("a link thread outlives its handles");
+        let window = Window::start();
+        let client = Client { jobs: jobs_received, begun: window.begun.clone(), results: results_sent };
+        self.clients.send(client).expect("a link thread outlives its handles");
         spawn_local(async move {
             while let Some(batch) = results.recv().await {
                 batch.into_iter().for_each(|Finished(waiter, answered)| drop(waiter.send(answered)));
             }
         });
-        SharedInvoker { jobs: Outbox::new(jobs, || Duration::ZERO), _thread: self }
+        SharedInvoker { jobs: Outbox::new(jobs, || Duration::ZERO), window, _thread: self }
     }
 }
 
 impl SharedInvoker {
     #[expect(clippy::too_many_arguments, reason = "they are those of `Invoker::invoke`")]
-    pub fn invoke(
+    pub async fn invoke(
         &self,
         partition: PartitionId,
         target: &Target,
@@ -101,8 +114,15 @@ impl SharedInvoker {
         stream: Option<&StreamSender>,
         arrived: Instant,
         timeout_hint: Duration,
-    ) -> impl Future<Output = Answered> {
-        let invoke = Invoke {
+    ) -> Answered {
+        let max_wait = || MAX_ACQUIRE_DELAY.min(timeout_hint.saturating_sub(arrived.elapsed()) / 3);
+        let Some(place) = self.window.enter(target.tenant, max_wait).await else {
+            let refusal = Err(InvokeError::Overloaded);
+            usage::count_result(target, &refusal);
+            return (refusal, Duration::ZERO);
+        };
+        let (waiter, answered) = oneshot::channel();
+        let invoke = Box::new(Invoke {
             partition,
             target: target.clone(),
             pass: pass.clone(),
@@ -111,10 +131,10 @@ impl SharedInvoker {
             arrived,
             timeout_hint,
             handed_over: Instant::now(),
-        };
-        let (waiter, answered) = oneshot::channel();
-        self.jobs.push(Job::Invoke(Box::new(invoke), waiter));
-        async { answered.await.expect("a link thread answers every invoke") }
+        });
+        self.jobs.push(Job::Invoke(invoke, waiter));
+        place.hand_over();
+        answered.await.expect("a link thread answers every invoke")
     }
 
     pub async fn authorize(&self, partition: PartitionId, target: &Target, pass: &AuthContext) -> Authorized {
@@ -125,10 +145,15 @@ impl SharedInvoker {
 }
 
 /// Runs one thread's jobs. A job is dropped when its waiter is, as it would be on that thread.
-async fn serve(invoker: Rc<Invoker>, mut batches: Batches<Job>, results: Rc<Outbox<Finished>>) {
-    let tasks = Tasks::default();
-    while let Some(batch) = batches.recv().await {
+async fn serve(invoker: Rc<Invoker>, scheduler: Rc<FairScheduler<()>>, mut client: Client) {
+    let (tasks, results) = (Tasks::default(), Outbox::new(client.results, wire::mean_write_interval));
+    while let Some(batch) = client.jobs.recv().await {
         for job in batch {
+            // If all began at once, an iteration of the event loop could take seconds, and it takes several to answer a deadline.
+            if let Job::Invoke(invoke, _) = &job {
+                scheduler.turn((), INVOKE_COST + invoke.invocation.payload.len()).await;
+                client.begun.fetch_add(1, Relaxed);
+            }
             let (invoker, results) = (invoker.clone(), results.clone());
             match job {
                 Job::Invoke(invoke, mut waiter) => tasks.spawn(async move {

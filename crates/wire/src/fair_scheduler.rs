@@ -20,9 +20,13 @@ const TARGET_ITERATION_TIME: Duration = Duration::from_millis(4);
 /// stay in the processor's cache.
 const MIN_ITERATION_BUDGET: usize = 32 * INVOKE_COST;
 const MAX_ITERATION_BUDGET: usize = 640 * INVOKE_COST;
+/// An iteration may be longer by one target, and begin as much more, for each so many links. Otherwise none would carry a batch.
+const LINKS_PER_TARGET: usize = 100;
 
 /// `K` says whose work it is.
 pub struct FairScheduler<K> {
+    /// Multiplies the target time and the largest budget.
+    scale: usize,
     budget: Cell<usize>,
     /// The cost of the work that has begun since the budget was last renewed.
     spent: Cell<usize>,
@@ -39,7 +43,13 @@ struct Waiter {
 impl<K: Copy + Ord + 'static> FairScheduler<K> {
     /// Must be called where [`spawn_local`] works.
     pub fn start() -> Rc<Self> {
+        Self::start_for_links(0)
+    }
+
+    /// For a thread whose work is spread over so many links.
+    pub fn start_for_links(links: usize) -> Rc<Self> {
         let scheduler = Rc::new(Self {
+            scale: 1 + links / LINKS_PER_TARGET,
             budget: Cell::new(2 * MIN_ITERATION_BUDGET),
             spent: Cell::new(0),
             waiting: RefCell::default(),
@@ -100,10 +110,10 @@ impl<K: Copy + Ord + 'static> FairScheduler<K> {
 
     /// Moves the budget an eighth of the way towards one that fills the target time. It grows only if it ran out.
     fn renew_budget(&self, iteration: Duration) {
-        let error = (1.0 - iteration.div_duration_f64(TARGET_ITERATION_TIME)).max(-4.0);
+        let error = (1.0 - iteration.div_duration_f64(TARGET_ITERATION_TIME * self.scale as u32)).max(-4.0);
         if error < 0.0 || !self.has_budget() {
             let budget = self.budget.get() as f64 * (1.0 + error / 8.0);
-            self.budget.set((budget as usize).clamp(MIN_ITERATION_BUDGET, MAX_ITERATION_BUDGET));
+            self.budget.set((budget as usize).clamp(MIN_ITERATION_BUDGET, self.scale * MAX_ITERATION_BUDGET));
         }
         self.spent.set(0);
     }
