@@ -1,14 +1,19 @@
 # A worker that restarts while etcd is down is not admitted
 
-Open
+Fixed for a worker that goes and returns within the outage, beside most of its partition's hosts. Open for the rest, and for the other roles.
 
 **Showed:** Its hosts stay silent until etcd is back. The other workers go on, and nothing is lost or wrongly answered.
 
 **Cause:** A restarted worker has forgotten its epoch, and may have reported to a successor of the owner that now calls it.
 Only etcd can tell that owner that it has none (rule 5).
 
-**Fix:** None, and no complete one is possible. With one or two hosts, the worker's own report is enough to establish a successor, so nothing that
-the others say shows that there is none. And a worker that was stopped in the ordinary way may be on record in etcd as running nothing. Any
+**Fix:** Reports expire. A successor is established only by hosts that have followed it within the last 2 s, and goes on charging any whose report was older than that.
+So if most hosts still follow the old owner 2 s after the restart, no successor can rely on the old incarnation, and the owner admits the new one. An ordinary takeover
+gets its reports within milliseconds, so it pays nothing. Both designs below had missed that time can do the work of a second round. The rule waits for cluster version 10,
+since a successor of 0.2.0 believes a report of any age. An owner also records a stopping worker only once etcd has answered, so a stop during the outage leaves no write in doubt.
+
+No complete fix is possible. With one or two hosts, the worker's own report is enough to establish a successor, so nothing that
+the others say shows that there is none. And a worker that was stopped before the outage is on record in etcd as running nothing. Any
 successor believes that, and only a write to etcd takes it back.
 
 **Tried:** Two designs were built and run in the simulator.
@@ -29,7 +34,7 @@ can't know of a successor. So nothing is gained by starting it sooner. A control
 takes its shards meanwhile. A front-end [now starts from its disk](restarted_frontend_waits_for_etcd.md), but on an empty one it has no key to check a signature with.
 `test_a_node_that_starts_on_an_empty_disk_while_etcd_is_down_is_ready` is expected to fail, for each of those four roles. Fetching keys from another front-end was not built.
 
-**Test:** `test_a_worker_that_restarts_while_etcd_is_down_serves_again` in `tests/test_outages.py`, expected to fail. The story
+**Test:** `test_a_worker_that_restarts_while_etcd_is_down_serves_again` in `tests/test_outages.py`, `crates/proof/src/stories/restarts.rs`, and four clauses in `sabotage`. The story
 `a_restarted_worker_runs_nothing_that_a_successor_would_miss_though_all_others_follow_the_old_owner` fails with the first design.
 
-**Cost:** None.
+**Cost:** A worker's ordinary stop waits for one more read of etcd.
