@@ -50,6 +50,7 @@ gone from the tree; where it was built, its file names the commit.
 - [cpu-quotas](cpu-quotas.md): one rule for CPU, forks side by side, gradual alias moves, and a machine's first sale.
 - [memory-grants](memory-grants.md): limits that add up, at which a tenant waits.
 - [start-bottlenecks](start-bottlenecks.md): why event loops have no real-time priority, and why a step is limited by the cgroup mutex.
+- [open-files](open-files.md): one account for the files that a worker holds for its tenants.
 - [neighbours](neighbours.md): the last ways to take a neighbour's CPU, memory and pids.
 - [sale-bottlenecks](sale-bottlenecks.md): page faults, a hostile neighbour and cgroup removal, once starts are clones.
 - [bytecode](bytecode.md): compiling Python at upload, in a process that can only compute.

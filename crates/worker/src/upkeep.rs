@@ -53,9 +53,10 @@ impl<B: Backend> Worker<B> {
     }
 
     async fn keep_files_free(self: Rc<Self>) {
-        let Some(most) = self.backend.max_sandboxes() else { return };
         loop {
-            self.schedule(|scheduler, now, out| scheduler.evict_beyond(most, now, out));
+            if let excess @ 1.. = self.backend.excess_sandboxes() {
+                self.schedule(|scheduler, now, out| scheduler.evict_excess(excess, now, out));
+            }
             sleep(EVICTION_INTERVAL).await;
         }
     }
