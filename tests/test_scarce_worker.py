@@ -130,7 +130,6 @@ def test_a_start_that_fails_because_its_tenant_has_used_all_of_its_pids_is_a_fun
         assert "got" in another.tenant.invoke(another.name, event, Qualifier=another.qualifier).result
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/two_tenants_take_all_pids.md")
 def test_two_tenants_threads_leave_room_for_a_third(with_400_pids):
     hogs = [with_400_pids.new_tenant() for _ in range(2)]
     neighbour_starts_beside(with_400_pids, hogs, {"threads": 240})

@@ -1,17 +1,21 @@
-# Two tenants can take all of the pids that tenants share
+# Tenants that grow in the same moment can take all of the pids that tenants share
 
-Open. [Pids are now taken back](../neighbours.md#pids), but in about half of the test's runs the neighbour's threads fail just as the hog is killed.
-Our guess is that the worker's own threads take over their quarter, so that the container is full before the tenants' limit is. The rest describes it as it was.
+Open only for tenants that do so within one round of 25 ms, until [pids are taken back](../neighbours.md#pids), and for source ports.
 
 **Showed:** Under a limit of 400, two tenants' threads left a third none. With a small `pid_max`, one tenant can do so through several workers, and a few can take most source ports.
 
 **Cause:** Each tenant may have two thirds of what all may, and the kernel's limits are static.
 
-**Fix:** None yet. It can't happen if a worker's limit is over 256 for each seat, which a large `pid_max` gives on most machines.
+**Fix:** In each round, a tenant that has over an eighth is limited to what it holds and what is free, less the last 1/64 or 32. Clones now wait for free pids, as fresh starts did.
+We had guessed that the worker's own threads filled the container. They were 35 of the 100 that are kept for them: the hogs simply reached the tenants' limit before any were taken back.
 
-**Test:** `test_two_tenants_threads_leave_room_for_a_third`, and one for ports in `ports.rs`, both expected to fail.
+To close the rest, the limits would have to add up, since a fork can't wait. At a Node sale's peak under the usual `pid_max`, that leaves each of 400 tenants about four threads to grow by, so honest runs would fail on a machine with room.
 
-**Cost:** None.
+Ports can't be taken back at all. If each tenant may use a part p of them, six hogs leave another p(1-p)^6, which is at most 5.7%, at a seventh. A lone tenant would then have 4,000 where it has 14,000.
+
+**Test:** `test_two_tenants_threads_leave_room_for_a_third`, which used to fail now and then. The one for ports in `ports.rs` is expected to fail.
+
+**Cost:** Two readings and a write in each round, for each tenant whose sandboxes could take all that is free.
 
 **Tried:** b1677e6 set each tenant's `pids.max`, ten times a second, to two thirds of what the others left. Two tenants then left room for a third, but four did not. And
 under a limit of 400, a run beside one idle hog could start only 37 to 61 threads where it had 81, and one that was alone 117 to 150 where it had 197. So one neighbour could now fail an invoke that

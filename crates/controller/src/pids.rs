@@ -1,7 +1,7 @@
 //! Limits on processes and threads, which grow with the number of sandboxes where pid numbers are scarce.
 //!
 //! Tenants' limits overlap, since a process that reaches one can't wait. So when few pids are left, some are taken back from the
-//! tenant that is furthest over its share, by the same rule as memory.
+//! tenant that is furthest over its share, by the same rule as memory. That takes a moment, so the very last go only to small tenants.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use model::TenantId;
 
 use crate::memory::divide_shares;
-use crate::tuning::{PID_CAP_LIFETIME, PID_RESERVE_DIVISOR};
+use crate::tuning::{PID_CAP_LIFETIME, PID_RESERVE_DIVISOR, SMALL_TENANT};
 use crate::{Holding, choose_victim};
 
 /// A process also keeps the numbers of its group and its session in use after their leaders have died. No cgroup counts those.
@@ -24,7 +24,9 @@ const USUAL_MAX_TASKS_PER_SANDBOX: u64 = 32;
 /// Keeps some pids free, for whoever needs them next.
 #[derive(Debug)]
 pub struct PidController {
-    reserve: u64,
+    limits: PidLimits,
+    /// What was free for any tenant in the last round.
+    lendable: u64,
     /// With the time that each has left.
     caps: BTreeMap<TenantId, (u64, Duration)>,
 }
@@ -40,8 +42,7 @@ pub struct PidReclaim {
 
 impl PidController {
     pub fn new(limits: PidLimits) -> Self {
-        let reserve = limits.for_one_start().max(limits.for_all_tenants(0) / PID_RESERVE_DIVISOR);
-        Self { reserve, caps: BTreeMap::new() }
+        Self { limits, lendable: 0, caps: BTreeMap::new() }
     }
 
     /// `used` and `limit` are of all tenants. Each one's tasks are asked for only if few are free.
@@ -56,8 +57,9 @@ impl PidController {
             !left.is_zero()
         });
         let free = limit.saturating_sub(used);
-        let holdings = (free < self.reserve).then(holdings)?;
-        let tasks = 2 * self.reserve - free;
+        self.lendable = free.saturating_sub(self.limits.for_small_tenants());
+        let holdings = (free <= self.limits.reserve()).then(holdings)?;
+        let tasks = 2 * self.limits.reserve() - free;
         let target = holdings.iter().map(|it| it.amount).sum::<u64>().saturating_sub(tasks);
         let tenant = choose_victim(&holdings, None, target)?;
         let victim = holdings.iter().find(|it| it.tenant == tenant)?;
@@ -70,9 +72,15 @@ impl PidController {
         Some(PidReclaim { tenant, tasks, may_end_runs: true })
     }
 
-    /// It keeps a tenant from taking again at once what it had to give up.
-    pub fn cap_of(&self, tenant: TenantId) -> Option<u64> {
-        self.caps.get(&tenant).map(|&(cap, _)| cap)
+    /// The limit that keeps a tenant from the last pids, and from taking again at once what it had to give up. There is none if it
+    /// could not get that far with the `most` that it can have. Only otherwise is it asked what it `holds`.
+    pub fn cap_of(&self, tenant: TenantId, most: u64, holds: impl FnOnce() -> u64) -> Option<u64> {
+        let borrowing = (most > self.cap_when_holding(0)).then(|| self.cap_when_holding(holds()));
+        borrowing.into_iter().chain(self.caps.get(&tenant).map(|&(cap, _)| cap)).min()
+    }
+
+    pub fn cap_when_holding(&self, tasks: u64) -> u64 {
+        (tasks + self.lendable).max((self.limits.for_all_tenants(0) as f64 * SMALL_TENANT) as u64)
     }
 }
 
@@ -105,8 +113,21 @@ impl PidLimits {
         self.part(2, sandboxes)
     }
 
-    /// A start waits until so many are free, since its runtime's forks can't wait.
-    pub fn for_one_start(self) -> u64 {
+    /// A start waits until more than so many are free, since its runtime's forks can't wait.
+    pub fn too_few_to_start(self) -> u64 {
+        self.reserve().min(self.for_small_tenants() + self.for_one_start())
+    }
+
+    /// With only so many free, some are taken back.
+    fn reserve(self) -> u64 {
+        self.for_one_start().max(self.for_all_tenants(0) / PID_RESERVE_DIVISOR)
+    }
+
+    fn for_small_tenants(self) -> u64 {
+        self.for_one_start().max(self.reserve() / 4)
+    }
+
+    fn for_one_start(self) -> u64 {
         USUAL_MAX_TASKS_PER_SANDBOX.min(self.for_all_tenants(0) / 8)
     }
 
@@ -203,7 +224,9 @@ fn however_many_tenants_take_all_that_they_can_some_are_left_and_a_small_one_los
         held[0] = 100;
         for _ in 0..50 {
             for hog in 1..=hogs {
-                let limit = controller.cap_of(TenantId(hog as _)).unwrap_or(each);
+                let limit = controller
+                    .cap_of(TenantId(hog as _), each, || held[hog])
+                    .map_or(each, |cap| cap.min(each));
                 held[hog] = limit.min(held[hog] + all - held.iter().sum::<u64>());
             }
             let holding =
@@ -232,4 +255,18 @@ fn no_tenant_is_taken_below_its_share_and_one_that_is_alone_loses_no_run() {
         assert!(3000 / tenants - reclaim.tasks >= 3000 / 8 * 7 / tenants, "{reclaim:?} among {tenants}");
     }
     assert!(!decide(&[3000]).may_end_runs);
+}
+
+#[test]
+fn tenants_that_take_all_that_they_can_in_turn_leave_a_small_one_some_before_any_are_taken_back() {
+    let limits = PidLimits { numbers: 1 << 22, tasks: 4000 };
+    let (all, each) = (limits.for_all_tenants(0), limits.for_one_tenant(0));
+    let (mut controller, mut used) = (PidController::new(limits), 0);
+    let taken = [0, 1, 2].map(|tenant| {
+        controller.decide(Duration::ZERO, (used, all), Vec::new);
+        let taken = controller.cap_of(TenantId(tenant), each, || 0).unwrap_or(each).min(all - used);
+        used += taken;
+        taken
+    });
+    assert_eq!(taken, [2000, 954, 3000 / 64]);
 }

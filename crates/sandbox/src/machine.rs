@@ -259,6 +259,11 @@ impl Machine {
         work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         let _permit = self.0.builders.acquire().await?;
+        let inner = self.0.clone();
+        let work = move || {
+            inner.wait_for_pids();
+            work()
+        };
         tokio::task::spawn_blocking(work).await?
     }
 
@@ -420,16 +425,16 @@ fn state_dir(data_dir: &Path) -> PathBuf {
 impl Inner {
     /// Takes a spare, or else asks a spawner for an init. It blocks.
     fn order(&self, tenant: TenantId) -> anyhow::Result<Ordered> {
-        self.wait_for_pids();
         let (cgroup, spare) = self.tenant_cgroup(tenant, || self.take_spare())?;
         spare.map_or_else(|| self.order_in(&cgroup), Ok)
     }
 
     /// If tenants have just taken the last ones, some are about to be [taken back](PidReclaim).
     fn wait_for_pids(&self) {
-        let needed = self.pid_limits.for_one_start();
+        let needed = self.pid_limits.too_few_to_start();
         let give_up_at = linux::now() + Duration::from_secs(1);
-        while self.cgroup.pids().is_ok_and(|(used, limit)| used + needed > limit) && linux::now() < give_up_at
+        while self.cgroup.pids().is_ok_and(|(used, limit)| used + needed >= limit)
+            && linux::now() < give_up_at
         {
             std::thread::sleep(controller::tuning::ROUND);
         }
@@ -453,6 +458,7 @@ impl Inner {
             Some(spare) => (spare.tenant_cgroup, Some(spare.sandbox)),
             None => (self.cgroup.add_tenant(self.pid_limits.for_one_tenant(0))?, None),
         };
+        cgroup.limit_tasks(self.resources.first_pid_limit.load(Ordering::Relaxed))?;
         self.resources.memory.grant_to_new(&cgroup);
         tenants.insert(tenant, Arc::downgrade(&cgroup));
         Ok((cgroup, spare))

@@ -26,7 +26,7 @@ pub use open_files::OpenFiles;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use serde::{Deserialize, Serialize};
-pub use tree::{Charge, OwnedCgroup, in_own_cgroup, make_root, remove_recorded};
+pub use tree::{Charge, OwnedCgroup, PIDS_PER_SANDBOX, in_own_cgroup, make_root, remove_recorded};
 
 /// What an empty cgroup may still be charged for, and be used again. It is mostly cached files, which can be dropped.
 const MAX_LEFT_BEHIND: u64 = 4 << 20;

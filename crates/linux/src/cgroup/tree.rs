@@ -18,7 +18,7 @@ use super::tmp_room::TmpRoom;
 use super::{Cgroup, is_busy, read, write};
 
 /// Processes and threads together.
-const PIDS_PER_SANDBOX: u64 = 256;
+pub const PIDS_PER_SANDBOX: u64 = 256;
 /// The CPU weight of all sandboxes on a machine, where an ordinary process has 1. Every invoke waits for the platform's
 /// event loops several times, so several workers' sandboxes must not outweigh them. A lower weight makes invokes cost more.
 const SANDBOXES_CPU_WEIGHT: f64 = 1.0;

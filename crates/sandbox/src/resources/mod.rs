@@ -30,6 +30,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 pub(crate) struct Resources {
     pub tenants: Mutex<HashMap<TenantId, Weak<OwnedCgroup>>>,
     pub memory: MemoryStatus,
+    pub first_pid_limit: AtomicU64,
     pub pid_reclaim: Mutex<Option<PidReclaim>>,
 }
 
@@ -57,13 +58,14 @@ impl Resources {
         pid_limits: PidLimits,
         workers_on_machine: usize,
     ) -> io::Result<Arc<Self>> {
-        let resources = Arc::new(Self::default());
+        let resources =
+            Arc::new(Self { first_pid_limit: pid_limits.for_one_tenant(0).into(), ..Self::default() });
         let watched = Arc::downgrade(&resources);
         let mut sampler = Sampler {
             root: root.clone(),
             tenants: Tenants::new(),
             cpu: CpuSharing::new(workers_on_machine)?,
-            memory: MemorySharing::new(workers_on_machine),
+            memory: MemorySharing::new(&root, workers_on_machine)?,
             pids: PidSharing::new(pid_limits),
         };
         let thread = thread::Builder::new().name("resources".into()).spawn(move || {
@@ -87,6 +89,7 @@ impl Sampler {
         let has_news = self.follow(resources);
         let memory_due = self.memory.run_if_due(has_news, &self.root, &mut self.tenants, &resources.memory);
         let reclaim = self.pids.run(&self.root, &mut self.tenants);
+        resources.first_pid_limit.store(self.pids.first_limit(), Relaxed);
         *resources.pid_reclaim.lock().expect("nothing panics while holding it") = reclaim;
         memory_due.min(self.cpu.run_if_due(&mut self.tenants))
     }

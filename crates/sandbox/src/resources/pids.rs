@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use controller::{Holding, PidController, PidLimits, PidReclaim, PidSample};
-use linux::cgroup::OwnedCgroup;
+use linux::cgroup::{OwnedCgroup, PIDS_PER_SANDBOX};
 use model::TenantId;
 
 use super::{Tenant, Tenants, complain};
@@ -34,12 +34,27 @@ impl PidSharing {
 
         let elapsed = std::mem::replace(&mut self.last_round, Instant::now()).elapsed();
         let holdings = || tenants.iter().filter_map(|(&id, tenant)| holding(id, tenant)).collect();
-        let reclaim = self.controller.decide(elapsed, (root.tasks().unwrap_or(0), self.max_tasks), holdings);
+        let used = root.tasks().unwrap_or(0);
+        let reclaim = self.controller.decide(elapsed, (used, self.max_tasks), holdings);
         for (&id, Tenant { cgroup, max_tasks, .. }) in tenants {
-            let cap = self.controller.cap_of(id).unwrap_or(u64::MAX);
-            set_limit(cgroup, max_tasks, limit_of(cgroup, true).min(cap));
+            let limit = limit_of(cgroup, true);
+            let most = limit.min((cgroup.sandboxes() + 1) * PIDS_PER_SANDBOX);
+            // What has been taken since that decision must not be lent again.
+            let holds = || {
+                cgroup.tasks().unwrap_or(limit).saturating_sub(root.tasks().unwrap_or(0).saturating_sub(used))
+            };
+            set_limit(
+                cgroup,
+                max_tasks,
+                self.controller.cap_of(id, most, holds).map_or(limit, |cap| cap.min(limit)),
+            );
         }
         reclaim
+    }
+
+    /// For a tenant that arrives before the next round.
+    pub fn first_limit(&self) -> u64 {
+        self.limits.for_one_tenant(0).min(self.controller.cap_when_holding(0))
     }
 }
 
