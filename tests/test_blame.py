@@ -4,6 +4,7 @@ import ctypes
 import os
 import re
 import socket
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -11,13 +12,12 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
-from harness import Hold, eventually, skip_unless, zip_of
+from harness import ROOT, Hold, eventually, skip_unless, zip_of
 from harness.events import dead_letters, send
 from harness.hostile import worker
 
 LIBC = ctypes.CDLL(None)
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, PIDFD_GETFD = 17, 0x4206, 0x4207, 438
-LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 UNKNOWN = "Lanternfish.OutcomeUnknown"
 SOURCE = """
 import os, struct, time
@@ -218,12 +218,22 @@ def test_a_child_that_ran_out_of_memory_in_an_earlier_run_explains_no_later_deat
     with ThreadPoolExecutor() as pool, Hold() as hold:
         answer = pool.submit(tenant.invoke, event=hold.event)
         os.kill(eventually(lambda: init_of(hold)), SIGKILL)
-        # An older kernel does not say that init was killed.
-        expected = UNKNOWN if LINUX >= (6, 15) else "Runtime.ExitError"
-        assert answer.result().error["errorType"] == expected
+        assert answer.result().error["errorType"] == UNKNOWN
 
     assert tenant.invoke(event={"child_mb": 200}).result == SIGKILL
     assert tenant.invoke(event={"heap_mb": 200}).error["errorType"] == "Runtime.OutOfMemory"
+
+
+@looks_into_init
+def test_a_kill_by_another_program_is_not_the_functions_error_on_an_old_kernel(own_cluster):
+    cluster = own_cluster("--workers", 1, through=[sys.executable, ROOT / "tests/harness/old_kernel.py"])
+    tenant = deploy(cluster.new_tenant())
+
+    with ThreadPoolExecutor() as pool, Hold() as hold:
+        answer = pool.submit(tenant.invoke, event=hold.event)
+        os.kill(eventually(lambda: init_of(hold)), SIGKILL)
+        assert answer.result().error["errorType"] == UNKNOWN
+    assert tenant.invoke(event={"exit": 3}).error["errorType"] == "Runtime.ExitError"
 
 
 def test_a_forged_exit_is_an_invalid_response(cluster):

@@ -1,4 +1,5 @@
-"""Runs a command as if on Linux before 6.4, which can't be told to keep descriptors off a socket, and lacks PR_GET_AUXV.
+"""Runs a command as if on Linux before 6.4, which can't be told to keep descriptors off a socket, and lacks PR_GET_AUXV
+and PIDFD_GET_INFO.
 
 Usage: old_kernel.py COMMAND...
 """
@@ -10,13 +11,21 @@ import platform
 import struct
 import sys
 
-SETSOCKOPT, GETSOCKOPT, PRCTL = {"x86_64": (54, 55, 157), "aarch64": (208, 209, 167)}[platform.machine()]
-SO_PASSRIGHTS, PR_GET_AUXV = 83, 0x41555856
-LOAD, IF_EQUAL, RETURN, ALLOW, FAIL = 0x20, 0x15, 0x06, 0x7FFF0000, 0x50000
-CALL, FIRST_ARGUMENT, THIRD_ARGUMENT = 0, 16, 32
+SETSOCKOPT, GETSOCKOPT, PRCTL, IOCTL = {"x86_64": (54, 55, 157, 16), "aarch64": (208, 209, 167, 29)}[
+    platform.machine()
+]
+SO_PASSRIGHTS, PR_GET_AUXV, PIDFD_GET_INFO = 83, 0x41555856, 0xFF0B
+LOAD, AND, IF_EQUAL, RETURN, ALLOW, FAIL = 0x20, 0x54, 0x15, 0x06, 0x7FFF0000, 0x50000
+CALL, FIRST_ARGUMENT, SECOND_ARGUMENT, THIRD_ARGUMENT = 0, 16, 24, 32
 NO_NEW_PRIVS, SET_SECCOMP, FILTER = 38, 22, 2
 
 rules = [
+    (LOAD, 0, 0, CALL),
+    (IF_EQUAL, 0, 4, IOCTL),
+    (LOAD, 0, 0, SECOND_ARGUMENT),
+    (AND, 0, 0, 0xFFFF),
+    (IF_EQUAL, 0, 1, PIDFD_GET_INFO),
+    (RETURN, 0, 0, FAIL | errno.ENOTTY),
     (LOAD, 0, 0, CALL),
     (IF_EQUAL, 0, 3, PRCTL),
     (LOAD, 0, 0, FIRST_ARGUMENT),

@@ -42,7 +42,7 @@ impl Inheritance<'_> {
 }
 
 pub(super) fn run(inheritance: &Inheritance, channel: &UnixStream, output: BorrowedFd) {
-    sandbox_init::serve_and_report(&build(inheritance, channel, output), channel);
+    sandbox_init::serve_and_report(&build(inheritance, channel, output), channel, output);
 }
 
 /// Sends the worker three receipts: it exists, the template has forked, and the clone has moved in.

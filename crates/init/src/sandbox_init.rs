@@ -49,11 +49,11 @@ pub(super) struct Running {
 }
 
 pub(super) fn run(jail_config: &JailConfig, order: &SpawnRequest, channel: &UnixStream, output: BorrowedFd) {
-    serve_and_report(&build(jail_config, order, channel, output), channel);
+    serve_and_report(&build(jail_config, order, channel, output), channel, output);
 }
 
 /// Serves the runtime until it ends, and tells the worker how it ended or why the sandbox could not be built.
-pub(super) fn serve_and_report(built: &anyhow::Result<Running>, channel: &UnixStream) {
+pub(super) fn serve_and_report(built: &anyhow::Result<Running>, channel: &UnixStream, output: BorrowedFd) {
     let reported = match built {
         Err(error) => crate::BuildError::of(error).send(channel),
         Ok(running) => running.serve().and_then(|status| running.api.report_exit(status)),
@@ -67,6 +67,7 @@ pub(super) fn serve_and_report(built: &anyhow::Result<Running>, channel: &UnixSt
     if reported.is_err() {
         std::thread::sleep(2 * crate::channel::CLOSED_CHANNEL_TIMEOUT);
     }
+    crate::output::end_in_order(output);
 }
 
 /// Two stages, each of which ends in a receipt to the worker: the blank sandbox, and then one function's.

@@ -473,7 +473,7 @@ impl Inner {
     /// `cgroup` is the one that the runtime will be in.
     fn send_order(&self, order: &SpawnRequest, cgroup: Arc<OwnedCgroup>) -> anyhow::Result<Ordered> {
         let (channel, far_channel) = BlockingStream::pair()?;
-        let (output, far_output) = init::output::pair()?;
+        let (output, far_output) = init::output::workers_pair()?;
         self.spawners.order(order, far_channel.as_fd(), far_output.as_fd()).context("asking a spawner")?;
         Ok(Ordered { cgroup, channel, output })
     }
@@ -634,15 +634,15 @@ impl Init {
             .is_some_and(|pending| pending & (1 << (libc::SIGKILL - 1)) != 0)
     }
 
-    /// Whether its end is by `SIGKILL`. A no waits for that end, unless the kernel can't tell.
-    pub async fn was_killed(&self) -> bool {
-        if matches!(sys::wait_status(self), Ok(None)) && self.has_pending_kill() {
-            return true;
+    /// Whether its end is by `SIGKILL`. A no waits for that end. It fails if the kernel can't tell.
+    pub async fn was_killed(&self) -> io::Result<bool> {
+        if sys::wait_status(self)?.is_none() && self.has_pending_kill() {
+            return Ok(true);
         }
         loop {
-            match sys::wait_status(self) {
-                Ok(None) => tokio::time::sleep(Duration::from_millis(1)).await,
-                status => return matches!(status, Ok(Some(libc::SIGKILL))),
+            match sys::wait_status(self)? {
+                None => tokio::time::sleep(Duration::from_millis(1)).await,
+                Some(status) => return Ok(status == libc::SIGKILL),
             }
         }
     }

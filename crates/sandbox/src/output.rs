@@ -12,6 +12,7 @@ use init::output::{CHUNK_BYTES, Line, LineJoiner};
 use linux::sys;
 use model::{LogContent, TenantId};
 use tokio::io::unix::AsyncFd;
+use tokio::sync::SetOnce;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -37,6 +38,8 @@ struct Reader {
     lines: RefCell<Lines>,
     share: Rc<ThreadShare>,
     total_bytes: Cell<u64>,
+    /// It is set at the end.
+    was_reset: SetOnce<bool>,
 }
 
 impl Log {
@@ -47,6 +50,7 @@ impl Log {
             lines: RefCell::new(Lines::new(writer)),
             share: thread_share(tenant),
             total_bytes: Cell::new(0),
+            was_reset: SetOnce::new(),
         });
         let background = AbortOnDropHandle::new(spawn_local(reader.clone().read_to_end()));
         Ok(Self { reader, _background: background })
@@ -57,6 +61,11 @@ impl Log {
         let mut lines = self.reader.lines.borrow_mut();
         lines.flush();
         RefMut::map(lines, |lines| &mut lines.limiter.writer)
+    }
+
+    /// Waits for init to end, and says whether it was [killed](init::output::workers_pair).
+    pub async fn was_cut_off(&self) -> bool {
+        *self.reader.was_reset.wait().await
     }
 
     /// Takes in all that was printed before now, or as much as the tenant's share allows by `end`.
@@ -99,7 +108,11 @@ impl Reader {
         CHUNK.with_borrow_mut(|chunk| {
             let mut lines = self.lines.borrow_mut();
             let room = if lines.limiter.refill(Instant::now()) { TURN_BYTES } else { CHUNK_BYTES };
-            let length = rustix::io::read(&self.socket, &mut chunk[..room])?;
+            let read = rustix::io::read(&self.socket, &mut chunk[..room]);
+            if let Ok(0) | Err(rustix::io::Errno::CONNRESET) = read {
+                _ = self.was_reset.set(read.is_err());
+            }
+            let length = read?;
             self.total_bytes.update(|total| total + length as u64);
             lines.take(&chunk[..length]);
             Ok(length)

@@ -640,7 +640,13 @@ impl Sandbox {
     /// Nothing inside a pid namespace can kill its init. A clone's can be killed by its template, though, and a `SnapStart`
     /// template goes on running the tenant's hooks. A tenant that breaks out of any other only has its own events tried again.
     async fn was_killed_from_outside(&self) -> bool {
-        !self.is_snap_start_clone && timeout(CLOSED_CHANNEL_TIMEOUT, self.init.was_killed()).await == Ok(true)
+        let was_killed = async {
+            match self.init.was_killed().await {
+                Ok(was_killed) => was_killed,
+                Err(_) => self.log.was_cut_off().await,
+            }
+        };
+        !self.is_snap_start_clone && timeout(CLOSED_CHANNEL_TIMEOUT, was_killed).await == Ok(true)
     }
 
     /// Logs the end of a run, and returns its tail if it asked for one.

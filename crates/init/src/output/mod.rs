@@ -3,7 +3,8 @@
 mod frames;
 mod lines;
 
-use std::io;
+use std::io::{self, Write};
+use std::os::fd::BorrowedFd;
 use std::os::unix::net::UnixStream;
 
 pub use frames::{EMPTY_FRAME, Frames, UNKNOWN_WRITER, Writer, frame};
@@ -19,4 +20,16 @@ pub fn pair() -> io::Result<(UnixStream, UnixStream)> {
     // The kernel doubles this, and lets the last write go over.
     rustix::net::sockopt::set_socket_send_buffer_size(&theirs, CHUNK_BYTES / 2)?;
     Ok((ours, theirs))
+}
+
+/// The worker's end and init's. Init's has a byte that stays unread until [it ends by itself](end_in_order), so its being killed
+/// resets the connection.
+pub fn workers_pair() -> io::Result<(UnixStream, UnixStream)> {
+    let (mut workers, inits) = pair()?;
+    workers.write_all(&[0])?;
+    Ok((workers, inits))
+}
+
+pub(crate) fn end_in_order(inits: BorrowedFd) {
+    _ = rustix::net::recv(inits, &mut [0], rustix::net::RecvFlags::DONTWAIT);
 }

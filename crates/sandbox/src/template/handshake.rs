@@ -68,7 +68,7 @@ pub(super) async fn make_clone(
     let (channel, far_channel) = UnixStream::pair()?;
     let far_channel = far_channel.into_std()?;
     far_channel.set_nonblocking(false)?;
-    let (output, far_output) = init::output::pair()?;
+    let (output, far_output) = init::output::workers_pair()?;
     message::send_bytes(spawner, &[0], &[far_channel.as_fd(), far_output.as_fd()])
         .context("the template has ended")?;
     drop((far_channel, far_output));
