@@ -145,6 +145,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [frozen_machine_exceeds_limit](bugs/frozen_machine_exceeds_limit.md): A machine that is frozen with its clock can take a function over its limit
 - [frozen_owner_serves_old_configuration](bugs/frozen_owner_serves_old_configuration.md): An owner that is frozen with its clock can answer from old configuration
 - [load_that_looks_like_a_cut_moves_a_partition](bugs/load_that_looks_like_a_cut_moves_a_partition.md): Load that looks like a cut can keep a partition moving
+- [kill_by_another_program_is_blamed_on_function](bugs/kill_by_another_program_is_blamed_on_function.md): A run that another program kills can count as the function's failure
 - [long_calls_outlast_the_freeze](bugs/long_calls_outlast_the_freeze.md): Long system calls outlast the freeze
 - [long_chain_is_stopped_early](bugs/long_chain_is_stopped_early.md): A chain through over 1,000 functions can be stopped before any has run 16 times
 - [long_runs_keep_borrowed_seats](bugs/long_runs_keep_borrowed_seats.md): Long runs keep a neighbour from its share of seats
@@ -159,7 +160,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stolen_frontend_writes_code](bugs/stolen_frontend_writes_code.md): A front-end that has been broken into can have a store write code and logs
 - [stopped_frontend_answers_late](bugs/stopped_frontend_answers_late.md): A front-end that is stopped answers only when it wakes
 - [takeover_waits_for_neighbours_backlog](bugs/takeover_waits_for_neighbours_backlog.md): After a takeover, queued events wait for a neighbour's backlog to be read
-- [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Two tenants can take all of the pids that tenants share
+- [two_tenants_take_all_pids](bugs/two_tenants_take_all_pids.md): Tenants that grow in the same moment can take all of the pids that tenants share
 - [vanished_host_holds_its_slots](bugs/vanished_host_holds_its_slots.md): A vanished host holds its slots until their timeouts
 
 **Fixed, or found to be no bug**

@@ -49,7 +49,22 @@ On cgroup v2, `memory.high` slows each process by itself, so many of them togeth
 killed 3 of 120 processes of a tenant within its share, in the 0.2 s before the hog lost its run. That limit was already four times as far away for such a tenant, and any further is the machine's own.
 
 So where another tenant would be killed, one for whose sake a neighbour is to lose a run is now frozen, until its grant has risen or it is no longer owed. That is how cgroup v1 behaves anyway.
-The sampler does it, so a tenant that takes about another 1% of the worker between two of its rounds still loses a process.
+
+The sampler does that, so a tenant that took about 1% of the worker between two of its rounds still lost a process. The kernel has to decide rightly by itself.
+
+| Option | Verdict |
+|---|---|
+| Keep an eighth of the worker free | It costs every worker 5% more, and covers one small tenant at a time |
+| Wake the sampler by `memory.events` | Sooner, and still a race |
+| Make the tenant's processes unkillable, so that they wait at `memory.max` | It takes root, and a sandbox's own limit would no longer kill either |
+| Only lift the hard limit | The worker's own limit is then reached, and the kernel kills its largest process, whosever that is |
+| **Lift it ahead, to what the tenant would be owed, and give the processes of the one that would pay the highest `oom_score_adj`** | Chosen |
+
+Scores [had failed three times](bugs/memory_is_overcommitted.md), as a rule of their own that disagreed with the worker's. Now they name the tenant that the worker would choose, and only while under a quarter of the memory is available.
+Other sandboxes' scores are halfway between the worker's own and the highest, so a worker that is itself given nearly the highest can't mark a victim.
+
+On a starved emulator, the worker once killed a steady run beside a hog's short burst, while the kernel held the sampler up. By reading, the hog still counted as starved after it had shrunk.
+The worker now looks again before it acts on that. No test holds the sampler at that moment.
 
 ## What is left
 

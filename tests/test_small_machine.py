@@ -78,7 +78,7 @@ def handler(event, context):
     held = [b"x" * (8 << 20) for _ in range(80)]
 """
 GROW_TOGETHER = """
-import os, signal
+import os, signal, time
 
 def handler(event, context):
     (start, opener), children = os.pipe(), []
@@ -88,6 +88,10 @@ def handler(event, context):
             held = b"x" * (2 << 20)
             os.kill(os.getpid(), signal.SIGSTOP)
         children.append(child)
+    if "hold" in event:
+        os.mknod(file := "/tmp/" + event["hold"])
+        while os.path.exists(file):
+            time.sleep(0.02)
     os.write(opener, bytes(120))
     return sum(os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1]) for child in children)
 """
@@ -217,6 +221,38 @@ def test_many_processes_that_grow_within_their_share_all_outlive_a_hog(small_mac
         eventually(lambda: hold.runs)
 
         assert shop.invoke().result == 120
+
+
+def test_if_they_grow_before_the_worker_looks_the_kernel_kills_only_the_hogs_processes(small_machine):
+    if not os.path.exists("/sys/fs/cgroup/cgroup.controllers"):
+        pytest.skip("with cgroup v1 no process passes its tenant's grant")
+    cluster = small_machine(800)
+    hog, steady, shop = tenant_in(cluster), tenant_in(cluster), cluster.new_tenant()
+    shop.deploy(code=zip_of({"index.py": GROW_TOGETHER}), MemorySize=4096, Timeout=100)
+
+    def cgroup_of_run(tenant, hold, event):
+        """That of its tenant."""
+        before = set(hold.pids)
+        pool.submit(tenant.invoke, event=hold.event | event)
+        [pid] = eventually(lambda: set(hold.pids) - before)
+        own = Path("/sys/fs/cgroup" + Path(f"/proc/{pid}/cgroup").read_text().strip().removeprefix("0::"))
+        return next(it for it in own.parents if it.parent.name.startswith("lanternfish-"))
+
+    def kills(cgroup):
+        return int(re.search(r"oom_kill (\d+)", (cgroup / "memory.events").read_text())[1])
+
+    with ThreadPoolExecutor() as pool, Hold() as others, Hold() as growth:
+        # Its process is the largest, which the kernel would choose by itself.
+        spared = [cgroup_of_run(steady, others, {"mb": 50, "pause": 0.02}), cgroup_of_run(shop, growth, {})]
+        hogs = cgroup_of_run(hog, others, {"sleepers": 25})
+        # Callers give up on a stopped worker, so their answers can't tell who was killed.
+        cluster.signal(worker := cluster.node("worker-0"), SIGSTOP)
+        try:
+            growth.release()
+            eventually(lambda: kills(cluster.cgroup) >= 3)
+            assert [*map(kills, spared)] == [0, 0] and kills(hogs) >= 3
+        finally:
+            cluster.signal(worker, SIGCONT)
 
 
 def test_a_handlers_own_error_stands_though_it_has_waited_for_memory(small_machine):

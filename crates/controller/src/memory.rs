@@ -42,6 +42,10 @@ pub struct MemoryDecision {
     /// They wait for memory that a neighbour must give up.
     owed: Vec<TenantId>,
     pub starved: Option<TenantId>,
+    /// If the worker runs out between two rounds, the kernel should kill this tenant's processes. `None` while that is far off.
+    pub oom_victim: Option<TenantId>,
+    /// What each tenant can hold and still be owed memory.
+    owed_up_to: BTreeMap<TenantId, u64>,
     /// How soon an active tenant could reach its grant.
     pub next_round: Duration,
 }
@@ -51,6 +55,11 @@ impl MemoryDecision {
     /// kills one of its processes before the worker runs out. One that is owed memory gets longer, so that the neighbour loses first.
     pub fn max_overshoot_of(&self, tenant: TenantId) -> u64 {
         self.max_overshoot * if self.owed.contains(&tenant) { OWED_OVERSHOOT_FACTOR } else { 1 }
+    }
+
+    /// Where the kernel kills one of its processes. That is never within what it would be owed, however late the next round is.
+    pub fn hard_limit_of(&self, tenant: TenantId, grant: u64) -> u64 {
+        (grant + self.max_overshoot_of(tenant)).max(self.owed_up_to.get(&tenant).copied().unwrap_or(0))
     }
 
     /// Whether a tenant that is so far above its grant must be frozen. One that is owed memory is, where another would be killed.
@@ -118,8 +127,12 @@ impl MemoryController {
         if !(for_each / 4..=for_each / 2).contains(&self.max_overshoot) {
             self.max_overshoot = for_each / 8 * 3;
         }
+        let large = large_holdings(samples, total);
+        let (debtor, owed_up_to) = find_debtor(samples, &large, total).unzip();
         MemoryDecision {
-            owed: find_owed(samples, total),
+            oom_victim: debtor.filter(|_| available < part(total, NEAR_OOM)),
+            owed_up_to: owed_up_to.unwrap_or_default(),
+            owed: find_owed(samples, &large, total),
             max_overshoot: self.max_overshoot.max(MIN_STEP),
             grants: changes.into_iter().map(|(it, grant)| (it.tenant, *grant)).collect(),
             unassigned,
@@ -185,17 +198,36 @@ fn fit(grants: &mut [u64], samples: &[MemorySample], budget: u64) -> u64 {
     left
 }
 
+fn large_holdings(samples: &[MemorySample], total: u64) -> Vec<Holding> {
+    samples.iter().filter(|it| it.held > part(total, SMALL_TENANT)).map(holding_of).collect()
+}
+
+fn holding_of(sample: &MemorySample) -> Holding {
+    Holding { tenant: sample.tenant, concurrency_limit: sample.concurrency_limit, amount: sample.held }
+}
+
 /// The waiting tenants for whose sake another would lose a run.
-fn find_owed(samples: &[MemorySample], total: u64) -> Vec<TenantId> {
-    let holding = |it: &MemorySample| Holding {
-        tenant: it.tenant,
-        concurrency_limit: it.concurrency_limit,
-        amount: it.held,
-    };
-    let large: Vec<_> =
-        samples.iter().filter(|it| it.held > part(total, SMALL_TENANT)).map(holding).collect();
+fn find_owed(samples: &[MemorySample], large: &[Holding], total: u64) -> Vec<TenantId> {
     let waiting = samples.iter().filter(|it| it.is_waiting).map(|it| it.tenant);
-    waiting.filter(|&id| choose_victim(&large, Some(id), total).is_some_and(|victim| victim != id)).collect()
+    waiting.filter(|&id| choose_victim(large, Some(id), total).is_some_and(|victim| victim != id)).collect()
+}
+
+/// The large tenant that is furthest over its share, and how far each other one could grow at its cost.
+fn find_debtor(
+    samples: &[MemorySample],
+    large: &[Holding],
+    total: u64,
+) -> Option<(TenantId, BTreeMap<TenantId, u64>)> {
+    let share_of = divide_shares(large, total);
+    let ratios = large.iter().map(|it| (it.tenant, it.amount as f64 / share_of(it)));
+    let (debtor, ratio) = ratios.max_by(|a, b| a.1.total_cmp(&b.1))?;
+    // Every change is a system call.
+    let step = part(total, SMALL_TENANT / 2.0).max(1);
+    let owed_up_to = |it: &MemorySample| {
+        let bytes = total.min((share_of(&holding_of(it)) * ratio / STARVED_HANDICAP) as u64);
+        (it.tenant, (bytes / step * step).max(part(total, SMALL_TENANT)))
+    };
+    Some((debtor, samples.iter().filter(|it| it.tenant != debtor).map(owed_up_to).collect()))
 }
 
 fn slack_weight(sample: &MemorySample) -> u64 {

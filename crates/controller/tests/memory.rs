@@ -235,3 +235,18 @@ fn one_whose_many_processes_are_not_slowed_down_is_frozen_until_the_hog_has_lost
     }
     assert!(!is_frozen(&mut worker));
 }
+
+#[test]
+fn before_a_tenant_is_seen_to_grow_its_hard_limit_covers_its_share_and_the_hog_is_the_kernels_victim() {
+    let (shop, hog) = (TenantId(0), TenantId(1));
+    for (limits, share_mb) in [([1000, 1000], 465), ([1, 1000], 125)] {
+        let mut worker = Worker::with_limits(&limits);
+        assert_eq!(worker.rounds(50, &[10, 500]).oom_victim, None);
+
+        let decision = worker.rounds(50, &[10, 880]);
+
+        assert_eq!(decision.oom_victim, Some(hog));
+        assert!(decision.hard_limit_of(shop, worker.tenants[0].grant) >= share_mb * MB, "{decision:?}");
+        assert!(decision.hard_limit_of(hog, worker.tenants[1].grant) + 10 * MB < TOTAL, "{decision:?}");
+    }
+}

@@ -90,7 +90,8 @@ fn enter_jail(jail_config: &JailConfig, template: Option<&Cgroup>) -> anyhow::Re
     // The sandbox's own /proc is read-only, so this process's files are written through the machine's.
     process::set_dumpable_behavior(DumpableBehavior::Dumpable)?;
     let proc = File::open("/proc/self")?;
-    write_at(&proc, "oom_score_adj", "1000").context("volunteering for the machine's OOM killer")?;
+    write_at(&proc, "oom_score_adj", &jail_config.oom_score.to_string())
+        .context("volunteering for the machine's OOM killer")?;
 
     // These come before the user namespace, so that no capability in that one can ever apply to them.
     thread::move_into_link_name_space(jail_config.root.as_fd(), Some(LinkNameSpaceType::Mount))?;

@@ -65,6 +65,7 @@ use serde::{Deserialize, Serialize};
 pub use socket_budget::{SOCK_DIAG_FD, SOCKSTAT_FD, count_sockets, max_sockets};
 pub use spawners::{Keeper, SpawnRequest, Spawners};
 
+pub const MAX_OOM_SCORE: u32 = 1000;
 const PROGRAM_NAME: &str = "lanternfish-sandbox";
 /// For the guard, if it is sent `SIGSTOP` all the same. The lease protocol allows it 500 ms to kill.
 const MAX_STOP: Duration = Duration::from_millis(200);
@@ -87,6 +88,7 @@ struct JailConfig {
     /// The mount namespace of which each gets a copy.
     root: OwnedFd,
     filters: seccomp::Filters,
+    oom_score: u32,
 }
 
 /// Must come first in the `main` of a program that opens a `sandbox::Machine`, before any thread is
@@ -99,6 +101,12 @@ pub fn enter_if_helper() {
         }
         sys::exit(result.is_err().into());
     }
+}
+
+/// The `oom_score_adj` of tenants' processes. It is halfway from the platform's own to the highest.
+pub fn tenants_oom_score() -> u32 {
+    let own = std::fs::read_to_string("/proc/self/oom_score_adj").ok().and_then(|it| it.trim().parse().ok());
+    (own.unwrap_or(0) + MAX_OOM_SCORE).div_ceil(2)
 }
 
 /// Starts the guard, which starts the spawners. Dropping those ends them all.
@@ -203,6 +211,6 @@ impl JailConfig {
             )?;
         }
         let root = root::build(&setup).context("building the root file system")?;
-        Ok(Self { setup, root, filters: seccomp::Filters::compile() })
+        Ok(Self { setup, root, filters: seccomp::Filters::compile(), oom_score: tenants_oom_score() })
     }
 }

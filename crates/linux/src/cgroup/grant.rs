@@ -5,6 +5,8 @@
 //! Version 1 has a hard limit whose OOM killer is off. There a page fault waits, but a system
 //! call that needs memory fails, so grants must be raised early.
 
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -53,6 +55,26 @@ impl OwnedCgroup {
             self.grant.hard_limit.store(hard_limit, Relaxed);
         }
         Ok(())
+    }
+
+    /// Changes `oom_score_adj` in every process beneath it that has the old one. It blocks.
+    pub fn replace_oom_scores(&self, old: u32, new: u32) {
+        let mut folders = vec![self.unified.clone()];
+        while let Some(folder) = folders.pop() {
+            let entries = fs::read_dir(&folder).into_iter().flatten().flatten();
+            folders.extend(
+                entries.filter(|it| it.file_type().is_ok_and(|kind| kind.is_dir())).map(|it| it.path()),
+            );
+            for pid in fs::read_to_string(folder.join("cgroup.procs")).unwrap_or_default().lines() {
+                // Any of this fails if the process has ended. The open file never stands for a later one with its pid.
+                let file = File::options().read(true).write(true).open(format!("/proc/{pid}/oom_score_adj"));
+                if let Ok(mut file) = file
+                    && io::read_to_string(&file).is_ok_and(|score| score.trim().parse() == Ok(old))
+                {
+                    _ = file.write_all(new.to_string().as_bytes());
+                }
+            }
+        }
     }
 
     /// Makes all of its processes wait, as version 1 does by itself. Each sandbox's own freezing is not affected.

@@ -1,14 +1,15 @@
 //! Samples of memory, and grants.
 
-use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use controller::{MemoryController, MemorySample};
 use linux::cgroup::OwnedCgroup;
 use model::TenantId;
 
+use super::oom_victim::OomVictim;
 use super::{Tenant, Tenants, complain};
 
 /// An idle sandbox can grow a little without using CPU, as when data arrives on its sockets.
@@ -26,13 +27,16 @@ pub(crate) struct MemoryStatus {
     /// The kernel's caches that dead sandboxes have left, as the worker last estimated them.
     pub leftovers: AtomicU64,
     unassigned: AtomicU64,
-    starved: Mutex<Option<TenantId>>,
+    starved: Mutex<Option<(TenantId, Weak<OwnedCgroup>)>>,
 }
 
 impl MemoryStatus {
     /// The tenant that has been waiting for memory which there is none of.
     pub fn starved(&self) -> Option<TenantId> {
-        *self.starved.lock().expect("nothing panics while holding it")
+        let (tenant, cgroup) = self.starved.lock().expect("nothing panics while holding it").clone()?;
+        // The last round may be long past, and nobody must lose a run for a tenant that has shrunk since.
+        let cgroup = cgroup.upgrade()?;
+        cgroup.memory_bytes().is_ok_and(|used| cgroup.waits_for_memory(used)).then_some(tenant)
     }
 
     pub fn grant_to_new(&self, tenant: &OwnedCgroup) {
@@ -46,6 +50,8 @@ impl MemoryStatus {
 
 pub(super) struct MemorySharing {
     controller: MemoryController,
+    /// None is needed where no tenant can pass its grant.
+    oom_victim: Option<OomVictim>,
     workers_on_machine: u64,
     last_round: Instant,
     due: Instant,
@@ -61,15 +67,16 @@ pub(super) struct LastSample {
 }
 
 impl MemorySharing {
-    pub fn new(workers_on_machine: usize) -> Self {
+    pub fn new(root: &OwnedCgroup, workers_on_machine: usize) -> std::io::Result<Self> {
         let (now, workers_on_machine) = (Instant::now(), workers_on_machine as u64);
-        Self {
+        Ok(Self {
             controller: MemoryController::default(),
+            oom_victim: (!root.grant_can_refuse()).then(OomVictim::start).transpose()?,
             workers_on_machine,
             last_round: now,
             due: now,
             total: 0,
-        }
+        })
     }
 
     /// Returns when it is next due.
@@ -91,7 +98,8 @@ impl MemorySharing {
         let decision = self.controller.decide(now - self.last_round, total, available, &samples);
         (self.total, self.last_round, self.due) = (total, now, now + decision.next_round);
 
-        *status.starved.lock().expect("nothing panics while holding it") = decision.starved;
+        *status.starved.lock().expect("nothing panics while holding it") =
+            decision.starved.map(|id| (id, Arc::downgrade(&tenants[&id].cgroup)));
         status.unassigned.store(decision.unassigned, Relaxed);
         for &(id, grant) in &decision.grants {
             let tenant = tenants.get_mut(&id).expect("it was sampled");
@@ -101,8 +109,11 @@ impl MemorySharing {
                 break;
             }
         }
+        if let Some(victim) = &mut self.oom_victim {
+            victim.set(decision.oom_victim.map(|id| &tenants[&id].cgroup));
+        }
         for (&id, Tenant { cgroup, memory, .. }) in tenants.iter() {
-            complain(cgroup.limit_overshoot(cgroup.grant() + decision.max_overshoot_of(id)));
+            complain(cgroup.limit_overshoot(decision.hard_limit_of(id, cgroup.grant())));
             let overshoot = memory.used.saturating_sub(cgroup.grant());
             complain(cgroup.freeze_for_memory(decision.must_freeze(id, overshoot)));
         }

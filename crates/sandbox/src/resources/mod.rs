@@ -4,9 +4,11 @@
 
 mod cpu;
 mod memory;
+mod oom_victim;
 mod pids;
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
