@@ -79,7 +79,7 @@ export function pastCharts(range, name, signal, redraw) {
     /** @type {(from: number, until: number) => void} */
     const zoom = (from, until) => (range.choice = { from, until });
     plots.forEach((plot) => plot.draw(points, { first: from, period, span, total, zoom }));
-    show(note, `Each point is ${length(period)}. Drag over a chart to zoom in.`);
+    show(note, `Each point is ${length(period)}. Drag over a chart to zoom in.`, warning(answer.gaps ?? []));
     functions = new Map();
     for (const it of list.functions) functions.set(it.name, it);
     redraw();
@@ -113,6 +113,13 @@ export function pastCharts(range, name, signal, redraw) {
       return [h("div.bar.range", note, bar.elements), grid];
     },
   };
+}
+
+/** @param {{ from: number }[]} gaps the times from which some counts are missing */
+function warning([first, ...rest]) {
+  if (!first) return null;
+  const times = dateAndTime(first.from * 1000).slice(0, -3) + (rest.length ? " and later" : "");
+  return h("span.amber", ` These figures may be too low: some counts from ${times} are missing.`);
 }
 
 /** @param {TimeRange} range */

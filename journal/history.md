@@ -69,6 +69,21 @@ concurrency needs all functions, so its samples are added up across the slices. 
 Daily totals alone would be small, but restoring them would put a whole day's invokes at midnight in CloudWatch's answers. Tables never change, so they go to the backups' shared folder as zips do, and the manifests
 into the file. Intake is made into tables first, so that one write of a manifest restores a shard. Sealing keeps lengths, so a table is sealed again part by part without being decoded.
 
+## Saying when counts are short
+
+A node that died took its last counts, and the bucket could lose intake, with no sign in any answer. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Gaps in the ledger's serials | A lost last batch leaves no gap, and a death leaves none either |
+| Control nodes watch for silence, as for logs | A node reports to only one at a time, so they would have to agree, and remember across restarts |
+| A row for each node and minute | A month's read of a region would take two million rows |
+| **Double entry: a random debit in one batch, and its credit in another** | Chosen. Postings add up like counts, so a minute has at most 33 rows, and no message or table changed |
+
+It costs an idle node one small write a minute, and a read two more small scans. A gap names no tenant, since a front-end may have been counting for any.
+
+*A wrong guess:* that postings could share a tenants' shard. A restore skips each shard that the new cluster has written to, and its nodes post from their first second. They now have a shard of their own, which a restore merges.
+
 ## The next day
 
 We ran a sale of 300 buyers against a limit of five, with the clocks of the worker, the front-ends and the client 20 hours back. After a restart of the cluster on the true time, and the hour's rollup,

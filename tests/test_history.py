@@ -10,6 +10,7 @@ from unittest.mock import patch
 import pytest
 from harness import SAMPLE, Hold, Load, eventually, refused, run, zip_of
 from harness.bucket import bucket_down
+from harness.clocks import restart_with_clock
 from playwright.sync_api import expect
 from test_clients import javascript_folder
 from test_console import reading, sign_in
@@ -368,6 +369,35 @@ def test_a_worker_that_is_killed_for_stopping_slowly_has_saved_its_finished_runs
     cluster.up()
 
     until_counted(tenant, invokes=1)
+
+
+def test_every_reader_is_told_of_a_node_that_died_and_none_of_one_that_stopped(own_cluster, page):
+    cluster = own_cluster("--workers", 1, "--partitions", 1)
+    tenant, warning = cluster.new_tenant(), "may be too low"
+    query = {"Id": "a", "MetricStat": {"Metric": metric("Invocations"), "Period": 60, "Stat": "Sum"}}
+
+    def is_told():
+        return warning in tenant.cli("history").stderr
+
+    def start_two_minutes_ago():
+        restart_with_clock(cluster, "dispatcher-1", -120)
+        eventually(is_told)
+
+    start_two_minutes_ago()
+    cluster.cli("node", "restart", "dispatcher-1")
+    eventually(lambda: not is_told())
+
+    start_two_minutes_ago()
+    cluster.signal(cluster.node("dispatcher-1"), SIGKILL)
+    cluster.cli("node", "restart", "dispatcher-1")
+
+    assert is_told() and warning in cluster.cli("usage", "--since", "1d", "--json").stderr
+    answer = cloudwatch(tenant).get_metric_data(MetricDataQueries=[query], **last_hour())
+    assert answer["MetricDataResults"][0]["StatusCode"] == "PartialData"
+    assert warning in answer["Messages"][0]["Value"]
+    sign_in(page, tenant)
+    page.get_by_label("Time range").select_option("Last hour")
+    expect(page.get_by_text(warning)).to_be_visible()
 
 
 def test_counts_are_exact_in_garage_while_its_nodes_fail(garage, own_cluster):

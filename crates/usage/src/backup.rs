@@ -13,7 +13,7 @@ use catalog::seal::Seal;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::NodeConfig;
 
-use crate::compaction::split_by_hour;
+use crate::compaction::{Round, split_by_hour};
 use crate::manifest::{Entry, Manifest, StoredManifest};
 use crate::row::{Resolution, Shard};
 use crate::store::{Folder, Store};
@@ -85,18 +85,49 @@ impl HistoryBackup {
 
     /// If it is cut short, run it again. `old_seal` is that of the cluster that was saved.
     pub async fn restore(&self, manifests: &[u8], old_seal: &Seal) -> Result<()> {
-        for (shard, mut manifest) in self.wanted(manifests).await? {
-            let put = async |entry: &mut Entry| {
-                let whole = self.read(entry.table, old_seal)?;
-                entry.table = self.store.put(shard, Folder::Tables, &whole).await?;
-                anyhow::Ok(entry.table.epoch)
-            };
-            let puts = stream::iter(&mut manifest.entries).map(put).buffer_unordered(FETCHES_AT_ONCE);
-            let last = puts.try_collect::<Vec<_>>().await?.into_iter().fold(manifest.origin, u64::max);
+        for (shard, saved) in self.wanted(manifests).await? {
+            if shard == Shard::BOOKS {
+                self.merge(shard, &saved, old_seal).await?;
+                continue;
+            }
+            let manifest = self.put_tables(shard, saved, old_seal).await?;
+            let last = manifest.entries.iter().map(|it| it.table.epoch).fold(manifest.origin, u64::max);
             // A second attempt must not write the same key.
             self.store.put_manifest(shard, last + rand::random_range(1..1 << 24), manifest).await?;
         }
         Ok(())
+    }
+
+    /// For a shard that the new cluster has already written to. A round stands if no other has begun by its end.
+    async fn merge(&self, shard: Shard, saved: &Manifest, old_seal: &Seal) -> Result<()> {
+        let attempt = async || {
+            let mut round = Round::begin(&self.store, shard).await?;
+            round.adopt(self.put_tables(shard, saved.clone(), old_seal).await?);
+            let (epoch, is_done) = (round.epoch, !round.finish().await?);
+            anyhow::Ok(is_done && self.store.epochs(shard, Folder::Claims).await?.last() == Some(&epoch))
+        };
+        let mut failures = 1..READ_ATTEMPTS;
+        loop {
+            match attempt().await {
+                Ok(true) => return Ok(()),
+                Err(error) if failures.next().is_none() => return Err(error),
+                _ => {}
+            }
+        }
+    }
+
+    async fn put_tables(&self, shard: Shard, mut manifest: Manifest, old_seal: &Seal) -> Result<Manifest> {
+        let put = async |entry: &mut Entry| {
+            let whole = self.read(entry.table, old_seal)?;
+            entry.table = self.store.put(shard, Folder::Tables, &whole).await?;
+            anyhow::Ok(())
+        };
+        stream::iter(&mut manifest.entries)
+            .map(put)
+            .buffer_unordered(FETCHES_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
+        Ok(manifest)
     }
 
     /// Leaves out the shards that the bucket has, as it does if only etcd was lost.
@@ -104,11 +135,17 @@ impl HistoryBackup {
         let mut wanted = Vec::new();
         for (shard, StoredManifest::V1(saved)) in Shard::all().zip(postcard::from_bytes::<Vec<_>>(manifests)?)
         {
-            if !saved.entries.is_empty() && self.store.epochs(shard, Folder::Manifests).await?.is_empty() {
+            if !saved.entries.is_empty() && !self.has(shard, &saved).await? {
                 wanted.push((shard, saved));
             }
         }
         Ok(wanted)
+    }
+
+    async fn has(&self, shard: Shard, saved: &Manifest) -> Result<bool> {
+        let has_any = !self.store.epochs(shard, Folder::Manifests).await?.is_empty();
+        Ok(has_any
+            && (shard != Shard::BOOKS || self.store.snapshot(shard).await?.manifest.origin == saved.origin))
     }
 
     /// Checks every part, and gives the table with this cluster's seal.

@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use crate::manifest::{Entry, Ledger, Manifest};
+use crate::messages::BatchId;
 use crate::row::{self, Resolution, Row, Shard};
 use crate::store::{Folder, Snapshot, Store};
 use crate::table::{Cursor, Table, WholeTable, Writer};
@@ -54,7 +55,7 @@ pub fn has_work(Snapshot { manifest, intake, .. }: &Snapshot, now: u64) -> bool 
 pub struct Round {
     store: Arc<Store>,
     shard: Shard,
-    epoch: u64,
+    pub epoch: u64,
     now: u64,
     parent: Snapshot,
     /// The tables that the bucket shows. One that it hides stays in the manifest, and is not merged.
@@ -72,6 +73,14 @@ impl Round {
         ensure!(parent.epoch < epoch, "another node has compacted shard {} meanwhile", shard.index());
         let (listed, entries) = (store.tables(shard, Folder::Tables).await?, parent.manifest.entries.clone());
         Ok(Self { store: store.clone(), shard, epoch, now, parent, listed, entries })
+    }
+
+    /// Takes in the tables of another history, which are in the bucket, unless an earlier round has.
+    pub fn adopt(&mut self, other: Manifest) {
+        let never_expires = u64::MAX / 2;
+        if self.parent.manifest.ledger.insert(BatchId { source: other.origin, serial: 0 }, never_expires) {
+            self.entries.extend(other.entries);
+        }
     }
 
     /// Returns whether intake is left that another round should take at once.

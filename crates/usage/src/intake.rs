@@ -5,13 +5,13 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::messages::{Batch, Receipt, Shipment};
 use crate::row::Shard;
 use crate::store::{Folder, Store};
 use crate::table::Writer;
-use crate::tuning::{INTAKE_INTERVAL, MAX_SHIPMENTS};
+use crate::tuning::{INTAKE_BURST, INTAKE_INTERVAL, MAX_SHIPMENTS};
 
 /// A batch is confirmed by sending on its channel.
 type Waiting = (Batch, oneshot::Sender<()>);
@@ -41,9 +41,10 @@ impl Intake {
 }
 
 async fn keep_writing(store: Arc<Store>, shard: Shard, mut queue: mpsc::Receiver<Waiting>) {
-    let mut waiting = Vec::new();
+    let (mut waiting, mut paid_until) = (Vec::new(), Instant::now());
     while queue.recv_many(&mut waiting, MAX_SHIPMENTS).await > 0 {
-        let pause = sleep(INTAKE_INTERVAL);
+        paid_until = paid_until.max(Instant::now()) + INTAKE_INTERVAL;
+        let pause = sleep((paid_until - Instant::now()).saturating_sub(INTAKE_BURST * INTAKE_INTERVAL));
         let (batches, confirmations): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
         match write(&store, shard, batches).await {
             Ok(()) => confirmations.into_iter().for_each(|confirm| _ = confirm.send(())),

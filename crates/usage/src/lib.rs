@@ -11,6 +11,7 @@ mod intake;
 mod manifest;
 mod messages;
 mod reader;
+mod reconciliation;
 mod recorder;
 mod reporter;
 mod row;

@@ -43,7 +43,7 @@ struct OpenTable {
 }
 
 #[derive(Clone)]
-struct Selection {
+pub struct Selection {
     shard: Shard,
     /// `None` for all of the shard's.
     tenant: Option<TenantId>,
@@ -53,7 +53,7 @@ struct Selection {
 }
 
 impl Selection {
-    fn of(tenant: TenantId, function: Option<SmolStr>, range: Range<u64>, coarsest: Resolution) -> Self {
+    pub fn of(tenant: TenantId, function: Option<SmolStr>, range: Range<u64>, coarsest: Resolution) -> Self {
         Self { shard: Shard::of(tenant), tenant: Some(tenant), function, plan: plan(range, coarsest).into() }
     }
 
@@ -73,7 +73,7 @@ impl Selection {
 }
 
 /// Covers the range with the coarsest rows that fit.
-fn plan(range: Range<u64>, coarsest: Resolution) -> Vec<(Resolution, Range<u64>)> {
+pub fn plan(range: Range<u64>, coarsest: Resolution) -> Vec<(Resolution, Range<u64>)> {
     let finer = match coarsest {
         _ if range.is_empty() => return Vec::new(),
         Resolution::Minute => return vec![(coarsest, range)],
@@ -132,22 +132,24 @@ impl Store {
     /// Leaves out durations and concurrency.
     pub async fn usage(self: &Arc<Self>, range: Range<u64>) -> Result<TenantUsage> {
         let plan: Arc<[_]> = plan(range, Resolution::Day).into();
-        let of_shard = |shard| {
+        let of_shard = |shard: Shard| {
             let selection = Selection { shard, tenant: None, function: None, plan: plan.clone() };
-            self.fold(selection, TenantUsage::new(), |sums, rows| {
-                for Row { series, counts, .. } in rows {
+            self.fold(selection, TenantUsage::new(), move |sums, rows| {
+                for Row { series, counts, .. } in
+                    rows.iter().filter(|row| row.series.tenant != shard.bookkeeper())
+                {
                     let totals = Counts { durations: Default::default(), peaks: [0; 4], ..*counts };
                     sums.entry(series.tenant).or_default().add(&totals);
                 }
                 Ok(())
             })
         };
-        let shards = stream::iter(Vec::from_iter(Shard::all())).map(of_shard).buffered(2);
+        let shards = stream::iter(Vec::from_iter(Shard::of_tenants())).map(of_shard).buffered(2);
         Ok(shards.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     /// Gives `take` the selected rows, some at a time. One tenant's are sorted and settled.
-    async fn fold<T: Clone + Send + 'static>(
+    pub async fn fold<T: Clone + Send + 'static>(
         self: &Arc<Self>,
         selection: Selection,
         empty: T,

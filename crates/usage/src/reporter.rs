@@ -13,11 +13,10 @@ use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender, report_failure};
 
 use crate::messages::{Receipt, Shipment};
+use crate::reconciliation::Posting;
 use crate::recorder;
 use crate::spool::{self, Numbering, Unsent};
-use crate::tuning::{
-    HURRIED_INTERVAL, LINK_BYTES, LINK_SILENCE, REPORT_INTERVAL, SHIPMENT_TIMEOUT, STOP_TIMEOUT,
-};
+use crate::tuning::*;
 
 const SPOOL_FILE: &str = "unsent-counts";
 pub const LIMITS: Limits = Limits { max_buffered_bytes: LINK_BYTES, silence: LINK_SILENCE };
@@ -67,12 +66,19 @@ impl Reporter {
 async fn report(outbox: Outbox, mut uplink: Uplink, stopping: oneshot::Receiver<oneshot::Sender<()>>) {
     let outbox = RefCell::new(outbox);
     let send = async {
-        // Nodes that start together must not report together.
-        pause(REPORT_INTERVAL.mul_f64(rand::random())).await;
-        loop {
-            outbox.borrow_mut().collect();
-            tokio::join!(uplink.send_all(&outbox), pause(REPORT_INTERVAL));
+        let may_post = async {
+            while wire::cluster_version() < POSTINGS_SINCE {
+                sleep(VERSION_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = may_post => {}
+            () = uplink.keep_sending(&outbox) => {}
         }
+        outbox.borrow_mut().replace_debit(Some(Posting::for_node(now())));
+        outbox.borrow_mut().save();
+        uplink.send_all(&outbox, || true).await;
+        uplink.keep_sending(&outbox).await
     };
     let save = async {
         loop {
@@ -87,16 +93,19 @@ async fn report(outbox: Outbox, mut uplink: Uplink, stopping: oneshot::Receiver<
         () = send => return,
         () = save => return,
     };
-    // The link may owe a receipt for a shipment that was given up.
-    uplink.link = None;
     outbox.borrow_mut().collect();
+    outbox.borrow_mut().replace_debit(None);
     outbox.borrow_mut().save();
-    _ = timeout(STOP_TIMEOUT, uplink.send_all(&outbox)).await;
+    _ = timeout(STOP_TIMEOUT, uplink.send_all(&outbox, || outbox.borrow().unsent.rows() > 0)).await;
     let mut outbox = outbox.into_inner();
     outbox.save();
-    if !outbox.unsent.is_empty() {
+    if outbox.unsent.rows() > 0 {
         tracing::warn!("some counts of usage are not stored yet; start this node again to send them");
     }
+}
+
+fn now() -> u64 {
+    wire::unix_ms() / 1000
 }
 
 struct Outbox {
@@ -125,10 +134,17 @@ impl Outbox {
     fn collect(&mut self) {
         recorder::take_all().into_iter().for_each(|(row, proof)| self.unsent.add(row, proof));
         metrics::gauge!("lanternfish_usage_unsent_rows").set(self.unsent.rows() as f64);
+        if self.numbering.open_debit.as_ref().is_some_and(|debit| debit.minute / 60 != now() / 60) {
+            self.replace_debit(Some(Posting::for_node(now())));
+        }
+    }
+
+    fn replace_debit(&mut self, next: Option<Posting>) {
+        self.unsent.replace_debit(&mut self.numbering, next);
     }
 
     fn next_shipment(&mut self) -> Option<Shipment> {
-        if self.unsent.seal(&mut self.numbering) {
+        if self.unsent.seal(&mut self.numbering, now()) {
             self.sealed_at = tokio::time::Instant::now();
         }
         // Otherwise the next life would send the same rows again, under other IDs.
@@ -163,8 +179,17 @@ struct Uplink {
 }
 
 impl Uplink {
-    /// Returns when every shipment is confirmed.
-    async fn send_all(&mut self, outbox: &RefCell<Outbox>) {
+    async fn keep_sending(&mut self, outbox: &RefCell<Outbox>) {
+        // Nodes that start together must not report together.
+        pause(REPORT_INTERVAL.mul_f64(rand::random())).await;
+        loop {
+            outbox.borrow_mut().collect();
+            tokio::join!(self.send_all(outbox, || true), pause(REPORT_INTERVAL));
+        }
+    }
+
+    /// Returns when every shipment is confirmed, or when every control node has failed and it should not retry.
+    async fn send_all(&mut self, outbox: &RefCell<Outbox>, should_retry: impl Fn() -> bool) {
         let next = || outbox.borrow_mut().next_shipment();
         while let Some(shipment) = next() {
             for failures in 1.. {
@@ -172,8 +197,11 @@ impl Uplink {
                     break;
                 }
                 metrics::counter!("lanternfish_usage_resends_total").increment(1);
-                (self.link, self.current) = (None, self.current + 1);
+                self.current += 1;
                 if failures % self.controls.len().max(1) == 0 {
+                    if !should_retry() {
+                        return;
+                    }
                     sleep(REPORT_INTERVAL).await;
                 }
             }
@@ -183,15 +211,17 @@ impl Uplink {
 
     async fn send(&mut self, shipment: &Shipment) -> Result<()> {
         ensure!(!self.controls.is_empty(), "the cluster has no control node");
-        let (sender, receiver) = match &mut self.link {
+        // A link that may owe a receipt is not kept.
+        let (sender, mut receiver) = match self.link.take() {
             Some(link) => link,
-            none => {
+            None => {
                 let address = self.controls[self.current % self.controls.len()];
-                none.insert(wire::link(wire::connect_for_usage(&self.identity, address).await?, LIMITS))
+                wire::link(wire::connect_for_usage(&self.identity, address).await?, LIMITS)
             }
         };
         sender.send(shipment);
         ensure!(matches!(receiver.recv().await?, Receipt::Stored), "the counts were not stored");
+        self.link = Some((sender, receiver));
         Ok(())
     }
 }

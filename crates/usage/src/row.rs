@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::counts::{Counts, SparseCounts};
-use crate::tuning::SHARDS;
+use crate::tuning::{SHARDS, TENANT_SHARDS};
 
+/// Part of the stored format. Tenants' IDs have twelve digits.
+const FIRST_BOOKKEEPER: u64 = 1 << 62;
 const HOUR_S: u64 = 3600;
 const DAY_S: u64 = 24 * HOUR_S;
 
@@ -159,8 +161,24 @@ impl Resolution {
 pub struct Shard(u8);
 
 impl Shard {
+    /// It has only [postings](crate::reconciliation).
+    pub const BOOKS: Self = Self(TENANT_SHARDS as u8);
+
     pub fn of(tenant: TenantId) -> Self {
-        Self((tenant.0 % SHARDS as u64) as u8)
+        if tenant == Self::BOOKS.bookkeeper() {
+            Self::BOOKS
+        } else {
+            Self((tenant.0 % TENANT_SHARDS as u64) as u8)
+        }
+    }
+
+    /// The made-up tenant whose rows are this shard's postings.
+    pub fn bookkeeper(self) -> TenantId {
+        TenantId(FIRST_BOOKKEEPER + self.index() as u64)
+    }
+
+    pub fn of_tenants() -> impl Iterator<Item = Self> {
+        Self::all().take(TENANT_SHARDS)
     }
 
     pub fn all() -> impl Iterator<Item = Self> {

@@ -14,6 +14,7 @@ use tokio::task::spawn_local;
 
 use crate::intake::Intake;
 use crate::messages::{Batch, Receipt, Shipment};
+use crate::reconciliation::is_posting;
 use crate::reporter::LIMITS;
 use crate::row::{Resolution, Series, Shard};
 use crate::store::{Clock, Store};
@@ -67,6 +68,12 @@ impl UsageService {
         self.store.series(tenant, range).await
     }
 
+    /// The times from which counts are missing that may belong to this range, and to this tenant or else to any.
+    pub async fn gaps(&self, tenant: Option<TenantId>, range: Range<u64>) -> Result<Vec<Range<u64>>> {
+        let shards = Shard::of_tenants().filter(|shard| tenant.is_none_or(|it| Shard::of(it) == *shard));
+        self.store.gaps(shards.collect(), range).await
+    }
+
     /// Every tenant's totals, without durations or concurrency.
     pub async fn usage(&self, range: Range<u64>) -> Result<TenantUsage> {
         self.store.usage(range).await
@@ -82,7 +89,7 @@ async fn serve_link(stream: wire::Stream, store: Arc<Store>, intake: Intake, mir
             return;
         }
         let mut catalog = mirror.catalog();
-        if rows().any(|row| !catalog.accounts.contains_key(&row.series.tenant)) {
+        if rows().any(|row| !catalog.accounts.contains_key(&row.series.tenant) && !is_posting(&row.series)) {
             let Ok(newest) = mirror.catch_up().await else {
                 sender.send(&Receipt::Unavailable);
                 continue;
@@ -100,7 +107,11 @@ pub fn vet(Batch { shard, rows, .. }: &mut Batch, catalog: &Catalog, needs_proof
     let believable = now.saturating_sub(Resolution::Hour.retention_s())..now + 2 * MAX_CLOCK_SKEW_MS / 1000;
     rows.retain_mut(|(row, proof)| {
         let series = &mut row.series;
-        let Some(account) = catalog.accounts.get(&series.tenant) else { return false };
+        if Shard::of(series.tenant).index() != shard.index() {
+            return false;
+        }
+        row.time = Resolution::Minute.floor(if believable.contains(&row.time) { row.time } else { now });
+        let Some(account) = catalog.accounts.get(&series.tenant) else { return is_posting(series) };
         // A run proves its names, even if they have been deleted since. A refusal does not.
         if series.version.is_none() {
             let resolves = |function: &model::Function| {
@@ -112,8 +123,6 @@ pub fn vet(Batch { shard, rows, .. }: &mut Batch, catalog: &Catalog, needs_proof
                 None => *series = Series::of_account(series.tenant),
             }
         }
-        row.time = Resolution::Minute.floor(if believable.contains(&row.time) { row.time } else { now });
-        Shard::of(series.tenant).index() == shard.index()
-            && (!needs_proof || *proof == Some(account.tenant.log))
+        !needs_proof || *proof == Some(account.tenant.log)
     });
 }

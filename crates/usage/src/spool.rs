@@ -1,6 +1,6 @@
 //! The counts that a node has not had confirmed, and the file in which they wait out an outage or a stop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -11,6 +11,7 @@ use model::LogId;
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{Batch, BatchId, Shipment};
+use crate::reconciliation::{Posting, is_posting};
 use crate::recorder::Counted;
 use crate::row::{Resolution, Row, Series, Shard};
 use crate::table::encode;
@@ -28,11 +29,21 @@ pub struct Unsent {
 pub struct Numbering {
     source: u64,
     serials: [u64; SHARDS],
+    /// The debit that is never credited if this node dies.
+    pub open_debit: Option<Posting>,
+    /// From its first debit on.
+    makes_postings: bool,
 }
 
 impl Numbering {
     pub fn random() -> Self {
-        Self { source: rand::random(), serials: [0; SHARDS] }
+        Self { source: rand::random(), serials: [0; SHARDS], open_debit: None, makes_postings: false }
+    }
+
+    fn replace_debit(&mut self, next: Option<Posting>) -> impl Iterator<Item = Row> + use<> {
+        self.makes_postings |= next.is_some();
+        let debit = next.as_ref().map(|it| it.debit(Shard::BOOKS));
+        debit.into_iter().chain(std::mem::replace(&mut self.open_debit, next).map(|it| it.credit()))
     }
 }
 
@@ -41,13 +52,20 @@ impl Unsent {
         self.shipment.0.is_empty() && self.pending.is_empty()
     }
 
+    /// Without postings.
     pub fn rows(&self) -> usize {
-        self.pending.len() + self.shipment.0.iter().map(|batch| batch.rows.len()).sum::<usize>()
+        let all = self.pending.values().chain(self.shipment.0.iter().flat_map(|batch| &batch.rows));
+        all.filter(|(row, _)| !is_posting(&row.series)).count()
+    }
+
+    /// Credits the open debit, and makes the next one.
+    pub fn replace_debit(&mut self, numbering: &mut Numbering, next: Option<Posting>) {
+        numbering.replace_debit(next).for_each(|row| self.add(row, None));
     }
 
     pub fn add(&mut self, mut row: Row, proof: Option<LogId>) {
         let mut key = (row.series.clone(), row.time);
-        if self.pending.len() >= MAX_PENDING_ROWS && !self.pending.contains_key(&key) {
+        if self.pending.len() >= MAX_PENDING_ROWS && !self.pending.contains_key(&key) && !is_posting(&key.0) {
             key = (Series::of_account(row.series.tenant), Resolution::Hour.floor(row.time));
             row = Row { series: key.0.clone(), time: key.1, counts: row.counts, ..Row::default() };
         }
@@ -55,12 +73,24 @@ impl Unsent {
     }
 
     /// Makes the next shipment, once the last is confirmed. Returns whether it made one.
-    pub fn seal(&mut self, Numbering { source, serials }: &mut Numbering) -> bool {
-        if !self.shipment.0.is_empty() {
+    pub fn seal(&mut self, numbering: &mut Numbering, now: u64) -> bool {
+        if !self.shipment.0.is_empty() || self.pending.is_empty() {
             return false;
         }
-        let mut shards = BTreeMap::<Shard, Vec<Counted>>::new();
-        for (_, counted) in std::iter::from_fn(|| self.pending.pop_first()).take(SHIPMENT_ROWS) {
+        let pending = std::iter::from_fn(|| self.pending.pop_first()).map(|(_, counted)| counted);
+        let mut rows = Vec::from_iter(pending.take(SHIPMENT_ROWS - 2 * SHARDS));
+        if numbering.makes_postings {
+            let shards = BTreeSet::from_iter(rows.iter().map(|(row, _)| Shard::of(row.series.tenant)));
+            for &shard in shards.range(..Shard::BOOKS) {
+                let posting = Posting::for_batch(shard, now);
+                rows.extend([(posting.debit(shard), None), (posting.credit(), None)]);
+            }
+            let next = numbering.open_debit.is_some().then(|| Posting::for_node(now));
+            rows.extend(numbering.replace_debit(next).map(|row| (row, None)));
+        }
+        let (mut shards, Numbering { source, serials, .. }) =
+            (BTreeMap::<Shard, Vec<Counted>>::new(), numbering);
+        for counted in rows {
             shards.entry(Shard::of(counted.0.series.tenant)).or_default().push(counted);
         }
         for (shard, rows) in shards {

@@ -14,6 +14,7 @@ use model::*;
 use crate::compaction::{Round, has_work};
 use crate::intake::Intake;
 use crate::messages::{Receipt, Shipment};
+use crate::reconciliation::Posting;
 use crate::recorder::Recorder;
 use crate::row::Shard;
 use crate::spool::{Numbering, Unsent};
@@ -59,10 +60,18 @@ impl Cluster {
     }
 
     async fn compact(&self) {
-        let shard = Shard::of(SHOP);
-        while has_work(&self.store.snapshot(shard).await.unwrap(), (self.store.clock)()) {
-            Round::begin(&self.store, shard).await.unwrap().finish().await.unwrap();
+        for shard in [Shard::of(SHOP), Shard::BOOKS] {
+            while has_work(&self.store.snapshot(shard).await.unwrap(), (self.store.clock)()) {
+                Round::begin(&self.store, shard).await.unwrap().finish().await.unwrap();
+            }
         }
+    }
+
+    /// In minutes from `START`.
+    async fn gaps(&self, tenant: TenantId, minutes: Range<u64>) -> Vec<(u64, u64)> {
+        let range = START + 60 * minutes.start..START + 60 * minutes.end;
+        let gaps = self.another_node().gaps(vec![Shard::of(tenant)], range).await.unwrap();
+        gaps.iter().map(|gap| ((gap.start - START) / 60, (gap.end - START) / 60)).collect()
     }
 
     async fn try_read(&self, scope: &Scope, range: Range<u64>, seconds: u64) -> anyhow::Result<Summaries> {
@@ -109,9 +118,19 @@ impl Worker {
     }
 
     fn ship(&mut self) -> Shipment {
-        let mut unsent = Unsent::default();
+        self.ship_at(START, Unsent::default())
+    }
+
+    /// As a node does when it starts, in each minute, and when it stops.
+    fn report(&mut self, minute: u64, is_running: bool) -> Shipment {
+        let (mut unsent, now) = (Unsent::default(), START + 60 * minute);
+        unsent.replace_debit(&mut self.1, is_running.then(|| Posting::for_node(now)));
+        self.ship_at(now, unsent)
+    }
+
+    fn ship_at(&mut self, now: u64, mut unsent: Unsent) -> Shipment {
         std::mem::take(&mut self.0).into_rows().for_each(|(row, proof)| unsent.add(row, proof));
-        unsent.seal(&mut self.1);
+        unsent.seal(&mut self.1, now);
         unsent.shipment
     }
 
@@ -354,7 +373,7 @@ async fn a_next_life_sends_the_spool_and_its_shipment_counts_once() {
 
     let (mut inherited, mut numbering) = (Unsent::read(&path).unwrap(), Numbering::random());
     while !inherited.is_empty() {
-        inherited.seal(&mut numbering);
+        inherited.seal(&mut numbering, START);
         cluster.send(&std::mem::take(&mut inherited.shipment)).await;
     }
 
@@ -400,7 +419,7 @@ fn made_up_names_and_long_outages_cost_detail_but_no_count() {
             .for_each(|row| unsent.add(crate::row::Row { time: START + minute * 60, ..row.clone() }, None));
     }
     assert!(unsent.rows() <= MAX_PENDING_ROWS + 10);
-    while unsent.seal(&mut numbering) {
+    while unsent.seal(&mut numbering, START) {
         total += unsent.shipment.0.remove(0).rows.iter().map(|(row, _)| row.counts.unserved).sum::<u64>();
     }
     assert_eq!(total, 600 * 2000);
@@ -470,4 +489,58 @@ async fn the_cache_does_not_keep_the_buffer_that_an_object_arrived_in() {
 
     assert_eq!(cached[..], [7; 3]);
     assert!(buffer.is_unique());
+}
+
+#[tokio::test]
+async fn the_minute_in_which_a_node_died_stays_a_gap_through_rollups_and_a_restore() {
+    let (old, new, folder) = (Cluster::new(), Cluster::new(), tempfile::tempdir().unwrap());
+    let (mut dying, mut stopping) = (Worker::new(), Worker::new());
+    for minute in 0..3 {
+        old.send(&dying.run(SHOP, ("pay", 1), 0..5).report(minute, true)).await;
+        let shipment = stopping.run(SHOP, ("pay", 1), 0..5).report(100 + minute, minute < 2);
+        old.send(&shipment).await;
+        old.send(&shipment).await;
+    }
+
+    old.set_time(START + 3 * 60);
+    assert_eq!(old.gaps(SHOP, 0..30).await, [], "its next report is not overdue yet");
+    old.set_time(START + 3 * HOUR);
+    assert_eq!(old.gaps(SHOP, 0..1).await, [(2, 3)], "its runs may have begun earlier");
+    assert_eq!(old.gaps(SHOP, 4..300).await, []);
+
+    old.set_time(START + 20 * DAY);
+    old.compact().await;
+    let backup =
+        |cluster: &Cluster| HistoryBackup { store: cluster.another_node(), folder: folder.path().into() };
+    let saved = backup(&old).save().await.unwrap();
+    new.send(&Worker::new().report(10_000, true)).await;
+    for cluster in [&new, &new, &old] {
+        cluster.set_time(START + 21 * DAY);
+        cluster.compact().await;
+        backup(cluster).restore(&saved, &old.store.seal).await.unwrap();
+        assert_eq!(cluster.gaps(SHOP, 0..300).await, [(0, 60)]);
+        assert_eq!(
+            Vec::from_iter(cluster.store.usage(START..START + DAY).await.unwrap().into_keys()),
+            [SHOP]
+        );
+    }
+}
+
+#[tokio::test]
+async fn whichever_of_a_nodes_batches_the_bucket_loses_there_is_a_gap_until_they_return() {
+    for lost in 1..32 {
+        let (cluster, mut worker) = (Cluster::new(), Worker::new());
+        cluster.set_time(START + HOUR / 2);
+        cluster.send(&worker.report(0, true)).await;
+        let mut busy = || worker.run(SHOP, ("pay", 1), 0..5).ship().0;
+        let mut kept = [busy(), busy(), worker.report(0, false).0].concat();
+        let mut bits = (0..5).map(|place| lost >> place & 1 == 1);
+        let hidden = Vec::from_iter(kept.extract_if(.., |_| bits.next().unwrap()));
+
+        cluster.send(&Shipment(kept)).await;
+        assert_eq!(cluster.gaps(SHOP, 0..5).await, [(0, 1)], "{lost:b}");
+
+        cluster.send(&Shipment(hidden)).await;
+        assert_eq!(cluster.gaps(SHOP, 0..5).await, [], "{lost:b}");
+    }
 }

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use model::ProtocolVersion;
+
 /// Part of the stored format: a tenant's shard is its ID modulo this.
-pub const SHARDS: usize = 16;
+pub const TENANT_SHARDS: usize = 16;
+/// The last is for reconciliation.
+pub const SHARDS: usize = TENANT_SHARDS + 1;
 /// Part of the stored format: concurrency is sampled this often.
 pub const SAMPLE_MS: u64 = 250;
 /// Part of the stored format: a doubling of duration spans 2 to this power of a histogram's buckets.
@@ -14,6 +18,11 @@ pub const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 /// The same once the node has been asked to stop.
 pub const HURRIED_INTERVAL: Duration = Duration::from_millis(250);
 pub const SHIPMENT_ROWS: usize = 20_000;
+/// Older control nodes would drop postings, so nodes make them only from this cluster version on. They look for it this often.
+pub const POSTINGS_SINCE: ProtocolVersion = ProtocolVersion(10);
+pub const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Counts that have not arrived this long after their minute are reported as missing.
+pub const OVERDUE_AFTER_S: u64 = 30;
 /// Beyond this many unsent rows, a node keeps new counts only by tenant and hour.
 pub const MAX_PENDING_ROWS: usize = 200_000;
 /// Of one tenant on one thread in one interval. While no owner can deny them, any number of names can be made up.
@@ -26,14 +35,16 @@ pub const SHIPMENT_TIMEOUT: Duration = Duration::from_secs(20);
 /// writes of intake, and both writes.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// A control node writes to a shard no more often than this.
+/// A control node writes to a shard no more often than this, after a burst of so many writes, as when nodes stop in turn.
 pub const INTAKE_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 1 } else { 1000 });
+pub const INTAKE_BURST: u32 = 8;
 /// Shipments that a control node holds unconfirmed. Others wait in their links.
 pub const MAX_SHIPMENTS: usize = 4096;
 pub const COMPACTION_INTERVAL: Duration = Duration::from_secs(20);
 pub const INTAKE_PER_ROUND: usize = 256;
+pub const LONGEST_RUN_S: u64 = 15 * 60;
 /// A row has the time at which its runs began, so an hour is rolled up once its longest run must have ended.
-pub const ROLLUP_DELAY_S: u64 = 20 * 60;
+pub const ROLLUP_DELAY_S: u64 = LONGEST_RUN_S + 5 * 60;
 /// A batch that is sent again after so long a silence of its node would count twice.
 pub const LEDGER_RETENTION_S: u64 = 30 * 86_400;
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::Api;
 use crate::folder::Folder;
 use crate::output::{Output, note, table};
-use crate::tenant::unix_ms;
+use crate::tenant::{Gaps, unix_ms};
 
 #[derive(Args)]
 pub struct Usage {
@@ -34,6 +34,8 @@ struct Answer {
     from: i64,
     until: i64,
     tenants: Vec<TenantUsage>,
+    #[serde(default)]
+    gaps: Gaps,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,7 +55,8 @@ impl Usage {
         let until =
             self.until.map_or_else(|| midnight(month.checked_add(1.month())?), |ms| Ok(ms.div_ceil(1000)))?;
         let path = format!("/lanternfish/v1/usage?from={from}&until={until}");
-        let Answer { from, until, mut tenants } = Api::operator(&self.folder.dir)?.get(&path).await?;
+        let Answer { from, until, mut tenants, gaps } = Api::operator(&self.folder.dir)?.get(&path).await?;
+        gaps.warn()?;
         tenants.sort_by(|a, b| a.tenant.cmp(&b.tenant));
         if self.output.json {
             return tenants.iter().try_for_each(|tenant| self.output.print(tenant, || ()));

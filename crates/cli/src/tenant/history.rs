@@ -42,6 +42,30 @@ struct Query {
 struct Answer {
     points: Vec<Point<i64>>,
     total: Figures,
+    #[serde(default)]
+    gaps: Gaps,
+}
+
+/// The times from which some counts are missing.
+#[derive(Default, Deserialize)]
+pub struct Gaps(Vec<Gap>);
+
+#[derive(Deserialize)]
+struct Gap {
+    from: i64,
+    until: i64,
+}
+
+impl Gaps {
+    pub fn warn(&self) -> Result<()> {
+        for gap in &self.0 {
+            let (from, until) = (Timestamp::from_second(gap.from)?, Timestamp::from_second(gap.until)?);
+            note!(
+                "These figures may be too low: counts that a node had between {from} and {until} are missing."
+            );
+        }
+        Ok(())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,7 +101,8 @@ impl History {
             period: self.period,
         };
         let path = format!("/lanternfish/v1/history?{}", serde_urlencoded::to_string(&query)?);
-        let Answer { points, total } = Api::from_environment()?.get(&path).await?;
+        let Answer { points, total, gaps } = Api::from_environment()?.get(&path).await?;
+        gaps.warn()?;
         let with_text =
             |Point { time, figures }| Ok(Point { time: Timestamp::from_second(time)?.to_string(), figures });
         let mut points = points.into_iter().map(with_text).collect::<Result<Vec<_>>>()?;

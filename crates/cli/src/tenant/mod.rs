@@ -25,7 +25,7 @@ use anyhow::Result;
 use clap::Subcommand;
 
 pub use self::events::Events;
-pub use self::history::History;
+pub use self::history::{Gaps, History};
 pub use self::lambda::{FUNCTIONS, ROLE};
 pub use self::logs::{Logs, unix_ms};
 

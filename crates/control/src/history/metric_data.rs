@@ -11,7 +11,7 @@ use super::cloudwatch::{periods, time_range};
 use super::math::{self, TimeSeries};
 use super::metric::{Metric, Statistic};
 use super::protocol::{Fields, list, missing, optional, structure, time};
-use super::read;
+use super::{gaps, read};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 
@@ -21,6 +21,8 @@ const MAX_DATAPOINTS: u64 = 100_800;
 const MAX_DIFFERENT_PERIODS: usize = 16;
 /// Of expressions that use ones which come after them.
 const MAX_EXPRESSION_DEPTH: usize = 8;
+const MAY_BE_SHORT: &str =
+    "These figures may be too low: some of a node's counts from this time are missing.";
 
 /// A query of one metric, rather than an expression.
 struct DataQuery<'a> {
@@ -128,6 +130,8 @@ pub async fn get(caller: &Caller, request: Fields<'_>) -> Result<Value> {
     let next = (page != rest).then_some(if is_descending { page.start } else { page.end });
 
     let results = queries.evaluate(caller, &page).await?;
+    let is_short = !gaps(caller, page).await?.is_empty();
+    let warning = || structure([("Code", "PartialData".into()), ("Value", MAY_BE_SHORT.into())]);
     let describe = |query: &Output| {
         let mut points = Vec::from_iter(results[query.id].points.clone());
         if is_descending {
@@ -138,12 +142,12 @@ pub async fn get(caller: &Caller, request: Fields<'_>) -> Result<Value> {
             ("Label", query.label.into()),
             ("Timestamps", list(points.iter().map(|(at, _)| time(*at)))),
             ("Values", list(points.iter().map(|(_, value)| (*value).into()))),
-            ("StatusCode", if next.is_some() { "PartialData" } else { "Complete" }.into()),
+            ("StatusCode", if next.is_some() || is_short { "PartialData" } else { "Complete" }.into()),
         ])
     };
     Ok(structure([
         ("MetricDataResults", list(queries.outputs.iter().map(describe))),
-        ("Messages", list([])),
+        ("Messages", list(is_short.then(warning))),
         ("NextToken", optional(next.map(|time| time.to_string()))),
     ]))
 }

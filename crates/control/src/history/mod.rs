@@ -77,6 +77,7 @@ async fn history(caller: Caller, Query(wanted): Query<Wanted>) -> Result<Json<Va
         "period": periods.seconds,
         "points": summaries.iter().map(point).collect::<Vec<_>>(),
         "total": describe(&total, &scope),
+        "gaps": describe_gaps(gaps(&caller, periods.range).await?),
     })))
 }
 
@@ -98,6 +99,7 @@ async fn functions(caller: Caller, Query(wanted): Query<Wanted>) -> Result<Json<
 async fn usage(Operator(control): Operator, Query(wanted): Query<Wanted>) -> Result<Json<Value>> {
     let range = Periods::widen(time_range(wanted.from, wanted.until)?, control.usage.now());
     let mut totals = control.usage.usage(range.clone()).await.map_err(out_of_reach)?;
+    let gaps = describe_gaps(control.usage.gaps(None, range.clone()).await.map_err(out_of_reach)?);
     let catalog = control.mirror.catalog();
     catalog.tenants().for_each(|account| _ = totals.entry(account.tenant.id).or_default());
     let mut holders = BTreeMap::<&str, usize>::new();
@@ -111,7 +113,16 @@ async fn usage(Operator(control): Operator, Query(wanted): Query<Wanted>) -> Res
         json!({ "tenant": name, "invokes": counts.invocations, "gb_seconds": counts.gb_seconds() })
     };
     let tenants: Vec<_> = totals.iter().map(describe).collect();
-    Ok(Json(json!({ "from": range.start, "until": range.end, "tenants": tenants })))
+    Ok(Json(json!({ "from": range.start, "until": range.end, "tenants": tenants, "gaps": gaps })))
+}
+
+/// The times from which counts are missing that may be this tenant's, in this range.
+async fn gaps(caller: &Caller, range: Range<u64>) -> Result<Vec<Range<u64>>> {
+    read(caller, caller.control.usage.gaps(Some(caller.id), range)).await
+}
+
+fn describe_gaps(gaps: Vec<Range<u64>>) -> Value {
+    gaps.iter().map(|gap| json!({ "from": gap.start, "until": gap.end })).collect()
 }
 
 fn describe(counts: &Counts, scope: &Scope) -> Value {
