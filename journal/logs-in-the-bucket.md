@@ -127,9 +127,31 @@ At first an orderly stop was told only by a last, empty list, so control nodes t
 A read without a start opened every segment's index: by arithmetic 20,000 for a week of a busy shard. A Bloom filter for each segment would take 1 GB of memory and must still be read once. Spans of
 activity in the ledger fail for an hourly job. A directory has a bitmap for each function over 128 finished segments, so that read opens 157 objects, and the segments that have its lines. That size has not been measured.
 
+## No loss without a notice
+
+Three holes were left in those notices, and one notice was false. Only the chosen options were built.
+
+| Hole | Option | Verdict |
+|---|---|---|
+| A function was listed some 20 ms after its first line | Its answer waits for the listing | An unfinished run still goes untold, and every call after a quiet spell pays a round trip |
+| | **It is listed while it has a sandbox, and its first start waits for one control node** | Chosen. The wait overlaps the start, and ends after 100 ms. `push` lost a map's insert. An idle sandbox's function now gets a needless notice |
+| The lists were only in memory | Sync them on workers and control nodes | A sync in cold starts, about 36 MB on each control node of a region, and still nothing for a function that began while they were down |
+| | **Save only which workers run. If one is lost whose list nobody has, tell every function** | Chosen. Two small writes in a worker's life |
+| A paused worker was called lost | Wait longer | Nothing tells a pause from a death |
+| | **Say "out of reach", and say when it is back** | Chosen |
+| A hidden end, with its witnesses down or restarted | Every head in etcd | It would wake every mirror for ever |
+| | Fail reads until every control node has answered | One dead node would be an outage |
+| | **Workers save their receipts, and etcd stands in for a control node that is away** | Chosen. At most one write a second from each control node, and none while all are up |
+
+*A wrong guess:* that one control node's notices settle a loss for all. It may have missed the worker's last message. Each now writes those of its own list.
+
+**Loss of power.** The write-ahead log was synced only once lines had waited a second, so a worker that came back with its disk had lost all that it had not sent. It is now synced every 100 ms while it has
+unconfirmed lines, on another thread. Syncing before each answer would lose nothing, and add a disk's sync to every invoke that prints.
+
 ## What it assumes, and what is left
 
-- **Some node remembers.** A hidden end goes unnoticed if every control node that knew of it is down or emptied at the takeover, and the workers that sent its lines have restarted too.
+- **Some copy of a log's end can be reached:** a control node's, etcd's, or that of a worker which sent the lines. etcd's is up to a second old.
+- **A worker reaches a control node while one is up.** One that is cut off from them all, and then lost with its disk, leaves no notice for a function that first started there after the cut.
 - Shards are fixed at 32, so more than 32 control nodes don't help.
 
 ## The tests that went

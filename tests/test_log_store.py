@@ -301,6 +301,41 @@ def test_a_read_fails_while_the_bucket_hides_its_newest_lines_from_a_successor(o
         assert diary.given == printed(diary.tenant) == diary.printed
 
 
+def test_and_when_only_etcd_or_a_workers_disk_knows_of_them(own_cluster):
+    cluster = own_cluster(*SMALL)
+    logs = cluster.dir / "data/bucket/logs"
+
+    def node(verb, *names):
+        for name in names:
+            cluster.cli("node", verb, name)
+
+    def is_refused():
+        return "missing" in tenant.cli("logs", "sample", check=False).stderr
+
+    tenant = printer(cluster)
+    node("stop", "control-1")
+    say(tenant, "hidden")
+    eventually(
+        lambda: any(b"log-heads/control-0" in db.read_bytes() for db in cluster.dir.glob("data/**/snap/db"))
+    )
+
+    def lose_the_logs_and_the_control_nodes_disks():
+        node("stop", "worker-0", "control-0", "control-1")
+        shutil.rmtree(logs)
+        for control in cluster.nodes("control"):
+            shutil.rmtree(control["data_dir"], ignore_errors=True)
+
+    lose_the_logs_and_the_control_nodes_disks()
+    node("start", "control-1")
+    eventually(is_refused)
+
+    # etcd is asked only while a control node is down.
+    lose_the_logs_and_the_control_nodes_disks()
+    node("start", "worker-0", "control-0", "control-1")
+    eventually(lambda: len(list(cluster.dir.glob("data/*/log-heads"))) == 2)
+    eventually(is_refused)
+
+
 def test_lines_that_wait_out_an_outage_outlast_their_workers_stop_and_its_death(own_cluster):
     cluster = own_cluster(*SMALL)
     tenant = printer(cluster)
@@ -355,6 +390,23 @@ def test_control_nodes_say_so_for_a_worker_that_loses_its_disk(own_cluster):
     cluster.cli("node", "restart", "worker-0")
 
     eventually(lambda: "was lost, so the last lines" in "".join(printed(busy)))
+
+
+def test_a_function_is_told_of_a_lost_worker_though_it_was_silent_or_the_control_nodes_died_too(own_cluster):
+    cluster = own_cluster(*SMALL)
+
+    for roles in ["worker"], ["control", "worker"]:
+        tenant = cluster.new_tenant()
+        tenant.deploy(LoggingConfig={"LogFormat": "JSON", "SystemLogLevel": "WARN"})
+        tenant.invoke().result
+
+        lost = [node for role in roles for node in cluster.kill_all(role)]
+        shutil.rmtree(cluster.dir / "data/worker-0/unsent-logs", ignore_errors=True)
+        for node in lost:
+            cluster.cli("node", "restart", node["name"])
+        cluster.until_serving()
+
+        eventually(lambda tenant=tenant: "may be missing" in tenant.cli("logs", "sample", check=False).stdout)
 
 
 def test_a_worker_that_is_killed_as_it_answers_loses_and_repeats_no_line_of_a_finished_run(own_cluster):

@@ -7,6 +7,7 @@ mod etcd_space;
 mod flagged;
 mod images;
 pub mod layout;
+mod log_heads;
 mod mirror;
 mod pages;
 mod saved_catalog;

@@ -71,7 +71,7 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
     let mirror = Mirror::start(&config).await?;
     let dispatchers = Bus::connect(&config)?;
     let store_clock = dispatchers.follow_clock();
-    let logs = LogService::start(&config, bucket.clone(), store_clock.clone(), mirror.clone())?;
+    let logs = LogService::start(&config, bucket.clone(), store_clock.clone(), mirror.clone()).await?;
     let clock = store_clock.clone();
     let clock = Box::new(move || clock.now_at_least() / 1000);
     let usage = UsageService::start(&config, bucket.clone(), clock, mirror.clone())?;

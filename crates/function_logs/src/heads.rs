@@ -2,18 +2,20 @@
 //!
 //! A segment names the one before it, so a listing shows every gap except one at the end. A holder therefore tells the other
 //! control nodes of each new segment before it shows or confirms the lines, and a successor asks them. Each also keeps a copy on its disk.
-//! In case they are all lost at once, workers keep the [`Receipt`] for their last lines, and show it to every control node that they link to.
+//! While one of them does not answer, etcd is told in its place, and a successor that can't ask them all asks etcd.
+//! In case all those copies are lost, workers save the [`Receipt`] for their last lines, and show it to every control node that they link to.
 
 use std::fs::File;
 use std::io::Write;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, OnceLock};
 
+use catalog::Etcd;
 use catalog::seal::Seal;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use wire::report_failure;
 
 use crate::batch::encode;
@@ -21,7 +23,7 @@ use crate::messages::{Reply, Request};
 use crate::router::Router;
 use crate::shard::{Position, Shard};
 use crate::storage::Storage;
-use crate::tuning::{HEADS_EXCHANGE_INTERVAL, HEADS_SAVE_INTERVAL, SHARDS};
+use crate::tuning::{HEADS_EXCHANGE_INTERVAL, HEADS_SAVE_INTERVAL, LINK_SILENCE, SHARDS};
 
 /// The end of a committed segment. A later holder's is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,13 +59,37 @@ impl Receipt {
     }
 }
 
+/// The latest for each shard. Its encoding is a stored format.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Receipts(Mutex<[Option<Receipt>; SHARDS]>);
+
+impl Receipts {
+    pub fn keep(&self, receipt: &Receipt) {
+        let kept = &mut self.0.lock().expect("nothing panics while it is held")[receipt.shard.index()];
+        if kept.as_ref().is_none_or(|kept| kept.head < receipt.head) {
+            *kept = Some(receipt.clone());
+        }
+    }
+
+    pub fn all(&self) -> Vec<Receipt> {
+        self.0.lock().expect("nothing panics while it is held").iter().flatten().cloned().collect()
+    }
+}
+
 #[derive(Default)]
 pub struct Heads {
+    /// Its location. Saved heads that are about another bucket say nothing.
+    bucket: String,
     known: watch::Sender<[Head; SHARDS]>,
     pub peers: OnceLock<Arc<Router>>,
+    pub etcd: OnceLock<Etcd>,
 }
 
 impl Heads {
+    pub fn new(bucket: &str) -> Self {
+        Self { bucket: bucket.into(), ..Self::default() }
+    }
+
     pub fn of(&self, shard: Shard) -> Head {
         self.known.borrow()[shard.index()]
     }
@@ -84,46 +110,68 @@ impl Heads {
         });
     }
 
-    /// Afterwards every control node that answers knows what this one did, and this one what they did.
-    pub async fn exchange(&self) {
-        let Some(peers) = self.peers.get() else { return };
+    /// Afterwards every control node that answers knows what this one did, and this one what they did. Says whether all answered.
+    pub async fn exchange(&self) -> bool {
+        let Some(peers) = self.peers.get() else { return true };
+        let mut all_answered = true;
         for reply in peers.call_all(&Request::Heads(self.all())).await {
-            if let Reply::Heads(theirs) = reply {
-                self.merge(&theirs);
+            match reply {
+                Reply::Heads(theirs) => self.merge(&theirs),
+                _ => all_answered = false,
             }
         }
+        all_answered
     }
 
-    /// Finds out all that is known of a shard's end. If no control node knows any, the workers are given time to link.
-    pub async fn recall(&self, shard: Shard) {
-        self.exchange().await;
-        if let Some(peers) = self.peers.get().filter(|_| self.of(shard) == Head::default()) {
+    /// Finds out all that is known of the shards' ends. A node that has just started gives the workers time to link.
+    pub async fn recall(&self) {
+        if !self.exchange().await
+            && let Some(etcd) = self.etcd.get()
+            && let Ok(Ok(records)) = timeout(LINK_SILENCE, etcd.log_heads()).await
+        {
+            records.iter().for_each(|record| self.merge_encoded(record));
+        }
+        if let Some(peers) = self.peers.get() {
             peers.until_all_have_dialled().await;
         }
     }
 
-    /// Anti-entropy, for a node that was away while a shard was last written.
-    pub async fn keep_exchanging(&self) {
+    /// Anti-entropy, for a node that is away while a shard is written. `name` is this node's.
+    pub async fn keep_exchanging(&self, name: &str) {
+        let mut delivered = [Head::default(); SHARDS];
         loop {
-            self.exchange().await;
+            let heads = *self.known.borrow();
+            let is_delivered = match (self.exchange().await, self.etcd.get()) {
+                (false, Some(etcd)) if heads != delivered => {
+                    etcd.put_log_heads(name, self.encode(&heads)).await.is_ok()
+                }
+                (all_answered, _) => all_answered,
+            };
+            if is_delivered {
+                delivered = heads;
+            }
             sleep(HEADS_EXCHANGE_INTERVAL).await;
         }
     }
 
-    /// A file that is missing, damaged or about another bucket says nothing.
-    pub fn load(&self, file: &Path, bucket: &str) {
-        if let Ok((sum, heads)) = postcard::from_bytes::<(u32, _)>(&std::fs::read(file).unwrap_or_default())
-            && checksum(&heads, bucket) == sum
+    /// What is damaged or about another bucket says nothing.
+    pub fn merge_encoded(&self, encoded: &[u8]) {
+        if let Ok((sum, heads)) = postcard::from_bytes::<(u32, _)>(encoded)
+            && checksum(&heads, &self.bucket) == sum
         {
             self.merge(&heads);
         }
     }
 
-    pub async fn keep_saving(&self, file: PathBuf, bucket: &str) {
+    fn encode(&self, heads: &[Head; SHARDS]) -> Vec<u8> {
+        encode(&(checksum(heads, &self.bucket), heads))
+    }
+
+    pub async fn keep_saving(&self, file: PathBuf) {
         let mut changes = self.known.subscribe();
         loop {
             let (heads, file) = (*changes.borrow_and_update(), file.clone());
-            let contents = encode(&(checksum(&heads, bucket), heads));
+            let contents = self.encode(&heads);
             let save = move || {
                 // It is overwritten in place, so a full disk can't fail this.
                 let mut file = File::options().write(true).create(true).truncate(false).open(file)?;

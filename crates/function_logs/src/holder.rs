@@ -53,7 +53,7 @@ struct Append {
 impl Holder {
     /// If the listing ends sooner than any control node remembers, the rest is a gap.
     pub async fn take_over(storage: Arc<Storage>, shard: Shard) -> Result<Arc<Self>> {
-        storage.heads.recall(shard).await;
+        storage.heads.recall().await;
         let newest = storage.newest_epoch(shard).await?;
         sleep(MIN_TERM.saturating_sub(Duration::from_millis((storage.clock)().abs_diff(newest.unix_ms()))))
             .await;

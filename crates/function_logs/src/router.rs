@@ -6,8 +6,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -15,14 +14,14 @@ use bytes::Bytes;
 use futures::future::join_all;
 use model::{NodeConfig, Role};
 use ring::digest::{SHA256, digest};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Limits, Receiver, Sender};
 
-use crate::heads::Receipt;
+use crate::heads::Receipts;
 use crate::messages::{FromHolder, Reply, Request, ToHolder};
 use crate::shard::Shard;
-use crate::tuning::{LINK_SILENCE, NODE_BYTES, READ_TIMEOUT, SHARDS};
+use crate::tuning::{LINK_SILENCE, NODE_BYTES, READ_TIMEOUT};
 
 const LIMITS: Limits = Limits { max_buffered_bytes: 2 * NODE_BYTES, silence: LINK_SILENCE };
 /// A node answers within its own timeouts, so this one ends only a call to a node that is stuck.
@@ -34,12 +33,12 @@ pub struct Router {
     pub others: Vec<Arc<Peer>>,
     /// For each shard, the control nodes in order of preference. On a control node, only those that come before it.
     routes: Vec<Vec<Arc<Peer>>>,
-    receipts: Mutex<[Option<Receipt>; SHARDS]>,
+    receipts: Arc<Receipts>,
 }
 
 pub struct Peer {
     name: String,
-    is_linked: AtomicBool,
+    pub is_linked: watch::Sender<bool>,
     calls: mpsc::Sender<Call>,
 }
 
@@ -53,13 +52,15 @@ impl Router {
     /// Starts a thread for the links, so that megabytes of logs never hold up invokes or calls. `task` runs there too.
     pub fn start<F: Future<Output = ()>>(
         config: &NodeConfig,
+        receipts: Arc<Receipts>,
         task: impl FnOnce(Arc<Self>) -> F + Send + 'static,
     ) -> Result<Arc<Self>> {
         let identity = Identity::load(config)?;
         let (mut peers, mut links) = (Vec::new(), Vec::new());
         for node in config.topology.with_role(Role::Control) {
             let (calls, queue) = mpsc::channel(64);
-            let peer = Arc::new(Peer { name: node.name.clone(), is_linked: AtomicBool::new(false), calls });
+            let peer =
+                Arc::new(Peer { name: node.name.clone(), is_linked: watch::Sender::new(false), calls });
             links.extend((node.name != config.node.name).then(|| (peer.clone(), node.address, queue)));
             peers.push(peer);
         }
@@ -73,7 +74,7 @@ impl Router {
             started: Instant::now(),
             others,
             routes: Shard::all().map(route).collect(),
-            receipts: Mutex::default(),
+            receipts,
         });
         let shared = router.clone();
         std::thread::Builder::new().name("log-links".into()).spawn(move || {
@@ -93,24 +94,13 @@ impl Router {
                 Ok(Reply::Unavailable) | Err(_) => {}
                 Ok(reply) => {
                     if let Reply::Stored(_, receipt) = &reply {
-                        self.keep(receipt);
+                        self.receipts.keep(receipt);
                     }
                     return reply;
                 }
             }
         }
         Reply::Unavailable
-    }
-
-    fn keep(&self, receipt: &Receipt) {
-        let kept = &mut self.receipts.lock().expect("nothing panics while it is held")[receipt.shard.index()];
-        if kept.as_ref().is_none_or(|kept| kept.head < receipt.head) {
-            *kept = Some(receipt.clone());
-        }
-    }
-
-    fn receipts(&self) -> Vec<Receipt> {
-        self.receipts.lock().expect("nothing panics while it is held").iter().flatten().cloned().collect()
     }
 
     /// Returns at once unless this node has just started.
@@ -122,7 +112,7 @@ impl Router {
     pub async fn call_all(&self, request: &Request) -> Vec<Reply> {
         let call = |peer: Arc<Peer>| async move {
             // A node that has just started has yet to link.
-            while !peer.is_linked.load(Ordering::Relaxed) && self.started.elapsed() < LINK_SILENCE {
+            while !*peer.is_linked.borrow() && self.started.elapsed() < LINK_SILENCE {
                 sleep(LINK_SILENCE / 100).await;
             }
             timeout(LINK_SILENCE, peer.call(request, &Bytes::new())).await.unwrap_or(Reply::Unavailable)
@@ -133,7 +123,7 @@ impl Router {
 
 impl Peer {
     pub async fn call(&self, request: &Request, payload: &Bytes) -> Reply {
-        if !self.is_linked.load(Ordering::Relaxed) {
+        if !*self.is_linked.borrow() {
             return Reply::Unavailable;
         }
         let (reply, answer) = oneshot::channel();
@@ -152,16 +142,16 @@ async fn keep_linked(
     type Link = (Sender<ToHolder>, HashMap<u64, oneshot::Sender<Reply>>);
     let link = RefCell::new(None::<Link>);
     let session = async |sender: Sender<ToHolder>, mut receiver: Receiver<FromHolder>| {
-        sender.send(&ToHolder(0, Request::Receipts(router.receipts())));
+        sender.send(&ToHolder(0, Request::Receipts(router.receipts.all())));
         link.replace(Some((sender, HashMap::new())));
-        peer.is_linked.store(true, Ordering::Relaxed);
+        peer.is_linked.send_replace(true);
         while let Ok(FromHolder(number, reply)) = receiver.recv().await {
             if let Some(caller) = link.borrow_mut().as_mut().and_then(|(_, callers)| callers.remove(&number))
             {
                 _ = caller.send(reply);
             }
         }
-        peer.is_linked.store(false, Ordering::Relaxed);
+        peer.is_linked.send_replace(false);
         link.take();
     };
     let send = async {

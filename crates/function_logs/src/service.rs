@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use bucket::Bucket;
 use bytes::Bytes;
-use catalog::Mirror;
 use catalog::seal::Seal;
+use catalog::{Etcd, Mirror};
 use jetstream::StoreClock;
 use jetstream::servers::Servers;
-use model::{NodeConfig, Role};
+use model::{NodeConfig, ProtocolVersion, Role};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::{JoinSet, spawn_local};
@@ -36,6 +36,7 @@ const REQUEST_BYTES: usize = 1 << 10;
 /// Enough for a new cluster to find that it has nothing to migrate.
 const MIGRATION_WAIT: Duration = Duration::from_secs(5);
 const HEADS_FILE: &str = "log-heads";
+const WITNESS_FILE: &str = "log-workers";
 
 #[derive(Clone)]
 pub struct LogService {
@@ -46,35 +47,42 @@ pub struct LogService {
 
 impl LogService {
     /// Returns at once, whether or not the bucket and the other nodes are up.
-    pub fn start(config: &NodeConfig, bucket: Bucket, clock: StoreClock, mirror: Mirror) -> Result<Self> {
+    pub async fn start(
+        config: &NodeConfig,
+        bucket: Bucket,
+        clock: StoreClock,
+        mirror: Mirror,
+    ) -> Result<Self> {
         let clock = Box::new(move || clock.now_at_least());
         let storage = Storage::new(
             bucket,
             Seal::load(&config.credentials_dir)?,
             clock,
-            tenants_logs(mirror),
+            tenants_logs(mirror.clone()),
             &config.settings,
         );
         let heads_file = config.data_dir.join(HEADS_FILE);
-        storage.heads.load(&heads_file, storage.bucket.location());
+        storage.heads.merge_encoded(&std::fs::read(&heads_file).unwrap_or_default());
+        _ = storage.heads.etcd.set(Etcd::connect(config).await?);
         let runtime =
             Builder::new_multi_thread().worker_threads(THREADS).thread_name("logs").enable_all().build()?;
         let runtime: &'static Handle = Box::leak(Box::new(runtime)).handle();
         let store = Arc::new(Store::new(storage.clone()));
         let (links, accepted) = mpsc::channel(4096);
-        let witness = Arc::default();
+        let witness = Arc::new(Witness::open(config.data_dir.join(WITNESS_FILE)));
         let node_with = move |router| Node { router, store, witness, runtime };
         let links_node = node_with.clone();
-        let router = Router::start(config, move |router| links_node(router).accept(accepted))?;
+        let router =
+            Router::start(config, Arc::default(), move |router| links_node(router).accept(accepted))?;
         _ = storage.heads.peers.set(router.clone());
         let node = node_with(router);
-        runtime.spawn(keep_announcing(node.clone()));
+        runtime.spawn(keep_announcing(node.clone(), mirror));
         let (migrated, is_migrated) = watch::channel(false);
         runtime.spawn(migration::run(Servers::connect(config)?, node.clone(), migrated));
         runtime.spawn(retention::expire_forever(storage.clone()));
+        let name = config.node.name.clone();
         runtime.spawn(async move {
-            let Storage { heads, bucket, .. } = &*storage;
-            tokio::join!(heads.keep_exchanging(), heads.keep_saving(heads_file, bucket.location()))
+            tokio::join!(storage.heads.keep_exchanging(&name), storage.heads.keep_saving(heads_file))
         });
         Ok(Self { node, links, is_migrated })
     }
@@ -179,12 +187,15 @@ impl Node {
                     continue;
                 }
                 (Request::Printing(printing), Some(_)) => {
-                    self.witness.hear(notices, std::mem::take(printing));
+                    let has_heartbeat = sender.version() > ProtocolVersion::FIRST;
+                    if self.witness.hear(notices, std::mem::take(printing), has_heartbeat) {
+                        self.witness.save().await;
+                    }
                     sender.send(&FromHolder(number, Reply::Noted));
                     continue;
                 }
                 (Request::Liveness { source, life }, None) => {
-                    sender.send(&FromHolder(number, Reply::Liveness(self.witness.liveness(*source, *life))));
+                    sender.send(&FromHolder(number, self.witness.liveness(*source, *life)));
                     continue;
                 }
                 (_, Some(_)) => return,

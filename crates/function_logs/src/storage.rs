@@ -66,10 +66,10 @@ impl Storage {
     ) -> Arc<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Arc::new(Self {
+            heads: Heads::new(bucket.location()),
             bucket,
             seal,
             clock,
-            heads: Heads::default(),
             is_tenants,
             retention: Duration::from_hours(settings.log_retention_hours.into()),
             bytes_per_day: settings.log_mb_per_day.saturating_mul(1 << 20),

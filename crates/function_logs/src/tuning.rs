@@ -57,14 +57,18 @@ pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 pub const WAL_INTERVAL: Duration = Duration::from_millis(20);
 /// An answer waits no longer for that, and not at all while a write has taken longer.
 pub const WAL_TIMEOUT: Duration = Duration::from_millis(20);
-/// The log is synced once lines have waited this long for the bucket, and no more often.
-pub const WAL_SYNC_AFTER: Duration = Duration::from_secs(1);
+/// The log is synced this often while it has printed lines that the bucket lacks.
+pub const WAL_SYNC_INTERVAL: Duration = Duration::from_millis(100);
+/// The writer wakes this often when it has nothing to write, or its disk has failed.
+pub const WAL_IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Until a receipt is saved, its lines are still in the write-ahead log.
+pub const RECEIPTS_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// The log has at least the lines of this long. If the worker dies, the functions that printed them are told.
 pub const WAL_ROTATION_INTERVAL: Duration = Duration::from_secs(3);
 pub const WAL_COMPACTION_BYTES: u64 = 64 << 20;
 
-/// A worker tells the control nodes, taken together, of functions that begin to print no more often than this.
-pub const PRINTING_PAUSE: Duration = Duration::from_millis(10);
+/// A function's first sandbox on a worker waits no longer, from the beginning of its start, for a control node to hear of it.
+pub const REGISTRATION_TIMEOUT: Duration = Duration::from_millis(100);
 pub const WITNESS_TICK: Duration = Duration::from_secs(1);
 /// A worker that is silent for so many is taken for lost.
 pub const LOST_AFTER_TICKS: u32 = 60;

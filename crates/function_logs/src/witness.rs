@@ -1,11 +1,16 @@
-//! Says in a function's log that a worker was lost while the function was printing there.
+//! Says in a function's log that a worker which may have had its lines was lost.
 //!
-//! A worker that loses its disk or never starts again can't say so itself. So it tells every control node which functions are
-//! printing, by messages that don't wait for the bucket. Any of them may write the notices, and the ledger keeps one of each.
+//! A worker that loses its disk or never starts again can't say so itself. So before a function first runs, the worker tells every
+//! control node, by messages that don't wait for the bucket. Any of them may write the notices, and the ledger keeps one of each.
+//!
+//! Those lists are only in memory. A control node saves which workers are running, and if one is lost whose list no node has,
+//! every function is told.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 
+use catalog::Mirror;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use model::LogEntry;
@@ -16,95 +21,153 @@ use crate::batch::{Batch, Source, encode, shipments};
 use crate::messages::{FunctionLog, Liveness, Printing, Reply, Request};
 use crate::service::Node;
 use crate::shard::Shard;
+use crate::state_file::StateFile;
 use crate::tuning::{LOST_AFTER_TICKS, WAL_ROTATION_INTERVAL, WITNESS_TICK};
 
-const NOTICE: &str =
+const LOST: &str =
     "a worker that ran this function was lost, so the last lines that it printed there may be missing";
+const SILENT: &str =
+    "a worker that ran this function is out of reach, so the last lines that it printed there may be missing";
+const RETURNED: &str = "the worker that was out of reach is back, and has kept this function's lines";
+const UNLISTED: &str = "a worker was lost while the control nodes were down. If this function ran there, its last lines may be missing";
 /// Of each worker, and of each of its lives.
 const MAX_LIVES: usize = 4;
 const MAX_FUNCTIONS: usize = 50_000;
 const LOSSES_AT_ONCE: usize = 64;
 
-/// Each worker's latest lives, by the source of their notices.
-#[derive(Default)]
-pub struct Witness(Mutex<BTreeMap<Source, VecDeque<Life>>>);
+pub struct Witness {
+    /// Each worker's latest lives, by the source of their notices.
+    workers: Mutex<BTreeMap<Source, VecDeque<Life>>>,
+    file: StateFile,
+}
+
+/// A stored format: each life, and whether it needs no more notices.
+type Saved = Vec<(Source, u64, bool)>;
 
 #[derive(Clone, Default)]
 struct Life {
     id: u64,
-    listed_ms: u64,
+    /// `None` if this node has not heard from it since it restarted.
+    listed_ms: Option<u64>,
     functions: BTreeSet<FunctionLog>,
     /// Those that the next life has seen to.
     recovered: BTreeSet<FunctionLog>,
+    /// Those that were told of its silence, and the `listed_ms` of then.
+    told: Option<(u64, BTreeSet<FunctionLog>)>,
     is_replaced: bool,
-    /// In order, as a later life has said.
-    has_stopped: bool,
+    /// It stopped in order, or another node has seen to it.
+    is_settled: bool,
+    /// This node has written its notices.
+    is_announced: bool,
+    /// Release 0.2.0's workers are silent when idle, so their silence means nothing after a restart.
+    has_heartbeat: bool,
     /// Counted, so that a pause of this node is not taken for the worker's silence.
     silent_ticks: u32,
 }
 
+/// One text for several functions.
+struct Notices {
+    text: &'static str,
+    unix_ms: u64,
+    /// Every control node gives the same, so the ledger keeps one of each.
+    id: [u64; 2],
+    functions: Vec<FunctionLog>,
+}
+
 impl Witness {
-    pub fn hear(&self, source: Source, printing: Printing) {
+    pub fn open(path: PathBuf) -> Self {
+        let ((file, saved), mut workers) =
+            (StateFile::open::<Saved>(path), BTreeMap::<_, VecDeque<_>>::new());
+        for (source, id, is_settled) in saved {
+            workers.entry(source).or_default().push_back(Life {
+                id,
+                is_settled,
+                has_heartbeat: true,
+                ..Life::default()
+            });
+        }
+        Self { workers: workers.into(), file }
+    }
+
+    pub async fn save(&self) {
+        let lives = || {
+            let workers = self.lock();
+            let lives = workers.iter().flat_map(|(source, lives)| lives.iter().map(|life| (*source, life)));
+            let lives = lives.filter(|(_, life)| life.has_heartbeat);
+            Saved::from_iter(lives.map(|(source, it)| (source, it.id, it.is_settled || it.is_announced)))
+        };
+        self.file.save(lives).await;
+    }
+
+    /// Returns whether there is something new to [save](Self::save).
+    pub fn hear(&self, source: Source, printing: Printing, has_heartbeat: bool) -> bool {
         let Printing { life: id, listed_ms, functions, recovered, stopped_life } = printing;
-        let mut workers = self.lock();
+        let (mut workers, listed_ms) = (self.lock(), Some(listed_ms));
         let lives = workers.entry(source).or_default();
-        lives.iter_mut().for_each(|life| life.has_stopped |= Some(life.id) == stopped_life);
-        if lives.iter().all(|life| life.id != id) {
+        lives.iter_mut().for_each(|life| life.is_settled |= Some(life.id) == stopped_life);
+        let is_new = lives.iter().all(|life| life.id != id);
+        if is_new {
             if let Some(last) = lives.back_mut() {
-                last.is_replaced = true;
                 extend(&mut last.recovered, recovered);
             }
+            lives.iter_mut().for_each(|life| life.is_replaced = true);
             lives.drain(..lives.len().saturating_sub(MAX_LIVES - 1));
-            lives.push_back(Life { id, ..Life::default() });
+            lives.push_back(Life { id, has_heartbeat, ..Life::default() });
         }
         let Some(life) = lives.iter_mut().find(|life| life.id == id && life.listed_ms <= listed_ms) else {
-            return;
+            return false;
         };
         if life.listed_ms < listed_ms {
             life.functions.clear();
         }
-        (life.listed_ms, life.is_replaced, life.silent_ticks) = (listed_ms, false, 0);
+        (life.listed_ms, life.silent_ticks, life.is_settled) = (listed_ms, 0, stopped_life == Some(id));
+        (life.is_replaced, life.is_announced) = (false, false);
         extend(&mut life.functions, functions);
+        is_new || life.is_settled
     }
 
-    pub fn liveness(&self, source: Source, id: u64) -> Liveness {
-        self.with(source, id, |life| life.liveness()).unwrap_or(Liveness::Lost)
+    /// [`Reply::Noted`] if this node has no list for that life.
+    pub fn liveness(&self, source: Source, id: u64) -> Reply {
+        let known =
+            self.with(source, id, |it| (it.is_settled || it.listed_ms.is_some()).then(|| it.liveness()));
+        known.flatten().map_or(Reply::Noted, Reply::Liveness)
     }
 
-    /// Returns the lives that this node takes for lost.
+    /// Returns the lives that may need notices.
     fn tick(&self) -> Vec<(Source, Life)> {
-        let mut lost = Vec::new();
+        let mut due = Vec::new();
         for (source, lives) in self.lock().iter_mut() {
             for life in lives {
                 life.silent_ticks = life.silent_ticks.saturating_add(1);
-                lost.extend((life.liveness() == Liveness::Lost).then(|| (*source, life.clone())));
+                let is_due = life.has_returned() || life.liveness() == Liveness::Lost && !life.is_announced;
+                due.extend(is_due.then(|| (*source, life.clone())));
             }
         }
-        lost
+        due
     }
 
-    /// Whether the other control nodes' answers confirm a loss. This one may only have been cut off.
+    /// Whether the other control nodes' answers leave a loss to this one to announce. It may only have been cut off.
     fn confirm(&self, source: Source, life: &Life, replies: &[Reply]) -> bool {
         let says = |it| replies.iter().any(|reply| matches!(reply, Reply::Liveness(said) if *said == it));
-        let is_alone = !replies.is_empty() && !says(Liveness::Lost);
+        let is_alone = !replies.is_empty() && replies.iter().all(|it| matches!(it, Reply::Unavailable));
+        let another_has_the_list = life.listed_ms.is_none() && says(Liveness::Lost);
         if says(Liveness::Settled) {
-            self.settle(source, life);
+            self.with(source, life.id, |life| life.is_settled = true);
             false
-        } else if says(Liveness::Alive) {
-            false
-        } else if is_alone && !life.is_replaced {
-            self.with(source, life.id, |life| life.silent_ticks = 0);
+        } else if another_has_the_list || is_alone && !life.is_replaced {
+            self.with(source, life.id, |life| (life.silent_ticks, life.is_replaced) = (0, false));
             false
         } else {
-            true
+            !says(Liveness::Alive)
         }
     }
 
-    fn settle(&self, source: Source, lost: &Life) {
-        self.with(source, lost.id, |life| {
-            if life.listed_ms == lost.listed_ms {
-                life.functions.clear();
-            }
+    /// Notes that the notices for this copy of a life are stored.
+    fn mark_announced(&self, source: Source, copy: &Life) {
+        self.with(source, copy.id, |life| {
+            let is_silent = !copy.has_returned() && !copy.is_replaced;
+            life.told = copy.listed_ms.filter(|_| is_silent).map(|ms| (ms, copy.functions.clone()));
+            life.is_announced = !copy.has_returned() && life.silent_ticks >= copy.silent_ticks;
         });
     }
 
@@ -113,7 +176,7 @@ impl Witness {
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<Source, VecDeque<Life>>> {
-        self.0.lock().expect("nothing panics while it is held")
+        self.workers.lock().expect("nothing panics while it is held")
     }
 }
 
@@ -124,7 +187,7 @@ fn extend(set: &mut BTreeSet<FunctionLog>, more: Vec<FunctionLog>) {
 
 impl Life {
     fn liveness(&self) -> Liveness {
-        if self.has_stopped || self.functions.is_subset(&self.recovered) {
+        if self.is_settled {
             Liveness::Settled
         } else if self.is_replaced || self.silent_ticks >= LOST_AFTER_TICKS {
             Liveness::Lost
@@ -133,44 +196,85 @@ impl Life {
         }
     }
 
-    /// Every control node gives them the same numbers. They are dated when the worker's next heartbeat was due.
-    fn notices(&self, shard: Shard, now_ms: u64) -> Vec<Batch> {
-        let unix_ms = self.listed_ms.saturating_add(WAL_ROTATION_INTERVAL.as_millis() as u64).min(now_ms);
-        let notice = |(log, function): &FunctionLog| {
-            let hash = digest(&SHA256, &encode(&(self.id, self.listed_ms, log, function)));
-            let number = u64::from_le_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes"));
-            Batch::new(*log, function, number >> 1, &[LogEntry::notice(unix_ms, NOTICE)])
-        };
-        self.functions
-            .difference(&self.recovered)
-            .filter(|(log, _)| Shard::of(*log) == shard)
-            .map(notice)
-            .collect()
+    fn has_returned(&self) -> bool {
+        self.told.is_some() && !self.is_announced
+    }
+
+    /// `None` without a list. A loss is dated when the worker's next heartbeat was due.
+    fn notices(&self, now_ms: u64) -> Option<Notices> {
+        let listed_ms = self.listed_ms?;
+        Some(match self.told.clone().filter(|_| self.has_returned()) {
+            Some((told_ms, told)) => Notices {
+                text: RETURNED,
+                unix_ms: now_ms,
+                id: [self.id, told_ms],
+                functions: Vec::from_iter(told),
+            },
+            None => Notices {
+                text: if self.is_replaced { LOST } else { SILENT },
+                unix_ms: listed_ms.saturating_add(WAL_ROTATION_INTERVAL.as_millis() as u64).min(now_ms),
+                id: [self.id, listed_ms],
+                functions: self.functions.difference(&self.recovered).cloned().collect(),
+            },
+        })
     }
 }
 
-pub async fn keep_announcing(node: Node) {
-    loop {
-        sleep(WITNESS_TICK).await;
-        let lost = stream::iter(node.witness.tick());
-        lost.for_each_concurrent(LOSSES_AT_ONCE, |(source, life)| announce(node.clone(), source, life)).await;
+impl Notices {
+    /// Says whether all are stored.
+    async fn store(&self, node: &Node, source: Source) -> bool {
+        let batch = |(log, function): &FunctionLog| {
+            let hash = digest(&SHA256, &encode(&(self.id, self.text == RETURNED, log, function)));
+            let number = u64::from_le_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes"));
+            Batch::new(*log, function, number >> 1, &[LogEntry::notice(self.unix_ms, self.text)])
+        };
+        let mut appends = Vec::new();
+        for shard in Shard::all() {
+            let batches = self.functions.iter().filter(|(log, _)| Shard::of(*log) == shard).map(batch);
+            appends.extend(
+                shipments(batches).map(|payload| node.call(Request::Append { shard, source }, payload)),
+            );
+        }
+        join_all(appends).await.iter().all(|reply| matches!(reply, Reply::Stored(..)))
     }
 }
 
 /// What fails is tried again at the next tick.
-async fn announce(node: Node, source: Source, life: Life) {
-    let replies = node.router.call_all(&Request::Liveness { source, life: life.id }).await;
-    if !node.witness.confirm(source, &life, &replies) {
-        return;
+pub async fn keep_announcing(node: Node, mirror: Mirror) {
+    loop {
+        sleep(WITNESS_TICK).await;
+        let due =
+            stream::iter(node.witness.tick()).map(|(source, life)| announce(node.clone(), source, life));
+        let unlisted = due.buffered(LOSSES_AT_ONCE).collect::<Vec<_>>().await;
+        announce_to_all(&node, &mirror, unlisted.into_iter().flatten().collect()).await;
+        node.witness.save().await;
     }
-    let mut appends = Vec::new();
-    for shard in Shard::all() {
-        for payload in shipments(life.notices(shard, (node.store.storage.clock)()).into_iter()) {
-            appends.push(node.call(Request::Append { shard, source }, payload));
+}
+
+/// Gives back a life that is lost, and whose list no node has.
+async fn announce(node: Node, source: Source, life: Life) -> Option<(Source, Life)> {
+    let replies = node.router.call_all(&Request::Liveness { source, life: life.id }).await;
+    if life.has_returned() || node.witness.confirm(source, &life, &replies) {
+        let Some(notices) = life.notices((node.store.storage.clock)()) else { return Some((source, life)) };
+        if notices.store(&node, source).await {
+            node.witness.mark_announced(source, &life);
         }
     }
-    if join_all(appends).await.iter().all(|reply| matches!(reply, Reply::Stored(..))) {
-        node.witness.settle(source, &life);
+    None
+}
+
+/// Workers that were lost together share one notice.
+async fn announce_to_all(node: &Node, mirror: &Mirror, lost: Vec<(Source, Life)>) {
+    let (Some((source, first)), catalog) = (lost.first(), mirror.catalog()) else { return };
+    let mut functions = Vec::new();
+    for account in catalog.tenants() {
+        functions.extend(account.functions.keys().map(|name| (account.tenant.log, name.clone())));
+    }
+    functions.retain(|function| !first.recovered.contains(function));
+    let notices =
+        Notices { text: UNLISTED, unix_ms: (node.store.storage.clock)(), id: [first.id, 0], functions };
+    if notices.store(node, *source).await {
+        lost.iter().for_each(|(source, life)| node.witness.mark_announced(*source, life));
     }
 }
 
@@ -180,72 +284,96 @@ mod tests {
 
     use super::*;
 
-    const LOG: LogId = LogId(1);
     /// The latest life that stopped in order.
     const STOPPED: u64 = 9;
+    const AGREES: &[Reply] = &[Reply::Liveness(Liveness::Lost)];
+    const LONG: u32 = 2 * LOST_AFTER_TICKS;
+
+    fn witness() -> Witness {
+        Witness::open("none".into())
+    }
 
     fn hear(witness: &Witness, life: u64, listed_ms: u64, functions: &[&str], recovered: &[&str]) {
         let [functions, recovered] =
-            [functions, recovered].map(|names| names.iter().map(|it| (LOG, it.to_string())).collect());
-        witness.hear(
-            Source::worker("w"),
-            Printing { life, listed_ms, functions, recovered, stopped_life: Some(STOPPED) },
-        );
+            [functions, recovered].map(|names| names.iter().map(|it| (LogId(1), it.to_string())).collect());
+        let printing = Printing { life, listed_ms, functions, recovered, stopped_life: Some(STOPPED) };
+        witness.hear(Source::worker("w"), printing, true);
     }
 
-    /// The functions that get a notice within so many ticks.
-    fn told(witness: &Witness, ticks: u32, replies: &[Reply]) -> Vec<String> {
+    /// Checks the notices of so many ticks, each with the names of its functions.
+    #[track_caller]
+    fn expect(witness: &Witness, ticks: u32, replies: &[Reply], expected: &[(&str, &str)]) {
         let mut told = Vec::new();
         for (source, life) in (0..ticks).flat_map(|_| witness.tick()) {
-            if witness.confirm(source, &life, replies) {
-                told.extend(life.notices(Shard::of(LOG), 0).into_iter().map(|batch| batch.function));
-                witness.settle(source, &life);
+            if life.has_returned() || witness.confirm(source, &life, replies) {
+                let names = |it: &Notices| Vec::from_iter(it.functions.iter().map(|it| &*it.1)).join(" ");
+                told.push(life.notices(0).map_or((UNLISTED, "all".into()), |it| (it.text, names(&it))));
+                witness.mark_announced(source, &life);
             }
         }
-        told
+        assert_eq!(Vec::from_iter(told.iter().map(|(text, names)| (*text, &**names))), expected);
     }
 
     #[test]
-    fn the_functions_that_were_printing_are_told_once_when_their_worker_stays_silent() {
-        let witness = &Witness::default();
+    fn functions_are_told_once_of_each_long_silence_of_their_worker_and_once_of_its_return() {
+        let witness = &witness();
         hear(witness, 1, 1, &["earlier", "busy"], &[]);
         hear(witness, 1, 2, &["busy"], &[]);
         hear(witness, 1, 2, &["new"], &[]);
 
-        assert!(told(witness, LOST_AFTER_TICKS - 1, &[]).is_empty());
-        assert_eq!(told(witness, 2 * LOST_AFTER_TICKS, &[Reply::Liveness(Liveness::Lost)]), ["busy", "new"]);
+        expect(witness, LOST_AFTER_TICKS - 1, &[], &[]);
+        expect(witness, LONG, AGREES, &[(SILENT, "busy new")]);
+        hear(witness, 1, 3, &["busy"], &[]);
+        expect(witness, LONG, AGREES, &[(RETURNED, "busy new"), (SILENT, "busy")]);
     }
 
     #[test]
     fn after_a_restart_only_those_are_told_that_the_workers_disk_had_forgotten() {
-        let witness = &Witness::default();
+        let witness = &witness();
         hear(witness, 1, 1, &["forgotten", "saved"], &[]);
 
         hear(witness, 2, 2, &["forgotten"], &["saved"]);
 
-        assert_eq!(told(witness, 1, &[Reply::Unavailable]), ["forgotten"]);
+        expect(witness, 1, &[Reply::Unavailable], &[(LOST, "forgotten")]);
     }
 
     #[test]
     fn nobody_is_told_of_a_worker_that_stopped_in_order_while_it_had_no_link() {
-        let witness = &Witness::default();
+        let witness = &witness();
         hear(witness, STOPPED, 1, &["busy"], &[]);
 
         hear(witness, 1, 2, &[], &[]);
 
-        assert!(told(witness, 2 * LOST_AFTER_TICKS, &[Reply::Liveness(Liveness::Lost)]).is_empty());
+        expect(witness, LOST_AFTER_TICKS - 1, AGREES, &[]);
     }
 
     #[test]
     fn a_control_node_that_was_cut_off_tells_nobody() {
-        let witness = &Witness::default();
+        let witness = &witness();
         hear(witness, 1, 1, &["busy"], &[]);
 
         for reply in
             [Reply::Unavailable, Reply::Liveness(Liveness::Alive), Reply::Liveness(Liveness::Settled)]
         {
-            assert!(told(witness, 2 * LOST_AFTER_TICKS, &[reply]).is_empty());
+            expect(witness, LONG, &[reply], &[]);
         }
-        assert!(told(witness, 2 * LOST_AFTER_TICKS, &[]).is_empty());
+        expect(witness, LONG, &[], &[]);
+    }
+
+    #[tokio::test]
+    async fn a_control_node_that_has_restarted_tells_everybody_once_unless_another_has_the_list() {
+        let folder = tempfile::tempdir().unwrap();
+        let restart = async |witness: Witness| {
+            witness.save().await;
+            Witness::open(folder.path().join("workers"))
+        };
+        let first = restart(witness()).await;
+        hear(&first, 1, 1, &["busy"], &[]);
+
+        let second = restart(first).await;
+
+        expect(&second, LONG, AGREES, &[]);
+        expect(&second, LONG, &[Reply::Noted], &[(UNLISTED, "all")]);
+        expect(&restart(second).await, LONG, &[Reply::Noted], &[]);
     }
 }

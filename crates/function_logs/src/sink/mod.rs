@@ -11,24 +11,27 @@ mod wal;
 mod wal_writer;
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use model::{LogContent, LogEntry, LogId, NodeConfig, RequestId};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use self::flusher::Flusher;
 use self::printing::PrintingList;
+pub use self::printing::Registration;
 use self::queue::{LINES, Queue, ROUTINE_REPORTS};
 use self::wal::{Contents, Wal};
 use self::wal_writer::{Unsaved, keep_syncing, keep_writing, report};
 use crate::batch::Source;
+use crate::heads::Receipts;
 use crate::router::Router;
-use crate::tuning::{BATCH_BYTES, LINK_SILENCE, WAL_ROTATION_INTERVAL, WAL_TIMEOUT};
+use crate::state_file::StateFile;
+use crate::tuning::{BATCH_BYTES, LINK_SILENCE, RECEIPTS_SAVE_INTERVAL, WAL_ROTATION_INTERVAL, WAL_TIMEOUT};
 
 /// Enough for a takeover and two writes.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,6 +40,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 const WAL_FOLDER: &str = "unsent-logs";
 /// Names the latest life that stopped in order. It is outside that folder, which is empty when all is stored.
 const STOPPED_LIFE_FILE: &str = "logs-closed";
+const RECEIPTS_FILE: &str = "log-receipts";
 
 #[derive(Clone)]
 pub struct LogSink(Arc<Shared>);
@@ -44,7 +48,7 @@ pub struct LogSink(Arc<Shared>);
 impl LogSink {
     /// Returns once it has read what the worker's last life left, whether or not any control node is up.
     pub fn connect(config: &NodeConfig) -> Result<Self> {
-        let sink = Self::new(config.settings.log_write_mb_per_s << 20);
+        let sink = Self::new(config.settings.log_write_mb_per_s << 20, &config.data_dir);
         let (mut wal, mut inherited) = (Wal::new(config.data_dir.join(WAL_FOLDER)), Contents::default());
         report(wal.recover(&mut inherited));
         sink.inherit(inherited);
@@ -54,14 +58,15 @@ impl LogSink {
 
         let (shared, folder, source) =
             (sink.0.clone(), wal.folder.clone(), Source::worker(&config.node.name));
-        Router::start(config, async move |router| {
+        Router::start(config, sink.0.receipts.clone(), async move |router| {
             let flush =
                 |queue| Flusher { router: router.clone(), source, shared: shared.clone(), queue }.run();
             tokio::join!(
                 flush(0),
                 flush(1),
                 keep_syncing(shared.clone(), folder),
-                shared.keep_listing(&router)
+                shared.keep_listing(&router),
+                shared.keep_saving_receipts()
             );
         })?;
         let shared = sink.0.clone();
@@ -71,10 +76,17 @@ impl LogSink {
         Ok(sink)
     }
 
-    fn new(bytes_per_s: u64) -> Self {
+    fn new(bytes_per_s: u64, folder: &Path) -> Self {
+        let (receipts_file, receipts) = StateFile::open::<Receipts>(folder.join(RECEIPTS_FILE));
         let queues = [LINES, ROUTINE_REPORTS].map(|policy| Queue::new(policy, bytes_per_s));
         let state = Mutex::new(State { queues, unsaved: Unsaved::default() });
-        Self(Arc::new(Shared { state, has_unsaved: Condvar::new(), printing: PrintingList::new() }))
+        Self(Arc::new(Shared {
+            state,
+            has_unsaved: Condvar::new(),
+            printing: PrintingList::new(),
+            receipts: receipts.into(),
+            receipts_file,
+        }))
     }
 
     /// Queues the last life's batches again. If it died, the functions that were printing are told, since their runs may have been cut short.
@@ -94,8 +106,14 @@ impl LogSink {
         self.0.printing.set_recovered(recovered.into_iter().collect());
         // These come last, since they may leave no room for a notice.
         for (number, draft) in drafts {
+            self.register(draft.log, &draft.function);
             self.0.lock().queues[usize::from(draft.is_reports)].inherit(number, draft, Instant::now());
         }
+    }
+
+    /// Hold the result for as long as entries of that function may be pushed.
+    pub fn register(&self, log: LogId, function: &str) -> Arc<Registration> {
+        self.0.printing.register(log, function)
     }
 
     /// Never waits. An entry that finds no room is counted, and the function's log says so.
@@ -106,9 +124,6 @@ impl LogSink {
         let (copy, mut state) = (entry.clone(), self.0.lock());
         let (now, was_empty) = (Instant::now(), state.unsaved.is_empty());
         let admission = state.queues[usize::from(entry.is_routine_report())].push(log, function, entry, now);
-        if admission.is_first && !copy.is_routine_report() {
-            self.0.printing.add(log, function, now);
-        }
         state.unsaved.push(log, function, copy, admission, now);
         drop(state);
         if was_empty {
@@ -131,11 +146,13 @@ impl LogSink {
 
     /// For a worker that is stopping. What can't be stored in a moment is left on its disk, for its next life.
     pub async fn close(&self) {
-        self.flush().await;
+        if self.flush().await {
+            self.0.printing.set_stopped_life(Some(self.0.printing.life()));
+        }
         let (closed, done) = oneshot::channel();
         self.0.lock().unsaved.stop = Some(closed);
         self.0.has_unsaved.notify_one();
-        self.0.renew_list(Instant::now());
+        let done = join(done, self.0.save_receipts());
         _ = tokio::join!(timeout(CLOSE_TIMEOUT, done), timeout(LINK_SILENCE, self.0.printing.close()));
     }
 }
@@ -144,6 +161,8 @@ struct Shared {
     state: Mutex<State>,
     has_unsaved: Condvar,
     printing: PrintingList,
+    receipts: Arc<Receipts>,
+    receipts_file: StateFile,
 }
 
 struct State {
@@ -158,15 +177,12 @@ impl Shared {
     }
 
     async fn keep_listing(&self, router: &Router) {
-        let nodes = router.others.len() as u32;
-        let send = router.others.iter().map(|peer| {
-            self.printing.keep_sending(nodes, async |request| peer.call(&request, &Bytes::new()).await)
-        });
+        let send = router.others.iter().map(|peer| self.printing.keep_sending(peer));
         let renew = async {
             loop {
-                let began = Instant::now();
                 sleep(WAL_ROTATION_INTERVAL).await;
-                self.renew_list(began);
+                let (now, unconfirmed_since) = (Instant::now(), self.lock().unconfirmed_since());
+                self.printing.renew(unconfirmed_since.unwrap_or(now));
             }
         };
         tokio::select! {
@@ -175,10 +191,15 @@ impl Shared {
         }
     }
 
-    /// Keeps the functions that have printed since then, and any whose lines may not be stored yet.
-    fn renew_list(&self, since: Instant) {
-        let unconfirmed_since = self.lock().queues[0].unconfirmed_since();
-        self.printing.renew(unconfirmed_since.map_or(since, |it| it.min(since)));
+    async fn keep_saving_receipts(&self) {
+        loop {
+            sleep(RECEIPTS_SAVE_INTERVAL).await;
+            self.save_receipts().await;
+        }
+    }
+
+    async fn save_receipts(&self) {
+        self.receipts_file.save(|| &*self.receipts).await;
     }
 
     fn wait_until(&self, limit: Duration, is_met: impl Fn(&Unsaved) -> bool) -> MutexGuard<'_, State> {
@@ -202,7 +223,8 @@ mod tests {
 
     #[test]
     fn a_function_is_told_that_its_worker_died_though_its_old_lines_fill_its_buffer() {
-        let (sink, log, mut contents) = (LogSink::new(8 << 20), LogId(1), Contents::default());
+        let (sink, log, mut contents) =
+            (LogSink::new(8 << 20, Path::new("none")), LogId(1), Contents::default());
         for number in 0..100 {
             let draft = contents.drafts.entry(number).or_insert(Draft::new(log, "busy", false));
             draft.add(line(1, &"x".repeat(100_000)), true);

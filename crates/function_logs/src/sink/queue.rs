@@ -90,8 +90,6 @@ struct FunctionLines {
 pub struct Admission {
     pub number: u64,
     pub is_kept: bool,
-    /// Whether it is its function's first since the last flush.
-    pub is_first: bool,
 }
 
 impl Queue {
@@ -127,13 +125,13 @@ impl Queue {
             *next_number += 1;
             (*next_number - 1, BATCH_BYTES)
         });
-        let is_first = function.last_batch.replace((number, room.saturating_sub(bytes))).is_none();
+        function.last_batch = Some((number, room.saturating_sub(bytes)));
         function.entries += usize::from(is_kept);
         tenant.bytes += bytes;
         self.bytes += bytes;
         let new = || Draft::new(log, name, line.is_routine_report());
         waiting.drafts.entry(number).or_insert_with(new).add(line, is_kept);
-        Admission { number, is_kept, is_first }
+        Admission { number, is_kept }
     }
 
     /// Takes a batch of the worker's last life. It counts against the bounds, and is kept even beyond them.

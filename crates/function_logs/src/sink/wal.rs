@@ -1,7 +1,7 @@
 //! A worker's write-ahead log: two files with every line that may not be stored yet, for its next life to send.
 //!
 //! Records are appended to one file. It takes the place of the other every few seconds, once all in that one is stored.
-//! An append is not synced, so it outlasts the process, and a file is usually gone before the disk has seen it.
+//! An append outlasts the process at once, and a loss of power after the next sync.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

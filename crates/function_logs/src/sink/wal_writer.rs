@@ -16,7 +16,7 @@ use super::Shared;
 use super::draft::{Draft, Drafts};
 use super::queue::Admission;
 use super::wal::{Record, Wal};
-use crate::tuning::{WAL_INTERVAL, WAL_ROTATION_INTERVAL, WAL_SYNC_AFTER, WAL_TIMEOUT};
+use crate::tuning::{WAL_IDLE_INTERVAL, WAL_INTERVAL, WAL_ROTATION_INTERVAL, WAL_SYNC_INTERVAL, WAL_TIMEOUT};
 
 /// A copy of what has been pushed and is not in the write-ahead log yet.
 #[derive(Default)]
@@ -74,7 +74,7 @@ impl Unsaved {
 pub(super) fn keep_writing(shared: &Shared, mut wal: Wal, stopped_life_file: &Path) {
     let (mut rotated, mut records) = (Instant::now(), Vec::new());
     loop {
-        drop(shared.wait_until(WAL_SYNC_AFTER, |it| !it.is_empty() || it.is_urgent()));
+        drop(shared.wait_until(WAL_IDLE_INTERVAL, |it| !it.is_empty() || it.is_urgent()));
         let mut state = shared.wait_until(WAL_INTERVAL, Unsaved::is_urgent);
         let (now, unconfirmed_since) = (Instant::now(), state.unconfirmed_since());
         let unsaved = &mut state.unsaved;
@@ -108,7 +108,7 @@ pub(super) fn keep_writing(shared: &Shared, mut wal: Wal, stopped_life_file: &Pa
             unsaved.busy_since = None;
         } else {
             report(appended);
-            drop(shared.wait_until(WAL_SYNC_AFTER, |it| it.stop.is_some()));
+            drop(shared.wait_until(WAL_IDLE_INTERVAL, |it| it.stop.is_some()));
         }
     }
 }
@@ -122,12 +122,12 @@ fn close(mut wal: Wal, mut records: Vec<u8>, has_unconfirmed: bool) -> Result<()
     wal.append(&records).and_then(|()| Wal::sync(&wal.folder))
 }
 
-/// Syncs the log while printed lines are waiting out an outage.
+/// Syncs the log while printed lines wait for the bucket. No answer waits for this.
 pub(super) async fn keep_syncing(shared: Arc<Shared>, folder: PathBuf) {
     loop {
-        tokio::time::sleep(WAL_SYNC_AFTER).await;
+        tokio::time::sleep(WAL_SYNC_INTERVAL).await;
         let (since, folder) = (shared.lock().queues[0].unconfirmed_since(), folder.clone());
-        if since.is_some_and(|since| since.elapsed() > WAL_SYNC_AFTER) {
+        if since.is_some() {
             report(spawn_blocking(move || Wal::sync(&folder)).await.unwrap_or(Ok(())));
         }
     }

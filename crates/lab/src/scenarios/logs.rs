@@ -75,6 +75,8 @@ pub async fn run(options: &Options) -> Result<Lab> {
     };
     let sinks =
         (0..SINKS).zip(configs(Role::Worker).iter().cycle()).map(connect).collect::<Result<Vec<_>>>()?;
+    let _registrations =
+        Vec::from_iter(sinks.iter().flat_map(|sink| logs.iter().map(|log| sink.register(log.id, &log.name))));
 
     let seconds = lab.stretched(SECONDS);
     let lines = (options.rate.unwrap_or(LINES_PER_S * scale) * seconds) as u64;

@@ -135,7 +135,17 @@ impl Real {
 
     fn log_for(&self, version: &Arc<Version>, cause: Option<RequestId>) -> LogWriter {
         let (logs, owner) = (self.logs.clone(), version.clone());
-        LogWriter::new(version, cause, move |entry| logs.push(owner.log, &owner.function_name, entry))
+        let registration = logs.register(owner.log, &owner.function_name);
+        LogWriter::new(version, cause, move |entry| {
+            let _held = &registration;
+            logs.push(owner.log, &owner.function_name, entry);
+        })
+    }
+
+    /// No run begins before a control node knows whom to tell if this worker is lost.
+    async fn when_registered(&self, version: &Version, process: Process) -> Process {
+        self.logs.register(version.log, &version.function_name).until_acknowledged().await;
+        process
     }
 }
 
@@ -207,7 +217,7 @@ impl Backend for Real {
                 None => template.prewarm_clone(log, on_init).await,
             };
             return match started {
-                Ok(sandbox) => Ok(finish(sandbox, code.clone())),
+                Ok(sandbox) => Ok(self.when_registered(version, finish(sandbox, code.clone())).await),
                 Err(sandbox::StartError::Platform(error)) if !template.is_usable() => {
                     tracing::info!("a template can make no more clones: {error:#}");
                     let reason = template.not_cloneable_reason();
@@ -222,7 +232,7 @@ impl Backend for Real {
             blank.start(version, code.folders(), self.log_for(version, cause)).await
         };
         match start.await {
-            Ok(sandbox) => Ok(finish(sandbox, code)),
+            Ok(sandbox) => Ok(self.when_registered(version, finish(sandbox, code)).await),
             Err(error) => Err(self.start_error(version, error).await),
         }
     }
