@@ -41,6 +41,9 @@ def test_a_worker_is_added_and_the_others_are_drained_and_retired(own_cluster):
         eventually(lambda: serving_workers(cluster) == {"worker-0", "worker-2"})
     assert cluster.node("frontend-0") == first
 
+    cluster.signal(cluster.node("worker-2"), signal.SIGKILL)
+    cluster.cli("worker", "retire", "worker-2")
+
 
 def test_a_partition_is_added_to_a_running_cluster(own_cluster):
     cluster = own_cluster("--partitions", 1, "--workers", 2, "--hosts-per-worker", 4, "--seats", 20)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
@@ -16,6 +17,9 @@ use crate::api::Api;
 use crate::folder::Folder;
 use crate::machine::Health;
 use crate::output::say;
+
+/// A dead worker's process is gone, and its hosts count as silent, within this time.
+const MISSED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Subcommand)]
 pub enum WorkerCommand {
@@ -43,7 +47,29 @@ impl WorkerCommand {
             Self::Resume(workers) => (workers, None),
             Self::Retire(workers) => (workers, Some(HostOrder::Retire)),
         };
-        give_order(&dir, &Status::gather(&dir).await?.complete()?, names.iter().collect(), order).await
+        let workers = names.iter().collect();
+        let status = match order {
+            Some(HostOrder::Retire) => once_missed(&dir, &workers).await?,
+            _ => Status::gather(&dir).await?.complete()?,
+        };
+        give_order(&dir, &status, workers, order).await
+    }
+}
+
+/// The status once these workers may be retired. One that has just been killed or cut off is given time to be missed.
+pub async fn once_missed(dir: &Path, workers: &BTreeSet<&String>) -> Result<Status> {
+    let deadline = Instant::now() + MISSED_WITHIN;
+    loop {
+        let status = Status::gather(dir).await?.complete()?;
+        let checked = workers.iter().try_for_each(|name| check_order(&status, name, Some(HostOrder::Retire)));
+        let is_known = |name: &String| status.hosts.iter().any(|host| host.worker == *name);
+        let is_ready =
+            |name: &String| status.nodes.iter().any(|it| it.name == *name && it.state == Health::Ready);
+        let may_change = workers.iter().all(|name| is_known(name) && !is_ready(name));
+        if checked.is_ok() || !may_change || Instant::now() > deadline {
+            return checked.map(|()| status);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 
@@ -77,7 +103,7 @@ pub async fn give_order(
     Ok(())
 }
 
-pub fn check_order(status: &Status, name: &str, order: Option<HostOrder>) -> Result<()> {
+fn check_order(status: &Status, name: &str, order: Option<HostOrder>) -> Result<()> {
     let mut hosts = status.hosts.iter().filter(|host| host.worker == name).peekable();
     ensure!(hosts.peek().is_some(), "the cluster has no worker named {name}");
     let is_heard = |host: &HostRow| matches!(host.condition, Some(Condition::Serving | Condition::Shunned));

@@ -12,7 +12,7 @@ use protocol::Condition;
 use super::partitions::hand_over;
 use super::status::{HostRow, NodeRow, Status};
 use super::wait;
-use super::workers::{check_order, give_order, send_order};
+use super::workers::{give_order, once_missed, send_order};
 use crate::folder::Folder;
 use crate::machine::Health;
 use crate::output::say;
@@ -83,9 +83,12 @@ impl ZoneCommand {
             }
         }
         if order == Some(HostOrder::Retire) {
+            let status = once_missed(&dir, &workers).await?;
             until_fenced(&dir, &status, &workers).await?;
+            give_order(&dir, &status, workers, order).await?;
+        } else {
+            give_order(&dir, &status, workers, order).await?;
         }
-        give_order(&dir, &status, workers, order).await?;
         for (partition, heir) in hand_overs {
             hand_over(&dir, partition, Some(heir), false).await?;
         }
@@ -97,7 +100,6 @@ impl ZoneCommand {
 /// A retired host's slots are free at once, and a zone that seems dead may only be cut off or paused. So its hosts are
 /// drained first, which takes them off the roster only when they can have no runs.
 async fn until_fenced(dir: &Path, status: &Status, workers: &BTreeSet<&String>) -> Result<()> {
-    workers.iter().try_for_each(|name| check_order(status, name, Some(HostOrder::Retire)))?;
     let is_ours = |host: &&HostRow| workers.contains(&host.worker) && host.order != Some(HostOrder::Retire);
     send_order(dir, status.hosts.iter().filter(is_ours), Some(HostOrder::Drain)).await?;
     let began = Instant::now();
