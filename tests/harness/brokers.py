@@ -11,12 +11,12 @@ import shlex
 import socket
 import subprocess
 import uuid
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 
 import boto3
 from botocore.config import Config
-from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from .netns import in_network, in_new_network
@@ -236,6 +236,18 @@ class Queue:
         ) == {"0"}
 
 
+@contextmanager
+def unless_leaders_change():
+    passing = """NOT_LEADER_FOR_PARTITION LEADER_NOT_AVAILABLE OFFSET_NOT_AVAILABLE UNKNOWN_LEADER_EPOCH
+        FENCED_LEADER_EPOCH NOT_COORDINATOR COORDINATOR_NOT_AVAILABLE COORDINATOR_LOAD_IN_PROGRESS
+        _WAIT_COORD _TRANSPORT _TIMED_OUT""".split()
+    try:
+        yield
+    except KafkaException as error:
+        if error.args[0].code() not in [getattr(KafkaError, name) for name in passing]:
+            raise
+
+
 @dataclass
 class Topic:
     name: str
@@ -271,7 +283,7 @@ class Topic:
     def is_drained(self):
         """As Kafka's own tools would see it. `None` while a leader or the coordinator is changing."""
         consumer = Consumer({"bootstrap.servers": self.brokers, "group.id": self.group})
-        with closing(consumer), suppress(KafkaException):
+        with closing(consumer), unless_leaders_change():
             committed = consumer.committed(
                 [TopicPartition(self.name, it) for it in range(self.partitions)], 30
             )
