@@ -36,6 +36,13 @@ pub(crate) fn numbers_in(group: u32) -> RangeInclusive<u32> {
     group * VERSIONS_PER_GROUP..=group * VERSIONS_PER_GROUP + (VERSIONS_PER_GROUP - 1)
 }
 
+/// The group that is rewritten with a published version, and the most bytes that this writes.
+pub fn group_and_bytes(published: &Group, number: u32) -> (u32, usize) {
+    let versions = Vec::from_iter(published.range(numbers_in(group_of(number))));
+    // Its outlines are no larger.
+    (group_of(number), 2 * serde_json::to_vec(&versions).expect("versions can be encoded").len())
+}
+
 /// How much of each version a node holds.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Detail {

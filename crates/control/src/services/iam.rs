@@ -1,16 +1,19 @@
 //! IAM, in AWS's query protocol: a form comes in, and XML goes out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::response::Response;
+use catalog::versions::group_and_bytes;
 use iam::{Form, Operation};
-use model::{Account, Version, VersionId};
+use model::{Account, Version, VersionId, VersionNumber};
 
 use super::{Call, query};
 use crate::error::{Error, Result};
 
-/// A transaction in etcd holds a limited number of records.
+/// A transaction in etcd holds a limited number of records, and of bytes.
 const MAX_VERSIONS_PER_CHANGE: usize = 32;
+const MAX_GROUP_BYTES: usize = 6 << 20;
 
 pub async fn serve(Call { caller, operation, request_id, body }: Call) -> Result<Response> {
     let fields = serde_urlencoded::from_bytes(&body).map_err(Error::bad_content)?;
@@ -45,8 +48,54 @@ fn note_created_roles(account: &mut Account) {
     let functions = account.functions.values_mut().filter(|it| it.versions().any(|it| is_due(it)));
     let versions =
         functions.map(Arc::make_mut).flat_map(|it| it.published.values_mut().chain([&mut it.latest]).rev());
-    for version in versions.filter(|it| is_due(it)).take(MAX_VERSIONS_PER_CHANGE).map(Arc::make_mut) {
+    let mut groups = BTreeMap::new();
+    let fits = |version: &&mut Arc<Version>| {
+        let VersionNumber::Published(number) = version.number else { return true };
+        let (group, bytes) = group_and_bytes(&before.functions[&*version.function_name].published, number);
+        groups.insert((version.function_name.clone(), group), bytes);
+        groups.values().sum::<usize>() <= MAX_GROUP_BYTES
+    };
+    for version in
+        versions.filter(|it| is_due(it)).take(MAX_VERSIONS_PER_CHANGE).filter(fits).map(Arc::make_mut)
+    {
         version.id = VersionId(rand::random());
         Arc::make_mut(&mut version.integrations).has_created_role = true;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use catalog::Change;
+    use model::{Function, Revision};
+
+    use super::*;
+
+    #[test]
+    fn creating_a_role_fits_a_transaction_however_large_the_versions_that_name_it() {
+        let mut account = Account::default();
+        let version = |number: u32| {
+            let role = if number.is_multiple_of(16) { "late" } else { "other" };
+            Arc::new(Version {
+                function_name: "f".into(),
+                number: VersionNumber::Published(number),
+                role: format!("arn:aws:iam::{}:role/{role}", account.tenant.id).into(),
+                revision_id: (0..3000).map(|_| format!("{:x}", rand::random::<u64>())).collect(),
+                ..Version::default()
+            })
+        };
+        let published = (1..=512).map(|number| (number, version(number))).collect();
+        account.functions.insert("f".into(), Arc::new(Function { published, ..Function::default() }));
+        let (before, Some(Operation::Change(create))) = (account.clone(), iam::operation("CreateRole"))
+        else {
+            panic!()
+        };
+        let trust = r#"{"Statement":[{"Effect":"Allow","Principal":{"Service":"lambda.amazonaws.com"},"Action":"sts:AssumeRole"}]}"#;
+        let fields = serde_urlencoded::from_str(&format!("RoleName=late&AssumeRolePolicyDocument={trust}"));
+        assert!(create(&mut account, &Form { fields: fields.unwrap(), now_unix_ms: 0 }).is_ok());
+
+        note_created_roles(&mut account);
+
+        assert!(account.functions["f"].published[&512].integrations.has_created_role);
+        assert!(Change::account(Revision(0), &before, &account).group_bytes() < 8 << 20);
     }
 }
