@@ -303,6 +303,8 @@ def test_a_pattern_that_would_match_nothing_is_understood_or_refused(tenant, cli
         assert reason in refusal(tenant, folder)
     write(folder, {".lanternfishignore": "a.pem\n\ufeff*.pem"})
     assert deployed(cli) == ["handler.py"]
+    write(folder, {"cle\u0301": "", "\xe9t\xe9": "", ".lanternfishignore": "*.pem\ncl\xe9\ne\u0301te\u0301"})
+    assert deployed(cli) == ["handler.py"]
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use unicode_normalization::UnicodeNormalization;
 
 use super::pack::run;
 use crate::files;
@@ -66,6 +67,7 @@ impl Rules {
     }
 
     pub fn judge(&self, path: &Path, is_folder: bool) -> Verdict {
+        let path = &composed(path);
         let ignores = |lists: &[List]| {
             let mut matches = lists.iter().rev().map(|list| list.matched(path, is_folder));
             matches.find(|found| !found.is_none()).map(|found| found.is_ignore())
@@ -131,10 +133,10 @@ impl Rules {
         patterns: impl IntoIterator<Item: AsRef<str>>,
         skips_invalid: bool,
     ) -> Result<List> {
-        let mut list = GitignoreBuilder::new(root);
+        let mut list = GitignoreBuilder::new(composed(root));
         list.case_insensitive(self.ignores_case)?;
         for pattern in patterns {
-            let pattern = pattern.as_ref();
+            let pattern = &*String::from_iter(pattern.as_ref().nfc());
             let pattern = if pattern.ends_with("\\ ") {
                 pattern
             } else {
@@ -148,6 +150,11 @@ impl Rules {
         }
         Ok(list.build()?.into())
     }
+}
+
+/// Editors write an accented letter as one character, and macOS often names files with two.
+fn composed(path: &Path) -> PathBuf {
+    String::from_iter(path.to_string_lossy().nfc()).into()
 }
 
 fn read_list(path: &Path) -> Result<Option<String>> {
