@@ -169,14 +169,15 @@ def test_a_stopping_owner_hands_its_partitions_over(own_cluster):
 
 
 def test_a_new_authority_shuts_out_removed_nodes_and_fails_no_invoke(own_cluster, tmp_path, request):
-    cluster = own_cluster("--workers", 3, "--frontends", 3, "--partitions", 1, "--dispatchers", 1)
+    cluster = own_cluster("--workers", 3, "--frontends", 3, "--partitions", 1, "--dispatchers", 2)
     removed = shutil.copytree(cluster.dir / "credentials", tmp_path / "credentials") / "worker-2"
     shutil.copy(cluster.dir / "machine.json", tmp_path)
     cluster.cli("worker", "drain", "worker-2")
-    cluster.up("--workers", 2, "--frontends", 2)
-    # The removed front-end keeps running.
+    cluster.up("--workers", 2, "--frontends", 2, "--dispatchers", 1)
+    # The removed front-end and dispatcher keep running.
     request.addfinalizer(Cluster(tmp_path).down)
-    Cluster(tmp_path).cli("node", "restart", "frontend-2")
+    for name in "frontend-2", "dispatcher-1":
+        Cluster(tmp_path).cli("node", "restart", name)
     protocol = f"lanternfish/{cluster.status()['cluster_version']}"
     tenant = cluster.new_tenant()
     tenant.deploy()

@@ -75,6 +75,12 @@ impl Claims {
         self.standby.is_on
     }
 
+    /// As the shard's holder says, which may be a dispatcher that the operator has removed and left running.
+    pub fn whole_replicas(&self, shard: Shard) -> u8 {
+        let said = self.heartbeats().flat_map(|it| &it.whole_replicas);
+        said.filter(|(it, _)| *it == shard).map(|(_, count)| *count).max().unwrap_or(0)
+    }
+
     pub fn heard(&mut self, heartbeat: Heartbeat, now: Instant) {
         if heartbeat.name == self.me {
             self.listening_since.get_or_insert(now);
@@ -181,6 +187,7 @@ mod tests {
                             .collect(),
                         connectivity: self.connectivity[speaker],
                         standing_by: claims.is_standing_by(),
+                        whole_replicas: Vec::new(),
                     };
                     for &hearer in running {
                         self.dispatchers[hearer].heard(heartbeat.clone(), self.now);

@@ -77,6 +77,8 @@ pub async fn run(config: NodeConfig) -> anyhow::Result<()> {
                 announce(&mut claims, &processors, &services);
                 metrics::gauge!(model::READY_GAUGE).set(u8::from(claims.takes_part(now)));
                 metrics::gauge!("lanternfish_dispatcher_standing_by").set(u8::from(claims.is_standing_by()));
+                let fewest = Shard::all().map(|shard| claims.whole_replicas(shard)).min();
+                metrics::gauge!("lanternfish_event_fewest_whole_replicas").set(fewest.unwrap_or(0));
             }
             Some(heartbeat) = heartbeats.next() => claims.heard(heartbeat, Instant::now()),
             () = &mut etcd_probes => {}
@@ -119,6 +121,7 @@ fn announce(claims: &mut Claims, processors: &BTreeMap<Shard, Rc<ShardProcessor>
     let claimed = Shard::all().filter(|&shard| claims.stance(shard) != Stance::Away);
     let shards = claimed.map(|shard| (shard, backlogs(shard))).collect();
     let working = processors.values().filter(|processor| processor.is_working());
+    let whole = working.clone().map(|it| (it.shard, it.ledger.borrow().whole_replicas(Instant::now()) as u8));
     let depths = working.map(|processor| (processor.shard, processor.ledger.borrow().depth())).collect();
     let followed = Vec::from_iter(processors.values().filter(|it| it.is_warm()).map(|it| it.shard));
     metrics::gauge!("lanternfish_dispatcher_shards_followed").set(followed.len() as f64);
@@ -129,6 +132,7 @@ fn announce(claims: &mut Claims, processors: &BTreeMap<Shard, Rc<ShardProcessor>
         followed,
         connectivity: connectivity::measure(&services.invoker, services.reaches_etcd.get()),
         standing_by: claims.is_standing_by(),
+        whole_replicas: whole.collect(),
     };
     if !services.bus.announce(&heartbeat) {
         claims.lapse();

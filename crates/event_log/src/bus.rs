@@ -10,7 +10,7 @@ use jetstream::StoreClock;
 use jetstream::servers::{Server, Servers, within};
 use jetstream::session::Session;
 use model::{
-    DeadLetterPage, LinkMessage, NodeConfig, ProtocolVersion, Qualifier, Release, RequestId, TenantId,
+    DeadLetterPage, LinkMessage, NodeConfig, ProtocolVersion, Qualifier, Release, RequestId, Since, TenantId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,9 @@ pub struct Heartbeat {
     pub connectivity: u16,
     /// It leaves the shards to dispatchers that can reach more.
     pub standing_by: bool,
+    /// For each shard that it works on, how many servers have all of the log.
+    #[serde(default, with = "Since::<10>")]
+    pub whole_replicas: Vec<(Shard, u8)>,
 }
 
 /// How many events a shard holds.

@@ -11,7 +11,7 @@ use model::Role;
 use protocol::Condition;
 use tokio::time::sleep;
 
-use super::metrics::Scraper;
+use super::metrics::{Page, Scraper};
 use super::traffic::Traffic;
 use crate::machine::Health;
 use crate::operator::{NodeRow, Status};
@@ -142,7 +142,12 @@ impl Stores {
         }
         let copies = scraper.nodes(Role::Nats).count() as f64;
         let dispatchers = scraper.scrape_all(Role::Dispatcher).await?;
-        for shard in Shard::all().map(Shard::index).filter(|_| !dispatchers.is_empty()) {
+        let all_are_whole = |page: &Page| page.sum(&["lanternfish_event_fewest_whole_replicas"]) == copies;
+        if dispatchers.iter().all(all_are_whole) {
+            return Ok(());
+        }
+        // Before cluster version 10, a dispatcher knows this only of its own shards.
+        for shard in Shard::all().map(Shard::index) {
             let series = ["lanternfish_event_replicas_whole", &format!(r#"shard="{shard}""#)];
             let is_whole = dispatchers.iter().any(|page| page.sum(&series) == copies);
             ensure!(is_whole, "a NATS server may lack events of shard {shard}");
