@@ -145,12 +145,15 @@ Three holes were left in those notices, and one notice was false. Only the chose
 
 *A wrong guess:* that one control node's notices settle a loss for all. It may have missed the worker's last message. Each now writes those of its own list.
 
+*Another:* that workers link before a restarted control node takes a shard over. The new test failed, because a read came first and the receipt was then ignored. A node now remembers where each of its takeovers
+went on from, and a head that comes later gives every function of the shard a notice.
+
 **Loss of power.** The write-ahead log was synced only once lines had waited a second, so a worker that came back with its disk had lost all that it had not sent. It is now synced every 100 ms while it has
 unconfirmed lines, on another thread. Syncing before each answer would lose nothing, and add a disk's sync to every invoke that prints.
 
 ## What it assumes, and what is left
 
-- **Some copy of a log's end can be reached:** a control node's, etcd's, or that of a worker which sent the lines. etcd's is up to a second old.
+- **Some copy of a log's end can be reached:** a control node's, etcd's, or that of a worker which sent the lines. etcd's is up to a second old. Otherwise the notice comes only when one returns.
 - **A worker reaches a control node while one is up.** One that is cut off from them all, and then lost with its disk, leaves no notice for a function that first started there after the cut.
 - Shards are fixed at 32, so more than 32 control nodes don't help.
 

@@ -4,11 +4,13 @@
 //! control nodes of each new segment before it shows or confirms the lines, and a successor asks them. Each also keeps a copy on its disk.
 //! While one of them does not answer, etcd is told in its place, and a successor that can't ask them all asks etcd.
 //! In case all those copies are lost, workers save the [`Receipt`] for their last lines, and show it to every control node that they link to.
+//! A head that turns up only after a successor has gone on without its segment is announced in the shard's logs.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use catalog::Etcd;
 use catalog::seal::Seal;
@@ -23,7 +25,9 @@ use crate::messages::{Reply, Request};
 use crate::router::Router;
 use crate::shard::{Position, Shard};
 use crate::storage::Storage;
-use crate::tuning::{HEADS_EXCHANGE_INTERVAL, HEADS_SAVE_INTERVAL, LINK_SILENCE, SHARDS};
+use crate::tuning::{
+    HEADS_EXCHANGE_INTERVAL, HEADS_SAVE_INTERVAL, LINK_SILENCE, REMEMBERED_TAKEOVERS, SHARDS,
+};
 
 /// The end of a committed segment. A later holder's is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,7 +52,7 @@ impl Receipt {
 
     /// Raises the head, unless this is forged or about another bucket.
     pub fn redeem(&self, storage: &Storage) {
-        if self.head > storage.heads.of(self.shard) && self.seal(storage).open("", &self.proof).is_ok() {
+        if self.seal(storage).open("", &self.proof).is_ok() {
             storage.heads.raise(self.shard, self.head);
         }
     }
@@ -83,6 +87,16 @@ pub struct Heads {
     known: watch::Sender<[Head; SHARDS]>,
     pub peers: OnceLock<Arc<Router>>,
     pub etcd: OnceLock<Etcd>,
+    /// This node's latest.
+    takeovers: [Mutex<VecDeque<Takeover>>; SHARDS],
+}
+
+struct Takeover {
+    epoch: Position,
+    /// Up to here, earlier holders' segments are in its chain, or in a gap of it, or have been announced.
+    accounted_for: Position,
+    /// Where they are now known to have ended.
+    earlier_end: Position,
 }
 
 impl Heads {
@@ -102,7 +116,40 @@ impl Heads {
         Shard::all().zip(heads).for_each(|(shard, head)| self.raise(shard, *head));
     }
 
+    /// Returns the position from which a new holder goes on.
+    pub fn take_over(&self, shard: Shard, epoch: Position, listed_end: Position) -> Position {
+        let mut takeovers = self.takeovers(shard);
+        let end = listed_end.max(self.of(shard).position);
+        takeovers.truncate(REMEMBERED_TAKEOVERS - 1);
+        takeovers.push_front(Takeover { epoch, accounted_for: end, earlier_end: end });
+        end
+    }
+
+    /// The end of segments that this node did not know of when it took the shard over.
+    pub fn missed(&self, shard: Shard) -> Option<Position> {
+        self.takeovers(shard)
+            .iter()
+            .filter(|it| it.earlier_end > it.accounted_for)
+            .map(|it| it.earlier_end)
+            .min()
+    }
+
+    pub fn mark_announced(&self, shard: Shard, missed: Position) {
+        self.takeovers(shard)
+            .iter_mut()
+            .filter(|it| it.earlier_end == missed)
+            .for_each(|it| it.accounted_for = missed);
+    }
+
+    fn takeovers(&self, shard: Shard) -> MutexGuard<'_, VecDeque<Takeover>> {
+        self.takeovers[shard.index()].lock().expect("nothing panics while it is held")
+    }
+
     pub fn raise(&self, shard: Shard, head: Head) {
+        let mut takeovers = self.takeovers(shard);
+        for later in takeovers.iter_mut().filter(|it| it.epoch > head.epoch) {
+            later.earlier_end = later.earlier_end.max(head.position);
+        }
         self.known.send_if_modified(|known| {
             let old = known[shard.index()];
             known[shard.index()] = old.max(head);

@@ -63,7 +63,7 @@ impl Holder {
         ensure!(listing.segments.iter().all(|segment| segment.epoch < epoch), "another node took the shard");
         let chain = Chain::choose(&listing);
         let mut ledger = load_ledger(&storage, &chain).await?;
-        let head = chain.head().max(storage.heads.of(shard).position);
+        let head = storage.heads.take_over(shard, epoch, chain.head());
         // The missing segments' batches are not in it, so it must not replace their parts of the ledger.
         ledger.is_checkpoint &= head == chain.head();
 

@@ -436,6 +436,22 @@ async fn a_workers_receipt_shows_a_hidden_end_and_a_forged_one_fails_no_read() {
 }
 
 #[tokio::test]
+async fn a_receipt_that_comes_after_a_takeover_shows_what_it_missed() {
+    let (cluster, shard) = (Cluster::new(), Shard::of(LOG));
+    let (first, second) = (cluster.node(), cluster.node());
+    cluster.print(&first, 1, "kept").await;
+    let of_kept = Receipt::new(&first.storage, shard);
+    cluster.print(&first, 2, "hidden").await;
+    _ = cluster.hide(cluster.last_segment(&first).await);
+    assert_eq!(read(&second, all()).await, ["kept"]);
+
+    of_kept.redeem(&second.storage);
+    assert_eq!(second.storage.heads.missed(shard), None);
+    Receipt::new(&first.storage, shard).redeem(&second.storage);
+    assert_eq!(second.storage.heads.missed(shard), Some(first.storage.heads.of(shard).position));
+}
+
+#[tokio::test]
 async fn a_longer_retention_keeps_what_is_there() {
     let mut cluster = Cluster::new();
     cluster.print(&cluster.node(), 1, "kept").await;

@@ -44,6 +44,7 @@ pub const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 /// The same while a segment is missing, since a sweep also notices its return.
 pub const GAP_SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
+pub const REMEMBERED_TAKEOVERS: usize = 16;
 pub const HEADS_EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 pub const HEADS_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// A holder is behind while an append has waited this long. Two in a row, and a worker's flush, take under the 2 s that are promised.

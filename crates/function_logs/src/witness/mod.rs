@@ -6,23 +6,17 @@
 //! Those lists are only in memory. A control node saves which workers are running, and if one is lost whose list no node has,
 //! every function is told.
 
+mod announce;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 
-use catalog::Mirror;
-use futures::future::join_all;
-use futures::{StreamExt, stream};
-use model::LogEntry;
-use ring::digest::{SHA256, digest};
-use tokio::time::sleep;
-
-use crate::batch::{Batch, Source, encode, shipments};
-use crate::messages::{FunctionLog, Liveness, Printing, Reply, Request};
-use crate::service::Node;
-use crate::shard::Shard;
+pub use self::announce::keep_announcing;
+use crate::batch::Source;
+use crate::messages::{FunctionLog, Liveness, Printing, Reply};
 use crate::state_file::StateFile;
-use crate::tuning::{LOST_AFTER_TICKS, WAL_ROTATION_INTERVAL, WITNESS_TICK};
+use crate::tuning::{LOST_AFTER_TICKS, WAL_ROTATION_INTERVAL};
 
 const LOST: &str =
     "a worker that ran this function was lost, so the last lines that it printed there may be missing";
@@ -217,64 +211,6 @@ impl Life {
                 functions: self.functions.difference(&self.recovered).cloned().collect(),
             },
         })
-    }
-}
-
-impl Notices {
-    /// Says whether all are stored.
-    async fn store(&self, node: &Node, source: Source) -> bool {
-        let batch = |(log, function): &FunctionLog| {
-            let hash = digest(&SHA256, &encode(&(self.id, self.text == RETURNED, log, function)));
-            let number = u64::from_le_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes"));
-            Batch::new(*log, function, number >> 1, &[LogEntry::notice(self.unix_ms, self.text)])
-        };
-        let mut appends = Vec::new();
-        for shard in Shard::all() {
-            let batches = self.functions.iter().filter(|(log, _)| Shard::of(*log) == shard).map(batch);
-            appends.extend(
-                shipments(batches).map(|payload| node.call(Request::Append { shard, source }, payload)),
-            );
-        }
-        join_all(appends).await.iter().all(|reply| matches!(reply, Reply::Stored(..)))
-    }
-}
-
-/// What fails is tried again at the next tick.
-pub async fn keep_announcing(node: Node, mirror: Mirror) {
-    loop {
-        sleep(WITNESS_TICK).await;
-        let due =
-            stream::iter(node.witness.tick()).map(|(source, life)| announce(node.clone(), source, life));
-        let unlisted = due.buffered(LOSSES_AT_ONCE).collect::<Vec<_>>().await;
-        announce_to_all(&node, &mirror, unlisted.into_iter().flatten().collect()).await;
-        node.witness.save().await;
-    }
-}
-
-/// Gives back a life that is lost, and whose list no node has.
-async fn announce(node: Node, source: Source, life: Life) -> Option<(Source, Life)> {
-    let replies = node.router.call_all(&Request::Liveness { source, life: life.id }).await;
-    if life.has_returned() || node.witness.confirm(source, &life, &replies) {
-        let Some(notices) = life.notices((node.store.storage.clock)()) else { return Some((source, life)) };
-        if notices.store(&node, source).await {
-            node.witness.mark_announced(source, &life);
-        }
-    }
-    None
-}
-
-/// Workers that were lost together share one notice.
-async fn announce_to_all(node: &Node, mirror: &Mirror, lost: Vec<(Source, Life)>) {
-    let (Some((source, first)), catalog) = (lost.first(), mirror.catalog()) else { return };
-    let mut functions = Vec::new();
-    for account in catalog.tenants() {
-        functions.extend(account.functions.keys().map(|name| (account.tenant.log, name.clone())));
-    }
-    functions.retain(|function| !first.recovered.contains(function));
-    let notices =
-        Notices { text: UNLISTED, unix_ms: (node.store.storage.clock)(), id: [first.id, 0], functions };
-    if notices.store(node, *source).await {
-        lost.iter().for_each(|(source, life)| node.witness.mark_announced(*source, life));
     }
 }
 
