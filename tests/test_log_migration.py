@@ -77,6 +77,7 @@ def test_a_store_that_lost_its_disk_does_not_stand_in_for_one_that_is_down(tmp_p
         shutil.rmtree(cluster.dir / "data" / STORES[2])
         run("tar", "-xf", ROOT / "tests/folders/e917dc1.tar.xz", "-C", cluster.dir, f"./data/{STORES[2]}")
         cluster.cli("node", "start", "control-0")
+        cluster.until_ready("control-0")
 
         eventually(lambda: batches_left(cluster, 0) is None)
         with refused(503, "ServiceUnavailableException", "still being moved"):
