@@ -73,3 +73,21 @@ One run each, on a 32-core machine at a load average of 50 to 90, so they show o
 
 `python -m audit local --garage --seconds 120`, with a node killed, paused and emptied: 52,061 calls, and no failed read or write of code. One check broke. A line
 was not readable 3 s after it was printed, while a Garage node was paused and each of its calls could take 1 to 2 s.
+
+## Garage on the quiet machine
+
+Release 0.2.0, with three Garage nodes on the same 32 cores, one run each. The five minutes of faults ran side by side.
+
+| A minute with | Invokes, none failed; their p99 | Deploys | Every line could be read after |
+|---|---|---|---|
+| Garage down | 2,467; 7 ms | 20 refused at once | 0.3 s |
+| Garage slow | 2,577; 7 ms | 16 succeeded | 0.5 s |
+| Garage full | 2,508; 7 ms | 20 refused within 0.1 s | 1.5 s |
+| The folder down; full | 2,464; 2,458; 7 ms | 20 refused at once | 2.2 s; 1.7 s |
+
+In `history`, all 6,000 tenants' counts were exact after 4.2 s. A run cost 386 ns to count, 7 to report and 45 on the control node: 0.3% of a warm invoke's 170 µs.
+
+`logs` at full size never got past its set-up, in 200 s. It uploaded 40,000 zips, and Garage took about 80 a second when we timed 2,000 on a busy machine. No line passes through a function's code, so the scenario now makes only the tenants.
+
+A hundred versions for each of 40,000 tenants were [measured](large-catalog.md#groups-and-outlines) with `catalog_mb=8192` and `etcd_quota_mb=32768`. The default `catalog_mb` still holds about 19 each,
+since the larger one takes 4.4 GB on every control and placement node.

@@ -150,6 +150,7 @@ went on from, and a head that comes later gives every function of the shard a no
 
 **Loss of power.** The write-ahead log was synced only once lines had waited a second, so a worker that came back with its disk had lost all that it had not sent. It is now synced every 100 ms while it has
 unconfirmed lines, on another thread. Syncing before each answer would lose nothing, and add a disk's sync to every invoke that prints.
+In a loop of 400-byte appends on a busy machine, three alternate runs each, an append's p99 was 25, 28 and 32 µs without those syncs, and 30, 53 and 31 with them. Invokes were not timed both ways, and no power was really cut.
 
 ## What it assumes, and what is left
 
