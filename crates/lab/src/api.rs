@@ -29,6 +29,14 @@ pub struct Api {
     pinned: OnceLock<usize>,
 }
 
+/// What came promptly of a node's readiness probe, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Probe {
+    Ready,
+    NotReady,
+    Silent,
+}
+
 /// An answer other than 2xx.
 #[derive(Debug)]
 pub struct Refusal {
@@ -105,22 +113,18 @@ impl Api {
         Ok(if answer.is_empty() { Value::Null } else { serde_json::from_str(&answer)? })
     }
 
-    /// An unsigned GET, such as of a node's metrics.
+    /// An unsigned GET, such as of a node's metrics. It keeps no connection, which the node could lose before the next.
     pub async fn get(&self, url: &str) -> Result<String> {
-        let once = async || self.send(http::Request::get(url).body(Full::default())?).await;
-        let attempts = async {
-            match once().await {
-                // A machine that has lost its power resets the connection that was kept to it.
-                Err(error) if !error.is::<Refusal>() && !had_no_effect(&error) => once().await,
-                result => result,
-            }
-        };
-        tokio::time::timeout(TIMEOUT, attempts).await?.with_context(|| format!("GET {url}"))
+        let request = http::Request::get(url).header("connection", "close").body(Full::default())?;
+        tokio::time::timeout(TIMEOUT, self.send(request)).await?.with_context(|| format!("GET {url}"))
     }
 
-    /// Whether a node's readiness probe succeeds promptly.
-    pub async fn is_ready(&self, url: &str) -> bool {
-        matches!(tokio::time::timeout(PROBE_TIMEOUT, self.get(url)).await, Ok(Ok(_)))
+    pub async fn probe(&self, url: &str) -> Probe {
+        match tokio::time::timeout(PROBE_TIMEOUT, self.get(url)).await {
+            Ok(Ok(_)) => Probe::Ready,
+            Ok(Err(error)) if error.is::<Refusal>() => Probe::NotReady,
+            _ => Probe::Silent,
+        }
     }
 
     /// A GET of a public function URL, through the first front-end. Returns the body before it has arrived.

@@ -45,6 +45,9 @@ pub struct Options {
     /// Use this running cluster's `cluster.json`, with `operator.json` beside it, and start none.
     #[arg(long, value_name = "FILE")]
     pub cluster: Option<PathBuf>,
+    /// The nodes, machines or zones of that cluster to which you will cause faults. Only their outages excuse anything.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "cluster")]
+    pub harm: Vec<String>,
     /// Start the cluster with this `lanternfish`, which has its engines beside it. By default, the one beside the lab.
     /// For a scenario with simulated sandboxes, name a `lanternfish-lab`.
     #[arg(long, value_name = "PATH", conflicts_with = "cluster")]
@@ -142,6 +145,8 @@ impl Lab {
                 cluster
             }
         };
+        // A wrong name must not wait to be found until the load has begun.
+        crate::afar::named_nodes(cluster.nodes()?, &options.harm)?;
         Ok(Self {
             simulated: cluster.is_simulated().await?,
             threads: options.threads.unwrap_or(threads).max(1),

@@ -12,7 +12,7 @@ use model::RequestId;
 use tokio::net::TcpStream;
 
 use super::{Plan, http1, http2, tls};
-use crate::api::Api;
+use crate::api::{Api, Probe};
 use crate::clock::{self, now_us};
 use crate::stages::ServerTiming;
 
@@ -114,7 +114,7 @@ impl Client {
         let api = Api::new(plan.region.clone(), Vec::new());
         let checks = self.endpoints.iter().zip(&plan.load.health_checks).map(async |(endpoint, url)| {
             loop {
-                let is_healthy = api.is_ready(url).await;
+                let is_healthy = api.probe(url).await == Probe::Ready;
                 // A machine that lost its power would reset the connections that were idle meanwhile.
                 if !endpoint.is_healthy.replace(is_healthy) && is_healthy {
                     endpoint.pool.connect_ahead().await;

@@ -88,7 +88,7 @@ pub enum Variant {
     WorkerFreezes,
     /// The partition's owner dies at the peak.
     OwnerDies,
-    /// For a cluster on other machines, where you cause faults during the hold.
+    /// For a cluster on other machines, where you cause faults during the hold, to what `--harm` names.
     Outages,
     /// The date was known, and the tenant booked provisioned concurrency for it, by a scheduled action.
     Provisioned,

@@ -56,8 +56,11 @@ impl Sale<'_> {
     /// Makes the variants' changes and faults. Returns when the faults began, if there were any.
     pub(super) async fn interfere(&self, start: Start, hotfix: Option<Version>) -> Result<Option<u64>> {
         start.at(self.hold.start).await;
-        let (fault_us, ()) =
-            tokio::try_join!(self.inject_faults(start), self.change_checkout(start, hotfix))?;
+        let (fault_us, (), ()) = tokio::try_join!(
+            self.inject_faults(start),
+            self.watch_outages(start),
+            self.change_checkout(start, hotfix)
+        )?;
         Ok(fault_us)
     }
 
@@ -82,12 +85,15 @@ impl Sale<'_> {
         Ok(())
     }
 
+    async fn watch_outages(&self, start: Start) -> Result<()> {
+        if self.has(Variant::Outages) {
+            self.lab.watch_from_afar(start.plus_us(self.hold.end), self.checkouts[0].spec.timeout_s).await?;
+        }
+        Ok(())
+    }
+
     async fn inject_faults(&self, start: Start) -> Result<Option<u64>> {
         let lab = self.lab;
-        if self.has(Variant::Outages) {
-            let timeout_s = self.checkouts[0].spec.timeout_s;
-            return lab.watch_from_afar(start.plus_us(self.hold.end), timeout_s).await.map(|()| None);
-        }
         let (mut workers, mut faults) = (Vec::new(), Vec::new());
         if self.has(Variant::WorkerDies) || self.has(Variant::WorkerFreezes) {
             workers = workers_busiest_last(lab).await?;
