@@ -63,6 +63,10 @@ impl CpuController {
             || self.tenants.values().any(|it| it.quota.is_some())
     }
 
+    pub fn quotas(&self) -> Vec<(TenantId, f64)> {
+        self.tenants.iter().filter_map(|(&id, tenant)| Some((id, tenant.quota?.in_force))).collect()
+    }
+
     /// Returns the quotas that change. `None` lifts one.
     pub fn decide(
         &mut self,

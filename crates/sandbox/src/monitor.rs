@@ -53,11 +53,6 @@ impl Monitor {
         self.cgroup.has_runnable_thread()
     }
 
-    /// Whether its tenant has a CPU quota at the moment, for using more than its share.
-    pub fn is_throttled(&self) -> bool {
-        self.cgroup.and_ancestors().any(|cgroup| cgroup.is_throttled.load(Ordering::Relaxed))
-    }
-
     /// Kills all of its processes, and a run in it ends as the platform's failure. It waits for the kernel's cgroup lock.
     pub fn kill(&self) {
         self.cgroup.killed_by_platform.store(true, Ordering::SeqCst);

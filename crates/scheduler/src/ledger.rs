@@ -6,7 +6,8 @@
 //! Permits limit how many starts use the CPU at once. A stampede then finishes its starts one after another instead of
 //! all at the end, and leaves cores for warm invokes. A tenant may borrow all of them. It can't make others wait by
 //! keeping them: a tenant below its fair share gets one anyway, and after [`MAX_PERMIT_TIME`] a permit counts only
-//! against the tenant that holds it. So does the permit of a tenant whose CPU is limited, from the beginning.
+//! against the tenant that holds it. So does the permit of a tenant that has a CPU quota, from the beginning, and such a
+//! tenant gets only one for each core of its quota.
 
 use lease::Time;
 use lease::table::Table;
@@ -14,6 +15,9 @@ use lease::tuning::{MAX_PERMIT_TIME, MAX_TEMPLATE_BUILDS_PER_TENANT};
 use model::{TenantId, Version, VersionId};
 
 use crate::SandboxId;
+
+/// However small a tenant's quota is, one slow init must not hold up all of its others.
+const MIN_PERMITS: usize = 2;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Ledger {
@@ -29,6 +33,8 @@ pub struct Ledger {
     /// Those that have been held for less than [`MAX_PERMIT_TIME`].
     permits_in_use: usize,
     permits: usize,
+    /// In whole cores.
+    cpu_quotas: Table<TenantId, usize>,
     last_id: u64,
 }
 
@@ -77,6 +83,9 @@ impl Ledger {
         self.starts.insert(id, Start { began: now, is_in_init: false, job, permit: Permit::InUse });
         self.permits_held.increment(tenant);
         self.permits_in_use += 1;
+        if self.cpu_quotas.contains_key(&tenant) {
+            self.expire_permit(id);
+        }
         if job == Job::Template {
             self.template_builds.increment(tenant);
         }
@@ -113,7 +122,12 @@ impl Ledger {
         }
     }
 
-    pub fn expire_permit(&mut self, id: SandboxId) {
+    pub fn set_cpu_quotas(&mut self, quotas: &[(TenantId, f64)]) {
+        self.cpu_quotas.clear();
+        self.cpu_quotas.extend(quotas.iter().map(|&(tenant, cores)| (tenant, cores.ceil() as usize)));
+    }
+
+    fn expire_permit(&mut self, id: SandboxId) {
         if let Some(start) = self.starts.get_mut(&id).filter(|start| start.permit == Permit::InUse) {
             start.permit = Permit::Overdue;
             self.permits_in_use -= 1;
@@ -205,6 +219,9 @@ impl Ledger {
 
     pub fn has_permit_for(&self, tenant: TenantId) -> bool {
         let held = self.permits_of(tenant);
+        if self.cpu_quotas.get(&tenant).is_some_and(|&cores| held >= cores.max(MIN_PERMITS)) {
+            return false;
+        }
         let fair_share = self.permits.div_ceil(self.permits_held.len() + usize::from(held == 0));
         !self.is_saturated() && held < if self.has_free_permit() { self.permits } else { fair_share }
     }

@@ -125,10 +125,10 @@ impl Scheduler {
         self.ledger.retake_permit(id);
     }
 
-    /// A start is slow because its tenant has a CPU quota. The quota protects the others, so they need not wait for it.
-    pub fn init_throttled(&mut self, id: SandboxId, now: Time, out: &mut Vec<WorkerEffect>) {
-        self.ledger.expire_permit(id);
-        self.begin_starts(now, out);
+    /// The tenants whose CPU is limited now, and to how many cores. A quota protects the others, so they need not wait for
+    /// such a tenant's starts. But those take the kernel's locks outside the quota, so it limits their number too.
+    pub fn set_cpu_quotas(&mut self, quotas: &[(TenantId, f64)]) {
+        self.ledger.set_cpu_quotas(quotas);
     }
 
     /// A start has ended. On success, `result` is the new sandbox's or template's memory in bytes.

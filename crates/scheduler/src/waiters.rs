@@ -89,7 +89,9 @@ impl Waiter {
             return left.is_zero().then_some(Failure::InitTooSlow { timeout_s: pool.version.timeout_s });
         }
         let is_last_chance = left <= REFUSAL_MARGIN.min(budget / 4);
-        let has_queued_too_long = start.is_none() && now - self.arrived >= queue_timeout(budget);
+        // A wait for the code says nothing about the queue.
+        let queued_at = pool.fetched_at.map_or(self.arrived, |at| at.max(self.arrived));
+        let has_queued_too_long = start.is_none() && now - queued_at >= queue_timeout(budget);
         if pool.fetched_at.is_none() {
             // Without a store the code may never come, and another worker can use the time that is left.
             let is_hopeless = !has_store && has_queued_too_long;

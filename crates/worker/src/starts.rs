@@ -101,13 +101,9 @@ impl<B: Backend> Worker<B> {
     }
 
     fn init_began(self: &Rc<Self>, id: SandboxId, monitor: B::Monitor) {
-        self.step(|state, out| {
-            if monitor.is_throttled() {
-                state.scheduler.init_throttled(id, now(), out);
-            }
-            state.entries.entry(id).and_modify(|entry| entry.monitor = Some(monitor));
-            state.scheduler.init_began(id);
-        });
+        let state = &mut *self.state.borrow_mut();
+        state.entries.entry(id).and_modify(|entry| entry.monitor = Some(monitor));
+        state.scheduler.init_began(id);
     }
 
     async fn release_permit_while_blocked<Never>(

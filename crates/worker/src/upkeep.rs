@@ -46,6 +46,7 @@ impl<B: Backend> Worker<B> {
             self.schedule(|scheduler, now, out| {
                 scheduler.set_store_reachable(self.backend.is_store_reachable());
                 scheduler.set_short_of_disk(self.backend.is_short_of_disk());
+                scheduler.set_cpu_quotas(&self.backend.cpu_quotas());
                 is_failing.set(u8::from(scheduler.is_failing(now)));
                 scheduler.tick(delay, now, out);
             });

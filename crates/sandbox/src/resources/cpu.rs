@@ -1,5 +1,6 @@
 //! Samples of CPU time, and quotas.
 
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -37,11 +38,12 @@ impl CpuSharing {
     }
 
     /// Returns when it is next due.
-    pub fn run_if_due(&mut self, tenants: &mut Tenants) -> Instant {
+    pub fn run_if_due(&mut self, tenants: &mut Tenants, quotas: &Mutex<Vec<(TenantId, f64)>>) -> Instant {
         let now = Instant::now();
         if now >= self.last_round + ROUND {
             let elapsed = now - std::mem::replace(&mut self.last_round, now);
             complain(self.run(elapsed, tenants));
+            *quotas.lock().expect("nothing panics while holding it") = self.controller.quotas();
         }
         self.last_round + ROUND
     }

@@ -62,6 +62,10 @@ pub const fn ms(milliseconds: u64) -> Duration {
 
 impl Rig {
     pub fn new() -> Self {
+        Self::with_permits(PERMITS)
+    }
+
+    pub fn with_permits(start_permits: usize) -> Self {
         let now = Duration::from_secs(1000).into();
         let config = SchedulerConfig {
             address: ([127, 0, 0, 1], 1).into(),
@@ -69,7 +73,7 @@ impl Rig {
             incarnation: Incarnation(1),
             hosts: vec![HOST],
             seats_per_host: SEATS,
-            start_permits: PERMITS,
+            start_permits,
             cloned_languages: vec![model::Language::Python],
         };
         let mut rig = Self {

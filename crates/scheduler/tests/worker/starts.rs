@@ -1,7 +1,7 @@
 //! Who gets the start permits, and who is refused when there are far too few.
 
-use lease::tuning::{MAX_PERMIT_TIME, MAX_TEMPLATE_BUILDS_PER_TENANT};
-use model::VersionId;
+use lease::tuning::{MAX_PERMIT_TIME, MAX_QUEUE_TIMEOUT, MAX_TEMPLATE_BUILDS_PER_TENANT};
+use model::{TenantId, VersionId};
 use protocol::{HostCommand, Refusal};
 use scheduler::{Failure, RunEnd};
 
@@ -78,15 +78,42 @@ fn an_init_keeps_its_permit_until_it_blocks() {
 #[test]
 fn a_throttled_tenants_starts_leave_every_permit_to_others() {
     let mut rig = Rig::new();
+    rig.step(|scheduler, _, _| scheduler.set_cpu_quotas(&[(TenantId(1), 0.5)]));
     stampede(&mut rig, 0..10, 1, 1);
-    for throttled in rig.starts.clone() {
-        rig.step(|scheduler, now, out| scheduler.init_throttled(throttled.id, now, out));
-    }
     assert_eq!(rig.starts.len(), PERMITS);
 
     stampede(&mut rig, 10..20, 2, 2);
 
     assert_eq!(rig.starts.len(), 2 * PERMITS);
+}
+
+#[test]
+fn a_throttled_tenant_has_a_permit_for_each_core_of_its_quota() {
+    let mut rig = Rig::with_permits(8);
+    rig.step(|scheduler, _, _| scheduler.set_cpu_quotas(&[(TenantId(1), 2.5)]));
+    stampede(&mut rig, 0..10, 1, 1);
+    assert_eq!(rig.starts.len(), 3);
+
+    rig.step(|scheduler, _, _| scheduler.set_cpu_quotas(&[]));
+    rig.wait(ms(1));
+
+    assert_eq!(rig.starts.len(), 8);
+}
+
+#[test]
+fn a_long_wait_for_code_does_not_count_as_queueing() {
+    let mut rig = Rig::new();
+    stampede(&mut rig, 0..2, 1, 1);
+    rig.store_is_down = true;
+    rig.invoke(9, &version(1, 2));
+    rig.wait(MAX_QUEUE_TIMEOUT);
+    rig.step(|scheduler, now, out| scheduler.fetched(VersionId(2), Ok(()), now, out));
+
+    rig.wait(MAX_QUEUE_TIMEOUT - ms(100));
+    assert!(rig.failed.is_empty());
+
+    rig.wait(ms(100));
+    assert_eq!(rig.failed[&9], Failure::Refused(Refusal::NoRoom));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use blobs::presigned::PresignedReads;
 use controller::PidReclaim;
 use lease::Time;
-use model::{Invocation, Language, Outcome, RequestId, Revision, Runtime, Version};
+use model::{Invocation, Language, Outcome, RequestId, Revision, Runtime, TenantId, Version};
 use protocol::Refusal;
 pub use real::Real;
 use sandbox::{Deadlines, NetworkGrants, ResponseSink};
@@ -76,6 +76,11 @@ pub trait Backend: 'static {
 
     /// How many starts may use the CPU at once.
     fn start_permits(&self) -> usize;
+
+    /// The tenants that are throttled for using more than their shares, and to how many cores.
+    fn cpu_quotas(&self) -> Vec<(TenantId, f64)> {
+        Vec::new()
+    }
 
     /// The languages for which a template is worth building even without `snap_start`.
     fn cloned_languages(&self) -> Vec<Language> {
@@ -201,11 +206,6 @@ pub trait Monitor: Clone + Send + 'static {
 
     /// Whether it is running or waits for a core. It may block.
     fn is_runnable(&self) -> bool {
-        false
-    }
-
-    /// Whether its tenant has a CPU quota at the moment, for using more than its share.
-    fn is_throttled(&self) -> bool {
         false
     }
 

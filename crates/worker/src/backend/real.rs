@@ -286,6 +286,10 @@ impl Backend for Real {
         self.cores.saturating_sub(1).max(2)
     }
 
+    fn cpu_quotas(&self) -> Vec<(TenantId, f64)> {
+        self.machine.cpu_quotas()
+    }
+
     fn network_grants(&self) -> Option<&Arc<NetworkGrants>> {
         Some(self.machine.network_grants())
     }
@@ -509,10 +513,6 @@ impl Monitor for sandbox::Monitor {
 
     fn is_runnable(&self) -> bool {
         self.is_runnable()
-    }
-
-    fn is_throttled(&self) -> bool {
-        self.is_throttled()
     }
 
     fn kill(&self) {
