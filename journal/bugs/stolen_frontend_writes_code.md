@@ -12,6 +12,10 @@ stolen front-end, which can read and write etcd, and so can already change any f
 each creation with "JetStream not enabled for account" as well, and events were refused. And a stream with `republish` still wrote under `code.`, so it was undone. A fix must also take the creation of streams
 from front-ends, and then a store with an empty disk takes no event until another role has reached it. Dispatchers have all of JetStream's API, and so the same reach.
 
+**Weighed, and not built:** Each server's companion could create the streams, which frees front-ends for an account of their own. But 0.2.0's front-ends give up a server on which they can't create them, so that must wait for
+a release that need not run beside those. etcd's own roles could make both read-only. Neither helps much while front-ends hold `seal.key`, and with it the operator's key to the API. They would first have to get only
+keys that are derived for one day.
+
 **Test:** `test_a_front_end_cannot_have_nats_write_beyond_its_subjects` in `tests/test_links.py`, expected to fail.
 
 **Cost:** None.
