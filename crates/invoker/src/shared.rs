@@ -11,11 +11,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use futures::future::{Either, select};
 use lease::tuning::MAX_ACQUIRE_DELAY;
 use model::{Answer, AuthContext, Invocation, InvokeError, NodeConfig, PartitionId, Role, Target};
+use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -27,30 +29,25 @@ use crate::{Invoker, StreamSender};
 /// A thread that runs an [`Invoker`] for others. It ends when this handle and all its clones are dropped.
 #[derive(Clone)]
 pub struct LinkThread {
-    clients: mpsc::UnboundedSender<Client>,
-}
-
-/// A link thread's end of a [`SharedInvoker`].
-struct Client {
-    jobs: Batches<Job>,
-    begun: Arc<AtomicU64>,
-    results: mpsc::UnboundedSender<Vec<Finished>>,
+    /// All threads share this queue, so that the wait of each is bounded by the sum of their windows.
+    jobs: mpsc::UnboundedSender<Vec<(ThreadId, Job)>>,
 }
 
 /// One thread's way to a [`LinkThread`]. Its methods do what those of [`Invoker`] do.
 ///
 /// Its queues need no bound of their own, since each entry stands for a request that the front-end has admitted.
 pub struct SharedInvoker {
-    jobs: Rc<Outbox<Job>>,
+    jobs: Rc<Outbox<(ThreadId, Job)>>,
+    thread: ThreadId,
     window: Rc<Window>,
-    _thread: LinkThread,
 }
 
-type Batches<T> = mpsc::UnboundedReceiver<Vec<T>>;
 type Answered = (Result<Answer, InvokeError>, Duration);
 type Authorized = Result<model::Authorized, InvokeError>;
 
 enum Job {
+    /// A thread's first, with its count of invokes that have begun and the way back to it.
+    Join(Arc<AtomicU64>, mpsc::UnboundedSender<Vec<Finished>>),
     Invoke(Box<Invoke>, oneshot::Sender<Answered>),
     Authorize(Box<(PartitionId, Target, AuthContext)>, oneshot::Sender<Authorized>),
 }
@@ -72,34 +69,32 @@ struct Finished(oneshot::Sender<Answered>, Answered);
 
 impl LinkThread {
     pub fn spawn(name: String, config: &NodeConfig, identity: &Identity) -> io::Result<Self> {
-        let (clients, mut joined) = mpsc::unbounded_channel();
+        let (jobs, batches) = mpsc::unbounded_channel();
         let (config, identity) = (config.clone(), identity.clone());
         std::thread::Builder::new().name(name).spawn(move || {
             wire::event_loop().expect("a node can make an event loop as it starts").block_on(async {
                 let invoker = Rc::new(Invoker::new(&config, &identity));
                 let scheduler =
                     FairScheduler::start_for_links(config.topology.with_role(Role::Worker).count());
-                while let Some(client) = joined.recv().await {
-                    spawn_local(serve(invoker.clone(), scheduler.clone(), client));
-                }
+                // As a task, it waits for the thread's other tasks whenever it yields.
+                _ = spawn_local(serve(invoker, scheduler, batches)).await;
             })
         })?;
-        Ok(Self { clients })
+        Ok(Self { jobs })
     }
 
-    /// Must be called where `spawn_local` works.
+    /// Must be called once by each thread, where `spawn_local` works.
     pub fn connect(self) -> SharedInvoker {
-        let (jobs, jobs_received) = mpsc::unbounded_channel();
         let (results_sent, mut results) = mpsc::unbounded_channel::<Vec<Finished>>();
         let window = Window::start();
-        let client = Client { jobs: jobs_received, begun: window.begun.clone(), results: results_sent };
-        self.clients.send(client).expect("a link thread outlives its handles");
+        let (jobs, thread) = (Outbox::new(self.jobs, || Duration::ZERO), std::thread::current().id());
+        jobs.push((thread, Job::Join(window.begun.clone(), results_sent)));
         spawn_local(async move {
             while let Some(batch) = results.recv().await {
                 batch.into_iter().for_each(|Finished(waiter, answered)| drop(waiter.send(answered)));
             }
         });
-        SharedInvoker { jobs: Outbox::new(jobs, || Duration::ZERO), window, _thread: self }
+        SharedInvoker { jobs, thread, window }
     }
 }
 
@@ -132,58 +127,40 @@ impl SharedInvoker {
             timeout_hint,
             handed_over: Instant::now(),
         });
-        self.jobs.push(Job::Invoke(invoke, waiter));
+        self.jobs.push((self.thread, Job::Invoke(invoke, waiter)));
         place.hand_over();
         answered.await.expect("a link thread answers every invoke")
     }
 
     pub async fn authorize(&self, partition: PartitionId, target: &Target, pass: &AuthContext) -> Authorized {
         let (waiter, authorized) = oneshot::channel();
-        self.jobs.push(Job::Authorize(Box::new((partition, target.clone(), pass.clone())), waiter));
+        self.jobs
+            .push((self.thread, Job::Authorize(Box::new((partition, target.clone(), pass.clone())), waiter)));
         authorized.await.expect("a link thread answers every question")
     }
 }
 
-/// Runs one thread's jobs. A job is dropped when its waiter is, as it would be on that thread.
-async fn serve(invoker: Rc<Invoker>, scheduler: Rc<FairScheduler<()>>, mut client: Client) {
-    let (tasks, results) = (Tasks::default(), Outbox::new(client.results, wire::mean_write_interval));
-    while let Some(batch) = client.jobs.recv().await {
-        for job in batch {
-            // If all began at once, an iteration of the event loop could take seconds, and it takes several to answer a deadline.
-            if let Job::Invoke(invoke, _) = &job {
-                scheduler.turn((), INVOKE_COST + invoke.invocation.payload.len()).await;
-                client.begun.fetch_add(1, Relaxed);
-            }
-            let (invoker, results) = (invoker.clone(), results.clone());
+/// A job is dropped when its waiter is, as it would be on that thread.
+async fn serve(
+    invoker: Rc<Invoker>,
+    scheduler: Rc<FairScheduler<()>>,
+    mut batches: mpsc::UnboundedReceiver<Vec<(ThreadId, Job)>>,
+) {
+    let (tasks, mut threads) = (Tasks::default(), FxHashMap::default());
+    while let Some(batch) = batches.recv().await {
+        for (thread, job) in batch {
+            let invoker = invoker.clone();
             match job {
-                Job::Invoke(invoke, mut waiter) => tasks.spawn(async move {
-                    let Invoke {
-                        partition,
-                        target,
-                        pass,
-                        invocation,
-                        stream,
-                        arrived,
-                        timeout_hint,
-                        handed_over,
-                    } = &*invoke;
-                    let answered = {
-                        let begin = crate::begin(*partition, invocation, *arrived, *timeout_hint);
-                        let call = pin!(invoker.drive(
-                            begin,
-                            handed_over.elapsed(),
-                            target,
-                            pass,
-                            invocation,
-                            stream.as_ref()
-                        ));
-                        match select(pin!(waiter.closed()), call).await {
-                            Either::Left(_) => return,
-                            Either::Right((answered, _)) => answered,
-                        }
-                    };
-                    results.push(Finished(waiter, answered));
-                }),
+                Job::Join(begun, results) => {
+                    _ = threads.insert(thread, (begun, Outbox::new(results, wire::mean_write_interval)))
+                }
+                Job::Invoke(invoke, waiter) => {
+                    // If all began at once, an iteration of the event loop could take seconds, and it takes several to answer a deadline.
+                    scheduler.turn((), INVOKE_COST + invoke.invocation.payload.len()).await;
+                    let (begun, results) = &threads[&thread];
+                    begun.fetch_add(1, Relaxed);
+                    tasks.spawn(invoke.run(invoker, waiter, results.clone()));
+                }
                 Job::Authorize(question, mut waiter) => drop(spawn_local(async move {
                     let (partition, target, pass) = *question;
                     tokio::select! {
@@ -193,6 +170,27 @@ async fn serve(invoker: Rc<Invoker>, scheduler: Rc<FairScheduler<()>>, mut clien
                 })),
             }
         }
+    }
+}
+
+impl Invoke {
+    async fn run(
+        self: Box<Self>,
+        invoker: Rc<Invoker>,
+        mut waiter: oneshot::Sender<Answered>,
+        results: Rc<Outbox<Finished>>,
+    ) {
+        let Self { partition, target, pass, invocation, stream, arrived, timeout_hint, handed_over } = &*self;
+        let answered = {
+            let begin = crate::begin(*partition, invocation, *arrived, *timeout_hint);
+            let call =
+                pin!(invoker.drive(begin, handed_over.elapsed(), target, pass, invocation, stream.as_ref()));
+            match select(pin!(waiter.closed()), call).await {
+                Either::Left(_) => return,
+                Either::Right((answered, _)) => answered,
+            }
+        };
+        results.push(Finished(waiter, answered));
     }
 }
 
