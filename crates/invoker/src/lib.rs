@@ -101,11 +101,7 @@ impl Invoker {
         stream: Option<&StreamSender>,
     ) -> (Result<Answer, InvokeError>, Duration) {
         let mut now = wire::now();
-        let (mut call, mut step) = begin(now);
-        let is_congested = self.owners.warnings().is_congested();
-        if is_congested {
-            call.expect_slow_offers();
-        }
+        let (call, mut step) = begin(now);
         let (arrived, is_counted) = (call.arrived(), !call.is_second_run());
         let mut open = OpenCall { call, owners: &self.owners };
         wire::CALLS.set(wire::CALLS.get() + 1);
@@ -123,11 +119,6 @@ impl Invoker {
                         self.owners.acquire(&open.call, target, pass, seed, until - now, queued_for).await
                     });
                     self.deadlines.within(until - now, acquire).await.unwrap_or(CallEvent::TimeUp)
-                }
-                Step::Ping { .. }
-                    if is_congested && self.workers.at(grant().worker).is_fresh_enough_in_congestion(now) =>
-                {
-                    CallEvent::Ready
                 }
                 Step::Ping { until } => self.workers.at(grant().worker).offer(now, until).await,
                 // Boxed, so as not to enlarge the future of every other invoke.

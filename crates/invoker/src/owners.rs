@@ -1,6 +1,6 @@
 //! Links to the placement nodes, and the acquires that wait on them.
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -199,10 +199,6 @@ impl Owners {
             tracing::info!(?request, "our view of a worker changed");
             links.values().for_each(|link| link.send(&request));
         }
-    }
-
-    pub fn warnings(&self) -> Ref<'_, Warnings> {
-        Ref::map(self.state.borrow(), |state| &state.warnings)
     }
 
     async fn report_tallies(self: Rc<Self>) {

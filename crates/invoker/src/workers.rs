@@ -127,10 +127,6 @@ impl Worker {
         CallEvent::TimeUp
     }
 
-    pub fn is_fresh_enough_in_congestion(&self, now: Time) -> bool {
-        self.state.borrow().reach.is_fresh_enough_in_congestion(now)
-    }
-
     pub async fn run(&self, grant: &Grant, budget: Budget, invocation: &Invocation) -> CallEvent {
         // What was never sent is as good as refused.
         let Some(sent) = self.send(grant, budget, invocation) else {
@@ -285,8 +281,7 @@ impl Worker {
             while !self.state.borrow().reach.is_reachable() {
                 self.state.borrow_mut().offer(now());
                 // At a steady beat, probes could keep meeting a worker between two of its stalls.
-                let pause = self.owners.warnings().probe_interval().mul_f64(rand::random_range(0.5..1.5));
-                sleep(pause).await;
+                sleep(Reach::PROBE_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
             }
         }
     }

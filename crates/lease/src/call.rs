@@ -19,7 +19,6 @@ const LAST_MOMENT: Duration = Duration::from_millis(5);
 const MIN_BUDGET: Duration = Duration::from_millis(150);
 /// How long a worker has to accept an offer. It doubles for each that lapses, in case all are slow.
 const PING_TIMEOUT: Duration = Duration::from_millis(80);
-const MAX_PING_DOUBLINGS: u32 = 4;
 /// How long the owner is asked again while silent hosts fill the limit, or other tenants' runs fill the seats.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 /// How many workers may lack the room before the client is told.
@@ -150,12 +149,6 @@ impl Call {
         (call, step)
     }
 
-    /// For a caller that is [congested](crate::Warnings::is_congested). The next worker would answer no sooner, and giving a
-    /// lease back for another would add to the congestion.
-    pub fn expect_slow_offers(&mut self) {
-        self.lapsed_offers = MAX_PING_DOUBLINGS - 1;
-    }
-
     /// Whether the run that is being sent must be followed with a [`Hedge`](crate::Hedge).
     pub fn may_run_twice(&self) -> bool {
         self.kind == Kind::Synchronous && self.grant.as_ref().is_some_and(|grant| grant.retry_on_host_loss)
@@ -181,7 +174,7 @@ impl Call {
             CallEvent::Granted(grant) => {
                 self.timeout = Duration::from_secs(grant.timeout_s.into());
                 (self.grant, self.granted_at, self.was_admitted) = (Some(grant), now, true);
-                let patience = PING_TIMEOUT * (1 << self.lapsed_offers.min(MAX_PING_DOUBLINGS));
+                let patience = PING_TIMEOUT * (1 << self.lapsed_offers.min(4));
                 Step::Ping { until: self.last_start().min(now + patience) }
             }
             // The worker was only slow, so the first run will answer. A second would add to its load, and might

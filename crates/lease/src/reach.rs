@@ -11,16 +11,11 @@ use crate::Time;
 /// A worker heard from this recently is sent leases without an offer. What is sent to it between its death
 /// and the end of this window can't be sent elsewhere, because it may have started (rule 8).
 const FRESH: Duration = Duration::from_millis(5);
-/// The same while the caller is [congested](Warnings::is_congested). Offers would be half of its packets, and what is on its way
-/// to a worker that dies is lost for a long round trip anyway.
-const FRESH_IF_CONGESTED: Duration = Duration::from_millis(100);
 /// An offer that takes this long to accept is slow.
 const SLOW: Duration = Duration::from_millis(25);
 const SLOW_IN_A_ROW: u8 = 3;
 /// How many prompt answers in a row clear a worker that was slow.
 const PROMPT_IN_A_ROW: u8 = 8;
-/// A caller probes no more slow workers than this in each [`Reach::PROBE_EVERY`], and fewer are no sign of congestion.
-const MAX_PROBED: usize = 8;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Reach {
@@ -51,10 +46,6 @@ impl Reach {
 
     pub fn is_fresh(&self, now: Time) -> bool {
         self.quiet_for(now) < FRESH
-    }
-
-    pub fn is_fresh_enough_in_congestion(&self, now: Time) -> bool {
-        self.quiet_for(now) < FRESH_IF_CONGESTED
     }
 
     /// True if an offer must be sent. If one is out already, its answer will do for all who wait.
@@ -107,34 +98,22 @@ pub struct Warnings {
     mute: BTreeSet<SocketAddr>,
     slow: BTreeSet<SocketAddr>,
     given: BTreeSet<SocketAddr>,
-    is_congested: bool,
 }
 
 impl Warnings {
     /// Takes in the opinion of one of so many workers, and returns what owners must be told.
     pub fn revise(&mut self, worker: SocketAddr, reach: &Reach, workers: usize) -> Vec<Request> {
-        let update =
-            |set: &mut BTreeSet<_>, is_in| if is_in { set.insert(worker) } else { set.remove(&worker) };
-        let (is_doubted, is_mute) = (!reach.is_reachable(), reach.is_mute);
-        if !(update(&mut self.mute, is_doubted && is_mute) | update(&mut self.slow, is_doubted && !is_mute)) {
+        let was_doubted = self.mute.remove(&worker) | self.slow.remove(&worker);
+        if !reach.is_reachable() {
+            if reach.is_mute { &mut self.mute } else { &mut self.slow }.insert(worker);
+        } else if !was_doubted {
             return Vec::new();
         }
         let are_few = self.slow.len() <= (workers / 10).max(1);
-        self.is_congested = !are_few && self.slow.len() > MAX_PROBED;
         let due = if are_few { &self.mute | &self.slow } else { self.mute.clone() };
         let given = std::mem::replace(&mut self.given, due);
         let news = |&worker| Request::Reach { worker, reachable: given.contains(&worker) };
         given.symmetric_difference(&self.given).map(news).collect()
-    }
-
-    /// So many workers answer slowly that it must be this caller's thread or network which is full.
-    pub fn is_congested(&self) -> bool {
-        self.is_congested
-    }
-
-    /// How often to probe each worker that is not reachable.
-    pub fn probe_interval(&self) -> Duration {
-        Reach::PROBE_EVERY * self.slow.len().div_ceil(MAX_PROBED).max(1) as u32
     }
 
     /// What to say on a new link.
@@ -155,19 +134,4 @@ fn a_caller_that_finds_several_workers_slow_warns_only_of_the_mute() {
     assert_eq!(warnings.revise(worker(2), &slow, 6), [warning(1, true)]);
     assert_eq!(warnings.revise(worker(3), &mute, 6), [warning(3, false)]);
     assert_eq!(warnings.revise(worker(1), &Reach::default(), 6), [warning(2, false)]);
-}
-
-#[test]
-fn a_caller_is_congested_when_many_workers_are_slow_and_not_when_a_zone_is_mute() {
-    let slow = Reach { prompt_answers_owed: 1, ..Reach::default() };
-    let mute = Reach { is_mute: true, ..slow };
-    let mut warnings = Warnings::default();
-    let mut judge = |ports: std::ops::Range<u16>, reach: &Reach| {
-        ports.for_each(|port| _ = warnings.revise(([127, 0, 0, 1], port).into(), reach, 1000));
-        (warnings.is_congested(), warnings.probe_interval())
-    };
-
-    assert_eq!(judge(0..333, &mute), (false, Reach::PROBE_EVERY));
-    assert_eq!(judge(0..800, &slow), (true, 100 * Reach::PROBE_EVERY));
-    assert_eq!(judge(1..800, &Reach::default()), (false, Reach::PROBE_EVERY));
 }
