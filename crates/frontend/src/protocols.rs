@@ -42,12 +42,7 @@ impl Protocols {
     pub fn new(gateway: Rc<Gateway>) -> Self {
         let mut http1 = http1::Builder::new();
         http1.max_buf_size(2 * MAX_HEADER_BYTES).header_read_timeout(None);
-        Self {
-            gateway,
-            http1,
-            streams: Tasks::prefetching(linux::sys::prefetch),
-            abortable_streams: Tasks::default(),
-        }
+        Self { gateway, http1, streams: Tasks::default(), abortable_streams: Tasks::default() }
     }
 
     pub async fn converse(

@@ -104,7 +104,6 @@ impl Invoker {
         let (call, mut step) = begin(now);
         let (arrived, is_counted) = (call.arrived(), !call.is_second_run());
         let mut open = OpenCall { call, owners: &self.owners };
-        wire::CALLS.set(wire::CALLS.get() + 1);
         let mut sent = now;
         loop {
             let grant = || open.call.grant().expect("offers and sends follow a grant");
@@ -148,8 +147,6 @@ impl Invoker {
                     sent = now;
                     let worker = self.workers.at(grant().worker);
                     let run = pin!(worker.run(grant(), budget, invocation));
-                    let _polling =
-                        (wire::switch!("LF_POLL_RUN", 0) == 1).then(|| self.owners.poller.expect_message());
                     self.deadlines.within(until - now, run).await.unwrap_or_else(|| worker.why_no_answer())
                 }
                 Step::Finish(result) => {
@@ -236,7 +233,6 @@ impl OpenCall<'_> {
 
 impl Drop for OpenCall<'_> {
     fn drop(&mut self) {
-        wire::CALLS.set(wire::CALLS.get().saturating_sub(1));
         self.call.give_back();
         self.return_unused();
     }

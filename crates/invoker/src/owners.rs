@@ -38,7 +38,7 @@ pub struct Owners {
     workers: usize,
     warm_lease_seconds: Histogram,
     last_lease_time: Cell<Duration>,
-    pub poller: Rc<BusyPoller>,
+    poller: Rc<BusyPoller>,
 }
 
 #[derive(Default)]

@@ -178,16 +178,6 @@ pub fn restrict_mounts(mount: impl AsFd, flags: u64) -> io::Result<()> {
     .map(drop)
 }
 
-/// Has the processor begin to load these bytes into its cache.
-pub fn prefetch(address: usize, length: usize) {
-    #[cfg(target_arch = "x86_64")]
-    for line in (address..address + length).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch reads nothing, and can't fault.
-        unsafe { _mm_prefetch(std::ptr::without_provenance(line), _MM_HINT_T0) }
-    }
-}
-
 /// For this process and its descendants.
 pub fn disable_huge_pages() -> io::Result<()> {
     // SAFETY: it takes only integers.

@@ -32,11 +32,6 @@ pub struct Expectation<'a>(&'a BusyPoller);
 impl BusyPoller {
     /// Must be called where [`spawn_local`] works.
     pub fn start(min_messages_per_s: u32) -> Rc<Self> {
-        let min_messages_per_s = match min_messages_per_s {
-            15_000 => crate::switch!("LF_POLL_O", 15_000),
-            3000 => crate::switch!("LF_POLL_FE", 3000),
-            _ => crate::switch!("LF_POLL_W", 100_000_000),
-        } as u32;
         let min_messages = (PERIOD * min_messages_per_s).as_secs().max(1) as u32;
         let poller = Rc::new(Self { min_messages, ..Self::default() });
         if let (Ok(load), Ok(cores)) = (File::open("/proc/loadavg"), std::thread::available_parallelism()) {

@@ -17,7 +17,6 @@ const MAX_WINDOW_PER_INVOKE: Duration = Duration::from_nanos(300);
 const MIN_INVOKES: u32 = 2000;
 
 thread_local! {
-    pub static CALLS: Cell<u32> = const { Cell::new(0) };
     /// Those in flight on this thread.
     pub(crate) static INVOKES: Cell<u32> = const { Cell::new(0) };
     /// A thread that polls looks busy, but has a core to spare.
@@ -53,13 +52,7 @@ impl Coalescer {
             self.window = window.min(MAX_WINDOW).min(MAX_WINDOW_PER_INVOKE * invokes);
             (self.period_began, self.busy) = (now, Duration::ZERO);
         }
-        thread_local!(static FIXED: u64 = match std::thread::current().name().is_some_and(|it| it.starts_with("serve")) {
-            true => crate::switch!("LF_WIN_FE", 0),
-            false => crate::switch!("LF_WIN_W", 0),
-        });
-        let fixed =
-            Duration::from_micros(if INVOKES.get() + CALLS.get() >= 16 { FIXED.with(|it| *it) } else { 0 });
-        self.window.max(fixed).saturating_sub(now - self.woke_at)
+        self.window.saturating_sub(now - self.woke_at)
     }
 }
 

@@ -8,7 +8,6 @@
 
 mod batching;
 mod busy_poll;
-mod calls;
 mod certificate;
 mod clock;
 mod cluster_version;
@@ -35,7 +34,6 @@ pub use busy_poll::{BusyPoller, Expectation};
 pub use certificate::certified_key;
 pub use clock::{Alarm, end_of_second, now, unix_ms, unix_s};
 pub use cluster_version::{cluster_version, learn_cluster_version, learned_cluster_version};
-pub use coalescing::CALLS;
 pub use cork::Cork;
 pub use credentials::{
     AUTHORITY_FILE, Authority, CERTIFICATE_FILE, Credentials, KEY_FILE, Rotation, node_hostname,
@@ -55,12 +53,3 @@ pub use stream::{
     SHARED_PORT_MARK, Stream, admit_on_shared_port, connect, connect_for_usage, connect_to_shared_port,
 };
 pub use tasks::Tasks;
-
-#[macro_export]
-macro_rules! switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -20,8 +20,6 @@ const MAX_IDLE: usize = 1024;
 #[derive(Clone, Default)]
 pub struct Tasks {
     idle: Rc<RefCell<Vec<Idle>>>,
-    prefetch: Option<fn(usize, usize)>,
-    calls: Rc<std::cell::OnceCell<Rc<dyn Any>>>,
 }
 
 struct Idle {
@@ -33,41 +31,10 @@ struct Idle {
 type Place<F> = RefCell<Pin<Box<Option<F>>>>;
 
 impl Tasks {
-    pub fn prefetching(prefetch: fn(usize, usize)) -> Self {
-        Self { prefetch: Some(prefetch), ..Self::default() }
-    }
-
     /// Like [`tokio::task::spawn_local`], with no handle.
     #[inline(always)] // So that the future is built in its place. Most of its kilobytes need no copying then.
     pub fn spawn<F: Future + 'static>(&self, future: F) {
-        if crate::switch!("LF_SLAB", 0) > 0
-            && let Some(calls) = self
-                .calls
-                .get_or_init(|| crate::calls::Calls::<F>::start(self.prefetch))
-                .downcast_ref::<crate::calls::Calls<F>>()
-        {
-            return calls.spawn(future);
-        }
         self.vacant_place().borrow_mut().set(Some(future));
-    }
-
-    /// As [`spawn`](Self::spawn), but the future runs until its first wait before this returns.
-    #[inline(always)]
-    pub fn spawn_eagerly<F: Future + 'static>(&self, future: F) {
-        let idle = self
-            .idle
-            .borrow_mut()
-            .pop_if(|idle| crate::switch!("LF_EAGER", 0) == 1 && idle.place.is::<Place<F>>());
-        let Some(idle) = idle else { return self.spawn(future) };
-        let mut place = idle.place.downcast_ref::<Place<F>>().expect("its type was checked").borrow_mut();
-        place.set(Some(future));
-        let running = place.as_mut().as_pin_mut().expect("it has just been set");
-        if running.poll(&mut std::task::Context::from_waker(&idle.task)).is_pending() {
-            return INVOKES.set(INVOKES.get() + 1);
-        }
-        place.set(None);
-        drop(place);
-        self.idle.borrow_mut().push(idle);
     }
 
     /// Its task has been woken.

@@ -61,7 +61,6 @@ struct Worker<B: Backend> {
     payloads: payloads::Payloads,
     in_flight: stopping::InFlight,
     tasks: wire::Tasks,
-    poller: Rc<wire::BusyPoller>,
     runs: metrics::Counter,
 }
 
@@ -84,8 +83,7 @@ impl<B: Backend> Worker<B> {
             turns: wire::FairScheduler::start(),
             payloads: payloads::Payloads::default(),
             in_flight: stopping::InFlight::default(),
-            tasks: wire::Tasks::prefetching(linux::sys::prefetch),
-            poller: wire::BusyPoller::start(1000),
+            tasks: wire::Tasks::default(),
             runs: metrics::counter!("lanternfish_worker_runs_total"),
         })
     }

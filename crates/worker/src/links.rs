@@ -129,7 +129,7 @@ async fn serve_caller<B: Backend>(worker: Rc<Worker<B>>, stream: Stream) {
                 let (reply, sender, worker) = (worker.begin(run, outlet), sender.clone(), worker.clone());
                 worker.in_flight.begin();
                 // Awaited within the block, the run's future would be stored twice over.
-                tasks.spawn_eagerly(reply.then(async move |reply| {
+                tasks.spawn(reply.then(async move |reply| {
                     if let Some(outlets) = outlets {
                         outlets.borrow_mut().remove(&ticket);
                     }

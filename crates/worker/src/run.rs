@@ -141,16 +141,11 @@ impl<B: Backend> Worker<B> {
             deliver_by: self.deliver_by(run, queued).min(watch.expiry).into(),
             end: deadline.into(),
         };
-        let polling = self.run_queues.has_brief_runs(run.lease.version, began).then(|| {
-            self.poller.count_messages(1);
-            self.poller.expect_message()
-        });
         let outcome = match outlet {
             None => sandbox.invoke(&run.invocation, deadlines).await,
             // Boxed, so as not to enlarge the future of every other run.
             Some(outlet) => Box::pin(sandbox.invoke_streaming(&run.invocation, deadlines, outlet)).await,
         };
-        drop(polling);
         self.count(run, &outcome, now() - began, wait.is_some());
         let (worker, lease) = (self.clone(), run.lease);
         let finish = move |sandbox, end| {

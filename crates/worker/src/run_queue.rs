@@ -55,7 +55,7 @@ struct RunQueue {
 impl RunQueues {
     pub fn new(cores: usize) -> Self {
         Self {
-            limit: wire::switch!("LF_BRIEF", BRIEF_RUNS_PER_CORE as u64) as usize * cores.max(1),
+            limit: BRIEF_RUNS_PER_CORE * cores.max(1),
             queues: RefCell::default(),
             has_waiters: Notify::new(),
             cork: RefCell::default(),
@@ -77,10 +77,6 @@ impl RunQueues {
         Some(turn)
     }
 
-    pub fn has_brief_runs(&self, version: VersionId, now: Time) -> bool {
-        self.queues.borrow().get(&version).is_some_and(|queue| queue.is_limited(now))
-    }
-
     /// Notes the end of a run, whose sandbox must be idle again before another task runs.
     pub fn leave(&self, version: VersionId, began: Time, now: Time) {
         if now - began >= BRIEF_RUN {
@@ -96,15 +92,8 @@ impl RunQueues {
 
         let mut cork = self.cork.borrow_mut();
         match &*cork {
-            None if !queue.waiting.is_empty() && wire::switch!("LF_CORK", 1) > 0 => {
-                *cork = Some((Cork::links(), now))
-            }
-            Some((_, since))
-                if queue.waiting.is_empty()
-                    || now - *since >= CORK_TIME * wire::switch!("LF_CORK", 1) as u32 =>
-            {
-                *cork = None
-            }
+            None if !queue.waiting.is_empty() => *cork = Some((Cork::links(), now)),
+            Some((_, since)) if queue.waiting.is_empty() || now - *since >= CORK_TIME => *cork = None,
             _ => {}
         }
     }

@@ -6,7 +6,7 @@ use model::Role;
 /// few threads work on a large heap keep them.
 pub fn configure(role: Role) {
     const MIN_PURGE_KB: i64 = 64;
-    if !matches!(role, Role::Frontend | Role::Placement) && wire::switch!("LF_THP", 0) == 0 {
+    if !matches!(role, Role::Frontend | Role::Placement) {
         _ = linux::sys::disable_huge_pages();
         mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_PURGE_KB);
     }
