@@ -54,7 +54,7 @@ try of `nscd`. **That made it 28,** which is no longer a blind figure. pandas (2
 This is arithmetic from one measurement, and no run at that size. The lab's checkout has a template of 46 MB, with its init and its spare. A tenant has at most four versions on standby, each on two workers at the default limit.
 So 40,000 tenants on 3,000 hosts need 1.2 GB a host if each has one such checkout, and 4.9 GB, in 107 templates, if each has four. A higher limit adds a copy for each 500.
 
-**The disk runs out first.** Such a checkout is about 100 MB unpacked, and default templates may hold half of the code cache: some 50 at the default 10 GiB. The worst case needs twice that `code_cache_mb`. They also get at most half of
+**The disk runs out first.** Such a checkout is about 100 MB unpacked, and default templates could hold half of the code cache ([now 90%](standby-templates.md#two-gaps)): some 50 at the default 10 GiB. The worst case needs twice that `code_cache_mb`. They also get at most half of
 the templates that a worker's open files allow, since at first they left none for `SnapStart`. When either is used up, later versions have fresh starts. Nothing yet makes an idle default template give way to a busy version's.
 
 ## Measured

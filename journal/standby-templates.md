@@ -57,3 +57,18 @@ The lab now has a hundred idle tenants with the same checkout and limit (ten at 
 
 **We had budgeted memory, and forgotten the disk.** Each copy needs the version's code on that worker, which is about 100 MB unpacked for this checkout, twice the template's memory. Ten idle tenants
 put 9 GB on the one disk of a local cluster, and a hundred take 8 GB of each worker's 10 GiB code cache. Code that a template uses now ranks as the template does, when the cache evicts.
+
+## Two gaps
+
+**A version that awaited its bytecode had no standby template.** That rule dated from when a template kept its source for ever. Successors have ended that, so the rule is deleted. It costs one more
+build on each worker, and only for a deploy that control had no time to compile.
+
+**Templates that nobody had asked for could have only half of the code cache,** and first comers kept that half. A limit of over 1,000 was exempt.
+
+| Option | Verdict |
+|---|---|
+| Exempt each tenant's first version too | Templates that don't all fit would evict one another for ever |
+| A load that may evict only borrowed code | An invoke can arrive during the load, and must not be refused with it |
+| **A cache is short only if a newcomer's fair share is under four of the largest functions** | Chosen. Code that is in use counts in full, and idle code only up to its tenant's share, because what is borrowed is evicted first |
+
+So they can fill 90% of the default cache, and up to nine neighbours can't keep them out with any amount of idle code. A cache of under 2 GB keeps the old rule.

@@ -113,6 +113,8 @@ def test_a_backup_leaves_bytecode_out_and_the_new_cluster_compiles_it_again(own_
     tenant = old.new_tenant()
     code = zip_of({"index.py": HANDLER, "own.py": module("own"), "data": random.randbytes(2_000_000)})
     tenant.deploy(code=code, Publish=True)
+    # It then gets no standby template, which would be built from the source and serve until its successor is ready.
+    tenant.client.put_function_concurrency(**SAMPLE, ReservedConcurrentExecutions=0)
     before = tenant.client.list_versions_by_function(**SAMPLE)["Versions"]
     old.cli("backup", tmp_path / "backup")
     assert (tmp_path / "backup").stat().st_size < 1.5 * len(code)

@@ -8,6 +8,6 @@
 
 **Test:** `starts_are_clones_all_the_while_that_a_template_with_bytecode_is_built` and the three after it, in the scheduler.
 
-**Left:** A sale that opens before any template exists [gains nothing by this](../slow-cores.md#a-sale-before-its-bytecode).
+**Later:** A sale that opened before any template existed [gained nothing by this](../slow-cores.md#a-sale-before-its-bytecode), so [standby no longer waits for bytecode](../standby-templates.md#two-gaps).
 
 **Not built:** Dropping them only while the version is idle. A sale could still open in the gap, and a version that is never idle would never get its bytecode.

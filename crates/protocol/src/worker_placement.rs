@@ -107,7 +107,7 @@ pub struct Capacity {
     pub used_memory_percent: u8,
     /// More processes would evict something that has been used in the last minute, or a standby template.
     pub is_short_of_memory: bool,
-    /// Sandboxes and templates hold over half of its cache of code, so it gets no template that nobody has asked for.
+    /// More code could evict what a tenant holds within its share, so it gets no template that nobody has asked for.
     pub is_short_of_disk: bool,
     /// Memory is short and little is left to evict, so the largest tenants' starts are refused.
     pub is_out_of_memory: bool,

@@ -241,9 +241,6 @@ impl Accounts {
     fn put_in_force(&mut self, tenant: TenantId, terms: Option<Terms>) {
         self.pending_versions.remove(&tenant);
         let previous = self.standby.remove(&tenant).unwrap_or_default();
-        let known = self.in_force.get(&tenant).into_iter().flat_map(|terms| terms.account.versions());
-        let awaited = known.filter(|it| !it.snap_start && it.awaiting_bytecode().next().is_some());
-        let awaited: Vec<_> = awaited.map(|it| it.id).collect();
         for version in self.in_force.remove(&tenant).iter().flat_map(|terms| version_ids(&terms.account)) {
             self.versions.remove(&version);
             self.provisions.remove(&version);
@@ -258,9 +255,17 @@ impl Accounts {
             }
             let planned = standby::plan(&terms);
             if !planned.is_empty() && !terms.account.tenant.is_suspended {
-                let ids = planned.iter().map(|it| it.of.version.id);
-                self.newly_templated.extend(ids.filter(|&id| find(&previous, id).is_none()));
-                self.recompiled.extend(awaited.into_iter().filter(|&id| find(&planned, id).is_some()));
+                for version in planned.iter().map(|it| &it.of.version) {
+                    match find(&previous, version.id) {
+                        None => _ = self.newly_templated.insert(version.id),
+                        Some(known)
+                            if !version.snap_start && known.of.version.compiled != version.compiled =>
+                        {
+                            self.recompiled.insert(version.id);
+                        }
+                        Some(_) => {}
+                    }
+                }
                 self.standby.insert(tenant, planned);
             }
             self.in_force.insert(tenant, terms);

@@ -31,7 +31,6 @@ pub fn plan(terms: &Terms) -> Vec<Standby> {
     let likely = functions.flat_map(|function| likely_versions(function).map(move |it| (function, it)));
     let (asked, mut others): (Vec<_>, Vec<_>) =
         likely.filter(|(_, (it, _))| it.shares_import()).partition(|(_, (it, _))| it.snap_start);
-    others.retain(|(_, (version, _))| version.awaiting_bytecode().next().is_none());
     // A reservation shows which function is expected to have the bursts.
     others.sort_by_key(|&(function, (version, is_live))| {
         Reverse((is_live, function.reserved_concurrency, version.modified_unix_ms, version.id))

@@ -102,6 +102,17 @@ fn templates_are_built_again_when_their_version_is_given_bytecode() {
     assert!(rig.template_ids().iter().all(|id| !first.contains(id)));
 }
 
+#[test]
+fn a_version_has_its_templates_while_it_awaits_its_bytecode() {
+    let mut rig = partition();
+    let checkout = rig.add_tenant(TenantId(1), 4000).add_functions_in(Runtime::PYTHON, TenantId(1), 1)[0];
+
+    rig.enlarge_code(checkout);
+    rig.wait(2 * TEMPLATE_IDLE_TIMEOUT);
+
+    assert_eq!(rig.templates_of(checkout), 8);
+}
+
 fn partition() -> Rig {
     Rig::new(WORKERS, 2 * WORKERS as u32, 10, Duration::from_secs(600))
 }

@@ -167,7 +167,7 @@ impl Backend for Real {
     }
 
     fn is_short_of_disk(&self) -> bool {
-        self.code.is_half_held()
+        self.code.is_short_of_room_for_standby()
     }
 
     fn is_store_reachable(&self) -> bool {

@@ -5,6 +5,7 @@ mod disk;
 mod load;
 mod name;
 mod room;
+mod standby;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};

@@ -155,6 +155,29 @@ async fn let_time_pass(duration: Duration) {
 }
 
 #[tokio::test]
+async fn standby_templates_may_have_all_of_the_cache_but_what_is_in_use_or_within_others_shares() {
+    const CHECKOUT_BYTES: u64 = 100 << 20;
+    for (checkouts, tenants, is_running, is_short) in
+        [(85, 85, false, false), (95, 95, false, true), (99, 3, false, false), (99, 3, true, true)]
+    {
+        with_worker(async |worker| {
+            let (cache, mut templates) = (worker.start(100 * CHECKOUT_BYTES), Vec::new());
+            for number in 0..checkouts {
+                let code = worker.store.upload(&number.to_string());
+                templates.push(cache.get(TenantId(number % tenants), code).await.unwrap());
+            }
+            cache.entries.borrow_mut().values_mut().for_each(|entry| entry.bytes = CHECKOUT_BYTES);
+            cache.used_bytes.set(checkouts * CHECKOUT_BYTES);
+            let _runs: Vec<_> = templates.iter().filter(|_| is_running).map(|it| it.note_run()).collect();
+            let_time_pass(IN_USE_FOR).await;
+
+            assert_eq!(cache.is_short_of_room_for_standby(), is_short, "{checkouts} of {tenants} tenants");
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn code_that_no_sandbox_has_is_evicted_before_older_code_that_one_has() {
     with_worker(async |worker| {
         let room_for_two = 20_000;
