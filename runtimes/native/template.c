@@ -28,6 +28,7 @@
 #define FORKER_IDLE_MS 100
 #define MAX_REASONS_BYTES 1000
 #ifndef MADV_POPULATE_WRITE
+#define MADV_POPULATE_READ 22
 #define MADV_POPULATE_WRITE 23
 #endif
 
@@ -190,13 +191,13 @@ void register_restartable_sequences(void) {
 #endif
 }
 
-// Copies the pages that earlier clones wrote in their first invoke. Init sends their addresses, and then hangs up.
+// Copies the pages that earlier clones wrote in their first invoke, and maps the code that they ran. Init sends their addresses, and then hangs up.
 static void prefetch_pages(int init) {
   struct iovec ranges[64];
   for (ssize_t length; (length = recv(init, ranges, sizeof ranges, MSG_WAITALL)) > 0;) {
     // This fails for memory that an earlier clone mapped only during its invoke, which does no harm.
-    for (size_t index = 0; index < length / sizeof *ranges; index++)
-      madvise(ranges[index].iov_base, ranges[index].iov_len, MADV_POPULATE_WRITE);
+    for (struct iovec *range = ranges; range < ranges + length / sizeof *ranges; range++)
+      if (madvise(range->iov_base, range->iov_len, MADV_POPULATE_WRITE)) madvise(range->iov_base, range->iov_len, MADV_POPULATE_READ);
   }
 }
 

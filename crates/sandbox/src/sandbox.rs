@@ -153,9 +153,7 @@ impl Sandbox {
         self.in_step = false;
         self.freezer_handle.wake();
         let _running = self.freezer_handle.cgroup().count_run();
-        if let Some(recorder) = self.recorder.take() {
-            recorder.first_invoke_began();
-        }
+        let _first_invoke = self.recorder.take().map(|recorder| recorder.first_invoke_began());
         self.log.writer().begin_run(id, invocation.wants_log_tail);
 
         let has_been_near_limit = self.peak_memory.bytes() > u64::from(self.memory_mb) << 19;

@@ -1,11 +1,12 @@
-//! Working-set prefetching: the pages that a template's clones write in their first invoke.
+//! Working-set prefetching: the pages that a template's clones fault in during their first invoke.
 //!
 //! A clone shares its memory with the template until it writes to it, and copying those pages is most of the cost of
 //! its first invoke. So the worker records which pages one clone has copied, and a later clone that no invoke is
-//! waiting for copies the same pages before it reports that it is ready. Only addresses pass between them.
+//! waiting for copies the same pages before it reports that it is ready. A fork also leaves out the page tables of
+//! programs and libraries, so their pages are mapped ahead in the same way. Only addresses pass between clones.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
@@ -15,20 +16,26 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use linux::sys;
+use tokio::sync::oneshot;
 
 /// How long after its first invoke began a clone is examined. Waiting for the answer would leave the first second of
 /// a burst without a working set, because most handlers then wait for something slow.
 const RECORDING_DELAY: Duration = Duration::from_millis(50);
+/// Once there is one, a recording waits up to this much longer for the answer, since a framework's first invoke is slow.
+const MAX_FURTHER_DELAY: Duration = Duration::from_millis(200);
 /// This bounds what a prewarmed clone can waste, if its own first invoke writes other pages.
 const MAX_PREFETCH_BYTES: u64 = 16 << 20;
+/// These pages are shared, so they cost only time.
+const MAX_MAPPED_BYTES: u64 = 48 << 20;
 /// These fit in a socket's buffer, so sending them never blocks.
 const MAX_RANGES: usize = 2048;
 // The clone decides what its memory looks like, so these bound the work of examining it.
 const MAX_MAPS_BYTES: u64 = 256 << 10;
 const MAX_EXAMINED_BYTES: u64 = 1 << 30;
 
-/// In an entry of `/proc/PID/pagemap`: the page is present, and no other process has it mapped.
+// In an entry of `/proc/PID/pagemap`: the page is present, and no other process has it mapped or it is a file's.
 const PRIVATE_PAGE: u64 = 1 << 63 | 1 << 56;
+const FILE_PAGE: u64 = 1 << 63 | 1 << 61;
 
 pub(super) struct WorkingSet {
     max_bytes: u64,
@@ -60,16 +67,26 @@ impl WorkingSet {
 }
 
 impl Recorder {
-    /// The 1st, 2nd, 4th, 8th… clones are examined, which corrects a first recording that was not typical.
-    pub fn first_invoke_began(self) {
-        if !(self.working_set.first_invokes.fetch_add(1, Relaxed) + 1).is_power_of_two() {
-            return;
+    /// The 1st, 2nd, 4th, 8th… clones are examined, which corrects a first recording that was not typical. The result is
+    /// to be dropped when the invoke ends.
+    pub fn first_invoke_began(self) -> Option<oneshot::Sender<()>> {
+        let number = self.working_set.first_invokes.fetch_add(1, Relaxed) + 1;
+        if !number.is_power_of_two() {
+            return None;
         }
+        let (invoke, ended) = oneshot::channel();
+        let recorder = Arc::new(self);
+        // It fails if the clone has ended, and the last recording then stands.
+        let record = |recorder: Arc<Self>| tokio::task::spawn_blocking(move || recorder.record());
         tokio::spawn(async move {
             tokio::time::sleep(RECORDING_DELAY).await;
-            // It fails if the clone has ended, and the last recording then stands.
-            tokio::task::spawn_blocking(move || self.record());
+            if number == 1 {
+                _ = record(recorder.clone()).await;
+            }
+            _ = tokio::time::timeout(MAX_FURTHER_DELAY, ended).await;
+            record(recorder);
         });
+        Some(invoke)
     }
 
     fn record(&self) -> io::Result<()> {
@@ -80,44 +97,50 @@ impl Recorder {
         sys::pid_of(self.pidfd.as_raw_fd())?;
 
         let page_bytes = rustix::param::page_size() as u64;
-        let pages = private_pages(&writable_mappings(maps)?, &pagemap, page_bytes)?;
-        let pages = pages.into_iter().take((self.working_set.max_bytes / page_bytes) as usize);
-        *self.working_set.ranges.lock().expect("nothing panics while holding it") = merge(pages, page_bytes);
+        let mut text = Vec::new();
+        maps.take(MAX_MAPS_BYTES).read_to_end(&mut text)?;
+        let (maps, mut ranges) = (String::from_utf8_lossy(&text), Vec::new());
+        for (modes, flags, max_bytes) in [
+            (["rw-p", "rwxp"], PRIVATE_PAGE, self.working_set.max_bytes),
+            (["r--p", "r-xp"], FILE_PAGE, MAX_MAPPED_BYTES),
+        ] {
+            let pages = pages_with(flags, &mappings_with(modes, &maps), &pagemap, page_bytes)?;
+            ranges.extend(merge(pages.into_iter().take((max_bytes / page_bytes) as usize), page_bytes));
+        }
+        ranges.truncate(MAX_RANGES);
+        *self.working_set.ranges.lock().expect("nothing panics while holding it") = ranges;
         Ok(())
     }
 }
 
-fn writable_mappings(maps: File) -> io::Result<Vec<Range<u64>>> {
+fn mappings_with(modes: [&str; 2], maps: &str) -> Vec<Range<u64>> {
     let parse = |line: &str| {
         let (addresses, rest) = line.split_once(' ')?;
         let (start, end) = addresses.split_once('-')?;
-        let is_private_and_writable = rest.starts_with("rw-p") || rest.starts_with("rwxp");
         let mapping = u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?;
-        is_private_and_writable.then_some(mapping)
+        modes.contains(&rest.get(..4)?).then_some(mapping)
     };
     let mut mappings = Vec::new();
     let mut bytes_left = MAX_EXAMINED_BYTES;
-    for line in BufReader::new(maps.take(MAX_MAPS_BYTES)).split(b'\n') {
-        if let Some(mapping) = parse(&String::from_utf8_lossy(&line?))
-            && let Some(left) = bytes_left.checked_sub(mapping.end - mapping.start)
-        {
+    for mapping in maps.lines().filter_map(parse) {
+        if let Some(left) = bytes_left.checked_sub(mapping.end - mapping.start) {
             bytes_left = left;
             mappings.push(mapping);
         }
     }
-    Ok(mappings)
+    mappings
 }
 
 /// Returns their addresses, in order.
-fn private_pages(mappings: &[Range<u64>], pagemap: &File, page_bytes: u64) -> io::Result<Vec<u64>> {
+fn pages_with(flags: u64, mappings: &[Range<u64>], pagemap: &File, page_bytes: u64) -> io::Result<Vec<u64>> {
     const ENTRY_BYTES: usize = size_of::<u64>();
     let mut pages = Vec::new();
     for mapping in mappings {
         let addresses = mapping.clone().step_by(page_bytes as usize);
         let mut entries = vec![[0; ENTRY_BYTES]; addresses.clone().count()];
         pagemap.read_exact_at(entries.as_flattened_mut(), mapping.start / page_bytes * ENTRY_BYTES as u64)?;
-        let is_private = |entry| u64::from_ne_bytes(entry) & PRIVATE_PAGE == PRIVATE_PAGE;
-        pages.extend(addresses.zip(entries).filter(|&(_, entry)| is_private(entry)).map(|(page, _)| page));
+        let has_flags = |entry| u64::from_ne_bytes(entry) & flags == flags;
+        pages.extend(addresses.zip(entries).filter(|&(_, entry)| has_flags(entry)).map(|(page, _)| page));
     }
     Ok(pages)
 }
@@ -130,6 +153,5 @@ fn merge(pages: impl Iterator<Item = u64>, page_bytes: u64) -> Vec<[u64; 2]> {
             _ => ranges.push([page, page_bytes]),
         }
     }
-    ranges.truncate(MAX_RANGES);
     ranges
 }
