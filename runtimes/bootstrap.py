@@ -457,7 +457,7 @@ IMPLIED_MODULES = {
 class ImportHook:
     """Makes a few standard packages as they are on Lambda, but only once something imports them."""
 
-    # An exact template's, by the name of a standard module.
+    # An exact template's, by the name of a module.
     adapters = {}
 
     @classmethod
@@ -469,7 +469,8 @@ class ImportHook:
         ]
         spec = next(filter(None, (finder.find_spec(name, path, target) for finder in later_finders)), None)
         stem = f"{STANDARD_FOLDER}/{name.replace('.', '/')}"
-        if spec and spec.origin in (f"{stem}/__init__.py", f"{stem}.py"):
+        is_native_package = name.startswith("numpy.") and str(spec and spec.origin).endswith(".so")
+        if spec and (spec.origin in (f"{stem}/__init__.py", f"{stem}.py") or is_native_package):
             execute = spec.loader.exec_module
             spec.loader.exec_module = lambda module: (execute(module), cls.adapt(module))
         return spec

@@ -19,10 +19,11 @@ import _lanternfish_exact as native
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from collections.abc import Callable
-    from types import CodeType
+    from types import CodeType, FrameType
     from typing import Any
 
-MAX_LENGTH = 1024
+# In bytes, or for a number in bits. Any number then fits in the page that its sample is given.
+MAX_LENGTH = 8192
 MAX_UNSEEDED = 64
 # An unseeded generator has this seed in the template, so that any change of its state shows, however it was made.
 PLACEHOLDER_SEED = 0x6C616E7465726E66_69736820756E7365_65646564
@@ -36,6 +37,8 @@ MONITORING_TOOL = 4
 TAKES_ANY_KEYWORD = 8
 MULTIPROCESSING_FILE = os.path.dirname(os.__file__) + "/multiprocessing/process.py"
 QUARTER_S = 91 * 86400
+JULIAN_YEAR_S = 365.25 * 86400
+MAX_SMALL_NUMBER = 256
 
 # The function may replace any of these in their modules.
 urandom, gmtime, localtime, read_clock, StructTime = (
@@ -45,7 +48,7 @@ urandom, gmtime, localtime, read_clock, StructTime = (
     time.time,
     time.struct_time,
 )
-Generator = _random.Random
+Generator, asctime = _random.Random, time.asctime
 began = read_clock()
 PLACEHOLDER_STATE = Generator(PLACEHOLDER_SEED).getstate()
 
@@ -54,10 +57,16 @@ pending: list[tuple[Any, Callable[[], Any]]] = []
 # By `id`, the instances of `random.Random` that were given no seed. `is_unseeded` drops those that have one by now.
 unseeded: dict[int, Any] = {}
 undo_steps: list[Callable[[], object]] = []
+after_fork_steps: list[Callable[[], object]] = []
+# Given the caller of `os.urandom`, each says whether an adapter is about to replace all that the bytes go into.
+replacements: list[Callable[[FrameType], bool]] = []
+# Those of them whose caller has been given zeroes, until the adapter has done so.
+unreplaced: list[Callable[[FrameType], bool]] = []
 # The code whose reading of the clock will be replaced, so that any value will do.
 undated: list[CodeType] = []
 # By `id`, about what each deferred time of day will be, and each number that is computed from one.
 estimates: dict[int, float] = {}
+dates: list[time.struct_time] = []
 clones_log_stream = ""
 waiting_adapters: dict[str, Callable[[Any], None]] = {}
 
@@ -70,7 +79,11 @@ def begin(adapters: dict[str, Callable[[Any], None]]) -> None:
         defer_clock(getattr(time, name + "_ns"), 1)
     native.intercept(localtime, lambda module, seconds=None: defer_date(localtime, seconds))
     native.intercept(gmtime, lambda module, seconds=None: defer_date(gmtime, seconds))
+    native.intercept(asctime, defer_date_text)
+    native.intercept(time.get_clock_info, ignore_reading)
+    native.intercept(time.tzset, assume_year)
     native.intercept(urandom, defer_bytes)
+    replacements.append(is_first_authkey)
     native.intercept_concat(defer_concat)
     native.intercept_arithmetic(defer_arithmetic)
     defer_generators()
@@ -78,6 +91,8 @@ def begin(adapters: dict[str, Callable[[Any], None]]) -> None:
 
 
 def restore() -> None:
+    if unreplaced:
+        native.give_up(b"it was interrupted as it seeded a generator")
     for step in undo_steps:
         step()
     for generator in list(unseeded.values()):
@@ -90,6 +105,8 @@ def fill(log_stream: str) -> None:
     clones_log_stream = log_stream
     for generator in unseeded.values():
         Generator.seed(generator)
+    for step in after_fork_steps:
+        step()
     for hidden, make in pending:
         value = make()
         # A datetime that has no zone is allocated without that field.
@@ -100,7 +117,7 @@ def fill(log_stream: str) -> None:
 
 def defer(sample: object, make: Callable[[], object]) -> Any:
     """A sample of bytes or text must be new, and have the value's length."""
-    hidden = native.hide(sample, HEADERS.get(type(sample), DATETIME_HEADER))
+    hidden = native.hide(sample, HEADERS.get(type(sample), DATETIME_HEADER), sample.__sizeof__())
     if hidden is not NotImplemented:
         pending.append((hidden, make))
     return hidden
@@ -131,13 +148,33 @@ def defer_clock(clock: Callable[[], object], sample: object) -> None:
     native.intercept(clock, read)
 
 
+def ignore_reading(module: object, *arguments: object) -> object:
+    if all(type(it) is str for it in arguments):
+        native.allow_readings()
+    return NotImplemented
+
+
+def assume_year(module: object) -> object:
+    """`time.tzset` reads the clock only to find the zone's names and offsets in this year."""
+
+    def check() -> None:
+        if read_clock() // JULIAN_YEAR_S != began // JULIAN_YEAR_S:
+            raise ValueError("the year has changed")
+
+    after_fork_steps.append(check)
+    return ignore_reading(module)
+
+
 def is_in_utc() -> bool:
     return not any(localtime(began + quarter * QUARTER_S).tm_gmtoff for quarter in range(4))
 
 
-def defer_date(convert: Callable[[float], time.struct_time], seconds: object) -> object:
+def defer_date(convert: Callable[[float], time.struct_time], seconds: Any) -> object:
     """The year is not hidden, since dateutil computes with it as it is imported. Each clone checks it."""
-    if seconds is not None or not is_in_utc():
+    is_now = seconds is None or (
+        native.is_hidden(seconds) and abs(estimates.get(id(seconds), 0) - began) <= 1
+    )
+    if not is_now or not is_in_utc():
         return NotImplemented
     today = convert(began)
     now: list[int] = []
@@ -147,7 +184,7 @@ def defer_date(convert: Callable[[float], time.struct_time], seconds: object) ->
 
     def read(index: int) -> int:
         if not now:
-            now.extend(gmtime())
+            now.extend(gmtime() if seconds is None else gmtime(seconds))
         if now[0] != today.tm_year:
             raise ValueError("the year has changed")
         return now[index]
@@ -155,14 +192,30 @@ def defer_date(convert: Callable[[float], time.struct_time], seconds: object) ->
     fields = [defer(1, reader(index)) for index in range(1, 8)]
     if any(field is NotImplemented for field in fields):
         return NotImplemented
-    return StructTime((today.tm_year, *fields, 0, today.tm_zone, 0))
+    dates.append(StructTime((today.tm_year, *fields, 0, today.tm_zone, 0)))
+    return dates[-1]
+
+
+def defer_date_text(module: object, date: Any = None) -> object:
+    is_deferred = any(it is date for it in dates)
+    return (
+        defer_text(len("Thu Jan  1 00:00:00 1970"), lambda: asctime(date)) if is_deferred else NotImplemented
+    )
 
 
 def defer_bytes(module: object, size: Any) -> object:
-    caller = sys._getframe(1)
-    if caller.f_code.co_filename == MULTIPROCESSING_FILE and will_be_adapted(caller.f_globals):
-        return bytes(size)  # `adapt_multiprocessing` replaces it, a few lines later.
-    return defer(bytes(size), lambda: urandom(size)) if is_length(size) else NotImplemented
+    # Even a single byte that it returns is a new object.
+    if type(size) is not int or not 1 <= size <= MAX_LENGTH:
+        return NotImplemented
+    for is_replaced in replacements:
+        if is_replaced(sys._getframe(1)):
+            unreplaced.append(is_replaced)
+            return bytes(size)
+    return defer(bytes(size), lambda: urandom(size))
+
+
+def is_first_authkey(caller: FrameType) -> bool:
+    return caller.f_code.co_filename == MULTIPROCESSING_FILE and will_be_adapted(caller.f_globals)
 
 
 def will_be_adapted(module: dict[str, Any]) -> bool:
@@ -278,7 +331,7 @@ def adapt_random(random: Any) -> None:
             is_random
             and type(low) is type(high) is int
             and -(1 << MAX_LENGTH) < low <= high < 1 << MAX_LENGTH
-            and (high - low).bit_length() >= MIN_DRAWN_BITS
+            and (low > MAX_SMALL_NUMBER or (high - low).bit_length() >= MIN_DRAWN_BITS)
         ):
             return defer(1, lambda: low + draw_below(high - low + 1))
         return NotImplemented
@@ -377,6 +430,8 @@ def adapt_multiprocessing(process: Any) -> None:
     if (key := defer(bytes(32), draw)) is NotImplemented:
         native.give_up(b"it has too many deferred values")
     settings["authkey"] = key
+    if is_first_authkey in unreplaced:
+        unreplaced.remove(is_first_authkey)
 
 
 # By the name of a standard module.

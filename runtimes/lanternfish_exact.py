@@ -12,6 +12,7 @@ import sys
 import _lanternfish_exact as native
 import lanternfish_deferred as deferred
 import lanternfish_deferred_logs as deferred_logs
+import lanternfish_deferred_numpy as deferred_numpy
 import lanternfish_probes as probes
 
 TYPE_CHECKING = False
@@ -29,7 +30,7 @@ fork = native.fork
 
 
 def begin(adapters: dict[str, Callable[[Any], None]], context_fields: dict[str, object]) -> None:
-    """Each of the `adapters` will be called with the standard module of that name, once it has been imported."""
+    """Each of the `adapters` will be called with the module of that name, once it has been imported."""
 
     def before_fork(action: str | None) -> bytes:
         adapters.clear()
@@ -53,8 +54,10 @@ def begin(adapters: dict[str, Callable[[Any], None]], context_fields: dict[str, 
     for function in sys.settrace, sys.setprofile, sys.addaudithook:
         native.intercept(function, fork_for_tracer)
     adapters.update(deferred.ADAPTERS | probes.ADAPTERS, logging=deferred_logs.adapt)
+    adapters[deferred_numpy.MODULE] = deferred_numpy.adapt
     native.begin(before_fork, after_fork)
     deferred.begin(adapters)
+    deferred.replacements.append(deferred_numpy.is_first_seed)
     probes.begin()
 
 

@@ -22,6 +22,8 @@ PREDICATES = "exists lexists isdir isfile islink getsize is_dir is_file realpath
 # The other arguments of `Popen._execute_child` can't make it fail in another way, or run any code.
 RISKY_ARGUMENTS = "executable preexec_fn pass_fds cwd env shell gid gids uid".split()
 
+UNAME = "/usr/bin/uname"
+
 # The function may replace any of these in their modules.
 access, environment, strerror = os.access, os.environ, os.strerror
 
@@ -69,6 +71,22 @@ def adapt_subprocess(subprocess: Any) -> None:
     divert(execute, start)
 
 
+def adapt_platform(platform: Any) -> None:
+    """`platform.platform()`, from which many clients make their user agent, runs `uname -p`. The image's has one answer."""
+
+    def ask() -> object:
+        subprocess: Any = __import__("subprocess")
+        steps = subprocess.check_output, subprocess.run, subprocess.Popen.__init__
+        programs = (f"{it or '.'}/uname" for it in os.get_exec_path())
+        if os.environ is not environment or next((it for it in programs if access(it, os.F_OK)), "") != UNAME:
+            return NotImplemented
+        if any(it.__code__.co_filename != STANDARD_FOLDER + "/subprocess.py" for it in steps):
+            return NotImplemented
+        return native.output_of(UNAME, "-p").strip() or NotImplemented
+
+    divert(platform._Processor.from_subprocess, ask)
+
+
 def adapt_tempfile(tempfile: Any) -> None:
     """It would try to write a file with a random name."""
 
@@ -81,4 +99,8 @@ def adapt_tempfile(tempfile: Any) -> None:
 
 
 # By the name of a standard module.
-ADAPTERS: dict[str, Callable[[Any], None]] = {"subprocess": adapt_subprocess, "tempfile": adapt_tempfile}
+ADAPTERS: dict[str, Callable[[Any], None]] = {
+    "platform": adapt_platform,
+    "subprocess": adapt_subprocess,
+    "tempfile": adapt_tempfile,
+}

@@ -90,6 +90,38 @@ def test_pandas_and_psutil(runtime, tenant):
     assert tenant.invoke(event={"sales": sales}).result == {"sales": {"hamlet": 5}, "mb": 2048, "cpus": 2}
 
 
+def test_each_clone_has_its_own_generator_of_numpys(tenant):
+    source = """import os, numpy.random as random
+AT_IMPORT = {}
+def handler(event, context):
+    return os._exit(1) if event else [os.getpid() == 4, str(AT_IMPORT), random.random()]"""
+    # With how many values two sandboxes have, at import and in the handler.
+    cases = {
+        "unused": ("None", 1, 2),
+        "drawn": ("random.random()", 2, 2),
+        "state": ("random.get_state()", 2, 2),
+        "entropy": ("random.get_bit_generator().seed_seq.entropy", 2, 2),
+        "seeded": ("random.seed(7)", 1, 1),
+    }
+    files = {path: it for path, it in python_application("python3.13").items() if path.startswith("numpy")}
+    code = zip_of(files | {f"{name}.py": source.format(case[0]) for name, case in cases.items()})
+    tenant.deploy(runtime="python3.13", code=code, Handler="unused.handler", MemorySize=512)
+    template = lambda: tenant.http("GET", "/lanternfish/v1/functions/sample/template").json()  # noqa: E731
+
+    def values_of_new_clone():
+        is_clone, *values = tenant.invoke(event={}).result
+        tenant.invoke(event={"exit": 1})
+        return is_clone and values
+
+    for name, (_, *counts) in cases.items():
+        tenant.client.update_function_configuration(**SAMPLE, Handler=f"{name}.handler")
+        eventually(lambda: template()["state"] == "ready")
+        assert (template()["ended_by"] or "unused.py:2").startswith(f"{name}.py:2")
+        first, second = eventually(values_of_new_clone), eventually(values_of_new_clone)
+
+        assert [len(set(pair)) for pair in zip(first, second, strict=True)] == counts, name
+
+
 @pytest.mark.parametrize("runtime", JAVAS)
 def test_netty(runtime, tenant):
     require("javac")

@@ -11,7 +11,8 @@
 #define METH_KEYWORDS 2
 #define METH_FASTCALL 0x80
 #define SLOT_NEW 65
-// Where a type keeps `tp_new` and `tp_as_sequence`, and where that keeps `sq_concat`, in words.
+// Where a type keeps `tp_alloc`, `tp_new` and `tp_as_sequence`, and where that keeps `sq_concat`, in words.
+#define TYPE_ALLOCATE 38
 #define TYPE_NEW 39
 #define TYPE_SEQUENCE 13
 #define SEQUENCE_CONCAT 1
@@ -27,6 +28,7 @@ enum { NUMBER_ADD, NUMBER_SUBTRACT, NUMBER_MULTIPLY, NUMBER_INT = 16, NUMBER_SLO
 extern PyObject _Py_NotImplementedStruct, _Py_NoneStruct, PyUnicode_Type, PyFloat_Type, PyLong_Type;
 PyObject *PyMethod_New(PyObject *, PyObject *), *PyObject_Call(PyObject *, PyObject *, PyObject *);
 PyObject *PyObject_Vectorcall(PyObject *, void *, size_t, PyObject *), *PyErr_Occurred(void);
+PyObject *PyObject_Init(PyObject *, PyObject *), *PyObject_CallMethod(PyObject *, const char *, const char *, ...);
 const char *PyBytes_AsString(PyObject *);
 void *PyType_GetSlot(PyObject *, int);
 int PyArg_ParseTuple(PyObject *, const char *, ...), PyGILState_Ensure(void), PyGC_Disable(void), PyGC_Enable(void);
@@ -79,17 +81,55 @@ static PyObject *fork_now(PyObject *self, PyObject *arguments) {
 
 static PyObject *give_up(PyObject *self, PyObject *reason) { watch_give_up(PyBytes_AsString(reason)); }
 
-// Takes a sample, and the size of the header that does not depend on its value. Returns a real object like it, whose value
+// Takes a sample, the size of the header that does not depend on its value, and its own. Returns a real object like it, whose value
 // is hidden: it can be stored and passed on, but nothing can depend on it before the fork. It is never freed.
 static PyObject *hide(PyObject *self, PyObject *arguments) {
   PyObject *sample;
-  ssize_t header;
-  if (!PyArg_ParseTuple(arguments, "On", &sample, &header)) return NULL;
-  char *value = watch_hide();
+  ssize_t header, size;
+  if (!PyArg_ParseTuple(arguments, "Onn", &sample, &header, &size)) return NULL;
+  char *value = watch_hide(size);
   if (!value) return Py_BuildValue("O", &_Py_NotImplementedStruct);
   ssize_t *references = memcpy(value - header, sample, header);
   *references = 2;
   return (PyObject *)references;
+}
+
+static char *next_object;
+
+static PyObject *take_next_object(PyObject *type, ssize_t items) {
+  PyObject *object = PyObject_Init((PyObject *)next_object, type);
+  return Py_IncRef(object), object;
+}
+
+// Takes a native type whose objects point into themselves, and the size of their header. Returns a new one, for `conceal`
+// to hide the rest of once it has been set up. The collector does not know it, and it is never freed.
+static PyObject *allocate(PyObject *self, PyObject *arguments) {
+  void **type;
+  ssize_t header;
+  if (!PyArg_ParseTuple(arguments, "On", &type, &header)) return NULL;
+  char *value = watch_hide(WATCH_PAGE_BYTES);
+  if (!value) watch_give_up("it has too many deferred values");
+  watch_set_hidden(value, false);
+  next_object = value - header;
+  void *usual = type[TYPE_ALLOCATE];
+  type[TYPE_ALLOCATE] = take_next_object;
+  PyObject *object = PyObject_CallMethod((PyObject *)type, "__new__", "O", type);
+  type[TYPE_ALLOCATE] = usual;
+  if (object != (PyObject *)next_object) watch_give_up("its generator could not be deferred");
+  return object;
+}
+
+static PyObject *conceal(PyObject *self, PyObject *object) {
+  watch_set_hidden((char *)((size_t)object | (WATCH_PAGE_BYTES - 1)) + 1, true);
+  return Py_BuildValue("");
+}
+
+// Takes a program and one argument.
+static PyObject *output_of(PyObject *self, PyObject *arguments) {
+  char *command[3] = {NULL}, output[256] = "";
+  if (!PyArg_ParseTuple(arguments, "ss", &command[0], &command[1])) return NULL;
+  watch_run_program(command, output, sizeof output);
+  return Py_BuildValue("s", output);
 }
 
 // Takes a hidden object, the object whose value it is to have, and where that value begins and ends.
@@ -97,7 +137,6 @@ static PyObject *fill(PyObject *self, PyObject *arguments) {
   char *hidden, *value;
   ssize_t start, end;
   if (!PyArg_ParseTuple(arguments, "OOnn", &hidden, &value, &start, &end)) return NULL;
-  MUST(end - start <= MAX_HIDDEN_BYTES);
   memcpy(hidden + start, value + start, end - start);
   return Py_BuildValue("");
 }
@@ -136,7 +175,7 @@ static PyObject *take_result(PyObject *result) {
 // Python passes at most four arguments, all in registers.
 static PyObject *call_hook(const struct hook *hook, void *self, void *second, void *third, void *fourth) {
   PyObject *result = NULL;
-  bool was_revealing_status = is_revealing_status;
+  bool was_revealing_status = is_revealing_status, was_discarding_readings = is_discarding_readings;
   if (is_watching != hook->is_for_clones) {
     PyObject *bound = PyMethod_New(hook->stand_in, self ? self : &_Py_NoneStruct);
     if (!bound) return NULL;
@@ -146,14 +185,24 @@ static PyObject *call_hook(const struct hook *hook, void *self, void *second, vo
                                                       : PyObject_Vectorcall(bound, &second, !!(hook->flags & METH_O), NULL));
     Py_DecRef(bound);
   }
+  // In Python 3.11 any allocation may start a collection, whose finalizers must not read the clock unseen.
+  bool has_paused_collector = is_discarding_readings && PyGC_Disable();
   if (!result) result = hook->real(self, second, third, fourth);
+  if (has_paused_collector) PyGC_Enable();
   if (is_watching) is_revealing_status = was_revealing_status;
+  if (is_discarding_readings) is_discarding_readings = was_discarding_readings;
   return result;
 }
 
 // For a stand-in to call. It lasts until the real function has returned.
 static PyObject *reveal_status(PyObject *self, PyObject *arguments) {
   is_revealing_status = true;
+  return Py_BuildValue("");
+}
+
+// The same.
+static PyObject *allow_readings(PyObject *self, PyObject *arguments) {
+  is_discarding_readings = true;
   return Py_BuildValue("");
 }
 
@@ -275,12 +324,16 @@ static PyMethodDef methods[] = {
     {"fork", fork_now, METH_VARARGS, NULL},
     {"give_up", give_up, METH_O, NULL},
     {"hide", hide, METH_VARARGS, NULL},
+    {"allocate", allocate, METH_VARARGS, NULL},
+    {"conceal", conceal, METH_O, NULL},
+    {"output_of", output_of, METH_VARARGS, NULL},
     {"fill", fill, METH_VARARGS, NULL},
     {"is_hidden", is_hidden, METH_O, NULL},
     {"can_hold_output", can_hold_output, METH_O, NULL},
     {"replace_output", replace_output, METH_VARARGS, NULL},
     {"intercept", intercept, METH_VARARGS, NULL},
     {"reveal_status", reveal_status, METH_VARARGS, NULL},
+    {"allow_readings", allow_readings, METH_VARARGS, NULL},
     {"intercept_arithmetic", intercept_arithmetic, METH_O, NULL},
     {"intercept_concat", intercept_concat, METH_O, NULL},
     {"allow_hidden_counters", allow_hidden_counters, METH_O, NULL},

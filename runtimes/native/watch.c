@@ -4,7 +4,9 @@
 #include <elf.h>
 #include <errno.h>
 #include <execinfo.h>
+#include <fcntl.h>
 #include <signal.h>
+#include <spawn.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
@@ -12,20 +14,21 @@
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <ucontext.h>
 
 #include "internal.h"
 #include "watch_calls.h"
 #include "watch_tmp.h"
 
-#define PAGE MAX_HIDDEN_BYTES
+#define PAGE WATCH_PAGE_BYTES
 // Each costs every clone a page fault.
 #define MAX_HIDDEN_VALUES 128
 #define ARENA_BYTES (MAX_HIDDEN_VALUES * 2 * PAGE)
 #define LOG_STREAM "AWS_LAMBDA_LOG_STREAM_NAME"
 
 volatile bool is_watching;
-bool is_making_tls_client, is_revealing_status;
+bool is_making_tls_client, is_revealing_status, is_discarding_readings;
 
 _Noreturn void watch_give_up(const char *reason) {
   send_reply(REPLY_NOT_CLONEABLE, reason);
@@ -40,7 +43,7 @@ _Noreturn void watch_give_up(const char *reason) {
 static const struct watch_runtime *runtime;
 // The kernel reads this at each system call.
 static volatile char is_diverting;
-// Pairs of pages, of which the second can't be touched.
+// Pairs of pages, of which the second can't be touched. A long value takes the next pairs too.
 static char *arena;
 static int hidden_count;
 static char *vdso;
@@ -51,6 +54,7 @@ static struct {
   void *address;
 } clocks[] = {
     {"__vdso_clock_gettime", SYS_clock_gettime, NULL},
+    {"__vdso_clock_getres", SYS_clock_getres, NULL},
     {"__vdso_gettimeofday", SYS_gettimeofday, NULL},
     {"__vdso_time", SYS_time, NULL},
 };
@@ -135,7 +139,8 @@ static bool try_reading(long number, greg_t *saved) {
   struct stack stack;
   interrupted_at = (void *)saved[REG_RIP];
   find_stack(&stack);
-  if (!runtime->is_own_reading(stack.callers, stack.count) && !is_seeding_tls(&stack)) return false;
+  if (number != SYS_clock_getres && !runtime->is_own_reading(stack.callers, stack.count) && !is_harmless_reading(&stack))
+    return false;
   saved[REG_RAX] = call_kernel(number, (long[6]){saved[REG_RDI], saved[REG_RSI]});
   saved[REG_RIP] = *(greg_t *)saved[REG_RSP];
   saved[REG_RSP] += sizeof(greg_t);
@@ -160,16 +165,42 @@ static void on_fault(int signal, siginfo_t *info, void *context) {
   errno = error;
 }
 
-char *watch_hide(void) {
-  if (hidden_count == MAX_HIDDEN_VALUES) return NULL;
-  char *visible = arena + 2 * PAGE * hidden_count++;
+char *watch_hide(size_t size) {
+  size_t pairs = (PAGE + size - 1) / (2 * PAGE) + 1;
+  if (hidden_count + pairs > MAX_HIDDEN_VALUES) return NULL;
+  char *visible = arena + 2 * PAGE * hidden_count;
+  hidden_count += pairs;
   return mprotect(visible, PAGE, PROT_READ | PROT_WRITE) ? NULL : visible + PAGE;
 }
 
 bool watch_is_hiding(const void *address) { return is_watching && (size_t)((char *)address - arena) < ARENA_BYTES; }
 
+void watch_set_hidden(char *address, bool is_hidden) {
+  if (is_watching) MUST(!mprotect(address, PAGE, is_hidden ? PROT_NONE : PROT_READ | PROT_WRITE));
+}
+
+void watch_run_program(char *const arguments[], char *output, size_t size) {
+  if (!is_watching) return;
+  is_diverting = false;
+  // A child would inherit the trap.
+  prctl(PR_SET_TSC, PR_TSC_ENABLE);
+  int ends[2], status = -1;
+  pid_t child;
+  posix_spawn_file_actions_t actions;
+  if (!pipe2(ends, O_CLOEXEC | O_NONBLOCK)) {
+    MUST(!posix_spawn_file_actions_init(&actions) && !posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO));
+    if (!posix_spawn(&child, arguments[0], &actions, NULL, arguments, (char *[]){NULL})) TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
+    if (status || read(ends[0], output, size - 1) < 0) *output = 0;
+    posix_spawn_file_actions_destroy(&actions);
+    close(ends[0]);
+    close(ends[1]);
+  }
+  MUST(!prctl(PR_SET_TSC, PR_TSC_SIGSEGV));
+  is_diverting = true;
+}
+
 static bool hide_log_stream(void) {
-  if (!(first_log_stream = getenv(LOG_STREAM)) || !(hidden_log_stream = watch_hide())) return false;
+  if (!(first_log_stream = getenv(LOG_STREAM)) || !(hidden_log_stream = watch_hide(PAGE))) return false;
   char *entry = memcpy(hidden_log_stream - sizeof LOG_STREAM, LOG_STREAM "=", sizeof LOG_STREAM);
   for (char **variable = environ; *variable; variable++)
     if (*variable == first_log_stream - sizeof LOG_STREAM) *variable = entry;
@@ -180,7 +211,7 @@ static bool hide_log_stream(void) {
 static bool hide_first_random_bytes(void) {
   extern unsigned long *__libc_stack_end;
   unsigned long *bytes = (unsigned long *)getauxval(AT_RANDOM);
-  if (!(hidden_random = watch_hide())) return false;
+  if (!(hidden_random = watch_hide(PAGE))) return false;
   for (unsigned long *word = __libc_stack_end; word + 1 < bytes; word++)
     if (word[0] == AT_RANDOM && word[1] == (unsigned long)bytes) return word[1] = (unsigned long)hidden_random;
   return false;
@@ -226,8 +257,10 @@ void watch_begin(const struct watch_runtime *callbacks) {
 #else
 void watch_begin(const struct watch_runtime *callbacks) { watch_give_up("imports are watched only on x86-64"); }
 void watch_fork(const char *action) {}
-char *watch_hide(void) { return NULL; }
+char *watch_hide(size_t size) { return NULL; }
 bool watch_is_hiding(const void *address) { return false; }
+void watch_set_hidden(char *address, bool is_hidden) {}
+void watch_run_program(char *const arguments[], char *output, size_t size) {}
 bool watch_can_hold_output(size_t length) { return false; }
 void watch_replace_output(const char *text, const char *replacement) {}
 #endif

@@ -27,17 +27,25 @@ void watch_begin(const struct watch_runtime *);
 // Ends the watch, unless it has ended, and returns in each clone. `action` is a phrase such as "reads the clock".
 void watch_fork(const char *action);
 
-// Returns the address of at least MAX_HIDDEN_BYTES that can't be touched without ending the watch. As many bytes before
-// that address can. Returns NULL when too many have been asked for.
-#define MAX_HIDDEN_BYTES 4096
-char *watch_hide(void);
+// Returns the address of whole pages, with room for `size` bytes, that can't be touched without ending the watch. The page
+// before that address can. Returns NULL when too many have been asked for.
+#define WATCH_PAGE_BYTES 4096
+char *watch_hide(size_t size);
 bool watch_is_hiding(const void *address);
+// While the page is not hidden, the caller can put a placeholder there.
+void watch_set_hidden(char *address, bool is_hidden);
+
+// Runs a program that has no effect and always prints the same, with no environment. `output` stays empty if that fails.
+void watch_run_program(char *const arguments[], char *output, size_t size);
 
 // While this is set, the runtime's OpenSSL may seed itself. It is told a wrong pid, so it seeds itself again at its next use.
 extern bool is_making_tls_client;
 
 // While this is set, the runtime hands the function's code all of a file's status.
 extern bool is_revealing_status;
+
+// While this is set, the runtime reads the clock and hands the function's code nothing of the time.
+extern bool is_discarding_readings;
 
 // Tells the worker that this process can't be, or can't come from, a template.
 _Noreturn void watch_give_up(const char *reason);

@@ -10,6 +10,7 @@
 #include <signal.h>
 #include <string.h>
 #include <sys/auxv.h>
+#include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -29,6 +30,7 @@
 #define GRND_INSECURE 4
 #define RUST_KEY_BYTES 16
 #define AHASH_KEY_BYTES 64
+#define LIBXML2_KEY_BYTES 8
 #define TCGETS2_NUMBER 0x802c542a
 // OpenSSL reseeds in any process whose pid is not the one that it was seeded in, so no clone or child of one may have this.
 #define NOBODYS_PID INT_MAX
@@ -83,7 +85,7 @@ static bool names_a_process(const char *path) {
          (rest && ((rest[5] >= '0' && rest[5] <= '9') || starts_with(rest + 5, "self") || starts_with(rest + 5, "thread-")));
 }
 
-// Those that the import has opened. Each is a constant or scratch file, or a socket, a pipe or an epoll that has never been used.
+// Those that the import has opened. Each is a constant or scratch file, or a socket, a pipe, an eventfd or an epoll that has never been used.
 static bool is_own(int fd) { return fd > REQUESTS_FD; }
 static bool is_output(int fd) { return fd == STDOUT_FILENO || fd == STDERR_FILENO; }
 
@@ -99,18 +101,26 @@ static const char *calling_library(const struct stack *stack) {
   return "";
 }
 
-bool is_seeding_tls(const struct stack *stack) {
+static bool is_seeding_tls(const struct stack *stack) {
   const char *library = is_making_tls_client ? calling_library(stack) : "";
   return starts_with(basename(library), "libcrypto.") && is_runtimes_library(library);
 }
 
-// The keys of hash tables only have to be hard to guess. These are how Rust's own tables, and pydantic's, get theirs.
+bool is_harmless_reading(const struct stack *stack) {
+  const char *library = calling_library(stack);
+  // `pdb` loads these. One dates its cache of terminals, and the other begins a timeout that Python never sets.
+  bool is_for_terminal = starts_with(basename(library), "libtinfo.") || starts_with(basename(library), "libreadline.");
+  return is_discarding_readings || (is_for_terminal && is_runtimes_library(library)) || is_seeding_tls(stack);
+}
+
+// The keys of hash tables only have to be hard to guess. These are how Rust's own tables, pydantic's and lxml's get theirs.
 static bool is_seeding_hash_tables(const struct stack *stack, size_t size, unsigned flags) {
   static const char *seeded[16];
   const char *library = calling_library(stack);
   if (is_runtimes_library(library)) return false;
   if (size == RUST_KEY_BYTES && flags == GRND_INSECURE) return file_contains(library, "/rustc/");
-  if (size != AHASH_KEY_BYTES || !file_contains(library, "/ahash-")) return false;
+  bool is_libxml2 = size == LIBXML2_KEY_BYTES && strstr(library, "/lxml/") && file_contains(library, "xmlInitParser");
+  if (!is_libxml2 && (size != AHASH_KEY_BYTES || !file_contains(library, "/ahash-"))) return false;
   // It draws once, so any other draw of that size is for something else.
   for (size_t index = 0; index < COUNT(seeded) && seeded[index] != library; index++)
     if (!seeded[index]) return seeded[index] = library;
@@ -237,8 +247,8 @@ static const char *describe(long number) {
       return "starts a thread or a program, or blocks signals";
     case SYS_connect: case SYS_listen: case SYS_sendto: case SYS_sendmsg: case SYS_setsockopt: case SYS_getsockname:
       return "uses the network";
-    case SYS_socketpair: case SYS_pipe: case SYS_eventfd2:
-      return "makes a pipe or an event loop";
+    case SYS_epoll_ctl: case SYS_epoll_wait: case SYS_epoll_pwait:
+      return "runs an event loop";
     case SYS_mkdir: case SYS_mkdirat: case SYS_unlink: case SYS_unlinkat: case SYS_rename: case SYS_write: case SYS_writev:
       return "writes a file";
     case SYS_memfd_create: case SYS_sysinfo: case SYS_getrusage: case SYS_times:
@@ -262,8 +272,14 @@ static bool is_repeatable(long number, const long arguments[6]) {
   switch (number) {
     case SYS_brk: case SYS_munmap: case SYS_mremap: case SYS_getcwd: case SYS_uname: case SYS_getppid:
     case SYS_getuid: case SYS_geteuid: case SYS_getgid: case SYS_getegid:
-    case SYS_socket: case SYS_pipe2: case SYS_epoll_create1: case SYS_mbind:
+    case SYS_socket: case SYS_socketpair: case SYS_pipe2: case SYS_eventfd2: case SYS_epoll_create1: case SYS_mbind:
       return true;
+    case SYS_setfsuid: case SYS_setfsgid:
+      return (id_t)first == (number == SYS_setfsuid ? geteuid() : getegid());
+    case SYS_epoll_ctl:
+      return second == EPOLL_CTL_ADD && is_own(third);
+    case SYS_getsockname:
+      return is_own(first) && first != bound_fd;
     case SYS_mmap:
       if ((fourth & MAP_TYPE) != MAP_PRIVATE && ((fourth & MAP_TYPE) != MAP_SHARED || fourth & MAP_ANONYMOUS)) return false;
       if (fourth & MAP_ANONYMOUS) return !(third & PROT_EXEC);
@@ -351,6 +367,10 @@ const char *try_call(long number, const long arguments[6], void (*find_stack)(st
       // The runtime's own reading of the clock may be in this deadline, which would have passed in every clone.
       if (pointers[3] && (arguments[1] & FUTEX_CMD_MASK) == FUTEX_WAIT_BITSET) watch_give_up("it waits for a lock");
       break;
+    case SYS_pidfd_open:
+      // asyncio only tries whether it can. One that is still open at the fork costs the template.
+      if (arguments[0] != CLONE_PID) break;
+      return *result = call_kernel(number, (long[6]){getpid(), arguments[1]}), NULL;
     case SYS_gettid:
       return *result = CLONE_PID, NULL;
     case SYS_getpid:

@@ -14,8 +14,8 @@ void find_constant_files(void);
 // the call was made. Otherwise the call has had no effect, and this returns what it would do, as a phrase.
 const char *try_call(long number, const long arguments[6], void (*find_stack)(struct stack *), long *result);
 
-// Whether the runtime's OpenSSL is seeding itself for a client's context.
-bool is_seeding_tls(const struct stack *);
+// Whether the function's code can learn nothing from this reading of the clock.
+bool is_harmless_reading(const struct stack *);
 
 // Makes the calls that were only noted, in a new clone.
 void replay_calls(void);

@@ -23,6 +23,7 @@ const PYTHON_FILES: &[(&str, &[u8])] = &[
     source!("lanternfish_connections.py"),
     source!("lanternfish_deferred.py"),
     source!("lanternfish_deferred_logs.py"),
+    source!("lanternfish_deferred_numpy.py"),
     source!("lanternfish_exact.py"),
     source!("lanternfish_logging.py"),
     source!("lanternfish_priming.py"),
